@@ -119,12 +119,17 @@ impl TestNetwork {
 
     /// A frame with one checkpoint that leases every roster of `directory`. Its tree is empty.
     pub fn make_snapshot(&self, directory: &Directory) -> wire::PeerFrame {
+        self.make_leased_snapshot(directory, Epoch(u32::MAX.into()))
+    }
+
+    /// Like [`Self::make_snapshot`], with a lease that ends before `lease_end_epoch`.
+    pub fn make_leased_snapshot(&self, directory: &Directory, lease_end_epoch: Epoch) -> wire::PeerFrame {
         let checkpoint = wire::Checkpoint {
             height: 1,
             previous_hash: self.network.id.0.to_vec().into(),
             root: UpperTree::new().get_root().as_bytes().to_vec().into(),
             directory_hash: directory.hash().to_vec().into(),
-            lease_end_epoch: u32::MAX.into(),
+            lease_end_epoch: lease_end_epoch.0,
             delta_hash: hash_bytes(&[]).to_vec().into(),
             ..Default::default()
         };

@@ -407,6 +407,7 @@ impl Relay {
             disk_pressure: self.store.capacity.get_pressure(),
             disk_shortfall_mb: self.store.capacity.get_shortfall_mb(),
             forwards_messages: true,
+            has_unloaded_shares: self.validator.has_unloaded_shares(),
             ..wire::Heartbeat::default()
         };
     }

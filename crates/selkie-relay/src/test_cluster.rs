@@ -61,6 +61,7 @@ impl Downlink {
 pub struct Cluster {
     pub network: TestNetwork,
     pub directory: Directory,
+    lease_end_epoch: Epoch,
     pub disks: BTreeMap<RelayId, Arc<MemoryDisk>>,
     pub disk_budget_bytes: u64,
     /// The tasks of these lanes take the given time.
@@ -123,11 +124,18 @@ pub struct ClusterPlan {
     pub has_cells: bool,
     /// Indices in the group of [`TAG`], each with the epoch at which that relay leaves.
     pub departures: Vec<(usize, Epoch)>,
+    pub lease_end_epoch: Epoch,
 }
 
 impl Default for ClusterPlan {
     fn default() -> Self {
-        Self { relay_count: 9, retention_s: 86_400, has_cells: true, departures: Vec::new() }
+        Self {
+            relay_count: 9,
+            retention_s: 86_400,
+            has_cells: true,
+            departures: Vec::new(),
+            lease_end_epoch: Epoch(u32::MAX.into()),
+        }
     }
 }
 
@@ -157,6 +165,7 @@ impl Cluster {
             directory: Directory::decode(&network.network, directory.into()).unwrap(),
             disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
             network,
+            lease_end_epoch: plan.lease_end_epoch,
             disk_budget_bytes: u64::MAX,
             task_durations: BTreeMap::new(),
             clock_skews: BTreeMap::new(),
@@ -215,7 +224,8 @@ impl Cluster {
         let services = Services { storage, verifier: Box::new(FirstByteVerifier(1)) };
         self.apply_skews();
         self.harness.start_relay(create_setup(&self.network, index, seed), services).unwrap();
-        self.harness.push_event(index, Event::Frame(relay_id, self.network.make_snapshot(&self.directory)));
+        let snapshot = self.network.make_leased_snapshot(&self.directory, self.lease_end_epoch);
+        self.harness.push_event(index, Event::Frame(relay_id, snapshot));
         for peer in [TESTER].into_iter().chain(peers) {
             self.connect_link(relay_id, peer);
         }

@@ -15,6 +15,7 @@ use selkie_storage::compute_reread_delay;
 
 use super::Completion;
 use super::epoch_records::EpochRecords;
+use super::idle_peers::IdlePeers;
 use super::records::{MAX_PAGE_RECORDS, Record, RecordLog};
 use super::send_validation;
 use crate::Lane;
@@ -41,7 +42,7 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a peer's read error delays this relay's handover. The peer keeps the shares, and its error may be permanent.
 const PEER_READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// A reachable peer that has sent no handoff for this long has none left for this relay.
-const HANDOFF_IDLE_TIMEOUT: Duration = MAX_UNDECIDED_TIME.saturating_add(ACKNOWLEDGEMENT_TIMEOUT.saturating_mul(2));
+pub const HANDOFF_IDLE_TIMEOUT: Duration = MAX_UNDECIDED_TIME.saturating_add(ACKNOWLEDGEMENT_TIMEOUT.saturating_mul(2));
 /// A leaver's certified shares are redundant if this many of their voters stay, of which one may lie.
 const MIN_REMAINING_VOTERS: usize = 2;
 /// Unacknowledged pages for one peer. A day has 1,440 epochs, which then take 23 round trips.
@@ -143,6 +144,10 @@ fn can_send(context: &Context, windows: &BTreeMap<RelayId, Window>, peer: RelayI
 pub struct Handoff {
     /// Fresh records with the time at which they are due, oldest first.
     undecided: VecDeque<(Duration, Epoch, Record)>,
+    /// The epochs whose last records the next start would take as undecided.
+    unmarked_epochs: BTreeSet<Epoch>,
+    /// The backlog writes that are running, without retries.
+    running_write_count: usize,
     backlogs: BTreeMap<BacklogId, UncertifiedShares>,
     windows: BTreeMap<RelayId, Window>,
     /// The records that the disk has refused. Each load adds them to their backlog.
@@ -151,8 +156,7 @@ pub struct Handoff {
     write_retry_time: Duration,
     page_count: u64,
     keeping_quotas: BTreeMap<RelayId, TokenBucket>,
-    /// After its own or this relay's departure: the uptime since which a peer has been reachable and has sent no handoff.
-    idle_start_times: BTreeMap<RelayId, Duration>,
+    pub idle_peers: IdlePeers,
     /// The handoffs that a peer has to repeat, because this relay could not read its own shares of their epoch.
     unmatched_handoffs: BTreeSet<(RelayId, Epoch)>,
     /// The uptime of the next call of [`Self::announce_unreadable_backlogs`] that sends anything.
@@ -167,6 +171,7 @@ impl Handoff {
 
     pub fn track_record(&mut self, context: &Context, epoch: Epoch, record: Record) {
         self.undecided.push_back((context.uptime + HANDOFF_DELAY, epoch, record));
+        self.unmarked_epochs.insert(epoch);
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain, epochs: &BTreeMap<Epoch, EpochRecords>) {
@@ -187,12 +192,32 @@ impl Handoff {
         self.windows.retain(|_, window| !window.pages.is_empty() && !context.is_due(window.deadline + slack));
         self.send_pages(context, chain);
         self.announce_unreadable_backlogs(context, chain);
-        self.manage_backlogs(context);
+        self.manage_backlogs(context, chain);
+        self.mark_decided_epoch(context);
+        let must_repeat = |peer| self.unmatched_handoffs.iter().any(|&(sender, _)| sender == peer);
+        self.idle_peers.handle_timeout(context, chain, must_repeat);
         if let Some((&backlog_id, records)) = self.unwritten_records.first_key_value()
             && context.is_due(self.write_retry_time)
         {
             self.write_retry_time = Duration::MAX;
             start_write(context, BacklogWrite { backlog_id, records: records.clone(), is_retry: true });
+        }
+    }
+
+    /// Records that each share of the oldest unmarked epoch is certified or in a backlog on disk, once the epoch has closed.
+    fn mark_decided_epoch(&mut self, context: &mut Context) {
+        if let Some(&epoch) = self.unmarked_epochs.first()
+            && epoch < *context.now.open_epochs().start()
+            && self.running_write_count == 0
+            && !self.unwritten_records.contains_key(&(epoch, RecordLog::UNCERTIFIED))
+            && self.undecided.iter().all(|&(_, record_epoch, _)| record_epoch != epoch)
+        {
+            self.unmarked_epochs.remove(&epoch);
+            // A start takes only the pages within `MAX_UNDECIDED_TIME` of the last one as undecided.
+            let time = context.now + 2 * MAX_UNDECIDED_TIME;
+            context.spawn(Lane::Records, move |services| {
+                Completion::Maintained(RecordLog::ALL.append_empty_page(&services.storage, epoch, time))
+            });
         }
     }
 
@@ -220,7 +245,6 @@ impl Handoff {
     /// Whether this relay has left the roster, and a relay that has not may lack one of its shares, or have one that only
     /// leavers can match.
     pub fn is_pending_after_departure(&mut self, context: &Context, chain: &Chain) -> bool {
-        self.update_idle_times(context, chain);
         let has_departed_by =
             |relay_id, epoch| chain.get_directory().get_relay(relay_id).is_some_and(|relay| relay.has_departed(epoch));
         let has_departed = |&relay_id: &RelayId| has_departed_by(relay_id, context.now.epoch());
@@ -239,30 +263,9 @@ impl Handoff {
         has_departed(&context.id) && !has_finished()
     }
 
-    /// Times a peer once its own epochs or this relay's have closed, because it then gets no further share of a common
-    /// epoch. A relay that stays does so too: the peer can stop long before this relay leaves.
-    fn update_idle_times(&mut self, context: &Context, chain: &Chain) {
-        let can_hand_off = |peer| {
-            let heartbeat = context.peers.get_heartbeat(peer);
-            heartbeat.is_some_and(|heartbeat| heartbeat.is_clock_checked && heartbeat.chain_height > 0)
-        };
-        self.idle_start_times
-            .retain(|&peer, time| context.uptime >= *time + HANDOFF_IDLE_TIMEOUT || can_hand_off(peer));
-        let (directory, first_open_epoch) = (chain.get_directory(), *context.now.open_epochs().start());
-        let has_departed = directory.get_relay(context.id).is_some_and(|relay| relay.has_departed(first_open_epoch));
-        for peer in directory.relays() {
-            if (has_departed || peer.has_departed(first_open_epoch)) && can_hand_off(peer.id) {
-                self.idle_start_times.entry(peer.id).or_insert(context.uptime);
-            }
-        }
-    }
-
     /// Whether each of [`list_dependent_validators`] has been idle for [`HANDOFF_IDLE_TIMEOUT`], and has nothing to repeat.
     fn has_received_handoffs(&self, context: &Context, chain: &Chain) -> bool {
-        let has_elapsed = |start_time: &Duration| context.uptime >= *start_time + HANDOFF_IDLE_TIMEOUT;
-        let peers = list_dependent_validators(context, chain);
-        peers.iter().all(|peer| self.idle_start_times.get(peer).is_some_and(has_elapsed))
-            && !self.unmatched_handoffs.iter().any(|(peer, _)| peers.contains(peer))
+        list_dependent_validators(context, chain).into_iter().all(|peer| self.idle_peers.contains(peer))
     }
 
     /// Returns the evidence that `records` give with the shares of `epoch` that the disk has refused.
@@ -277,6 +280,8 @@ impl Handoff {
         let BacklogWrite { backlog_id, records, is_retry } = write;
         if is_retry {
             self.write_retry_time = context.uptime + if is_durable { Duration::ZERO } else { WRITE_RETRY_INTERVAL };
+        } else {
+            self.running_write_count -= 1;
         }
         let Some(backlog) = self.backlogs.get_mut(&backlog_id) else { return };
         if !is_retry && !is_durable {
@@ -291,7 +296,7 @@ impl Handoff {
 
     /// Notes that `peer` may have more to hand off.
     pub fn record_activity(&mut self, peer: RelayId) {
-        self.idle_start_times.remove(&peer);
+        self.idle_peers.record_activity(peer);
     }
 
     /// Takes those of `records` into the backlog that an unreachable member lacks, or all if their match `is_incomplete`.
@@ -338,11 +343,16 @@ impl Handoff {
             }
             backlog => backlog.invalidate_records(),
         }
+        self.running_write_count += 1;
         start_write(context, BacklogWrite { backlog_id: (epoch, log), records: new_records, is_retry: false });
     }
 
     /// Deletes the old backlogs that are finished or expired, and keeps in memory only those that can make progress.
-    fn manage_backlogs(&mut self, context: &mut Context) {
+    ///
+    /// A departed relay deletes a finished backlog at once, because a restart would owe it to the whole group again.
+    fn manage_backlogs(&mut self, context: &mut Context, chain: &Chain) {
+        let own_entry = chain.get_directory().get_relay(context.id);
+        let has_departed = own_entry.is_some_and(|relay| relay.has_departed(*context.now.open_epochs().start()));
         let first_resident = Epoch(context.now.epoch().0.saturating_sub(RESIDENT_EPOCHS));
         let first_kept = (context.now - context.network.parameters().evidence_retention()).epoch();
         self.unmatched_handoffs.retain(|&(_, epoch)| epoch >= first_kept);
@@ -356,7 +366,7 @@ impl Handoff {
                 *backlog = UncertifiedShares { failure_time, is_delivered, ..UncertifiedShares::UNSEEN };
             }
             let is_finished = backlog.retry_time.is_none() && backlog.cursors.as_ref().is_some_and(BTreeMap::is_empty);
-            let is_old = epoch < first_resident;
+            let is_old = has_departed || epoch < first_resident;
             if is_old && (epoch < first_kept || is_finished) {
                 context
                     .spawn(Lane::Records, move |services| Completion::Maintained(log.remove(&services.storage, epoch)));

@@ -1,6 +1,6 @@
 //! The records of the open epochs, and the group commit that makes them durable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use selkie_storage::{Storage, StorageError};
 
 use super::epoch_records::EpochRecords;
 use super::handoff::{BacklogId, MAX_UNDECIDED_TIME};
+use super::idle_peers::load_idle_ids;
 use super::incarnations::Incarnations;
 use super::intake::VerifiedRequest;
 use super::records::{Record, RecordLog};
@@ -33,6 +34,7 @@ pub struct StoredState {
     pub undecided: Vec<(Epoch, Record)>,
     /// The segments with unfinished handoffs.
     pub backlog_ids: Vec<BacklogId>,
+    pub idle_peer_ids: BTreeSet<RelayId>,
     pub has_unfinished_repair: bool,
 }
 
@@ -71,6 +73,7 @@ impl StoredState {
             reservations,
             undecided,
             backlog_ids,
+            idle_peer_ids: load_idle_ids(storage),
             has_unfinished_repair: Repair::is_unfinished(storage)?,
         })
     }

@@ -2,6 +2,7 @@
 
 mod epoch_records;
 mod handoff;
+mod idle_peers;
 mod incarnations;
 mod intake;
 mod ledger;
@@ -25,6 +26,7 @@ use selkie_storage::{Storage, StorageError};
 
 use self::epoch_records::{Insertion, Origin};
 use self::handoff::{BacklogId, BacklogWrite, Handoff};
+use self::idle_peers::IdlePeers;
 use self::incarnations::Incarnations;
 pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
@@ -47,6 +49,7 @@ pub(crate) enum Completion {
     /// The records that could be read, and whether those are all.
     UncertifiedLoaded(BacklogId, Vec<Record>, Result<bool, StorageError>),
     UncertifiedWritten(BacklogWrite, Result<(), StorageError>),
+    IdlePeersWritten(Result<BTreeSet<RelayId>, StorageError>),
     /// A peer's handoff has been matched against a closed epoch's segment.
     Matched(RelayId, Result<MatchedHandoff, StorageError>),
     RepairPageRead(RelayId, Result<wire::ShareRepairPage, StorageError>),
@@ -123,6 +126,10 @@ impl Validator {
 
     pub fn get_spare_capacity(&self) -> usize {
         self.intake.get_spare_capacity()
+    }
+
+    pub fn has_unloaded_shares(&self) -> bool {
+        self.ledger.is_none()
     }
 
     pub fn take_events(&mut self) -> Vec<ValidatorEvent> {
@@ -205,6 +212,7 @@ impl Validator {
             Completion::UncertifiedWritten(write, result) => {
                 self.handoff.finish_write(context, write, log_failure(result).is_some())
             }
+            Completion::IdlePeersWritten(result) => self.handoff.idle_peers.finish_write(context, log_failure(result)),
             Completion::Matched(peer, result) => {
                 self.matching.finish_task(context, peer);
                 if let Some(matched) = log_failure(result) {
@@ -224,6 +232,7 @@ impl Validator {
         self.recovery.start(context);
         self.repair.is_resumed = stored.has_unfinished_repair;
         self.handoff.resume(std::mem::take(&mut stored.backlog_ids));
+        self.handoff.idle_peers = IdlePeers::new(std::mem::take(&mut stored.idle_peer_ids));
         for (epoch, record) in stored.undecided.drain(..) {
             self.handoff.track_record(context, epoch, record);
         }

@@ -87,6 +87,16 @@ impl RecordLog {
         }
     }
 
+    /// Appends a page without records, if the segment of `epoch` exists. A damaged segment is left as it is.
+    pub fn append_empty_page(self, storage: &Storage, epoch: Epoch, time: Timestamp) -> Result<(), StorageError> {
+        let segment = self.get_segment(epoch).segment;
+        if storage.get_length(segment) == 0 {
+            Ok(())
+        } else {
+            storage.append(segment, [time.0.to_le_bytes()]).map(drop)
+        }
+    }
+
     /// Makes the records that an earlier process has written to the intact segment of `epoch` durable.
     pub fn sync_inherited(self, storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
         match storage.scan_with(self.get_segment(epoch).segment, |_, _| {}) {

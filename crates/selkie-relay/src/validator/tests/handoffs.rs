@@ -340,9 +340,17 @@ fn shares_that_two_full_disks_have_refused_meet_at_the_heal() {
 /// Isolates the holder of an offender's uncertified share until `leaver_count` voters of the other share have departed.
 /// Returns the voters, leavers first, and the holder. It stays if `holder_index` is 0, and is the first leaver if that is 1.
 fn depart_during_offense(leaver_count: usize, holder_index: usize) -> (Cluster, Vec<RelayId>, RelayId) {
+    depart_during_offense_with(ClusterPlan::default(), leaver_count, holder_index)
+}
+
+fn depart_during_offense_with(
+    plan: ClusterPlan,
+    leaver_count: usize,
+    holder_index: usize,
+) -> (Cluster, Vec<RelayId>, RelayId) {
     let end_epoch = Epoch(EPOCH.0 + 3);
     let departures = (0..leaver_count).map(|index| (index, end_epoch)).collect();
-    let plan = ClusterPlan { relay_count: 12, departures, has_cells: false, ..ClusterPlan::default() };
+    let plan = ClusterPlan { relay_count: 12, departures, has_cells: false, ..plan };
     let mut cluster = Cluster::start_with(plan);
     let stores = cluster.list_stores();
     let has_all_stores = |message_id: &u16| {
@@ -469,6 +477,51 @@ fn leavers_do_not_wait_for_one_that_has_finished_and_stopped() {
     cluster.kill_relay(leavers[0]);
     cluster.run_until(late_epoch.start_time() + Duration::from_secs(60));
     assert!(leavers[1..].iter().all(|&leaver| cluster.get_repair_backlog(leaver) == 0));
+}
+
+#[test]
+fn leaver_stays_finished_after_a_restart_beside_stopped_leavers() {
+    let (mut cluster, leavers, _) = depart_during_offense(7, 0);
+    assert!(has_evidence_after_heal(&mut cluster));
+    assert!(leavers.iter().all(|&leaver| cluster.get_repair_backlog(leaver) == 0));
+    leavers.iter().for_each(|&leaver| cluster.kill_relay(leaver));
+    cluster.start_relay(leavers[3]);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.get_repair_backlog(leavers[3]), 0);
+}
+
+#[test]
+fn leaver_stays_finished_after_a_restart_beside_an_absent_validator() {
+    let backlogs = [true, false].map(|is_certified| {
+        let end_epoch = EPOCH.next();
+        let departures = vec![(0, end_epoch)];
+        let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 8, departures, ..ClusterPlan::default() });
+        let [leaver, absent_relay, ..] = cluster.list_stores()[..] else { unreachable!() };
+        let message = make_message(&cluster, EPOCH, 0, b"a");
+        let index = list_validators(&cluster, &message).iter().position(|&relay_id| relay_id == leaver).unwrap();
+        cluster.set_partition((!is_certified).then_some(leaver).as_slice());
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(publish(&mut cluster, &message, index).is_ok(), is_certified);
+        cluster.set_partition(&[]);
+        cluster.run_until(end_epoch.start_time() + Duration::from_secs(30));
+        cluster.kill_relay(absent_relay);
+        assert_eq!(cluster.get_repair_backlog(leaver), 0);
+        cluster.kill_relay(leaver);
+        cluster.start_relay(leaver);
+        cluster.run_for(Duration::from_secs(30));
+        cluster.get_repair_backlog(leaver)
+    });
+    assert_eq!(backlogs, [0, 0]);
+}
+
+#[test]
+fn last_voters_of_a_share_wait_for_a_validator_that_has_restarted_after_the_lease() {
+    let (mut cluster, leavers, holder) =
+        depart_during_offense_with(ClusterPlan { lease_end_epoch: Epoch(EPOCH.0 + 6), ..ClusterPlan::default() }, 7, 0);
+    cluster.kill_relay(holder);
+    cluster.start_relay(holder);
+    let has_evidence = has_evidence_after_heal(&mut cluster);
+    assert!(has_evidence || leavers.iter().all(|&leaver| cluster.get_repair_backlog(leaver) > 0));
 }
 
 #[test]
