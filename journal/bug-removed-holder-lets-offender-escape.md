@@ -11,7 +11,7 @@ stopped, and the offender stayed `active` after the heal.
 reachable for 15 s without a handoff, even before its own departure.
 
 **Cost.** Once four of a cell's eight have left, a leaver stays at `pending_shares` for up to a day if a member was removed while dead.
-The same holds if it restarts after an earlier leaver has stopped, because the note is in memory. `--ignore` accepts that state.
+`--ignore` accepts that state.
 
 **Tests.** `last_voters_of_a_share_wait_for_an_absent_leaver` was an expected failure. `leavers_finish_after_the_handoff_of_an_absent_leaver` and
 `leavers_do_not_wait_for_one_that_has_finished_and_stopped` check that the wait ends. In one run on real relays the slash came 2 s after the heal.
