@@ -84,26 +84,25 @@ fn epoch_of_cut_off_relays_is_unrecoverable_until_they_return_after_their_depart
 }
 
 #[test]
-fn lost_epoch_is_reported_while_the_disk_of_a_successor_fails_intermittently() {
-    let (mut cluster, stores, successors) = start_cluster();
-    cluster.set_partition(&stores);
-    cluster.store_message(&stores[..4]);
-    cluster.run_until(END_EPOCH.start_time() - 30 * SECOND);
-    for cycle_index in 0..24 {
-        cluster.disks[&successors[0]].set_fault(Some(DiskFault::Full));
-        let message = cluster.make_message();
-        cluster.write_message(&message, &successors[..1]);
-        cluster.run_for(8 * SECOND);
-        cluster.disks[&successors[0]].set_fault(None);
-        for &store in successors.iter().filter(|_| cycle_index >= 18) {
-            assert!(is_unrecoverable(&mut cluster, store), "cycle_index = {cycle_index}");
+fn lost_epoch_is_reported_while_the_disk_of_a_store_fails_intermittently() {
+    for has_fault in [false, true] {
+        let mut cluster = Cluster::start();
+        let stores = cluster.list_stores();
+        cluster.store_message(&stores[..4]);
+        stores[..4].iter().for_each(|&store| cluster.replace_disk(store, MemoryDisk::new()));
+        for cycle_index in 0..24 {
+            cluster.disks[&stores[6]].set_fault(has_fault.then_some(DiskFault::Full));
+            let message = cluster.make_message();
+            assert_eq!(cluster.write_message(&message, &stores[6..])[0].is_err(), has_fault);
+            cluster.run_for(7 * SECOND);
+            cluster.disks[&stores[6]].set_fault(None);
+            cluster.run_for(3 * SECOND);
+            if cycle_index >= 20 {
+                let results = Vec::from_iter(stores.iter().map(|&store| is_unrecoverable(&mut cluster, store)));
+                assert_eq!(results, [true; 7], "has_fault = {has_fault}, cycle_index = {cycle_index}");
+            }
         }
-        cluster.run_for(2 * SECOND);
     }
-    let count_lost = |cluster: &Cluster| cluster.get_relay(successors[1]).get_custody().unrecoverable_epochs;
-    let lost_count = count_lost(&cluster);
-    cluster.run_for(120 * SECOND);
-    assert_eq!(lost_count, count_lost(&cluster));
 }
 
 #[test]
