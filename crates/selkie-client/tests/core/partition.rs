@@ -157,6 +157,31 @@ fn idle_phone_reads_its_holes_within_ten_seconds_of_a_heal() {
 }
 
 #[test]
+fn epoch_is_read_at_once_if_its_fanout_fails_just_after_a_heal() {
+    let mut world = World::connect(15, 1);
+    // The earlier epochs complete first, so that no other hole starts a read.
+    world.run_until(world.time.epoch().freeze_time() + Duration::from_secs(15));
+    let epoch = world.time.epoch();
+    let roster = world.relays.test.roster().clone();
+    let stores = roster.get_stores(world.invite.derive_tag(epoch).prefix());
+    stores.ids().take(4).for_each(|store| world.kill_relay(store));
+    world.restart_phone();
+    world.relays.is_completion_blocked = true;
+    world.publish_on_other_side("other side");
+    world.run_until(epoch.freeze_time());
+    world.relays.dead.clear();
+    // The send fetches a view that shows the heal.
+    world.send("own");
+    world.run_for(HEAL_TIMEOUT);
+    assert_eq!(world.take_texts(), ["own"]);
+
+    world.relays.refuse_subscriptions();
+    world.relays.other_side_envelope = None;
+    world.run_for(Duration::from_secs(2));
+    assert_eq!(world.take_texts(), ["other side"]);
+}
+
+#[test]
 fn catch_up_request_waits_while_the_lease_has_ended() {
     let mut world = World::connect(9, 1);
     world.relays.chain.cut_time = Some(world.time);

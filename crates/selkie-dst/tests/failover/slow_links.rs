@@ -60,6 +60,21 @@ fn large_messages_are_not_repeated_behind_a_second_hop() {
     assert!(4 * slow_bytes <= 5 * fast_bytes);
 }
 
+/// About one seed in ten shows it, and any change of timing moves them.
+#[test]
+#[should_panic(expected = "known issue: large messages")]
+fn known_issue_large_message_is_repeated_while_a_relay_knows_of_few_slow_links() {
+    for seed in 2..=100 {
+        let [fast_bytes, slow_bytes] =
+            [100, 1].map(|mbit_per_s| deliver_large_messages(20, seed, mbit_per_s).sent_bytes);
+        assert!(slow_bytes <= 2 * fast_bytes, "seed {seed}: slow_bytes = {slow_bytes}, fast_bytes = {fast_bytes}");
+        assert!(
+            4 * slow_bytes <= 5 * fast_bytes,
+            "known issue: large messages cost {slow_bytes} bytes with seed {seed}"
+        );
+    }
+}
+
 #[test]
 fn large_message_seed_that_once_failed_passes() {
     let [fast_bytes, slow_bytes] = measure_large_message_bytes(9, 3);

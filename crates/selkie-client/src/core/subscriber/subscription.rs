@@ -70,6 +70,8 @@ pub struct Subscription {
     /// Decided once [`COMPLETION_TIMEOUT`] has passed.
     completion_extension: Option<Duration>,
     has_invalid_delivery: bool,
+    /// Whether any fanout has reported too few stores. After a heal the view recovers before the missed messages arrive.
+    has_fanout_lacked_stores: bool,
     /// Whether a fanout that reached the stores has failed only after the epoch's close. A read then finds nothing new.
     pub was_served_until_close: bool,
 }
@@ -120,6 +122,7 @@ impl Subscription {
             timeout_count: 0,
             completion_extension: None,
             has_invalid_delivery,
+            has_fanout_lacked_stores: false,
             was_served_until_close: false,
         }
     }
@@ -193,6 +196,7 @@ impl Subscription {
     fn fail_request(&mut self, role: Role, context: &mut Context, proxies: &mut Proxies) {
         self.was_served_until_close |= role == Role::Fanout
             && self.has_fanout()
+            && !self.has_fanout_lacked_stores
             && context.get_network_time() >= self.epoch.close_time()
             && !proxies.get_view().is_some_and(|view| self.lacks_stores(&view));
         let spread = WITNESS_RETRY_SPREAD.min(self.epoch.freeze_time().duration_since(context.get_network_time()) / 2);
@@ -319,7 +323,8 @@ impl Subscription {
                 self.confirmation_deadline = Some(context.now);
                 Err(Rejection::new(RejectionCode::NoQuorum, "the fanout reaches too few stores of a tag"))
             }
-            Ok(reply::Body::Subscribed(_)) => {
+            Ok(reply::Body::Subscribed(wire::Subscribed { lacks_stores })) => {
+                self.has_fanout_lacked_stores |= lacks_stores;
                 (self.confirmation_deadline, self.held_deadline, self.timeout_count) = (None, None, 0);
                 Ok(())
             }
