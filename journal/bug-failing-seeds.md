@@ -110,3 +110,25 @@ Those [privacy fixes](bug-coordinator-sees-proxy.md) made half of all seeds miss
 | Pause 11 | All proxies of one phone pause, and it notices at its next request or probe. Traced on a build that just met the limit. | A small region pauses |
 | `--zone-cut` 157, 2.09 s | One proxy needs 1.55 s to lose the other side, and the phone believes the view that reaches the most. | That seed |
 | The queue at 1 Mbit/s | Not traced | None: after later changes of timing, and no fix, seeds 1 to 300 stay below 1 s |
+
+## With reservations and homes
+
+No fault seed broke a promise: 400 plain, 500 with reservations, 200 with those and a tamperer, and 200 with homes on disk. Of 104 zone cuts,
+[one missed the heal's deadline](bug-fanout-lost-after-heal.md). Three of the 50 with reservations had a delivery of 2.1 to 2.9 s in the
+cut, two of them long after its start. With that fix, 200 shorter cuts in which a relay paused just after the heal met its deadline.
+
+These were traced, and stay open:
+
+| Miss | Seeds | Cause |
+|---|---|---|
+| Bytes at 1 Mbit/s among 20 relays, up to 1.54 times | 2 of 20 | A relay obeys delay notices only once it knows that a fifth of its links are slow, which keeps one slow or lying relay from stalling a message. Until then a coordinator ends its attempt after 3 s, or a proxy drops the notices, and the phone sends again. The test is `known_issue_large_message_is_repeated_while_a_relay_knows_of_few_slow_links`. |
+| A tenth pause, up to 1,640 ms | 2 of 24 | In seed 10, all three proxies of a phone pause, and the first replacement is in the message's groups. Seed 22, at 1,520 ms, was not traced. |
+| A tenth are isolated, 1,700 ms | 111 | The message's first two coordinators are isolated, and each takes a detection time. |
+| A tenth crash, 620 ms | 3 | A cell loses a coordinator, and its messages take up to 635 ms even without a failed request. |
+| A message in a cut's first 800 ms | About a tenth take over 2 s, and about 1% over 3 s | The phone believes the view that reaches the most, and dials or uses relays that its other proxies have lost. One view lagged by over a second. The slowest message took over 7 s, because the phone then fetched no view until its dial timed out. |
+
+| Tried for the last one, and not kept | Result |
+|---|---|
+| Avoid a relay that two recent views have lost | 101 of 300 seeds miss 2 s instead of 115 |
+| Seven prompt reroutes instead of three | 108 |
+| Poll the views while every candidate proxy is missing from one | None takes over 6 s, but the same 13 of 400 seeds miss 3 s. No test showed the difference. |

@@ -13,3 +13,6 @@ spread over 5 to 30 s. [Seed 99](bug-failing-seeds.md) was the same failure just
 **Cost.** Those reads start at once. A fanout that sends no such report still gets the spread.
 
 **Test.** `epoch_is_read_at_once_if_its_fanout_fails_just_after_a_heal`.
+
+**Real processes** did not show it. In three runs without the fix, on nine relays, one was killed 1.5 to 5 s after a heal, and all
+messages arrived within 4.5 s.
