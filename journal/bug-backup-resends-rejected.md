@@ -12,3 +12,4 @@ pending sequence number, up to which the sender rejects nothing. Holding the wri
 **Limit.** If the home's disk refuses the mark, the backup is kept, and a process that is already running can still reject the message once space is free.
 
 **Tests:** `backup_does_not_send_a_message_that_another_process_rejects_meanwhile`, `message_that_a_backup_can_send_is_not_rejected_at_its_first_refusal`.
+`known_issue_message_is_rejected_after_a_backup_of_a_home_on_a_full_disk` shows the limit.

@@ -18,3 +18,4 @@ That leaver then waits for an absent relay that stays.
 
 **Tests.** `leaver_stays_finished_after_a_restart_beside_stopped_leavers`, `leaver_stays_finished_after_a_restart_beside_an_absent_validator` and
 `leaver_whose_name_is_reused_is_ignored_by_its_id`.
+`known_issue_restart_reverts_a_handover_whose_share_a_stopped_leaver_lacks` shows the case that stays open.

@@ -13,3 +13,4 @@ goes beside the binding counter, where it lasts for at least an hour or until th
 **Limit.** A kill or power cut between the renewal and the commit still looks like a copy, which is safe.
 
 **Tests:** `failed_binding_does_not_look_like_a_copy`, `failed_binding_hides_no_restore`.
+`known_issue_kill_during_a_binding_looks_like_a_copy` shows the limit.

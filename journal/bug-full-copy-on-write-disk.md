@@ -13,3 +13,4 @@ With under 8 MiB the home opens in exclusive mode, which maps no file. Only Btrf
 **Limit.** The check reserves nothing. Another program can fill the disk after it or while the home is open, and a large deletion can exceed the margin.
 
 **Test:** `nearly_full_copy_on_write_disk_refuses_writes_and_is_read_without_a_mapped_file`.
+`known_issue_disk_that_fills_during_a_checkpoint_leaves_the_file_incomplete` shows the limit with a file size limit, not on Btrfs. It does not show the SIGBUS.

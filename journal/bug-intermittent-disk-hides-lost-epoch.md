@@ -11,3 +11,4 @@ of every 10, a lost epoch stayed an epoch to repair.
 
 **Test.** `lost_epoch_is_reported_while_the_disk_of_a_store_fails_intermittently` failed without the fix, on all seven stores. A store that has no index of the epoch
 yet still needs one retry at a time when its disk works.
+That stays open: `known_issue_lost_epoch_is_reported_while_the_disk_of_a_successor_fails_intermittently`. The other six successors report the loss.

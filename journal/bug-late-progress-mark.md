@@ -35,3 +35,4 @@ If the disk refuses or damages a start's record, and the start before it was und
 
 **Tests.** Five tests in `store/tests/late_marks.rs` fail without the notices, among them the two that were expected failures.
 `late_progress_mark_voids_no_merge_from_before_the_rollback` and `notices_of_a_liar_are_bounded_and_reopen_no_repaired_epoch` check that no more is voided.
+`known_issue_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening` shows the first limit.

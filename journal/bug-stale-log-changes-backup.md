@@ -42,3 +42,4 @@ database at the upgrade, after a kill and after a restore. Statement journals ar
 **Limits.** A copy from 0.2.0 has no checksum, and gets only the integrity check. `cp` over a file that another process still has open is not detected.
 
 **Tests:** `log_of_a_process_killed_before_its_checkpoint_*`, `torn_copy_*` and `copy_opens_after_a_write_by_another_program`.
+`known_issue_running_client_misses_a_backup_that_overwrites_its_database_in_place` shows the second limit: `cp` keeps the inode, which is all that a running client compares.

@@ -13,3 +13,7 @@ read of the member checks the network. The database changes before the file, so 
 
 **Tests.** `home_takes_another_network_unless_it_may_hold_a_stake` and
 `client_of_the_former_network_can_neither_store_nor_load_a_member` fail without the fix.
+
+**Open.** The home also keeps its network if every connection to the issuer was refused, although that code never left:
+`known_issue_home_keeps_a_network_whose_issuer_has_refused_every_connection`. Releasing the code then was not tried. It is unsafe while the home does not record
+whether an earlier call or another process has sent it.

@@ -166,3 +166,29 @@ A model that wrote none of them read them, and ran the client's tests as of d2df
 
 An independent reading of the later changes, up to `3d77f21`, found each as strict or stricter. The alert test of a departed relay now expects
 exactly `SelkieRelayDeparted`, and `log_of_a_killed_process_changes_no_backup_that_replaces_its_database` also requires the log's blocks.
+
+## Changed from 656b216 to 4f902ef
+
+A model that wrote none of them read them, both as one diff and commit by commit, and ran those that it changed. No fixture or seed changed.
+
+| Change | Verdict |
+|---|---|
+| `e6e92f7` replaced the intermittent disk of a successor with that of a store | **Weaker, and restored** as an expected failure. The first test was right: it passes without the fault, and with it that successor reports no loss. |
+| The lying coordinator of reservations is one relay, no longer all | The old test was wrong, because the model has one liar. The new one lies only to the second copy. **Added** `no_share_leaves_on_the_unsigned_answers_of_one_coordinator` for the first. |
+| `forged_conflict_*` adds its digest to real grants | Outdated by the grants, and as strict. **Now also requires** that each message was reserved. |
+| The flood of reservations displaces none | Stricter. The bound on memory is still asserted. |
+| The new member's root | The old test required a second root while no checkpoint could exist. `ec2254a` raised the new limit on tree requests from 2 to 6 for all cases. **Again 2** for those that last 2 s. |
+| `restore_keeps_the_leased_rosters_*` cuts a checkpoint first | Outdated by the fix, but the restore's own directory was no longer checked. **Restored.** |
+| `known_issue_replacement_fanouts_*` was deleted | It asked for more than privacy needs. Its replacement requires each hub's share, and none in the phone's own region. |
+| The unthrottled proxy in `refusal_as_overload_*` passes 10 messages, not 1,000 | The old count was the bug. It still differs from the throttled proxy's 5. |
+| `expired_gaps_are_listed_*` counts 56 epochs, not 6 | **Weaker by design:** [a period can precede its channel](bug-fast-invite-hides-expiry.md). The periods are still exact, and another test bounds the excess. |
+| The three tests of an import's order, and its expected failure | Outdated, since neither channel keeps the name. The new ones assert every name, in both orders and after a repeat. |
+| `log_of_a_process_killed_*` | The old test was wrong: its files were those of a plain crash, whose commit must be kept. The new ones cover that and three kinds of backup. |
+| `failing_owner_leaves_*` breaks a link to the stamp | A rename no longer fails. The assertions stay. |
+| `known_issue_revoked_replicas_*` passes `--discard-later-checkpoints` | That selects the former kind of restore. The assertions stay. |
+| `relays_that_only_the_operator_reaches_*` fails the check earlier | Stricter. A new test covers the single liar. |
+| `replica_without_a_snapshot_refuses_*` also deletes the stored network file | As strict: 0.1.0 wrote none. |
+| Late marks, read errors, wiped voters, torn copies, failed bindings, renames, downloads, vacated leaves | Expected failures that became ordinary tests. As strict, or stricter. |
+
+**Added.** Ten open cases had no expected failure, and nine of them no README line: an overwritten open database, a disk that fills during a checkpoint, a backup's
+mark on a full disk, a kill during a binding, a reopened epoch, an undone refund, an unreachable issuer, a reverted handover, a successor's intermittent disk and a channel's cap.

@@ -539,3 +539,16 @@ async fn first_open_waits_for_another_process_that_creates_the_database() {
     });
     open_client(home.path()).create_channel("friends").unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the client does not report the replacement")]
+async fn known_issue_running_client_misses_a_backup_that_overwrites_its_database_in_place() {
+    let ((home, client), scratch) = (create_member(), tempdir().unwrap());
+    let backup_path = scratch.path().join("backup.sqlite");
+    client.write_backup(&backup_path).unwrap();
+    client.create_channel("friends").unwrap();
+    fs::copy(backup_path, home.path().join("client.sqlite")).unwrap();
+    let error = client.create_channel("family").err();
+    let is_reported = matches!(error, Some(Error::HomeReplaced));
+    assert!(is_reported, "known issue: the client does not report the replacement, but {error:?}");
+}

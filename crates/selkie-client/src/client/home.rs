@@ -223,6 +223,25 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a credential that has never left binds the home")]
+    async fn known_issue_home_keeps_a_network_whose_issuer_has_refused_every_connection() {
+        let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let paths = write_two_networks(source.path());
+        // The socket never listens.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let pem = include_str!("../../../selkie-registry/fixtures/test-issuer.pem");
+        let mut file = Network::load(&paths[0]).unwrap().file;
+        file.issuer.url = format!("http://{}", socket.local_addr().unwrap());
+        file.issuer.public_key = selkie_voucher::IssuerSecretKey::from_pem(pem).unwrap().get_public_key().to_string();
+        std::fs::write(&paths[0], Network::new(file).unwrap().to_toml()).unwrap();
+        let result = Client::create(home.path(), &paths[0]).unwrap().register(Some("code")).await;
+        assert!(matches!(&result, Err(Error::Issuer(cause)) if cause.is_retryable()), "{result:?}");
+        let is_refused = matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork));
+        assert!(!is_refused, "known issue: a credential that has never left binds the home");
+    }
+
     #[tokio::test]
     async fn client_of_the_former_network_can_neither_store_nor_load_a_member() {
         let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());

@@ -254,3 +254,31 @@ fn backup_of_another_network_that_replaces_a_closed_database_is_refused() {
     fs::copy(other_home.path().join("client.sqlite"), home.path().join("client.sqlite")).unwrap();
     assert!(matches!(store.count_pending(), Err(Error::WrongNetwork)));
 }
+
+/// A child process's file size limit fails the overwrite of later pages, as a copy-on-write disk that has just filled does.
+#[test]
+#[should_panic(expected = "known issue: the database file has half of a commit")]
+fn known_issue_disk_that_fills_during_a_checkpoint_leaves_the_file_incomplete() {
+    const PATH_VARIABLE: &str = "SELKIE_TEST_DATABASE";
+    if let Some(path) = std::env::var_os(PATH_VARIABLE) {
+        let store = Store::open(Path::new(&path), &NETWORK_ID).unwrap();
+        store.execute("UPDATE mirror SET mirrored_count = 7", []).unwrap();
+        std::process::exit(0);
+    }
+    let [home, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (store, path) = (open_store(&home).unwrap(), home.path().join("client.sqlite"));
+    store.execute("INSERT INTO cache VALUES ('padding', zeroblob(2000000))", []).unwrap();
+    store.execute("CREATE TABLE mirror (mirrored_count)", []).unwrap();
+    drop(store);
+    open_store(&home).unwrap().execute("INSERT INTO mirror VALUES (0)", []).unwrap();
+    let read_count = |home| open_store(home)?.query_value::<u64>("SELECT mirrored_count FROM mirror", []);
+    let read_copy = || fs::copy(&path, copy.path().join("client.sqlite")).map(|_| read_count(&copy)).unwrap();
+    assert_eq!(read_copy().unwrap(), 0);
+    let mut child = std::process::Command::new("sh");
+    child.args(["-c", r#"trap '' XFSZ; ulimit -f 1000; exec "$0" "$1""#]).env(PATH_VARIABLE, &path);
+    child.arg(std::env::current_exe().unwrap()).arg("known_issue_disk_that_fills_during_a_checkpoint");
+    assert!(child.output().unwrap().status.success());
+    let copied_count = read_copy();
+    assert_eq!(read_count(&home).unwrap(), 7);
+    assert_eq!(copied_count.expect("known issue: the database file has half of a commit"), 7);
+}

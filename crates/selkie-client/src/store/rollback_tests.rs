@@ -62,6 +62,19 @@ fn failed_binding_does_not_look_like_a_copy() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the home takes itself for a copy")]
+fn known_issue_kill_during_a_binding_looks_like_a_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+    let store = open_store();
+    assert!(try_bind(&store).unwrap());
+    // Only this step of a binding outlasts a kill before its commit.
+    store.stamp.as_ref().unwrap().renew_stamp(&store.load_stamp().unwrap()).unwrap();
+    drop(store);
+    assert!(!open_store().needs_takeover().unwrap(), "known issue: the home takes itself for a copy");
+}
+
+#[test]
 fn failed_binding_hides_no_restore() {
     for is_restored_first in [false, true] {
         let directory = tempfile::tempdir().unwrap();

@@ -227,6 +227,20 @@ fn epoch_that_two_stores_cannot_recover_is_reported_until_it_completes() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the phone reports no lost epoch")]
+fn known_issue_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening() {
+    let (mut world, stores) = create_suspended_world(5);
+    world.run_for(80 * SECOND);
+    world.core.resume(world.time);
+    assert_eq!(wait_until_caught_up(&mut world, 5 * SECOND), CatchUpResult::Confirmed);
+    world.relays.is_completion_blocked = true;
+    world.relays.unrecoverable = stores.into_iter().collect();
+    wait_until_caught_up(&mut world, 5 * SECOND);
+    let lost_epoch_count = world.core.get_status(world.time).unwrap().lost_epoch_count;
+    assert_eq!(lost_epoch_count, 1, "known issue: the phone reports no lost epoch");
+}
+
+#[test]
 fn request_does_not_wait_for_an_epoch_that_was_reported_as_lost() {
     let (mut world, _) = create_suspended_world(5);
     world.run_for(80 * SECOND);

@@ -82,6 +82,7 @@ fn forged_conflict_or_coordinator_without_reservations_holds_up_no_message() {
         let ids = world.send_many(20);
         world.run_for(Duration::from_secs(5));
         assert_eq!(world.list_accepted(&ids).len(), 20);
+        assert!(world.relays.reservations.len() >= 20);
     }
 }
 
@@ -241,6 +242,29 @@ fn lying_coordinator_gets_no_undetected_copy_slashed() {
         let id = world.send("second");
         world.run_for(2 * EPOCH_DURATION);
         assert_eq!(world.list_accepted(&[id]).len(), 1);
+    }
+}
+
+/// A liar that stores nothing for the first of two copies would leave the second no reservation to find.
+#[test]
+fn no_share_leaves_on_the_unsigned_answers_of_one_coordinator() {
+    let lies =
+        [reply::Body::Reserved(Default::default()), reply::Body::Refusal(Rejection::malformed("scripted").into())];
+    for lie in lies {
+        let (mut world, liar) = (World::connect(9, 1), OnceCell::new());
+        world.restart_phone();
+        world.relays.tamper_reservation = Box::new(move |coordinator, _| {
+            if *liar.get_or_init(|| coordinator) == coordinator {
+                lie.clone()
+            } else {
+                reply::Body::Refusal(Rejection::new(RejectionCode::NoQuorum, "scripted").into())
+            }
+        });
+        world.send("first");
+        world.run_for(Duration::from_secs(30));
+        let reservations = &world.relays.reservations;
+        assert!(reservations.iter().filter(|seen| seen.target == reservations[0].target).count() > 1);
+        assert!(world.relays.publishes.is_empty());
     }
 }
 

@@ -162,7 +162,11 @@ fn member_that_the_epoch_root_lacks_takes_no_root_into_the_next_epoch() {
         world.relays.chain.cut_time.take_if(|_| is_healed);
         world.relays.tree_requests.clear();
         world.run_for(if is_healed { Duration::from_secs(2) } else { EPOCH_DURATION + Duration::from_secs(2) });
-        assert!(world.relays.tree_requests.len() <= 6, "the wait exceeds the usual requests of an epoch");
+        let max_request_count = if is_healed { 2 } else { 6 };
+        assert!(
+            world.relays.tree_requests.len() <= max_request_count,
+            "the wait exceeds the usual requests of an epoch"
+        );
         let [first, second] = &world.relays.publishes[..] else { panic!("expected two requests") };
         let (epoch, root) = (second.content.0.epoch(), second.content.1);
         if is_healed {

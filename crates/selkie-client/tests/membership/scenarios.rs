@@ -407,3 +407,18 @@ async fn upgraded_home_stays_displaced_after_a_failed_takeover() {
     home.wait_for_takeover().await.unwrap();
     assert_eq!(home.get_membership(), Membership::Moved);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the home reports its stored state as current")]
+async fn known_issue_home_stays_refunded_after_a_restore_has_undone_its_withdrawal() {
+    let network = Network::start(0).await;
+    let home = network.register_home().await;
+    let backup = network.lock_state().registry.clone();
+    withdraw_and_unbond(&home).await;
+    assert_eq!(home.refresh_membership().await.unwrap(), Membership::Refunded);
+    network.lock_state().registry.restore_backup(backup, network.get_time());
+    let membership = home.refresh_membership().await.unwrap();
+    assert!(matches!(home.claim_refund().await, Err(Error::Membership(Membership::Active))));
+    assert_eq!(home.get_membership(), Membership::Active);
+    assert_eq!(membership, Membership::Active, "known issue: the home reports its stored state as current");
+}

@@ -180,6 +180,12 @@ fn restore_keeps_the_leased_rosters_and_no_later_command_can_be_replayed() {
     }
     let chain = fixture.describe_chain();
     fixture.restore_backup(backup, &chain);
+    // Relays use the restore's own directory until the restored registry starts.
+    for epoch in START_EPOCH.through(chain.head.lease_end_epoch.previous()) {
+        let [old, new] =
+            [&chain.directory, fixture.registry.get_directory()].map(|directory| directory.get_roster(epoch));
+        assert_eq!(old.unwrap().hash(), new.unwrap().hash(), "epoch {epoch}");
+    }
     fixture.cut_after(Duration::ZERO);
 
     for epoch in START_EPOCH.through(chain.head.lease_end_epoch) {

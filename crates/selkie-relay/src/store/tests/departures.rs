@@ -84,6 +84,38 @@ fn epoch_of_cut_off_relays_is_unrecoverable_until_they_return_after_their_depart
 }
 
 #[test]
+#[should_panic(expected = "known issue: the loss is not reported, has_fault = true")]
+fn known_issue_lost_epoch_is_reported_while_the_disk_of_a_successor_fails_intermittently() {
+    [false, true].into_iter().for_each(check_loss_reports_of_successors);
+}
+
+fn check_loss_reports_of_successors(has_fault: bool) {
+    let (mut cluster, stores, successors) = start_cluster();
+    cluster.set_partition(&stores);
+    cluster.store_message(&stores[..4]);
+    cluster.run_until(END_EPOCH.start_time() - 30 * SECOND);
+    for cycle_index in 0..24 {
+        cluster.disks[&successors[0]].set_fault(has_fault.then_some(DiskFault::Full));
+        let message = cluster.make_message();
+        cluster.write_message(&message, &successors[..1]);
+        cluster.run_for(8 * SECOND);
+        cluster.disks[&successors[0]].set_fault(None);
+        if cycle_index >= 18 {
+            let results = Vec::from_iter(successors.iter().map(|&store| is_unrecoverable(&mut cluster, store)));
+            assert!(
+                !results.contains(&false),
+                "known issue: the loss is not reported, has_fault = {has_fault}: {results:?}"
+            );
+        }
+        cluster.run_for(2 * SECOND);
+    }
+    let count_lost = |cluster: &Cluster| cluster.get_relay(successors[1]).get_custody().unrecoverable_epochs;
+    let lost_count = count_lost(&cluster);
+    cluster.run_for(120 * SECOND);
+    assert_eq!(lost_count, count_lost(&cluster));
+}
+
+#[test]
 fn lost_epoch_is_reported_while_the_disk_of_a_store_fails_intermittently() {
     for has_fault in [false, true] {
         let mut cluster = Cluster::start();

@@ -297,6 +297,20 @@ fn channel_over_its_rate_is_refused_before_any_vote_and_replays_do_not_count() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the channel exceeds its rate")]
+fn known_issue_channel_exceeds_its_rate_through_all_validators_of_a_cell() {
+    let mut cluster = Cluster::start();
+    let messages = Vec::from_iter((0..2560).map(|id| make_message(&cluster, EPOCH, id, b"hello")));
+    let requests = Vec::from_iter(messages.iter().zip((0..8).cycle()));
+    let start_time = cluster.get_time();
+    let outcomes = requests.chunks(320).flat_map(|step| publish_within(&mut cluster, step, Duration::from_millis(400)));
+    let accepted_count = outcomes.filter(Result::is_ok).count();
+    // The limit is 400 messages per second, with a burst of 2 s.
+    let max_count = (400.0 * (cluster.get_time().duration_since(start_time).as_secs_f64() + 2.0)) as usize;
+    assert!(accepted_count <= max_count, "known issue: the channel exceeds its rate, {accepted_count} > {max_count}");
+}
+
+#[test]
 fn requests_without_a_valid_proof_do_not_use_up_a_channel_rate() {
     let mut cluster = Cluster::start();
     let coordinator = cluster.list_relays()[0];

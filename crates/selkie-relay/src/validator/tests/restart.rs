@@ -65,3 +65,27 @@ fn merge_of_twenty_seconds_at_the_peak_takes_one_round_trip() {
     cluster.run_for(Duration::from_secs(1));
     assert_eq!((publish(&mut cluster, &message, 0), continued_count.get()), (Ok(()), 0));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the handover is pending again")]
+fn known_issue_restart_reverts_a_handover_whose_share_a_stopped_leaver_lacks() {
+    let end_epoch = EPOCH.next();
+    let departures = vec![(0, end_epoch), (1, end_epoch)];
+    let plan = crate::test_cluster::ClusterPlan { relay_count: 8, departures, ..Default::default() };
+    let mut cluster = Cluster::start_with(plan);
+    let [leaver, stopped_leaver, absent_relay, ..] = cluster.list_stores()[..] else { unreachable!() };
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    let index = list_validators(&cluster, &message).iter().position(|&relay_id| relay_id == leaver).unwrap();
+    cluster.set_partition(&[leaver]);
+    cluster.run_for(Duration::from_secs(2));
+    assert!(publish(&mut cluster, &message, index).is_err());
+    cluster.kill_relay(stopped_leaver);
+    cluster.set_partition(&[]);
+    cluster.run_until(end_epoch.start_time() + Duration::from_secs(60));
+    cluster.kill_relay(absent_relay);
+    assert_eq!(cluster.get_repair_backlog(leaver), 0);
+    cluster.kill_relay(leaver);
+    cluster.start_relay(leaver);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.get_repair_backlog(leaver), 0, "known issue: the handover is pending again");
+}
