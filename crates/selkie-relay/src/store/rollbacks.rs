@@ -90,20 +90,32 @@ impl Rollbacks {
     }
 
     fn restore_records(&mut self, record_lists: Vec<Vec<RollbackRecord>>) {
-        // The starts that only a backup has precede the known ones.
-        for RollbackRecord { start, notice } in record_lists.into_iter().flat_map(|records| records.into_iter().rev()) {
-            if let Some(mut start) = start
-                && self.earlier_starts.iter().all(|known| known.boot_nonce != start.boot_nonce)
-            {
-                start.last_epoch = start.last_epoch.min(self.max_earlier_epoch.0);
-                self.earlier_starts.insert(0, start);
-            }
-            if let Some(notice) = notice.filter(|notice| self.is_new_notice(notice)) {
-                self.insert_notice(notice);
+        for records in record_lists {
+            self.restore_starts(Vec::from_iter(records.iter().filter_map(|record| record.start.as_ref())));
+            for notice in records.into_iter().rev().filter_map(|record| record.notice) {
+                if self.is_new_notice(&notice) {
+                    self.insert_notice(notice);
+                }
             }
         }
-        self.earlier_starts.sort_by_key(|start| start.last_epoch);
         self.earlier_starts.drain(..self.earlier_starts.len().saturating_sub(MAX_STARTS - 1));
+    }
+
+    /// Inserts the unknown ones of one segment's `starts` in their order. A wrong clock must not affect their positions.
+    fn restore_starts(&mut self, starts: Vec<&StartState>) {
+        let is_listed = |known: &StartState| starts.iter().any(|start| start.boot_nonce == known.boot_nonce);
+        let mut end_index = self.earlier_starts.len();
+        for &start in starts.iter().rev() {
+            if let Some(index) = self.earlier_starts.iter().position(|known| known.boot_nonce == start.boot_nonce) {
+                end_index = index;
+                continue;
+            }
+            let is_later = |known: &StartState| !is_listed(known) && known.indexed_epoch >= start.indexed_epoch;
+            end_index = self.earlier_starts[..end_index].iter().position(is_later).unwrap_or(end_index);
+            let mut start = start.clone();
+            start.last_epoch = start.last_epoch.min(self.max_earlier_epoch.0);
+            self.earlier_starts.insert(end_index, start);
+        }
     }
 
     /// Returns how other stores name this store's own log of `epoch`, if this start indexes it.

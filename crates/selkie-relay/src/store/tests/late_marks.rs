@@ -205,3 +205,26 @@ fn stale_progress_marks_make_no_plain_restart_count_as_a_loss() {
     cluster.run_for(10 * SECOND);
     assert!(stores.iter().all(|&store| cluster.open_storage(store).list("lost").unwrap().is_empty()));
 }
+
+#[test]
+fn aborted_start_with_a_fast_clock_makes_no_later_restart_count_as_a_loss() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.kill_relay(stores[0]);
+    cluster.set_partition(&stores[..1]);
+    cluster.clock_skews.insert(stores[0], 3600 * SECOND);
+    cluster.run_for(SECOND);
+    cluster.start_relay(stores[0]);
+    cluster.run_for(SECOND);
+    cluster.kill_relay(stores[0]);
+    cluster.clock_skews.clear();
+    cluster.set_partition(&[]);
+    cluster.run_for(SECOND);
+    cluster.start_relay(stores[0]);
+    cluster.run_for(3 * SECOND);
+    cluster.store_message(&stores[..4]);
+    cluster.run_for(4 * SECOND);
+    restart_relays(&mut cluster, &stores[..1]);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.open_storage(stores[0]).list("lost").unwrap().is_empty());
+}
