@@ -1,12 +1,12 @@
 //! What a validator does with each message from another relay.
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Rejection, RelayId, require_field, split_chunks, to_array, wire};
+use selkie_protocol::{Epoch, Rejection, RelayId, Reservation, require_field, split_chunks, to_array, wire};
 use selkie_rln::Nullifier;
 
 use super::epoch_records::{EpochRecords, Insertion, Origin};
 use super::matching::{MatchedHandoff, ReceivedHandoff};
-use super::records::Record;
+use super::records::{MAX_PAGE_RECORDS, Record};
 use super::recovery::PAGES_PER_REQUEST;
 use super::{Validator, ValidatorEvent, VoteRequest, send_validation};
 use crate::chain::Chain;
@@ -74,7 +74,7 @@ impl Validator {
             Validation::RepairPage(page) => {
                 let request = require_field("request", page.request)?;
                 let records = decode_shared_records(context, chain, peer, Epoch(request.epoch), &page.records)?;
-                self.repair.handle_page(peer, request, records, page.is_last);
+                self.repair.handle_page(peer, request, records, &page);
                 context.trigger_timer(Timer::Validator);
             }
             Validation::Vote(_) | Validation::VoteRefusal(_) => {}
@@ -168,14 +168,16 @@ impl Validator {
         let epoch = Epoch(request.epoch);
         let Some(ledger) = self.ledger.as_ref().filter(|ledger| !ledger.has_closed(epoch)) else { return };
         let records = ledger.epochs.get(&epoch).map(EpochRecords::as_slice).unwrap_or_default();
+        let reservations = ledger.reservations.get_entries(epoch);
         // The lease may not reach the epoch of a request that only announces an incarnation.
         let Some(roster) = chain.get_directory().get_roster(epoch) else { return };
         // Pages have no flow control, so a slow link gets one at a time.
         let page_count = if context.peers.are_links_slow() { 1 } else { PAGES_PER_REQUEST };
         for page_number in 1..=page_count {
-            let page = self.recovery.make_page(context.id, peer, request.clone(), roster, records);
+            let page = self.recovery.make_page(context.id, peer, request.clone(), roster, records, reservations);
             let is_continued = !page.is_last && page_number < page_count;
             request.cursor = page.next_cursor;
+            request.reservation_cursor = request.reservation_cursor.map(|_| page.next_reservation_cursor);
             send_validation(context, peer, Validation::MergePage(wire::MergePage { is_continued, ..page }));
             if !is_continued {
                 break;
@@ -196,6 +198,8 @@ impl Validator {
             decode_shared_records(context, chain, peer, epoch, &page.records)
         };
         let merged = decode_page()?;
+        let reservations = page.reservations.iter().take(MAX_PAGE_RECORDS).map(Reservation::from_wire);
+        let reservations = reservations.collect::<Result<Vec<_>, _>>()?;
         context.trigger_timer(Timer::Validator);
         let Some(ledger) = &mut self.ledger else { return Ok(()) };
         let Some(answer) = self.recovery.handle_page(context, chain, &self.neighbors, peer, page) else {
@@ -207,6 +211,12 @@ impl Validator {
                 && let Insertion::Offense(Some(evidence)) = records.insert(record, Origin::Merge)
             {
                 self.events.push(ValidatorEvent::Offense(evidence));
+            }
+        }
+        for reservation in reservations.into_iter().filter(|reservation| reservation.epoch == epoch) {
+            let group = chain.get_roster(epoch)?.get_validators(&reservation.nullifier);
+            if group.contains(context.id) && group.contains(peer) && !self.recovery.is_recovered(epoch, group) {
+                ledger.reservations.insert_merged(reservation);
             }
         }
         ledger.waiters.merge_answers.extend(answer);

@@ -1,11 +1,11 @@
 //! When a validator may vote after a start. It cannot tell an old disk from a current one, so it abstains in the
-//! epochs that were open at its start until it has merged its peers' records.
+//! epochs that were open at its start until it has merged its peers' records and reservations.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Group, RelayId, Roster, wire};
+use selkie_protocol::{Epoch, Group, RelayId, Reservation, Roster, wire};
 
 use super::incarnations::{ClaimOutcome, Incarnations};
 use super::records::{MAX_PAGE_RECORDS, Record};
@@ -42,13 +42,23 @@ pub struct Answer {
 #[derive(Default)]
 struct Merge {
     cursor: u64,
-    /// The peer's incarnation that `cursor` belongs to.
+    reservation_cursor: u64,
+    /// The peer's incarnation that the cursors belong to.
     peer_number: u64,
     full_page_count: usize,
     /// The requests since the last page.
     unanswered_count: u32,
     next_request_time: Duration,
     answer: Option<Answer>,
+}
+
+/// Returns up to `max_count` shared `items` from `cursor` on, the next cursor, and whether no item follows that.
+fn select_page<T>(items: &[T], cursor: u64, max_count: usize, is_shared: impl Fn(&T) -> bool) -> (Vec<&T>, u64, bool) {
+    let unread = usize::try_from(cursor).ok().and_then(|cursor| items.get(cursor..)).unwrap_or_default();
+    let mut scanned_count = 0;
+    let scanned = unread.iter().take(MAX_SCANNED_RECORDS).inspect(|_| scanned_count += 1);
+    let page = scanned.filter(|item| is_shared(item)).take(max_count).collect();
+    (page, cursor.saturating_add(scanned_count as u64), scanned_count == unread.len())
 }
 
 pub struct Recovery {
@@ -126,7 +136,8 @@ impl Recovery {
             merge.unanswered_count += 1;
             let cursor = if Some(epoch) > self.last_merge_epoch { END_CURSOR } else { merge.cursor };
             let incarnation = self.incarnations.get_claim(context.id).cloned();
-            let request = wire::MergeRequest { incarnation, epoch: epoch.0, cursor };
+            let reservation_cursor = (cursor != END_CURSOR).then_some(merge.reservation_cursor);
+            let request = wire::MergeRequest { incarnation, epoch: epoch.0, cursor, reservation_cursor };
             send_validation(context, peer, Validation::MergeRequest(request));
         }
     }
@@ -138,7 +149,7 @@ impl Recovery {
         }
     }
 
-    /// Answers `peer` from `records`, this validator's for the requested epoch. The requester's incarnation must be on
+    /// Answers `peer` from the requested epoch's `records` and `reservations`. The requester's incarnation must be on
     /// disk by now: every later vote names it, and every earlier one has its record in this or an earlier page.
     pub fn make_page(
         &self,
@@ -147,17 +158,22 @@ impl Recovery {
         request: wire::MergeRequest,
         roster: &Roster,
         records: &[Record],
+        reservations: &[Reservation],
     ) -> wire::MergePage {
-        let unread = usize::try_from(request.cursor).ok().and_then(|cursor| records.get(cursor..)).unwrap_or_default();
-        let mut scanned_count = 0;
-        let scanned = unread.iter().take(MAX_SCANNED_RECORDS).inspect(|_| scanned_count += 1);
-        let shared = scanned.filter(|record| roster.get_validators(&record.nullifier).contains(peer));
+        let is_shared = |nullifier: &_| roster.get_validators(nullifier).contains(peer);
+        let (records, next_cursor, has_last_record) =
+            select_page(records, request.cursor, MAX_PAGE_RECORDS, |record| is_shared(&record.nullifier));
+        let (cursor, max_count) = (request.reservation_cursor.unwrap_or(END_CURSOR), MAX_PAGE_RECORDS - records.len());
+        let (reservations, next_reservation_cursor, has_last_reservation) =
+            select_page(reservations, cursor, max_count, |reservation| is_shared(&reservation.nullifier));
         let groups = roster.list_cells_of(own_id);
         let recovered_groups = groups.filter(|&group| self.is_recovered(Epoch(request.epoch), group));
         wire::MergePage {
-            records: Record::encode_list(shared.take(MAX_PAGE_RECORDS)),
-            next_cursor: request.cursor.saturating_add(scanned_count as u64),
-            is_last: scanned_count == unread.len(),
+            records: Record::encode_list(records),
+            next_cursor,
+            reservations: reservations.into_iter().map(Reservation::to_wire).collect(),
+            next_reservation_cursor,
+            is_last: has_last_record && has_last_reservation,
             is_continued: false,
             incarnations: self.incarnations.list_claims(),
             recovered_groups: recovered_groups.map(|group| group.position() as u32).collect(),
@@ -193,12 +209,18 @@ impl Recovery {
         self.informed_peers.insert(peer);
 
         let peer_number = find_claim(peer)?.number;
-        let merge = self.merges.get_mut(&(epoch, peer)).filter(|merge| merge.cursor == request.cursor)?;
-        if std::mem::replace(&mut merge.peer_number, peer_number) != peer_number && merge.cursor != 0 {
+        let merge = self.merges.get_mut(&(epoch, peer)).filter(|merge| {
+            // Earlier releases echo no `reservation_cursor`.
+            merge.cursor == request.cursor
+                && request.reservation_cursor.is_none_or(|cursor| cursor == merge.reservation_cursor)
+        })?;
+        let has_progress = merge.cursor != 0 || merge.reservation_cursor != 0;
+        if std::mem::replace(&mut merge.peer_number, peer_number) != peer_number && has_progress {
             *merge = Merge { full_page_count: merge.full_page_count, ..Merge::default() };
             return None;
         }
         (merge.unanswered_count, merge.cursor) = (0, page.next_cursor);
+        merge.reservation_cursor = page.next_reservation_cursor;
         if !page.is_last {
             merge.full_page_count += 1;
             if page.is_continued && merge.full_page_count < MAX_MERGE_PAGES {

@@ -1,7 +1,7 @@
 //! The shares that phones have announced. They only inform a member's other copies, and affect no vote.
 //!
 //! A share can be in transit for as long as its epoch is open. So a validator never drops a granted reservation before
-//! that, and grants none in an epoch of which it may have lost one.
+//! that, and after a start grants none until the merge has brought back those of its peers.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -10,6 +10,7 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, Reservation, ShareDigest, require_field, wire};
 use selkie_rln::Nullifier;
 use selkie_storage::{SegmentId, Storage, StorageError};
+use smallvec::SmallVec;
 
 use super::request::find_shared_group;
 use super::{Validator, log_failure, reject_disk_failure, reject_not_ready, send_validation};
@@ -36,19 +37,40 @@ fn get_prefix(nullifier: &Nullifier) -> NullifierPrefix {
     std::array::from_fn(|index| nullifier.as_bytes()[index])
 }
 
-/// The first digest that one coordinator has sent for each nullifier. No coordinator can use up another's capacity.
+/// No coordinator can use up another's capacity.
 #[derive(Default)]
 struct CoordinatorTable {
-    digests: HashMap<NullifierPrefix, ShareDigest>,
+    /// The entry that the coordinator has sent first for each nullifier.
+    indices: HashMap<NullifierPrefix, u32>,
     /// Repeated requests count too, because each is written.
     request_count: usize,
 }
 
 #[derive(Default)]
+struct EpochReservations {
+    /// It only grows, so an index is a stable cursor.
+    entries: Vec<Reservation>,
+    indices: HashMap<NullifierPrefix, SmallVec<[u32; 2]>>,
+    coordinators: BTreeMap<RelayId, CoordinatorTable>,
+}
+
+impl EpochReservations {
+    /// Returns the entry's index, or `None` if the nullifier has too many digests for any grant.
+    fn insert_entry(&mut self, reservation: Reservation) -> Option<u32> {
+        let indices = self.indices.entry(get_prefix(&reservation.nullifier)).or_default();
+        let known = indices.iter().copied().find(|&index| self.entries[index as usize].digest == reservation.digest);
+        if known.is_some() || indices.len() > Reservation::MAX_OTHER_DIGESTS + 1 {
+            return known;
+        }
+        indices.push(self.entries.len() as u32);
+        self.entries.push(reservation);
+        indices.last().copied()
+    }
+}
+
+#[derive(Default)]
 pub struct Reservations {
-    tables: BTreeMap<Epoch, BTreeMap<RelayId, CoordinatorTable>>,
-    /// The epochs whose segments were damaged or unreadable at the start.
-    incomplete_epochs: BTreeSet<Epoch>,
+    tables: BTreeMap<Epoch, EpochReservations>,
 }
 
 impl Reservations {
@@ -63,7 +85,8 @@ impl Reservations {
                     _ = reservations.insert(RelayId(u32::from_le_bytes(*coordinator)), reservation);
                 }
             });
-            reservations.incomplete_epochs.extend(log_failure(result).is_none().then_some(Epoch(number)));
+            // The merge replaces what is unreadable.
+            log_failure(result);
         }
         Ok(reservations)
     }
@@ -74,8 +97,16 @@ impl Reservations {
             let record = [&coordinator.0.to_le_bytes()[..], &reservation.to_wire().encode_to_vec()].concat();
             records.entry(reservation.epoch.0).or_default().push(record);
         }
-        let append_records =
-            |(number, records)| storage.append(SegmentId { kind: SEGMENT_KIND, number }, records).map(drop);
+        let append_records = |(number, records): (u64, Vec<Vec<u8>>)| {
+            let segment = SegmentId { kind: SEGMENT_KIND, number };
+            match storage.append(segment, &records) {
+                Err(StorageError::Corrupt { .. }) => {
+                    storage.discard_damage(segment).and_then(|()| storage.append(segment, &records))
+                }
+                result => result,
+            }
+            .map(drop)
+        };
         records.into_iter().try_for_each(append_records)
     }
 
@@ -84,29 +115,36 @@ impl Reservations {
         numbers.try_for_each(|number| storage.remove(SegmentId { kind: SEGMENT_KIND, number }))
     }
 
-    fn insert(
-        &mut self,
-        coordinator: RelayId,
-        Reservation { epoch, nullifier, digest }: Reservation,
-    ) -> Result<(), Rejection> {
-        if self.incomplete_epochs.contains(&epoch) {
-            return Err(reject_lost_reservations());
-        }
-        let table = self.tables.entry(epoch).or_default().entry(coordinator).or_default();
+    fn insert(&mut self, coordinator: RelayId, reservation: Reservation) -> Result<(), Rejection> {
+        let (Reservation { epoch, digest, .. }, prefix) = (reservation, get_prefix(&reservation.nullifier));
+        let known = self.tables.entry(epoch).or_default();
+        let table = known.coordinators.entry(coordinator).or_default();
         if table.request_count >= MAX_RESERVATIONS {
             let detail = format!("the coordinator has its {MAX_RESERVATIONS} reservations of epoch {epoch}");
             return Err(Rejection::new(RejectionCode::Overloaded, detail));
         }
-        if *table.digests.entry(get_prefix(&nullifier)).or_insert(digest) != digest {
+        if table.indices.get(&prefix).is_some_and(|&index| known.entries[index as usize].digest != digest) {
             return Err(Rejection::new(RejectionCode::Conflict, "the coordinator has reserved another share_digest"));
         }
+        let index = known.insert_entry(reservation).ok_or_else(reject_excess_digests)?;
+        let table = known.coordinators.entry(coordinator).or_default();
+        table.indices.insert(prefix, index);
         table.request_count += 1;
         Ok(())
     }
 
+    /// Keeps a peer's reservation in memory only, because the next start merges again.
+    pub fn insert_merged(&mut self, reservation: Reservation) {
+        self.tables.entry(reservation.epoch).or_default().insert_entry(reservation);
+    }
+
+    pub fn get_entries(&self, epoch: Epoch) -> &[Reservation] {
+        self.tables.get(&epoch).map_or(&[], |known| &known.entries)
+    }
+
     fn list_digests(&self, epoch: Epoch, nullifier: Nullifier) -> impl Iterator<Item = ShareDigest> {
-        let tables = self.tables.get(&epoch).into_iter().flat_map(BTreeMap::values);
-        tables.filter_map(move |table| table.digests.get(&get_prefix(&nullifier)).copied())
+        let indices = self.tables.get(&epoch).and_then(|known| known.indices.get(&get_prefix(&nullifier)));
+        indices.into_iter().flatten().map(move |&index| self.get_entries(epoch)[index as usize].digest)
     }
 
     pub fn remove_before(&mut self, first_epoch: Epoch) {
@@ -114,8 +152,8 @@ impl Reservations {
     }
 }
 
-fn reject_lost_reservations() -> Rejection {
-    reject_not_ready("the validator may have lost reservations of the epoch")
+fn reject_excess_digests() -> Rejection {
+    Rejection::new(RejectionCode::Conflict, "the nullifier has more other_digests than a grant can list")
 }
 
 impl Validator {
@@ -158,10 +196,13 @@ impl Validator {
         epoch.check_within(&context.now.open_epochs())?;
         find_shared_group(context, chain, request.coordinator, epoch, nullifier)?;
         self.check_ready(chain, epoch, nullifier)?;
-        // A merge brings back no reservations, and neither does a clock that goes back.
-        let is_lost = (context.has_lost_disk && self.recovery.was_open_at_start(epoch))
-            || self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch));
-        if is_lost { Err(reject_lost_reservations()) } else { Ok(()) }
+        // The clock can have gone back.
+        let has_closed = self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch));
+        if has_closed {
+            Err(reject_not_ready("the validator has dropped the reservations of the epoch"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Answers a request whose reservation is on disk.
@@ -171,27 +212,31 @@ impl Validator {
             Ok(roster) => roster,
             Err(rejection) => return self.refuse_reservation(context, request, rejection),
         };
-        let mut answer = self.build_reservation_answer(request);
+        let (mut answer, is_complete) = self.build_reservation_answer(request);
+        if !is_complete {
+            return self.refuse_reservation(context, request, reject_excess_digests());
+        }
         answer.signature = context.keys.sign_digest(&request.reservation.hash_grant(roster, &answer.other_digests));
         send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
     }
 
     pub(super) fn refuse_reservation(&self, context: &mut Context, request: &ReservationRequest, rejection: Rejection) {
         let answer =
-            wire::ReservationAnswer { refusal: Some(rejection.into()), ..self.build_reservation_answer(request) };
+            wire::ReservationAnswer { refusal: Some(rejection.into()), ..self.build_reservation_answer(request).0 };
         send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
     }
 
-    /// Returns an answer with only the digests of the nullifier's other shares.
-    fn build_reservation_answer(&self, request: &ReservationRequest) -> wire::ReservationAnswer {
+    /// Returns an answer with only the digests of the nullifier's other shares, and whether it has them all.
+    fn build_reservation_answer(&self, request: &ReservationRequest) -> (wire::ReservationAnswer, bool) {
         let Reservation { epoch, nullifier, digest } = request.reservation;
         let mut digests = BTreeSet::from_iter(self.ledger.iter().flat_map(|ledger| {
             let recorded = ledger.epochs.get(&epoch).into_iter().flat_map(|records| records.list_shares(&nullifier));
             ledger.reservations.list_digests(epoch, nullifier).chain(recorded.map(ShareDigest::new))
         }));
         digests.remove(&digest);
-        let other_digests = ShareDigest::encode_list(digests);
-        wire::ReservationAnswer { request_id: request.request_id, other_digests, ..Default::default() }
+        let is_complete = digests.len() <= Reservation::MAX_OTHER_DIGESTS;
+        let other_digests = ShareDigest::encode_list(digests.into_iter().take(Reservation::MAX_OTHER_DIGESTS));
+        (wire::ReservationAnswer { request_id: request.request_id, other_digests, ..Default::default() }, is_complete)
     }
 }
 
@@ -211,7 +256,8 @@ mod tests {
         let mut reservations = Reservations::default();
         let results = (0..=MAX_RESERVATIONS).map(|index| reservations.insert(RelayId(2), create_reservation(index)));
         assert_eq!(results.filter(Result::is_ok).count(), MAX_RESERVATIONS);
-        assert!(reservations.insert(RelayId(1), create_reservation(1)).is_ok());
+        let digest = ShareDigest::decode_list(&[1; 48], 1).unwrap()[0];
+        assert!(reservations.insert(RelayId(1), Reservation { digest, ..create_reservation(1) }).is_ok());
         let count_digests = |index| reservations.list_digests(Epoch(1), create_reservation(index).nullifier).count();
         assert_eq!([0, 1, MAX_RESERVATIONS].map(count_digests), [1, 2, 0]);
         reservations.remove_before(Epoch(1));

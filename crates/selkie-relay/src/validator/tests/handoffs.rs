@@ -544,6 +544,48 @@ fn share_outlasts_wipes_of_its_voters_one_at_a_time() {
     }
 }
 
+/// Returns a cluster in which the holder of an offender's second share is cut off, and the five voters of the first.
+fn create_cluster_with_absent_holder() -> (Cluster, Vec<RelayId>) {
+    let (cluster, mut voters, _) = depart_during_offense(0, 0);
+    voters.retain(|voter| {
+        cluster.disks[voter].list_files().unwrap().iter().any(|(name, _)| name.starts_with("shares-v1"))
+    });
+    assert_eq!(voters.len(), 5);
+    (cluster, voters)
+}
+
+#[test]
+fn share_outlasts_wipes_of_its_last_two_voters() {
+    let (mut cluster, voters) = create_cluster_with_absent_holder();
+    voters[2..].iter().for_each(|&voter| cluster.kill_relay(voter));
+    for &voter in &voters[..2] {
+        cluster.replace_disk(voter, selkie_storage::MemoryDisk::new());
+        cluster.run_for(Duration::from_secs(60));
+    }
+    assert!(has_evidence_after_heal(&mut cluster));
+}
+
+#[test]
+fn share_repair_is_repeated_after_its_sources_were_unreadable_or_down() {
+    for has_read_error in [true, false] {
+        let (mut cluster, voters) = create_cluster_with_absent_holder();
+        let (wiped, sources) = (voters[0], &voters[1..]);
+        match has_read_error {
+            true => mark_bad_sectors(&cluster, sources, "shares-v1"),
+            false => sources.iter().for_each(|&source| cluster.kill_relay(source)),
+        }
+        cluster.replace_disk(wiped, selkie_storage::MemoryDisk::new());
+        cluster.run_for(Duration::from_secs(30));
+        match has_read_error {
+            true => cluster.disks.values().for_each(|disk| disk.clear_bad_sectors()),
+            false => sources.iter().for_each(|&source| cluster.start_relay(source)),
+        }
+        cluster.run_for(Duration::from_secs(90));
+        sources.iter().for_each(|&source| cluster.kill_relay(source));
+        assert!(has_evidence_after_heal(&mut cluster), "has_read_error = {has_read_error}");
+    }
+}
+
 #[test]
 fn peer_that_makes_up_shares_and_never_finishes_affects_no_repair() {
     let (mut cluster, voters, _) = depart_during_offense(0, 0);
@@ -559,7 +601,7 @@ fn peer_that_makes_up_shares_and_never_finishes_affects_no_repair() {
     let forged =
         Record { nullifier: expected[0].nullifier, ..forge_record(&make_message(&cluster, EPOCH, 0, b"a"), 0) };
     let request = Some(wire::ShareRepairRequest { epoch: EPOCH.0, page_index: 0 });
-    let page = wire::ShareRepairPage { request, records: Record::encode_list([&forged; 2]), is_last: false };
+    let page = wire::ShareRepairPage { request, records: Record::encode_list([&forged; 2]), ..Default::default() };
     for _ in 0..100 {
         cluster.run_for(Duration::from_millis(300));
         send_validation(&mut cluster, liar, wiped, Validation::RepairPage(page.clone()));

@@ -96,7 +96,7 @@ fn burst_of_merge_requests_gets_few_pages() {
     let is_page = |body: &Body| matches!(get_validation(&mut body.clone()), Some(Validation::MergePage(_)));
     let page_count = count_frames(&mut cluster, is_page);
     let incarnation = Some(wire::Incarnation { relay_id: liar.0, signature: vec![0; 64].into(), ..Default::default() });
-    let request = Validation::MergeRequest(wire::MergeRequest { incarnation, epoch: EPOCH.0, cursor: 0 });
+    let request = Validation::MergeRequest(wire::MergeRequest { incarnation, epoch: EPOCH.0, ..Default::default() });
     (0..1000).for_each(|_| send_validation(&mut cluster, liar, victim, request.clone()));
     cluster.run_for(PUBLISH_TIME);
     assert!((1..10).contains(&page_count.get()), "{} pages", page_count.get());

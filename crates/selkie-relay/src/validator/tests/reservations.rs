@@ -1,9 +1,13 @@
 //! Reservations on whole relays.
 
 use selkie_protocol::{Reservation, ShareDigest};
+use selkie_rln::Nullifier;
 use selkie_storage::Disk as _;
 
+use super::attestations::send_validation;
 use super::*;
+use crate::validator::records::MAX_PAGE_RECORDS;
+use crate::validator::recovery::PAGES_PER_REQUEST;
 
 fn get_digest(message: &Message) -> ShareDigest {
     ShareDigest::new(Share { x: message.envelope.ballot().x, y: message.proof.y })
@@ -56,8 +60,8 @@ fn reservation_needs_a_vote_quorum() {
 }
 
 #[test]
-fn validators_that_have_lost_reservations_grant_none_in_that_epoch() {
-    for is_wiped in [false, true] {
+fn validators_that_have_lost_reservations_merge_them_before_they_grant_another() {
+    for (is_wiped, restart_count) in [(true, 1), (true, 0), (false, 0)] {
         let mut cluster = Cluster::start();
         let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
         let validators = list_validators(&cluster, &first);
@@ -74,13 +78,63 @@ fn validators_that_have_lost_reservations_grant_none_in_that_epoch() {
                 cluster.disks[&relay_id].mark_bad_sector(&format!("reservations-v1-{EPOCH}.seg"), 0);
                 cluster.start_relay(relay_id);
             }
+            for _ in 0..restart_count {
+                cluster.run_for(Duration::from_secs(2));
+                cluster.kill_relay(relay_id);
+                cluster.start_relay(relay_id);
+            }
         }
         cluster.run_for(Duration::from_secs(5));
         cluster.set_partition(&validators[..3]);
         cluster.run_for(Duration::from_secs(2));
-        assert_eq!(reserve_all(&mut cluster, &[(&second, 7)]), [Err(RejectionCode::NoQuorum)], "is_wiped = {is_wiped}");
+        assert_eq!(
+            reserve_all(&mut cluster, &[(&second, 7)]),
+            [Ok(1)],
+            "is_wiped = {is_wiped}, restart_count = {restart_count}"
+        );
         assert_eq!(publish(&mut cluster, &second, 7), Ok(()));
     }
+}
+
+#[test]
+fn wiped_validator_grants_reservations_as_soon_as_it_votes() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    let validators = list_validators(&cluster, &message);
+    cluster.replace_disk(validators[4], selkie_storage::MemoryDisk::new());
+    cluster.run_for(Duration::from_secs(3));
+    assert!(cluster.get_relay(validators[4]).get_heartbeat().is_voting);
+    validators[5..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    assert_eq!(reserve_all(&mut cluster, &[(&message, 0)]), [Ok(0)]);
+}
+
+#[test]
+fn merge_brings_back_a_reservation_behind_several_pages_of_others() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    let validators = list_validators(&cluster, &first);
+    let roster = cluster.network.roster().clone();
+    let create_nullifier = |index: u32| {
+        let mut bytes = selkie_protocol::hash_parts("test", &[&index.to_le_bytes()]);
+        bytes[31] = 0;
+        Nullifier::from_bytes(&bytes).unwrap()
+    };
+    let is_in_cell = |nullifier: &Nullifier| roster.get_validators(nullifier).ids().eq(validators.iter().copied());
+    for nullifier in (0..).map(create_nullifier).filter(is_in_cell).take(PAGES_PER_REQUEST * MAX_PAGE_RECORDS + 1) {
+        let reservation = Some(Reservation { epoch: EPOCH, nullifier, digest: get_digest(&first) }.to_wire());
+        let request = Validation::ReservationRequest(wire::ReservationRequest { request_id: 0, reservation });
+        validators[1..5].iter().for_each(|&to| send_validation(&mut cluster, validators[7], to, request.clone()));
+    }
+    cluster.run_for(Duration::from_secs(2));
+    cluster.set_partition(&validators[5..]);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(reserve_all(&mut cluster, &[(&first, 0)]), [Ok(0)]);
+    cluster.set_partition(&validators[..1]);
+    validators[3..5].iter().for_each(|&relay_id| cluster.replace_disk(relay_id, selkie_storage::MemoryDisk::new()));
+    cluster.run_for(Duration::from_secs(5));
+    cluster.set_partition(&validators[..3]);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(reserve_all(&mut cluster, &[(&second, 7)]), [Ok(1)]);
 }
 
 #[test]
