@@ -7,7 +7,8 @@ On real processes, a rollback of all five relays gave two imports leaf 1. Both s
 those of a history that a forced recovery or restore has lost.
 
 **Fix for the upgrade.** The first cut of version 2 is a new log entry, `UpgradeCut`. After it, no relocation takes a leaf of a bucket that was open before. Logs
-without that entry replay as they did, so a registry that an earlier build of 0.3.0 has upgraded lacks this guard.
+without that entry replay as they did, so a registry that an earlier build of 0.3.0 has upgraded lacks this guard. A model-run reading found that a leader
+could commit a takeover ahead of that entry. It now answers `NOT_READY` until then: `leader_takes_no_relocation_before_the_upgrade_cut`.
 
 **Fix for a lost history.** No allocator can avoid such a leaf. Its state is the same whichever leaf the lost takeover drew, and enough lost changes can have led to any.
 A home that has taken over therefore reserves every nullifier. Of two on one leaf, one learns of the other before it reveals a second share, and takes over.

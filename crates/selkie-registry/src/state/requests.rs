@@ -93,10 +93,14 @@ impl Registry {
     pub fn preview_request(&self, request: &Request) -> Preview {
         match self.plan_request(request) {
             Ok(Plan::Settled(result)) => Preview::Settled(result),
-            // A restore could not recover this member. The logs of earlier releases have such entries, so they apply.
-            Ok(Plan::Change(Change::Register { .. })) if !self.publishes_registrations() => Preview::Refused(
-                Rejection::new(RejectionCode::NotReady, "the registry has no version 2 checkpoint yet"),
-            ),
+            // A restore could not recover a new member, and a relocation could take a former leaf.
+            // The logs of earlier releases have such entries, so they apply.
+            Ok(Plan::Change(Change::Register { .. } | Change::Relocate { .. })) if !self.publishes_registrations() => {
+                Preview::Refused(Rejection::new(
+                    RejectionCode::NotReady,
+                    "the registry has no version 2 checkpoint yet",
+                ))
+            }
             Ok(Plan::Change(_)) => Preview::Effective,
             Err(rejection) => Preview::Refused(rejection),
         }

@@ -8,7 +8,7 @@ use selkie_rln::TreeNode;
 use selkie_voucher::Statement;
 
 use super::Fixture;
-use crate::state::{AttestedCut, Outcome};
+use crate::state::{AttestedCut, Outcome, Preview};
 use crate::testing::{TestMember, make_request};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -168,4 +168,18 @@ fn relocation_after_an_upgrade_without_an_upgrade_cut_replays_to_the_first_free_
     fixture.registry.cut_checkpoint(&order, 1).unwrap();
     fixture.registry.apply_attested_cut(&AttestedCut { order, observations: Vec::new() }, 2).unwrap();
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 3 }));
+}
+
+#[test]
+fn leader_takes_no_relocation_before_the_upgrade_cut() {
+    let (mut fixture, member) = (Fixture::new(9), TestMember::new(0));
+    fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
+    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
+    fixture.registry.cut_checkpoint(&order, 1).unwrap();
+    let encoded = make_request(Body::Locate(sign_location(&fixture, &member, Some(0))));
+    let request = super::verify_request(&fixture.network, &super::ISSUER_KEY.get_public_key(), &encoded).unwrap();
+    let preview = fixture.registry.preview_request(&request);
+    assert!(matches!(preview, Preview::Refused(rejection) if rejection.code == RejectionCode::NotReady));
+    fixture.registry.apply_upgrade_cut(&AttestedCut { order, observations: Vec::new() }).unwrap();
+    assert!(matches!(fixture.registry.preview_request(&request), Preview::Effective));
 }
