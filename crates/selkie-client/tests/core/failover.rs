@@ -179,8 +179,8 @@ fn each_of_many_failing_fanouts_is_replaced_within_two_seconds() {
     }
 }
 
-/// Kills `dead_store_count` of the tag's stores, and counts the subscriptions that follow the fanout's `lacks_stores`.
-fn count_fanout_replacements(dead_store_count: usize) -> usize {
+/// Kills `dead_store_count` of the tag's stores, and counts the subscriptions that follow `report_count` replies with `lacks_stores`.
+fn count_fanout_replacements(dead_store_count: usize, report_count: usize) -> usize {
     let mut world = World::connect(30, 1);
     let epoch = world.time.epoch();
     if dead_store_count > 0 {
@@ -192,27 +192,37 @@ fn count_fanout_replacements(dead_store_count: usize) -> usize {
     let count_requests =
         |world: &World| world.relays.subscribes.iter().filter(|seen| seen.content.epoch == epoch.0).count();
     let request_count = count_requests(&world);
-    world.relays.send_fanout_replies(wire::reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }));
-    world.run_for(Duration::from_secs(2));
-    assert!(world.core.get_connectivity().is_subscribed);
+    for report_index in 0..report_count {
+        world.relays.send_fanout_replies(wire::reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }));
+        world.run_for(Duration::from_secs(2));
+        // Later reports put the other epochs, whose stores are reachable, into their backoff.
+        assert!(report_index > 0 || world.core.get_connectivity().is_subscribed);
+    }
+    world.publish_text("hello");
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.take_texts(), ["hello"]);
     count_requests(&world) - request_count
 }
 
 #[test]
-fn fanout_that_lacks_stores_is_replaced_unless_the_proxies_lack_them_too() {
-    assert_eq!([0, 4].map(count_fanout_replacements), [1, 0]);
+fn fanout_that_lacks_stores_is_replaced() {
+    assert_eq!(count_fanout_replacements(0, 1), 1);
 }
 
 #[test]
 fn fanout_that_lacks_stores_is_replaced_while_three_are_down() {
-    assert_eq!(count_fanout_replacements(3), 1);
+    assert_eq!(count_fanout_replacements(3, 1), 1);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the phone keeps its fanout")]
-fn known_issue_fanout_that_shares_the_broken_links_of_every_proxy_is_kept() {
+fn fanout_that_shares_the_broken_links_of_every_proxy_is_replaced() {
     // The phone's views are the same whether four stores are down or only its proxies cannot reach them.
-    assert_eq!(count_fanout_replacements(4), 1, "known issue: the phone keeps its fanout");
+    assert_eq!(count_fanout_replacements(4, 1), 1);
+}
+
+#[test]
+fn partition_costs_a_subscription_four_replacements() {
+    assert_eq!(count_fanout_replacements(4, 10), 4);
 }
 
 #[test]

@@ -44,6 +44,8 @@ const RETRY_DELAYS: Range<Duration> = Duration::from_millis(100)..Duration::from
 const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 /// No delivery waits for a witness, so replacements are spread over this period, or half of the time until the freeze.
 const WITNESS_RETRY_SPREAD: Duration = Duration::from_secs(10);
+/// How many fanouts that lack stores are replaced although every proxy lacks them too. In a partition none reaches them.
+const MAX_DEGRADED_FANOUTS: usize = 4;
 const ROLES: [Role; 2] = [Role::Fanout, Role::Witness];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +74,8 @@ pub struct Subscription {
     has_invalid_delivery: bool,
     /// Whether any fanout has reported too few stores. After a heal the view recovers before the missed messages arrive.
     has_fanout_lacked_stores: bool,
+    /// The fanouts that were replaced for lacking stores while every proxy lacked them too.
+    degraded_fanouts: Vec<RelayId>,
     /// Whether a fanout that reached the stores has failed only after the epoch's close. A read then finds nothing new.
     pub was_served_until_close: bool,
 }
@@ -123,6 +127,7 @@ impl Subscription {
             completion_extension: None,
             has_invalid_delivery,
             has_fanout_lacked_stores: false,
+            degraded_fanouts: Vec::new(),
             was_served_until_close: false,
         }
     }
@@ -269,7 +274,7 @@ impl Subscription {
                 let exclusions = Exclusions { counterpart: self.witness.target, used_relays };
                 // A change of the phone's network is no failure, and can happen in every epoch.
                 let is_urgent = self.fanout_request_time > proxies.arrival_time && self.epoch == network_time.epoch();
-                let route = draw_fanout(context, proxies, proxy, exclusions, is_urgent)?;
+                let route = draw_fanout(context, proxies, proxy, exclusions, &self.degraded_fanouts, is_urgent)?;
                 self.fanout_request_time = now;
                 let round_trip = proxy.round_trip.get_mean()
                     + view.get_round_trip(&route.target.region)
@@ -312,7 +317,6 @@ impl Subscription {
                 Ok(())
             }
             Ok(_) if reply.is_last || role == Role::Witness => Err(reject_unexpected_reply()),
-            // If every proxy lacks stores too, as in a partition, a replacement would only add load.
             Ok(reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }))
                 if proxies
                     .list_proxies()
@@ -326,6 +330,17 @@ impl Subscription {
             Ok(reply::Body::Subscribed(wire::Subscribed { lacks_stores })) => {
                 self.has_fanout_lacked_stores |= lacks_stores;
                 (self.confirmation_deadline, self.held_deadline, self.timeout_count) = (None, None, 0);
+                // The views cannot tell a partition from broken links that the proxies share with this fanout. The relay
+                // is not avoided, which in a partition would rank it with the unreachable ones.
+                if lacks_stores
+                    && self.degraded_fanouts.len() < MAX_DEGRADED_FANOUTS
+                    && !self.degraded_fanouts.contains(&reply.target)
+                {
+                    self.degraded_fanouts.push(reply.target);
+                    self.fail_request(role, context, proxies);
+                    // The count bounds these requests, and a backoff would delay the deliveries within a partition.
+                    (self.fanout.failure_count, self.fanout.retry_time) = (0, context.now);
+                }
                 Ok(())
             }
             Ok(reply::Body::Delivery(message)) => self.handle_delivery(context, proxies, mailbox, message),

@@ -45,12 +45,13 @@ fn list_hubs<'a>(coordinators: impl Iterator<Item = &'a RelayInfo>) -> Vec<&'a s
     regions
 }
 
-/// Draws among the relays of all regions or, if `is_urgent`, of the hubs.
+/// Draws among the relays of all regions or, if `is_urgent`, of the hubs. `degraded_fanouts` are a last resort.
 pub fn draw_fanout(
     context: &mut Context,
     proxies: &Proxies,
     proxy: &Proxy,
     exclusions: Exclusions,
+    degraded_fanouts: &[RelayId],
     is_urgent: bool,
 ) -> Option<Route> {
     let (now, epoch) = (context.now, context.get_network_time().epoch());
@@ -59,10 +60,14 @@ pub fn draw_fanout(
     let hubs = list_hubs(coordinators.values().copied());
     coordinators.retain(|_, _| !context.rng.random_bool(COORDINATOR_WEIGHT));
     let target = draw_relay(proxies.directory(), epoch, &mut context.rng, |relay| {
-        let is_exposed = (exclusions.counterpart == Some(relay.id), exclusions.used_relays.contains(&relay.id));
+        let is_excluded = (
+            exclusions.counterpart == Some(relay.id),
+            degraded_fanouts.contains(&relay.id),
+            exclusions.used_relays.contains(&relay.id),
+        );
         let is_detour = is_urgent && !hubs.contains(&relay.region.as_str());
         let is_skipped = coordinators.contains_key(&relay.id);
-        let rank = (proxies.is_avoided(now, relay.id), is_exposed, is_detour, proxies.is_proxy(relay.id), is_skipped);
+        let rank = (proxies.is_avoided(now, relay.id), is_excluded, is_detour, proxies.is_proxy(relay.id), is_skipped);
         (relay.id != proxy.relay.id).then_some(rank)
     })?;
     Some(Route { connection_id: proxy.connection_id, target })
