@@ -20,10 +20,17 @@ proxy with the same broken links. The view of any proxy now suffices.
 
 **Limits.** Phones of 0.2.0 ignore the field, and need the upgrade.
 
-**Open.** A phone whose proxies all lack four stores takes that for a partition, and keeps its fanout:
-`known_issue_fanout_that_shares_the_broken_links_of_every_proxy_is_kept`. With three stores down, one of three further real runs had 4 of 1,098
-deliveries over 200 s late. This is the likely cause, which was not confirmed. A fix left to try is to replace the first two such fanouts of a
-subscription whatever the views show. That would cost two more subscriptions per epoch in a partition.
+**Proxies with the same broken links.** A phone whose proxies all lacked four stores took that for a partition, and kept its fanout. With three
+stores down, one of three further real runs had 4 of 1,098 deliveries over 200 s late. Both ends of a broken link lack stores, so that was 7 of
+the 13 running relays. To confirm it, 16 real phones could dial only those seven, and ten only the others. In two runs, one and four of the
+16 lacked messages after 40 s, and none of the ten.
 
-**Tests.** `fanout_reports_once_that_a_write_quorum_is_unreachable` and `fanout_that_lacks_stores_is_replaced_unless_the_proxies_lack_them_too`
+A subscription now replaces up to four such fanouts whatever the views show, and prefers relays that have not reported yet. It skips the backoff, which
+would delay deliveries within a partition. Nor does it avoid those relays, which would rank them with the other side's.
+In three real runs, none of 1,586 deliveries then took over 20 s. `fanout_that_shares_the_broken_links_of_every_proxy_is_replaced` was an expected failure before.
+
+A partition now costs up to four more requests per subscription, and as many wakes of an idle phone: `partition_costs_a_subscription_four_replacements`.
+If its proxies and five fanouts in a row all lack stores, a phone still keeps the fifth.
+
+**Tests.** `fanout_reports_once_that_a_write_quorum_is_unreachable` and `fanout_that_lacks_stores_is_replaced`
 failed without the fix. With all real relays up, no delivery took over 20 s, in four runs.
