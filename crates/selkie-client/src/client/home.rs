@@ -12,7 +12,7 @@ use super::fork_safe_file::ForkSafeFile;
 use crate::proof::read_proving_key;
 use crate::store::OWNER_ONLY;
 use crate::tracked_path::TrackedPath;
-use crate::{ClientCore, Error, Result, Store};
+use crate::{Error, Result, Store};
 
 pub const DATABASE_FILE: &str = "client.sqlite";
 pub const NETWORK_FILE: &str = "network.toml";
@@ -83,8 +83,8 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Networ
     Ok(previous.filter(|previous| previous.id == network.id))
 }
 
-/// Replaces `path` atomically with an owner-only copy of the database of `core`.
-pub fn write_backup(core: &mut ClientCore, path: &Path) -> Result<()> {
+/// Replaces `path` atomically with an owner-only copy of the database of `store`.
+pub fn write_backup(store: &Store, path: &Path) -> Result<()> {
     let to_error = |error| Error::from_io(path, error);
     let directory = path.with_file_name(".");
     if directory.join(DATABASE_FILE).with_added_extension("stamp").exists() {
@@ -95,9 +95,9 @@ pub fn write_backup(core: &mut ClientCore, path: &Path) -> Result<()> {
     }
     path.parent().map(create_directory).transpose()?;
     let file = tempfile::NamedTempFile::new_in(&directory).map_err(to_error)?;
-    core.store().copy_database(file.path())?;
-    core.record_backup();
-    core.store().copy_rejections(file.path())?;
+    store.copy_database(file.path())?;
+    store.record_backup()?;
+    store.copy_rejections(file.path())?;
     file.as_file().sync_all().map_err(to_error)?;
     file.persist(path).map_err(|error| to_error(error.into()))?;
     std::fs::File::open(directory).and_then(|directory| directory.sync_all()).map_err(to_error)

@@ -306,13 +306,6 @@ impl ClientCore {
         self.mailbox = Mailbox::default();
     }
 
-    /// Records that a backup may send the pending messages. If that write fails, the copy check of the next step repeats it.
-    pub(crate) fn record_backup(&mut self) {
-        if self.context.store.record_backup().is_err() {
-            (self.needs_copy_check, self.needs_reload) = (true, true);
-        }
-    }
-
     /// Reads the store again, after another process has changed it.
     pub fn reload(&mut self, now: Timestamp) {
         self.set_time(now);
