@@ -19,6 +19,10 @@ Each variant missed a limit of a fault test, so none was kept. In the last two, 
 
 The last is the one to continue from. It halves the relays that serve an epoch's subscriptions, and its cost in capacity was not measured.
 
+**Seed 95** was again the only miss after [the last fix to fanouts](bug-fanout-without-stores.md). The cut starts at 39.8 s, and the message is queued at 41.5 s.
+The trace shows no relay passing on a request of its size until 47.0 s. That one gets its votes and reaches the fanouts in 0.3 s. So the wait precedes
+the second hop, and is no timeout of a hop across the cut. What the sender waits for was not found, because the trace omits phones' frames.
+
 **The proxy** is not covered, because it outlasts the epochs. Preferring one among the epoch's second hops left 7 of about 60 messages with a proxy that was
 a fanout or witness, as before. It also raised the messages that a coordinator gets from their own proxy from 38 to 61 of 320.
 
