@@ -12,3 +12,16 @@ dials count too, after four in a row while a proxy answers. The first proxy, the
 **Cost.** After three refusals nearby, new proxies are in other regions for up to 2 minutes, even if a nearby relay has room.
 
 **Test.** `messages_leave_although_the_nearest_regions_admit_nobody` failed without the fix. On real processes all 16 texts then took under 1.5 s.
+
+## The fix kept the phone from the only reachable relays
+
+**Found by** a model-run test of that change. A phone reached only its own region, which was full for 20 s. Its message waited another 100 s.
+
+**Cause.** Without a working proxy no failed dial was recorded, so some unreachable relay always preceded those that had refused.
+
+**Fix.** While a refusal is on record, each dial of an outage ranks like one, until the outage ends. A region with three ranks by the last of them,
+so the phone tries such regions in turn, however many relays they have.
+
+**Cost.** After an outage that follows a refusal, the first proxy can be in any region.
+
+**Test.** `relays_that_have_refused_are_dialed_again_if_no_other_is_reachable` failed without the fix.

@@ -166,3 +166,20 @@ fn outage_and_one_refusal_after_it_cause_no_long_backoff() {
         assert_eq!(world.list_accepted(&[id]).len(), 1, "seed {seed}");
     }
 }
+
+#[test]
+fn relays_that_have_refused_are_dialed_again_if_no_other_is_reachable() {
+    for (relay_count, reachable_region) in [(15, "region-0"), (15, "region-1"), (60, "region-0")] {
+        let mut world = World::connect(relay_count, 1);
+        let relays = &mut world.relays;
+        for relay in relays.test.network.genesis.relays() {
+            if relay.region == reachable_region { &mut relays.full } else { &mut relays.paused }.insert(relay.id);
+        }
+        world.restart_phone();
+        world.run_for(Duration::from_secs(40));
+        world.relays.full.clear();
+        world.run_for(Duration::from_secs(30));
+        let has_proxy = world.relays.proxies.values().any(|proxy| !world.relays.paused.contains(proxy));
+        assert!(has_proxy, "no proxy in {reachable_region} of {relay_count} relays");
+    }
+}

@@ -59,7 +59,10 @@ impl Proxies {
                 (self.outage, self.redial_time) =
                     (Some(Outage { start_time: context.now, dial_count: 0 }), context.now);
             }
-        } else if self.outage.take().is_some_and(|outage| outage.dial_count > MAX_LOCAL_OUTAGE_DIALS) {
+            return;
+        }
+        self.refusals.clear_outage_dials();
+        if self.outage.take().is_some_and(|outage| outage.dial_count > MAX_LOCAL_OUTAGE_DIALS) {
             self.avoided_until.clear();
             self.standby_time = context.now + context.draw_duration(STANDBY_DELAYS);
         }
@@ -69,6 +72,9 @@ impl Proxies {
     pub(super) fn record_dial(&mut self, now: Timestamp) {
         let Some(outage) = &mut self.outage else { return };
         outage.dial_count += 1;
+        if let Some(dial) = self.proxies.last().filter(|proxy| proxy.view.is_none()) {
+            self.refusals.record_outage_dial(now, dial.relay.clone());
+        }
         let unfinished_count = self.proxies.iter().filter(|proxy| proxy.view.is_none()).count() as u32;
         if let Some(exponent) = unfinished_count.checked_sub(2) {
             self.redial_time = now + compute_backoff(exponent, CONCURRENT_DIAL_DELAYS);

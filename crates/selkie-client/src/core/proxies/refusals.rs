@@ -14,25 +14,48 @@ use super::outage::REGION_FAILURE_COUNT;
 /// At the longest redial delay of an active phone, this covers [`REGION_FAILURE_COUNT`] dials in each of ten regions.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(120);
 
+type AttemptTimes = BTreeMap<RelayId, (Timestamp, Arc<RelayInfo>)>;
+
 #[derive(Default)]
-pub struct AdmissionRefusals(BTreeMap<RelayId, (Timestamp, Arc<RelayInfo>)>);
+pub struct AdmissionRefusals {
+    refusals: AttemptTimes,
+    /// These rank like refusals, or an unreachable relay would always precede one that has refused.
+    outage_dials: AttemptTimes,
+}
 
 impl AdmissionRefusals {
     pub fn record_refusal(&mut self, now: Timestamp, relay: Arc<RelayInfo>) {
-        self.0.insert(relay.id, (now, relay));
+        self.outage_dials.remove(&relay.id);
+        self.refusals.insert(relay.id, (now, relay));
+    }
+
+    /// Has no effect unless a refusal is on record.
+    pub fn record_outage_dial(&mut self, now: Timestamp, relay: Arc<RelayInfo>) {
+        if !self.refusals.is_empty() {
+            self.outage_dials.insert(relay.id, (now, relay));
+        }
+    }
+
+    pub fn clear_outage_dials(&mut self) {
+        self.outage_dials.clear();
     }
 
     pub fn remove_expired(&mut self, now: Timestamp) {
-        self.0.retain(|_, (time, _)| now < *time + REFUSAL_MEMORY);
+        self.refusals.retain(|_, (time, _)| now < *time + REFUSAL_MEMORY);
+        if self.refusals.is_empty() {
+            self.clear_outage_dials();
+        }
     }
 
-    /// Orders relays by their last refusal, then by whether several of their region have refused.
-    pub fn rank_relay(&self, relay: &RelayInfo) -> (Option<Timestamp>, bool) {
-        let region_count = self.0.values().filter(|(_, other)| other.region == relay.region).count();
-        (self.0.get(&relay.id).map(|&(time, _)| time), region_count >= REGION_FAILURE_COUNT)
+    /// Orders relays by their last attempt. A region with several attempts ranks by its last, so such regions alternate.
+    pub fn rank_relay(&self, relay: &RelayInfo) -> (Option<Timestamp>, Option<Timestamp>) {
+        let attempts = self.refusals.values().chain(self.outage_dials.values());
+        let own_time = attempts.clone().filter(|(_, other)| other.id == relay.id).map(|&(time, _)| time).max();
+        let region_times = attempts.filter(|(_, other)| other.region == relay.region).map(|&(time, _)| time);
+        (if region_times.clone().count() >= REGION_FAILURE_COUNT { region_times.max() } else { own_time }, own_time)
     }
 
     pub fn is_refusal_likely(&self, relay: &RelayInfo) -> bool {
-        self.rank_relay(relay) != (None, false)
+        self.rank_relay(relay) != (None, None)
     }
 }
