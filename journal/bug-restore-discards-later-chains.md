@@ -30,3 +30,13 @@ The replicas sign a successor as soon as they start, and every relay follows tha
 `relay_leaves_its_later_chain_for_a_restore_that_discards_it_or_has_started`, `only_a_signed_later_checkpoint_blocks_a_conditional_restore`
 and `later_chain_that_was_unreadable_replaces_a_conditional_restore`. On eight real relays the restore stayed blocked through
 `force-recovery`, and a second one kept the registration and the withdrawal.
+
+## `force-recovery` timed out on a blocked restore
+
+Only the replicas' logs had the cause. A blocked replica now refuses the command with it. The command repeats its request every 2 s, because
+the replica that answers can be the holder, or learn of the block later. Both tests of a blocked restore failed with the timeout before.
+
+## Not a stall: epochs to repair after a restore
+
+With one of nine relays down, two relays that were wiped together still had two epochs to repair after 150 s. `--check` counts such epochs by
+design, since the absent relay can have the last copy of a message. It passed 53 s after that relay's return, and no message was missing.

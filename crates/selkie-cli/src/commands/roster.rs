@@ -25,6 +25,7 @@ use crate::output::{Output, describe_epoch, start_spinner};
 use crate::timeout::{apply_timeout, parse_seconds};
 
 const RETRY_DELAY: Duration = Duration::from_millis(300);
+const FORCE_RECOVERY_INTERVAL: Duration = Duration::from_secs(2);
 const LOCAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -204,19 +205,36 @@ impl CommandSigner {
 
     async fn force_recovery(&self) -> Result<Summary> {
         let mut relay_ids = self.start_network_time().await;
-        let mut replicas = self.fetch_status().await?.replicas;
+        let wire::RegistryStatus { mut replicas, command_sequence, .. } = self.fetch_status().await?;
         replicas.retain(|replica| replica.phase() == ReplicaPhase::Recovering);
         relay_ids.extend(replicas.iter().map(|replica| RelayId(replica.relay_id)));
         ensure!(!relay_ids.is_empty(), "no reachable replica is recovering");
-        // The network time can be all that the replicas were waiting for.
-        if !replicas.is_empty() {
-            let recovery_ids = replicas.iter().map(|replica| replica.recovery_id).collect();
-            self.submit_action(Action::ForceRecovery(wire::ForceRecovery { recovery_ids })).await?;
-        }
         let relay_ids = Vec::from_iter(relay_ids);
-        self.wait_until_running(&relay_ids).await?;
+        // The network time can be all that the replicas were waiting for.
+        if replicas.is_empty() {
+            self.wait_until_running(&relay_ids).await?;
+        } else {
+            let recovery_ids = replicas.iter().map(|replica| replica.recovery_id).collect();
+            let action = Action::ForceRecovery(wire::ForceRecovery { recovery_ids });
+            let request = sign_command(&self.environment.network, &self.keys, command_sequence + 1, action);
+            self.call_registry(&request).await?;
+            tokio::select! {
+                result = self.wait_until_running(&relay_ids) => result?,
+                error = self.repeat_until_refused(&request) => return Err(error.into()),
+            }
+        }
         let labels: Vec<_> = relay_ids.iter().map(RelayId::to_string).collect();
         Ok((format!("Resumed replica(s) {}.", labels.join(", ")), json!({ "resumed_ids": labels })))
+    }
+
+    /// Repeats the idempotent `request`, because the replica that answered may not have known of a blocked restore.
+    async fn repeat_until_refused(&self, request: &wire::RegistryRequest) -> Error {
+        loop {
+            sleep(FORCE_RECOVERY_INTERVAL).await;
+            if let Err(error) = self.call_registry(request).await {
+                return error;
+            }
+        }
     }
 
     /// Signs `action` with the next sequence number, and again if another command takes that number first. Returns

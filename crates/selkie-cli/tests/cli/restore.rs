@@ -334,6 +334,10 @@ async fn expect_blocked_restore(holder_name: &'static str) {
         String::from_utf8_lossy(&output.stderr).contains("signed checkpoints conflict").then_some(())
     };
     poll_until(has_conflict).await;
+    let command = format!("roster force-recovery {OPERATOR}");
+    let output = deployment.workspace.run_with_input(command.split(' '), b"").await;
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error.contains("that the restore lacks"), "{error}");
     // Relay f alone would let the registry start after 3 s.
     tokio::time::sleep(Duration::from_secs(6)).await;
     for name in REPLICA_NAMES {
@@ -454,6 +458,24 @@ async fn repeated_installation_on_five_wiped_replicas_waits_for_a_replaced_repli
     deployment.start_relays(&["a"]);
     deployment.expect_recovering(7, &next_replicas).await;
     wait_for_relays(&deployment.workspace, 7, |relay| relay["conflict_height"].is_null()).await;
+}
+
+#[tokio::test]
+async fn new_replicas_count_no_wiped_relay_as_confirming_a_restore() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::create_stopped(&mut ports, &["f", "g", "h"]).await;
+    let (wiped_names, next_replicas) = (["a", "b", "c"], ["d", "e", "f", "g", "h"]);
+    let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
+    let inputs = "--backup e/data --chain e/data --allow-unconfirmed-chain";
+    deployment.workspace.run(&format!("{RESTORE} {inputs} --replicas {entries}")).await;
+    for name in wiped_names {
+        fs::remove_dir_all(deployment.workspace.join(name).join("data")).unwrap();
+    }
+    deployment.install_files(&next_replicas);
+    deployment.start_relays(&wiped_names);
+    deployment.expect_recovering(8, &next_replicas).await;
+    deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
+    deployment.workspace.run(&format!("roster replace-replica d a {OPERATOR}")).await;
 }
 
 #[tokio::test]

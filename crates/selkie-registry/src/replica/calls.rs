@@ -98,6 +98,8 @@ impl Node {
             Request::GetStatus => Outcome::Done,
             Request::GetBucket { bucket_index } => return self.get_bucket(*bucket_index).await.map(Body::Bucket),
             Request::Command { action: Action::ForceRecovery(command), .. } => {
+                self.check_restore_unblocked()
+                    .map_err(|error| Rejection::new(RejectionCode::Conflict, error.to_string()))?;
                 self.recovery.force_if_named(&command.recovery_ids);
                 let peer_ids = self.peers.list_reachable().into_keys().filter(|&id| id != self.host.id);
                 join_all(

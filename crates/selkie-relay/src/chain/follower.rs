@@ -48,6 +48,8 @@ pub struct Follower {
     durable_height: u64,
     /// Whether an update has arrived within [`MAX_FORWARD_AGE`] of its signing, which shows a running registry.
     has_seen_fresh_update: bool,
+    /// Whether the head is the checkpoint of a restore, and this relay has held no chain that could have blocked it.
+    has_only_restore: bool,
     /// Set until a fresh update is on disk.
     damage: Option<ChainDamage>,
     /// Checkpoints with slashings that [`Follower::take_slashings`] has not returned yet.
@@ -77,6 +79,7 @@ impl Follower {
             writer,
             durable_height: 0,
             has_seen_fresh_update: false,
+            has_only_restore: false,
             damage,
             slashings: Vec::new(),
             ask_times: BTreeMap::new(),
@@ -254,7 +257,10 @@ impl Follower {
         snapshot: wire::ChainSnapshot,
     ) -> Result<(), Rejection> {
         if self.needs_snapshot(context, peer, &snapshot)? {
+            let had_no_chain = self.ledger.is_none() || self.has_only_restore;
             self.apply_record(&context.network, &Body::Snapshot(snapshot))?;
+            let is_at_restore = |ledger: &Ledger| ledger.checkpoint().restore_kind != wire::RestoreKind::Unspecified;
+            self.has_only_restore = had_no_chain && self.ledger().is_some_and(is_at_restore);
             self.writer.request_rewrite();
             self.history_fetch_time = context.uptime;
         }
@@ -336,7 +342,7 @@ impl Follower {
             }
             _ => return Err(Rejection::malformed("the record is no snapshot, update or history")),
         };
-        self.conflicts.blocking_height = None;
+        (self.conflicts.blocking_height, self.has_only_restore) = (None, false);
         if !ledger.checkpoint().slashed_secrets.is_empty() {
             self.slashings.push(ledger.checkpoint().clone());
         }
@@ -499,11 +505,14 @@ impl Follower {
 
     /// A recovering registry concludes that the chain has gone no further, which a relay with a damaged file cannot know.
     /// A torn tail does not count, or the registry would need its operator after a power cut.
+    ///
+    /// A wiped relay learns of new replicas only from their restore, so it reports height 0 until they continue that.
     fn confirm_height(&self, context: &mut Context, replica: RelayId) {
         let is_merge_unwritten = self.writer.has_merged_backups() && self.durable_height != self.get_height();
         let is_damaged = self.writer.has_unread_backups() || self.damage == Some(ChainDamage::WrongBytes);
         if self.has_seen_fresh_update || !(is_damaged || is_merge_unwritten) {
-            send_registry_message(context, replica, registry_message::Body::ConfirmedHeight(self.durable_height));
+            let height = if self.has_only_restore { 0 } else { self.durable_height };
+            send_registry_message(context, replica, registry_message::Body::ConfirmedHeight(height));
         }
     }
 
