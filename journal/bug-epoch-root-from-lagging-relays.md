@@ -38,8 +38,8 @@ came. After the start only such members use that root, so it linked their messag
 registry is idle, that has the same root, but every arriving phone uses it too. Not sending in those 10 s would need no state, but would delay
 the first message of one new member in six.
 
-**Cost.** Such a message waits for the epoch's first checkpoint, and up to 1 s for the next view. If the registry becomes unreachable
-in those 10 s, it waits for the epoch after, in which all phones use that root.
+**Cost.** Such a message waits for the epoch's first checkpoint, and up to 1 s for the next view. If the registry stops or becomes unreachable
+before that checkpoint, the member sends nothing for the whole epoch (58 s on nine real relays), until all phones use that root.
 
 **Test.** `member_that_the_epoch_root_lacks_takes_no_root_into_the_next_epoch` failed without the fix. The known issue's test expected a
 second root while the registry stayed cut off, so this one ends the cut or waits an epoch. The case did not run on real processes.
