@@ -11,3 +11,6 @@
 **Unchanged.** Bidirectional controls, including the right-to-left mark, are escaped on purpose, because they can reorder a line's time and state.
 
 **Test:** `vowel_sign_that_takes_a_cell_in_the_terminal_has_one_in_the_frame`.
+
+**A sign stayed in the emptied input box,** as a model-run test in tmux found. Only the padding of a wide grapheme differed from a blank, so the next
+frame skipped the cell before it. Every covered cell is now marked. Test: `blank_frame_erases_every_cell_of_a_padded_grapheme`.

@@ -67,7 +67,21 @@ pub fn merge_padding(buffer: &mut Buffer) {
             // The sequence first erases the cells, for a terminal that uses fewer.
             cell.set_symbol(&format!("\x1b[{width}X{}", cell.symbol())).diff_option =
                 CellDiffOption::ForcedWidth(width);
+            following[..usize::from(width.get()) - 1].iter_mut().for_each(|cell| cell.modifier = Modifier::HIDDEN);
         }
         cells = following;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blank_frame_erases_every_cell_of_a_padded_grapheme() {
+        let mut buffer = Buffer::with_lines([insert_padding("বাং")]);
+        merge_padding(&mut buffer);
+        let blank = Buffer::empty(buffer.area);
+        assert_eq!(Vec::from_iter(buffer.diff(&blank).into_iter().map(|(x, ..)| x)), [0, 1, 2]);
     }
 }
