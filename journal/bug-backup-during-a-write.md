@@ -24,7 +24,8 @@ fails [the checksum](bug-stale-log-changes-backup.md). Test: `copy_that_overlaps
 
 **A suspended client used such a copy unchecked.** A model's reading of that fix found that the check ran only at `open` and `resume`, so a
 `send` after a restore succeeded in a database that `resume` then refused. The store now checks before its first statement after each
-close. An intact copy therefore costs one pass per call until `resume`.
+close. At first that cost one pass per call until `resume`, as a model-run test suspected. The store now remembers the stamp of
+a verified copy: `closed_store_verifies_a_restored_backup_once`.
 Test: `corrupt_copy_that_replaces_a_closed_database_is_neither_read_nor_written`.
 
 **Open: such a copy is not usable,** although the documents of 0.2.0 allowed it. See `known_issue_copy_that_overlaps_a_write_is_usable`.

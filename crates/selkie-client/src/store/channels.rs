@@ -105,11 +105,20 @@ impl Store {
         })
     }
 
+    /// Commits a write that changes only the [lineage](super::lineage), so that the log of a following
+    /// [`Self::remove_channel`] continues no earlier backup. Call it outside a transaction.
+    pub(crate) fn prepare_removal(&self, name: &str) -> Result<()> {
+        self.execute("UPDATE channels SET name = name WHERE name = ?", [name]).map(drop)
+    }
+
     /// Deletes a channel with its received, sent and queued messages. [`Self::erase_deleted`] must follow.
     pub(crate) fn remove_channel(&self, name: &str) -> Result<()> {
         self.run_transaction(|| {
             let channel = self.find_channel(name)?;
-            self.execute("DELETE FROM outbox WHERE channel_secret = ?", [channel.invite.expose_secret()])?;
+            self.delete_in_batches("outbox WHERE channel_secret = ?", [channel.invite.expose_secret()])?;
+            for table in ["inbox", "pruned_digests", "known_ids"] {
+                self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [channel.id.0])?;
+            }
             self.execute("DELETE FROM channels WHERE id = ?", [channel.id.0])?;
             // The value differs for each removal, so that an erasure that began earlier does not clear it.
             self.execute("UPDATE device SET needs_vacuum = random() | 1", []).map(drop)

@@ -6,7 +6,9 @@
 
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Error, ErrorCode, Result, ffi};
+use rusqlite::{Connection, Error, ErrorCode, MAIN_DB, Result, ffi};
+
+use super::lineage;
 
 /// The `application_id` of a file that has version 1 of the checksum.
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"SLK1");
@@ -26,8 +28,13 @@ pub fn register_function(connection: &Connection) -> Result<()> {
     })
 }
 
-/// Runs `body` in the open write transaction, and updates the checksum with its changes.
-pub fn track_changes<T>(connection: &Connection, body: impl FnOnce() -> crate::Result<T>) -> crate::Result<T> {
+/// Runs `body` in the open write transaction, and updates the checksum with its changes. `flushed_id` is for
+/// [`lineage::renew_id`].
+pub fn track_changes<T>(
+    connection: &Connection,
+    flushed_id: Option<i64>,
+    body: impl FnOnce() -> crate::Result<T>,
+) -> crate::Result<T> {
     let change_count = connection.total_changes();
     install_triggers(connection)?;
     let value = body()?;
@@ -37,6 +44,7 @@ pub fn track_changes<T>(connection: &Connection, body: impl FnOnce() -> crate::R
         connection.execute("UPDATE checksum SET value = ?, unhashed_count = 0", [checksum])?;
     }
     if connection.total_changes() != change_count {
+        lineage::renew_id(connection, flushed_id)?;
         // With the first page in it, the log also demands a checksum of a file that has none.
         connection.pragma_update(None, "application_id", APPLICATION_ID)?;
     }
@@ -51,6 +59,7 @@ fn install_triggers(connection: &Connection) -> Result<()> {
         return Ok(());
     }
     connection.execute_batch(CREATE_TABLE)?;
+    connection.execute_batch(lineage::CREATE_TABLE)?;
     let layout = query_layout(connection)?;
     for (table, columns) in &layout {
         for (event, rows) in [("insert", &["new"][..]), ("update", &["old", "new"]), ("delete", &["old"])] {
@@ -73,7 +82,12 @@ fn install_triggers(connection: &Connection) -> Result<()> {
 
 /// Reads the whole database, and fails if its structure or its checksum is wrong.
 pub fn verify_database(connection: &Connection) -> Result<()> {
-    let Some(defect) = find_defect(connection)? else { return Ok(()) };
+    reject_defect(find_defect(connection)?)
+}
+
+/// Turns a result of [`find_defect`] into an error.
+pub fn reject_defect(defect: Option<String>) -> Result<()> {
+    let Some(defect) = defect else { return Ok(()) };
     let detail =
         format!("the file is corrupt ({defect}); it may have been copied during a write, so restore another backup");
     Err(Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(detail)))
@@ -90,11 +104,36 @@ pub fn find_defect(connection: &Connection) -> Result<Option<String>> {
         }
         Ok(has_wrong_checksum(connection)?.then(|| "its rows do not match its checksum".into()))
     };
-    run_checks().or_else(|error| match error.sqlite_error_code() {
+    let defect = run_checks().or_else(|error| match error.sqlite_error_code() {
         // The first two result from a missing table, row or column.
-        None | Some(ErrorCode::Unknown | ErrorCode::DatabaseCorrupt) => Ok(Some(error.to_string())),
+        None | Some(ErrorCode::Unknown | ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
+            Ok(Some(error.to_string()))
+        }
         Some(_) => Err(error),
-    })
+    })?;
+    defect.map(|defect| check_io_errors(connection).map(|()| defect)).transpose()
+}
+
+/// Fails if a system call on the connection's file or log has failed. SQLite reports `EIO` as `SQLITE_CORRUPT`, and any read
+/// error as a line of `integrity_check`, but keeps the `errno` with the file.
+#[expect(unsafe_code, reason = "rusqlite has no wrapper for sqlite3_file_control")]
+fn check_io_errors(connection: &Connection) -> Result<()> {
+    for opcode in [ffi::SQLITE_FCNTL_FILE_POINTER, ffi::SQLITE_FCNTL_JOURNAL_POINTER] {
+        let (mut file, mut errno) = (std::ptr::null_mut::<ffi::sqlite3_file>(), 0 as std::ffi::c_int);
+        // SAFETY: The handle and its files live while `connection` is borrowed, and each opcode gets the type that it
+        // writes. A file that is not open has no methods.
+        unsafe {
+            ffi::sqlite3_file_control(connection.handle(), MAIN_DB.as_ptr(), opcode, (&raw mut file).cast());
+            if let Some(control_file) = file.as_ref().and_then(|file| file.pMethods.as_ref()?.xFileControl) {
+                control_file(file, ffi::SQLITE_FCNTL_LAST_ERRNO, (&raw mut errno).cast());
+            }
+        }
+        if errno != 0 {
+            let detail = format!("cannot read the database: {}", std::io::Error::from_raw_os_error(errno));
+            return Err(Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_IOERR_READ), Some(detail)));
+        }
+    }
+    Ok(())
 }
 
 fn has_wrong_checksum(connection: &Connection) -> Result<bool> {

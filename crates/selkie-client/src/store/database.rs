@@ -1,6 +1,7 @@
 //! The SQLite connection, which can be closed between calls, and the checkpoints of its write-ahead log.
 
 use std::cell::{Cell, OnceCell};
+use std::ffi::CStr;
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -13,7 +14,7 @@ use rusqlite::{Connection, ErrorCode, MAIN_DB, OpenFlags, Transaction, Transacti
 use rustix::fs::{AtFlags, statat, statfs, statvfs};
 use rustix::io::Errno;
 
-use super::{OWNER_ONLY, checksum, recovery};
+use super::{OWNER_ONLY, checksum, lineage, recovery, vacuum};
 use crate::tracked_path::TrackedPath;
 use crate::{Error, Result};
 
@@ -96,13 +97,14 @@ impl Database {
         }
         let path = &self.path.as_ref().expect("a database in memory is never closed").resolve_path();
         recovery::recover_database(path)?;
-        let connection = match self.check_space(0).and_then(|()| open_connection(path, "NORMAL", BUSY_TIMEOUT)) {
+        let connection = match self.check_space(0).and_then(|()| open_connection(path, c"unix", "NORMAL", BUSY_TIMEOUT))
+        {
             // Exclusive mode needs no `-shm` file. Two processes that both waited for that mode's lock would deadlock.
             Err(rusqlite::Error::SqliteFailure(code, _))
                 if matches!(code.extended_code.get(), ffi::SQLITE_IOERR_SHMSIZE | ffi::SQLITE_FULL) =>
             {
                 let detail = "cannot extend the -shm file; the disk may be full";
-                open_connection(path, "EXCLUSIVE", Duration::ZERO)
+                open_connection(path, c"unix", "EXCLUSIVE", Duration::ZERO)
                     .inspect(|_| self.is_exclusive.set(true))
                     .map_err(|_| rusqlite::Error::SqliteFailure(code, Some(detail.into())))?
             }
@@ -169,7 +171,16 @@ impl Database {
     /// Rewrites the database without its free pages.
     pub fn run_vacuum(&self) -> Result<()> {
         self.check_space(query_size(self.connect()?)?)?;
-        self.execute_batch("VACUUM")
+        self.check_path()?;
+        match self.path.as_ref().map(TrackedPath::resolve_path) {
+            Some(path) if path.exists() && !self.is_exclusive() => {
+                let connection = open_connection(&path, vacuum::register_vfs(), "NORMAL", BUSY_TIMEOUT)?;
+                let suffix = format!("-vacuum-{:016x}", rand::random::<u64>());
+                Ok(vacuum::run_vacuum(connection, &append_suffix(&path, &suffix))?)
+            }
+            // No second connection is possible, so the copy is in memory.
+            _ => self.execute_batch("VACUUM"),
+        }
     }
 
     /// Fails if a copy-on-write file system lacks the space to write `size_bytes` to the log and then to the file. Even an
@@ -196,11 +207,12 @@ impl Database {
         if !connection.is_autocommit() {
             return body();
         }
+        let flushed_id = if self.path.is_some() { self.query_flushed_id()? } else { None };
         let transaction = begin_transaction(connection)?;
         self.check_path()?;
         let Some(path) = &self.path else { return body().and_then(|value| Ok(transaction.commit().map(|()| value)?)) };
         let (committed_bytes, change_count) = (query_size(connection)?, connection.total_changes());
-        let value = checksum::track_changes(connection, body)?;
+        let value = checksum::track_changes(connection, flushed_id, body)?;
         let new_bytes = query_size(connection)?;
         if connection.total_changes() != change_count {
             self.check_space(new_bytes.saturating_sub(committed_bytes))?;
@@ -213,6 +225,12 @@ impl Database {
         transaction.commit()?;
         self.flush_log();
         Ok(value)
+    }
+
+    /// Returns the current [`lineage`] id, unless the file lacks a commit of the log.
+    fn query_flushed_id(&self) -> Result<Option<i64>> {
+        let (id, _) = lineage::query_ids(self.connect()?)?;
+        Ok(self.run_checkpoint("PRAGMA main.wal_checkpoint(NOOP)", Duration::ZERO)?.map(|_| id))
     }
 
     /// Copies the committed pages into the database file, so that this file alone is complete. A failure loses nothing.
@@ -259,8 +277,14 @@ impl Database {
     }
 }
 
-fn open_connection(path: &Path, locking_mode: &str, busy_timeout: Duration) -> rusqlite::Result<Connection> {
-    let connection = Connection::open_with_flags(path, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
+fn open_connection(
+    path: &Path,
+    vfs: &CStr,
+    locking_mode: &str,
+    busy_timeout: Duration,
+) -> rusqlite::Result<Connection> {
+    let connection =
+        Connection::open_with_flags_and_vfs(path, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE, vfs)?;
     connection.busy_timeout(busy_timeout)?;
     connection.pragma_update(None, "locking_mode", locking_mode)?;
     keep_log_files(&connection)?;
@@ -419,14 +443,19 @@ mod tests {
 
     #[test]
     #[cfg(target_os = "linux")]
-    fn vacuum_opens_no_temporary_file() {
+    fn vacuum_opens_no_temporary_file_outside_the_home() {
         let home = tempdir().unwrap();
         for database in [Database::open(&home.path().join("db")).unwrap(), Database::open_in_memory().unwrap()] {
             database.execute_batch("CREATE TABLE a AS SELECT zeroblob(30000000)").unwrap();
             let has_temporary_file = || {
-                let mut files =
-                    fs::read_dir("/proc/self/fd").unwrap().flatten().flat_map(|entry| entry.path().metadata());
-                files.any(|file| file.nlink() == 0 && file.len() > 10_000_000)
+                fs::read_dir("/proc/self/fd").unwrap().flatten().any(|entry| {
+                    // The other tests' homes have such files too.
+                    let is_in_home = |path: PathBuf| path.with_file_name("db-wal").exists();
+                    let is_outside = || entry.path().read_link().is_ok_and(|path| !is_in_home(path));
+                    let is_large =
+                        || entry.path().metadata().is_ok_and(|file| file.nlink() == 0 && file.len() > 10_000_000);
+                    is_large() && is_outside() && is_large()
+                })
             };
             let vacuum = std::thread::spawn(move || database.run_vacuum());
             while !vacuum.is_finished() {

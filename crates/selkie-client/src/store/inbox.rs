@@ -163,10 +163,10 @@ impl Store {
                 "INSERT OR IGNORE INTO pruned_digests (channel_id, digest) SELECT channel_id, digest FROM {PRUNABLE_INBOX}"
             );
             self.execute(&sql, [cutoff_time.0])?;
-            self.execute(&format!("DELETE FROM {PRUNABLE_INBOX}"), [cutoff_time.0])?;
+            self.delete_in_batches(PRUNABLE_INBOX, [cutoff_time.0])?;
             let sql = "DELETE FROM pruned_digests WHERE sequence <= (SELECT max(sequence) FROM pruned_digests) - ?";
             self.execute(sql, [MAX_PRUNED_DIGESTS])?;
-            self.execute(&format!("DELETE FROM {PRUNABLE_OUTBOX}"), [cutoff_time.0, cutoff_time.epoch().0])?;
+            self.delete_in_batches(PRUNABLE_OUTBOX, [cutoff_time.0, cutoff_time.epoch().0])?;
             self.execute("DELETE FROM admissions WHERE hour + 1 < ?", [signed_time.hour()])?;
             self.prune_bindings(signed_time.open_epochs().start().previous())
         })

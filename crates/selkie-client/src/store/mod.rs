@@ -13,9 +13,12 @@ mod history;
 mod inbox;
 #[cfg(test)]
 mod inbox_tests;
+mod lineage;
 mod member;
 mod outbox;
 mod recovery;
+#[cfg(all(test, target_os = "linux"))]
+mod recovery_tests;
 mod registry;
 #[cfg(test)]
 mod rollback_tests;
@@ -25,8 +28,9 @@ mod stamp;
 mod tests;
 #[cfg(test)]
 mod upgrade_tests;
+mod vacuum;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::path::Path;
 
 use rusqlite::{Connection, OptionalExtension, Params, Row};
@@ -61,6 +65,8 @@ const MIGRATIONS: [&str; 5] = [
 const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
 /// The first version that has `counter_name`.
 const COUNTER_SCHEMA_VERSION: u32 = 5;
+/// SQLite keeps the former content of each page that one statement changes in memory.
+const DELETE_BATCH_ROWS: usize = 500;
 /// The permissions of every file that the library creates.
 pub(crate) const OWNER_ONLY: u32 = 0o600;
 
@@ -72,11 +78,19 @@ pub struct Store {
     network_id: NetworkId,
     /// Set by [`Self::close`], after which a copy can replace the file.
     needs_verification: Cell<bool>,
+    /// The committed stamp of the last copy that [`Self::verify_copy`] has accepted.
+    verified_stamp: RefCell<Option<String>>,
 }
 
 impl Store {
     fn new(connection: Database, stamp: Option<StampFile>, network_id: &NetworkId) -> Result<Self> {
-        let store = Self { connection, stamp, network_id: *network_id, needs_verification: Cell::new(false) };
+        let store = Self {
+            connection,
+            stamp,
+            network_id: *network_id,
+            needs_verification: Cell::new(false),
+            verified_stamp: RefCell::default(),
+        };
         store.initialize().map(|()| store)
     }
 
@@ -152,15 +166,19 @@ impl Store {
         if self.query_value::<u32>("PRAGMA user_version", [])? == SCHEMA_VERSION { Ok(()) } else { self.initialize() }
     }
 
-    /// Fails if the database is a copy, and corrupt. It reads all of a copy, until [`Self::check_copies`] has recorded it.
+    /// Fails if the database is a copy, and corrupt. It reads all of a copy once. [`recovery::recover_database`] verifies
+    /// a later one with the same stamp.
     fn verify_copy(&self) -> Result<()> {
         let Some(stamp) = &self.stamp else { return Ok(()) };
-        if !self.connection.connect()?.column_exists(None, "device", "file_id")?
-            || stamp.is_current(&self.load_stamp()?)?
-        {
+        if !self.connection.connect()?.column_exists(None, "device", "file_id")? {
             return Ok(());
         }
-        Ok(checksum::verify_database(self.connection.connect()?)?)
+        let committed_stamp = self.load_stamp()?;
+        if !stamp.is_current(&committed_stamp)? && self.verified_stamp.borrow().as_ref() != Some(&committed_stamp) {
+            checksum::verify_database(self.connection.connect()?)?;
+            self.verified_stamp.replace(Some(committed_stamp));
+        }
+        Ok(())
     }
 
     /// Of two homes that version 4 has left on one leaf, one was imported or copied. Such a home takes over before it
@@ -259,6 +277,16 @@ impl Store {
     fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize> {
         let execute = || Ok(self.open_connection()?.prepare_cached(sql)?.execute(parameters)?);
         if self.connection.is_file_autocommit()? { self.run_transaction(execute) } else { execute() }
+    }
+
+    /// Deletes `rows`, which has the form `table WHERE condition`, with statements of [`DELETE_BATCH_ROWS`] rows.
+    fn delete_in_batches(&self, rows: &str, parameters: impl Params + Copy) -> Result<()> {
+        let (table, _) = rows.split_once(' ').expect("rows has a condition");
+        let sql = format!("DELETE FROM {table} WHERE rowid IN (SELECT rowid FROM {rows} LIMIT {DELETE_BATCH_ROWS})");
+        self.run_transaction(|| {
+            while self.execute(&sql, parameters)? == DELETE_BATCH_ROWS {}
+            Ok(())
+        })
     }
 
     fn query_value<T: rusqlite::types::FromSql>(&self, sql: &str, parameters: impl Params) -> Result<T> {

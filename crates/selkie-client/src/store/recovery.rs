@@ -1,6 +1,7 @@
 //! Reads a database and its write-ahead log as they were left, which can be after a kill or a restore.
 //!
-//! SQLite applies a log to whatever file lies beside it. The [checksum](super::checksum) shows whether they belong together.
+//! SQLite applies a log to whatever file lies beside it. The [checksum](super::checksum) and the [`lineage`] show whether
+//! they belong together.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind};
@@ -15,9 +16,9 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
-use super::OWNER_ONLY;
-use super::checksum::{find_defect, verify_database};
+use super::checksum::{find_defect, reject_defect};
 use super::database::{CHECKPOINT_RETRY_INTERVAL, append_suffix, retry_while_busy};
+use super::{OWNER_ONLY, lineage};
 use crate::{Error, Result};
 
 /// The longest tick of the clock that Linux uses for file times.
@@ -74,22 +75,29 @@ fn verify_unless_open(path: &Path, log: &File) -> Result<()> {
     }
     let to_error = |error| Error::from_io(&append_suffix(path, "-wal"), error);
     let has_frames = log.metadata().map_err(to_error)?.len() > 0;
-    match verify_database(&connection) {
-        Ok(()) if has_frames => return Ok(()),
-        Ok(()) => {}
-        // The second pass over the log rules out a transient read error.
-        Err(_) if has_frames && is_log_foreign(&connection, path)? => {
-            tracing::warn!(?path, "discarding a write-ahead log of the database that this file has replaced");
+    let defect = find_defect(&connection)?;
+    if has_frames && is_log_foreign(&connection, defect.is_none(), path)? {
+        tracing::warn!(?path, "discarding a write-ahead log of the database that this file has replaced");
+    } else {
+        reject_defect(defect)?;
+        if has_frames {
+            return Ok(());
         }
-        Err(error) => return Err(error.into()),
     }
     // This also makes the log newer than the verified file.
     log.set_len(0).and_then(|()| log.sync_all()).map_err(to_error)
 }
 
-/// Whether the file at `path` is intact by itself, but corrupt in `with_log`.
-fn is_log_foreign(with_log: &Connection, path: &Path) -> rusqlite::Result<bool> {
-    Ok(find_defect(with_log)?.is_some() && find_defect(&open_without_log(path)?)?.is_none())
+/// Whether the file at `path` is intact by itself, and `with_log` is either corrupt or of another lineage. `is_intact`
+/// describes `with_log`. A read error never results in `true`.
+fn is_log_foreign(with_log: &Connection, is_intact: bool, path: &Path) -> rusqlite::Result<bool> {
+    let without_log = open_without_log(path)?;
+    let is_own_log = || if is_intact { lineage::is_continuation(with_log, &without_log) } else { Ok(false) };
+    // An interrupted checkpoint can leave the file's id unreadable. `find_defect` tells that from a read error.
+    if is_own_log().unwrap_or(false) {
+        return Ok(false);
+    }
+    Ok(find_defect(&without_log)?.is_none() && !is_own_log()?)
 }
 
 /// Copies the database at `path` into memory. It needs no write access, and so may get no lock.
@@ -100,23 +108,31 @@ pub fn load_snapshot(path: &Path) -> rusqlite::Result<Connection> {
         // A write in the same tick as the previous one leaves the versions unchanged.
         std::thread::sleep(FILE_TIME_RESOLUTION);
         // SQLite would create the files of a missing log, and needs space for the index of an empty one.
-        let result = match versions {
-            [_, Some((1.., _))] if append_suffix(path, "-shm").exists() => {
-                return copy_with_log(path, "unix", "NORMAL");
-            }
+        let with_log = match versions {
+            [_, Some((1.., _))] if append_suffix(path, "-shm").exists() => match copy_with_log(path, "unix", "NORMAL")?
+            {
+                Some(copy) => return Ok(copy),
+                None => Ok(None),
+            },
             // In exclusive mode SQLite builds a missing index in memory. A read-only file cannot take that mode's lock.
             [_, Some((1.., _))] => copy_with_log(path, "unix-none", "EXCLUSIVE"),
-            _ => copy_into_memory(&open_without_log(path)?),
+            _ => Ok(None),
         };
+        let result = with_log.transpose().unwrap_or_else(|| copy_into_memory(&open_without_log(path)?));
         if read_versions() == versions { result } else { Err(create_busy_error("the database keeps changing")) }
     })
 }
 
-fn copy_with_log(path: &Path, vfs: &str, locking_mode: &str) -> rusqlite::Result<Connection> {
+/// Returns `None` if the log is another file's.
+fn copy_with_log(path: &Path, vfs: &str, locking_mode: &str) -> rusqlite::Result<Option<Connection>> {
     let source = open_without_checkpoint(path, &format!("mode=ro&vfs={vfs}"))?;
     source.pragma_update(None, "locking_mode", locking_mode)?;
+    // The read lock keeps later commits out of the file, whose id `is_log_foreign` compares.
+    source.execute_batch("BEGIN")?;
+    source.query_row("PRAGMA user_version", [], |_| Ok(()))?;
     let copy = copy_into_memory(&source)?;
-    if is_log_foreign(&copy, path)? { copy_into_memory(&open_without_log(path)?) } else { Ok(copy) }
+    let is_intact = find_defect(&copy)?.is_none();
+    Ok((!is_log_foreign(&copy, is_intact, path)?).then_some(copy))
 }
 
 fn copy_into_memory(source: &Connection) -> rusqlite::Result<Connection> {
