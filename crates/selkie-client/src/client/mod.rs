@@ -436,7 +436,6 @@ impl Client {
 
     /// Writes the keys, channels and messages to the file `path`, which must be outside any home. All processes may use
     /// the home meanwhile, and this client's other calls wait. It replaces an existing file only once the copy is complete.
-    /// While a message is pending it also writes to the home, and fails if that write does.
     pub fn write_backup(&self, path: &Path) -> Result<()> {
         home::write_backup(self.shared.lock_state().core.store(), path)
     }

@@ -7,6 +7,7 @@ use rusqlite::{Connection, Row};
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
 use zeroize::Zeroizing;
 
+use super::stamp::StampFile;
 use super::{CacheKey, Delivery, Store};
 use crate::identity::derive_uid;
 use crate::{Error, Invite, MessageUid, Result, SendState};
@@ -120,10 +121,11 @@ impl Store {
     pub(crate) fn record_backup(&self) -> Result<()> {
         let sql = "SELECT max(sequence) FROM outbox WHERE is_pending";
         let Some(sequence) = self.query_value::<Option<i64>>(sql, [])? else { return Ok(()) };
-        self.run_transaction(|| {
+        let result = self.run_transaction(|| {
             self.mark_pending_as_attempted()?;
             if self.is_in_backup(sequence)? { Ok(()) } else { self.save_cached(CacheKey::BackupSequence, &sequence) }
-        })
+        });
+        result.or_else(|error| self.stamp.as_ref().ok_or(error)?.raise_backup_sequence(sequence))
     }
 
     /// Returns whether it has rejected the message.
@@ -139,7 +141,13 @@ impl Store {
     }
 
     fn is_in_backup(&self, sequence: i64) -> Result<bool> {
-        Ok(Some(sequence) <= self.load_cached(CacheKey::BackupSequence)?)
+        Ok(sequence <= self.load_backup_sequence()?)
+    }
+
+    /// Returns the highest sequence number that was pending in a backup, or 0.
+    fn load_backup_sequence(&self) -> Result<i64> {
+        let marked_sequence = self.stamp.as_ref().map(StampFile::read_backup_sequence).transpose()?;
+        Ok(marked_sequence.max(self.load_cached(CacheKey::BackupSequence)?).unwrap_or(0))
     }
 
     /// Rejects each pending message of the backup at `path` that was rejected here between its copy and [`Self::record_backup`].
@@ -157,7 +165,11 @@ impl Store {
     pub(crate) fn abandon_pending(&self, rejection: &Rejection, can_return: bool) -> Result<usize> {
         let sql = "UPDATE outbox SET is_pending = FALSE, epoch = NULL, rejection_code = iif(epoch IS NULL, ?, NULL),
                    rejection_detail = iif(epoch IS NULL, ?, NULL), is_held = ? AND epoch IS NOT NULL WHERE is_pending";
-        self.execute(sql, (rejection.code as i32, &rejection.detail, can_return))
+        self.run_transaction(|| {
+            let mark_sql = "UPDATE outbox SET epoch = 0 WHERE is_pending AND epoch IS NULL AND sequence <= ?";
+            self.execute(mark_sql, [self.load_backup_sequence()?])?;
+            self.execute(sql, (rejection.code as i32, &rejection.detail, can_return))
+        })
     }
 
     pub(crate) fn count_held_messages(&self) -> Result<u64> {

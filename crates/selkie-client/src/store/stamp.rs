@@ -9,6 +9,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use rustix::fs::{FlockOperation, flock};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::OWNER_ONLY;
@@ -78,6 +79,32 @@ impl StampFile {
         if OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path).is_err() {
             counter.write_count(1);
         }
+    }
+
+    /// Records that a backup has the messages up to `sequence`. It is the length of a sparse file, which needs no block.
+    pub fn raise_backup_sequence(&self, sequence: i64) -> Result<()> {
+        let path = self.locate_backup_marker();
+        let file = OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(&path);
+        let result = file.and_then(|file| {
+            flock(&file, FlockOperation::LockExclusive)?;
+            file.set_len(file.metadata()?.len().max(sequence.cast_unsigned()))?;
+            file.sync_all()
+        });
+        result.map_err(|error| Error::from_io(&path, error))
+    }
+
+    /// Returns the highest argument of [`Self::raise_backup_sequence`], or 0.
+    pub fn read_backup_sequence(&self) -> Result<i64> {
+        let path = self.locate_backup_marker();
+        match path.metadata() {
+            Ok(metadata) => Ok(metadata.len().cast_signed()),
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(0),
+            Err(error) => Err(Error::from_io(&path, error)),
+        }
+    }
+
+    fn locate_backup_marker(&self) -> PathBuf {
+        self.resolve_path().with_added_extension("sequence-v1")
     }
 
     /// A marker names both stamps, so it is void once either has changed.

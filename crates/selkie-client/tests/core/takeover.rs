@@ -254,29 +254,29 @@ fn quota_of_a_cut_off_phone_stays_halved_until_the_heal() {
     assert_eq!(world.core.get_quota(world.time).unwrap().limit, 20);
 }
 
-#[test]
-fn message_that_a_backup_can_send_is_not_rejected_at_its_first_refusal() {
+/// Returns the state of a message that is refused for good just after another process has written a backup.
+fn refuse_after_backup(is_disk_full: bool) -> SendState {
     let (mut world, backup) = (World::connect(9, 4), tempfile::tempdir().unwrap());
     world.relays.default_verdict = crate::relays::Verdict::Refuse(RejectionCode::BadProof);
     let id = world.send("refused");
     while world.relays.publishes.is_empty() {
         world.run_for(Duration::from_millis(10));
     }
+    if is_disk_full {
+        world.execute_sql("CREATE TRIGGER fail_write BEFORE INSERT ON cache BEGIN SELECT RAISE(ABORT, 'full'); END");
+    }
     world.use_second_client(|client| client.write_backup(&backup.path().join("client.sqlite")).unwrap());
+    world.execute_sql("DROP TRIGGER IF EXISTS fail_write");
     world.run_for(Duration::from_secs(5));
-    assert_eq!(world.core.get_send_state(id).unwrap(), SendState::Pending);
+    world.core.get_send_state(id).unwrap()
 }
 
 #[test]
-fn backup_fails_only_if_the_home_cannot_mark_a_pending_message() {
-    for has_pending_message in [false, true] {
-        let (mut world, backup) = (World::connect(9, 4), tempfile::tempdir().unwrap());
-        let backup_path = backup.path().join("client.sqlite");
-        if has_pending_message {
-            world.send("pending");
-        }
-        world.execute_sql("CREATE TRIGGER fail_write BEFORE INSERT ON cache BEGIN SELECT RAISE(ABORT, 'full'); END");
-        world.use_second_client(|client| assert_eq!(client.write_backup(&backup_path).is_err(), has_pending_message));
-        assert_eq!(backup_path.exists(), !has_pending_message);
-    }
+fn message_that_a_backup_can_send_is_not_rejected_at_its_first_refusal() {
+    assert_eq!(refuse_after_backup(false), SendState::Pending);
+}
+
+#[test]
+fn message_is_not_rejected_after_a_backup_of_a_home_on_a_full_disk() {
+    assert_eq!(refuse_after_backup(true), SendState::Pending);
 }
