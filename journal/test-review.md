@@ -192,3 +192,6 @@ A model that wrote none of them read them, both as one diff and commit by commit
 
 **Added.** Ten open cases had no expected failure, and nine of them no README line: an overwritten open database, a disk that fills during a checkpoint, a backup's
 mark on a full disk, a kill during a binding, a reopened epoch, an undone refund, an unreachable issuer, a reverted handover, a successor's intermittent disk and a channel's cap.
+
+The changes up to `f5c0354` were read, but not run. The wiped validators must now report the other digest instead of refusing, which is stricter. A partition
+costs exactly four replacements of a fanout instead of none, [by design](bug-fanout-without-stores.md). The rest are as strict.
