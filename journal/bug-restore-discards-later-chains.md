@@ -40,3 +40,15 @@ the replica that answers can be the holder, or learn of the block later. Both te
 
 With one of nine relays down, two relays that were wiped together still had two epochs to repair after 150 s. `--check` counts such epochs by
 design, since the absent relay can have the last copy of a message. It passed 53 s after that relay's return, and no message was missing.
+
+## Repeated restores outranked the later chain
+
+**Found by** a model-run test of this fix. After two blocked restores from a lagging relay, `network restore` refused the later chain as too low,
+and named the one that lacked a registration.
+
+**Cause.** The command compared heights, and each restore adds one.
+
+**Fix.** It compares times if either head is a conditional restore, and a relay confirms only a head of the same time. `Statistics` has both
+facts, since a relay on a revoked chain serves no view that the command accepts. The second restore from the lagging relay now names the holder.
+
+**Test.** `later_chain_outranks_the_greater_height_of_repeated_restores` failed without the fix. On eight real relays the member was kept.

@@ -99,6 +99,12 @@ impl Deployment {
         assert!(!replicas.any(|relay| relay["replica"] == "running" || relay["replica"] == "leader"), "{status}");
     }
 
+    async fn wait_until_listening(&self, name: &str) {
+        let config = selkie_relay::Config::load(&self.workspace.join(name).join("relay.toml")).unwrap();
+        poll_until(async || tokio::net::TcpStream::connect(config.metrics_address).await.ok()).await;
+        fetch_path(&self.workspace, name, "/metrics").await;
+    }
+
     fn start_relays(&mut self, names: &[&'static str]) {
         self.relays.extend(names.iter().map(|&name| (name, start_relay(&self.workspace, name))));
     }
@@ -316,6 +322,31 @@ async fn relay_with_a_later_chain_blocks_a_restore_until_one_continues_that_chai
 #[tokio::test]
 async fn replica_with_a_later_chain_blocks_a_restore_until_one_continues_that_chain() {
     expect_blocked_restore("e").await;
+}
+
+#[tokio::test]
+async fn later_chain_outranks_the_greater_height_of_repeated_restores() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::restore_stale_chain(&mut ports, "").await;
+    deployment.repeat_installation(&["f"], false);
+    let format_command = |name| format!("{RESTORE} --backup backup --chain {name}/data {REPLICAS}");
+    for _ in 0..4 {
+        deployment.wait_until_listening("f").await;
+        deployment.stop_relays(&["f"]).await;
+        deployment.workspace.run(&format!("{} --allow-unconfirmed-chain", format_command("f"))).await;
+        deployment.install_files(&["f"]);
+    }
+    deployment.start_relays(&["g"]);
+    for name in ["f", "g"] {
+        deployment.wait_until_listening(name).await;
+    }
+    let output = deployment.workspace.run_with_input(format_command("f").split(' '), b"").await;
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error.contains("relay g holds height"), "{error}");
+    deployment.workspace.run(&format_command("g")).await;
+    deployment.install_files(&REPLICA_NAMES);
+    deployment.wait_for_member_count(0).await;
+    wait_for_relays(&deployment.workspace, 8, |relay| relay["conflict_height"].is_null()).await;
 }
 
 /// Of the relays that start after a restore from a stale chain, only `holder_name` has the later checkpoints.

@@ -136,7 +136,7 @@ impl Proxy {
             _ if connection.requests.contains_key(&request_id) => return self.close_connection(context, id),
             Some(client_frame::Body::GetView(request)) => self.send_view(context, chain, id, request_id, &request),
             Some(client_frame::Body::GetStatistics(_)) => {
-                let statistics = self.totals.build_statistics(context);
+                let statistics = self.totals.build_statistics(context, chain);
                 return connection.send_frame(context, request_id, proxy_frame::Body::Statistics(statistics));
             }
             Some(client_frame::Body::Admit(admit)) => self.start_admission(context, chain, id, request_id, &admit),

@@ -1,8 +1,9 @@
 //! The totals that a relay shows to anyone. They change once per epoch, so polling reveals no message's time.
 
-use selkie_protocol::{Epoch, wire};
+use selkie_protocol::{Checkpoint, Epoch, wire};
 
 use crate::Counters;
+use crate::chain::Chain;
 use crate::context::Context;
 use crate::store::find_limited_class;
 
@@ -27,7 +28,8 @@ impl EpochTotals {
         }
     }
 
-    pub(super) fn build_statistics(&self, context: &Context) -> wire::Statistics {
+    pub(super) fn build_statistics(&self, context: &Context, chain: &Chain) -> wire::Statistics {
+        let head = chain.get_signed_head().and_then(|signed| Checkpoint::decode(&signed.checkpoint).ok());
         let (heartbeat, Self { previous, current, .. }) = (&context.peers.own_heartbeat, self);
         let rejections = current.rejections.iter().map(|(&code, total)| wire::RejectionCount {
             code: code.into(),
@@ -37,6 +39,8 @@ impl EpochTotals {
             version: env!("CARGO_PKG_VERSION").into(),
             is_ready: context.is_ready(),
             chain_height: heartbeat.chain_height,
+            chain_time_ms: head.as_ref().map(|head| head.time.0),
+            is_at_conditional_restore: head.is_some_and(|head| head.restore_kind == wire::RestoreKind::Conditional),
             repair_backlog_epochs: context.repair_backlog_epochs.saturating_sub(context.blocked_epochs),
             may_lack_chain_head: context.may_lack_chain_head,
             custody: Some(context.custody.clone()),

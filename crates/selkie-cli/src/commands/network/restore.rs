@@ -8,6 +8,7 @@ use data_encoding::HEXLOWER;
 use fs_err::File;
 use futures_util::future::join_all;
 use selkie_client::{Environment, Session};
+use selkie_protocol::wire::{RestoreKind, Statistics};
 use selkie_protocol::{Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection};
 use selkie_registry::{PublishedChain, RestoreOrder, Restored};
 use selkie_relay::read_key_file;
@@ -82,7 +83,7 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let (input_storage, output_storage) =
         (Storage::open(input_directory.path())?, Storage::open(staging_directory.path())?);
     let (chain, restored) = selkie_relay::restore_registry(&order, &input_storage, output_storage).await?;
-    let relay_count = check_head(&environment, &chain, arguments.allow_unconfirmed_chain).await?;
+    let relay_count = check_head(&environment, &chain, arguments).await?;
     ensure!(
         arguments.allow_incomplete_chain || !has_later_checkpoint(&arguments.backup, parent_directory, &chain)?,
         "--chain ends at height {}, but the chain in --backup continues it: pass that directory as --chain",
@@ -184,28 +185,45 @@ fn has_later_checkpoint(backup_directory: &Path, parent_directory: &Path, chain:
 /// Fails if a relay holds or may hold a later checkpoint, which the restore would discard. Returns how many relays
 /// confirm the height of `chain`. A relay without network time sends no signed checkpoint, so
 /// `allow_unconfirmed_chain` overrides its claim.
-async fn check_head(environment: &Environment, chain: &PublishedChain, allow_unconfirmed_chain: bool) -> Result<usize> {
+async fn check_head(environment: &Environment, chain: &PublishedChain, arguments: &Arguments) -> Result<usize> {
+    let allow_unconfirmed_chain = arguments.allow_unconfirmed_chain;
+    let may_be_blocked = chain.head.restore_kind == RestoreKind::Conditional && !arguments.discard_later_checkpoints;
+    // Each blocked restore adds one to the height, but only 1 ms to the time.
+    let is_ahead = |statistics: &Statistics| {
+        let is_later = statistics.chain_time_ms > Some(chain.head.time.0);
+        match statistics.chain_height > chain.head.height {
+            true => is_later || !statistics.is_at_conditional_restore,
+            false => is_later && may_be_blocked,
+        }
+    };
     let queries = chain.directory.relays().map(async |relay| {
         // The statistics go first, so the view includes each backup that they report as read.
         let statistics = apply_timeout(CONNECT_TIMEOUT, Session::fetch_relay_statistics(environment, relay)).await;
-        let statistics = statistics.ok()?.ok()?;
-        let (height, is_signed) =
-            match apply_timeout(CONNECT_TIMEOUT, Session::connect(environment, relay.clone())).await {
-                Ok(Ok(session)) => (session.get_view().checkpoint.height, true),
-                _ => (statistics.chain_height, false),
-            };
-        Some((height, is_signed, &relay.name, statistics.may_lack_chain_head))
+        let mut statistics = statistics.ok()?.ok()?;
+        let session = apply_timeout(CONNECT_TIMEOUT, Session::connect(environment, relay.clone())).await;
+        let signed_head = session.ok().and_then(Result::ok).map(|session| session.get_view().checkpoint);
+        if let Some(head) = &signed_head {
+            (statistics.chain_height, statistics.chain_time_ms) = (head.height, Some(head.time.0));
+            statistics.is_at_conditional_restore = head.restore_kind == RestoreKind::Conditional;
+        }
+        Some((statistics, signed_head.is_some(), &relay.name))
     });
     let mut answers: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
-    let highest = answers.iter().filter(|(_, is_signed, ..)| *is_signed || !allow_unconfirmed_chain).max();
-    if let Some((height, is_signed, name, _)) = highest.filter(|(height, ..)| *height > chain.head.height) {
+    let latest = (answers.iter())
+        .filter(|(statistics, is_signed, _)| (*is_signed || !allow_unconfirmed_chain) && is_ahead(statistics))
+        .max_by_key(|(statistics, is_signed, name)| {
+            (statistics.chain_time_ms, statistics.chain_height, *is_signed, *name)
+        });
+    if let Some((Statistics { chain_height: height, .. }, is_signed, name)) = latest {
+        let remark = if *height <= chain.head.height { " with later checkpoints" } else { "" };
         let alternative = if *is_signed { "" } else { ", or pass --allow-unconfirmed-chain if that chain is wrong" };
         bail!(
-            "--chain ends at height {}, but relay {name} holds height {height}: copy its chain{alternative}",
+            "--chain ends at height {}, but relay {name} holds height {height}{remark}: copy its chain{alternative}",
             chain.head.height
         )
     }
-    if !allow_unconfirmed_chain && let Some((_, _, name, _)) = answers.iter().find(|(.., may_lack_head)| *may_lack_head)
+    if !allow_unconfirmed_chain
+        && let Some((.., name)) = answers.iter().find(|(statistics, ..)| statistics.may_lack_chain_head)
     {
         bail!(
             "relay {name} cannot read part of its chain, which may go beyond height {}. Restart it once its \
@@ -214,6 +232,10 @@ async fn check_head(environment: &Environment, chain: &PublishedChain, allow_unc
             chain.head.height
         )
     }
-    answers.retain(|&(height, .., may_lack_head)| height == chain.head.height && !may_lack_head);
+    answers.retain(|(statistics, ..)| {
+        statistics.chain_height == chain.head.height
+            && statistics.chain_time_ms.is_none_or(|time_ms| time_ms == chain.head.time.0)
+            && !statistics.may_lack_chain_head
+    });
     Ok(answers.len())
 }
