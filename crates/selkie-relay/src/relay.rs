@@ -438,6 +438,7 @@ impl Relay {
                 if !context.is_clock_checked {
                     context.trigger_timer(Timer::Clock);
                 }
+                self.detect_route_change(peer);
             }
             Body::Fragment(fragment) => log_refused_frame(self.handle_fragment(peer, &fragment)),
             Body::Acknowledgement(acknowledgement) => self.handle_acknowledgement(peer, acknowledgement),

@@ -41,6 +41,8 @@ pub struct Bottlenecks {
     /// Otherwise only a relay's frames to other relays are limited.
     limits_all_packets: bool,
     queues: BTreeMap<(Node, Direction), Queue>,
+    /// Added to each frame between relays, on links without a limit.
+    pub route_delay: Duration,
     /// Of the limited packets.
     pub sent_bytes: usize,
     /// Of a frame between relays.
@@ -60,7 +62,9 @@ impl Bottlenecks {
 
     /// Returns the delay that the queues add to `packet`, which is sent at `now`.
     pub fn queue_packet(&mut self, now: Duration, route: Route, packet: &Packet) -> Duration {
-        let Some(bytes_per_ms) = self.bytes_per_ms else { return Duration::ZERO };
+        let Some(bytes_per_ms) = self.bytes_per_ms else {
+            return if matches!(packet, Packet::Peer(_)) { self.route_delay } else { Duration::ZERO };
+        };
         let byte_count = match packet {
             Packet::Peer(frame) => frame.encoded_len(),
             Packet::Client(frame) if self.limits_all_packets => frame.encoded_len(),

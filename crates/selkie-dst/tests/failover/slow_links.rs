@@ -96,6 +96,22 @@ fn catch_up_at_1_mbit_s_takes_at_most_twice_the_time_of_the_link() {
 }
 
 #[test]
+fn catch_up_stays_fast_after_the_round_trips_rise() {
+    // The seed decides how many links the replay crosses.
+    for seed in 1..=6 {
+        let mut network = Network::start(9, CHANNEL_SIZE, seed);
+        network.payload_lengths = vec![MAX_PAYLOAD_BYTES];
+        network.update_phone(0, ClientCore::suspend);
+        network.start_traffic(1..CHANNEL_SIZE, 4, 5);
+        network.advance_time(15 * SECOND);
+        network.bottlenecks.route_delay = SECOND / 4;
+        network.update_phone(0, ClientCore::resume);
+        // At the minimum window of 6 KiB per round trip, the 1.3 MB would take about 100 s.
+        assert!(wait_for_deliveries(&mut network, 20) <= 40 * SECOND, "seed {seed}");
+    }
+}
+
+#[test]
 fn overload_of_large_messages_drains_and_keeps_the_queues_short() {
     let mut network = start_network(40, [vec![5; 4], vec![MAX_PAYLOAD_BYTES]].concat());
     network.bottlenecks = Bottlenecks::limit_links(1);

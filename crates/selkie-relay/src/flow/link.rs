@@ -89,6 +89,10 @@ impl Link {
         self.last_stalled_sequence = self.last_sequence;
     }
 
+    pub fn reset_clock_offset(&mut self) {
+        self.min_clock_offset = None;
+    }
+
     pub fn get_oldest_queue_time(&self) -> Option<Duration> {
         self.queue.front().map(|frame| frame.queue_time)
     }

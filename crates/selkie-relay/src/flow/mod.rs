@@ -22,7 +22,7 @@ use selkie_transport::FrameLimits;
 use self::link::{Allowance, Link, QueuedFrame};
 use self::notices::Notices;
 pub(crate) use self::notices::{MAX_TRANSFER_TIME, NOTICE_INTERVAL, Subject, decode_notice};
-use self::window::INITIAL_WINDOW_BYTES;
+use self::window::{INITIAL_WINDOW_BYTES, MIN_WINDOW_BYTES};
 
 /// Smaller frames are not worth an acknowledgement. The coordinators' windows bound them.
 pub(crate) const MIN_LARGE_BYTES: usize = 4096;
@@ -161,6 +161,18 @@ impl Flow {
     /// Keeps the bytes now in flight from resizing the window: a pause or a partition says nothing about the link's rate.
     pub fn record_stall(&mut self, peer: RelayId) {
         self.links.entry(peer).and_modify(Link::record_stall);
+    }
+
+    /// Whether frames for `peer` wait for a window that can still shrink.
+    pub fn is_window_limited(&self, peer: RelayId) -> bool {
+        self.links.get(&peer).is_some_and(|link| {
+            link.get_queue_length() > 0 && link.window.get_bytes(self.common_window_bytes) > MIN_WINDOW_BYTES
+        })
+    }
+
+    /// Keeps the slower return path from `peer` from counting both as round trip and as a queue.
+    pub fn handle_route_change(&mut self, peer: RelayId) {
+        self.links.entry(peer).and_modify(Link::reset_clock_offset);
     }
 
     /// Spares the other links a burst of their own to learn what the slow link to `peer` has.

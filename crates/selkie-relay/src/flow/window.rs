@@ -13,7 +13,7 @@ const MAX_LOSS_DELAY: Duration = Duration::from_millis(700);
 /// At 1 Mbit/s this delays no pong beyond its timeout.
 pub const INITIAL_WINDOW_BYTES: usize = 24 << 10;
 /// Eight relays that send to one link of 1 Mbit/s then queue 400 ms there.
-const MIN_WINDOW_BYTES: usize = 6 << 10;
+pub const MIN_WINDOW_BYTES: usize = 6 << 10;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 /// A window grows to at most this multiple of the bytes that were in flight.
 const MAX_HEADROOM: f64 = 4.0;

@@ -7,6 +7,7 @@ mod lateness;
 mod liars;
 mod peer;
 mod ping_round;
+mod route_change;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -148,6 +149,11 @@ impl Peers {
     /// The round trip without queues, once another relay has answered a ping on its present link.
     pub fn get_min_round_trip(&self, relay_id: RelayId) -> Option<Duration> {
         self.linked.get(&relay_id)?.get_min_round_trip()
+    }
+
+    /// See [`Peer::detect_route_change`].
+    pub fn detect_route_change(&mut self, relay_id: RelayId, is_window_limited: bool) -> bool {
+        self.linked.update_peer(relay_id, |peer| peer.detect_route_change(is_window_limited)) == Some(true)
     }
 
     /// How long frames queue on the link to `relay_id`, in both directions together. Zero on a link that keeps up.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use selkie_protocol::{DelayEstimator, Epoch, Rate, RelayId, Timestamp, TokenBucket, wire};
 
+use super::route_change::RouteChangeDetector;
 use crate::clock::{ClockSample, EpochFloor, MAX_DISAGREEMENT_MS};
 use crate::store::{MAX_PRESSURE, find_limited_class};
 
@@ -33,7 +34,7 @@ pub(super) const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
 const SLOW_PONG_DELAY: Duration = Duration::from_millis(200);
 /// A full queue drops packets, and two retransmission timeouts silence a slow link for about twice this long.
 const SLOW_LINK_QUEUE_DELAY: Duration = Duration::from_secs(2);
-/// The shortest round trip rises by 1 ms each second, so that a slower route stops counting as a queue.
+/// The shortest round trip rises by 1 ms each second, so that even an undetected route change stops counting as a queue.
 const ROUND_TRIP_AGING_DIVISOR: u32 = 1000;
 /// Relays that one peer's reports can have probed.
 const REPORT_RATE: Rate = Rate { per_second: 5.0, burst: 1024.0 };
@@ -83,6 +84,7 @@ pub(super) struct Peer {
     min_round_trip: Option<(Duration, Duration)>,
     /// By how much the last two pongs exceeded it, the newer first.
     pong_delays: [Duration; 2],
+    route_change: RouteChangeDetector,
     /// The recent peak of a pong's delay beyond `round_trip`. Declaring a congested peer unreachable ends its streams,
     /// and their retries add to the congestion.
     queue_delay: Duration,
@@ -181,6 +183,9 @@ impl Peer {
         self.pong_delays = [sample - min_round_trip, self.pong_delays[0]];
         if self.pong_delays[0] > SLOW_PONG_DELAY {
             self.request_ping(NEIGHBOR_INTERVAL);
+            self.route_change.record_sample(sample, self.pong_delays[0]);
+        } else {
+            self.route_change = RouteChangeDetector::default();
         }
         let delay = sample.saturating_sub(self.get_round_trip().unwrap_or(sample));
         self.queue_delay = delay.min(MAX_SAMPLE_ROUND_TRIP).max(self.queue_delay / 2);
@@ -209,6 +214,19 @@ impl Peer {
     /// `None` before the first pong.
     pub fn get_min_round_trip(&self) -> Option<Duration> {
         self.min_round_trip.map(|(round_trip, _)| round_trip)
+    }
+
+    /// Raises the shortest round trip to what a new link would measure, if the pongs show a slower route. Returns whether
+    /// it did. Pongs do not count while `is_window_limited`, because a window keeps its own queue constant too.
+    pub fn detect_route_change(&mut self, is_window_limited: bool) -> bool {
+        if is_window_limited {
+            self.route_change = RouteChangeDetector::default();
+        }
+        let Some(round_trip) = self.route_change.get_round_trip() else { return false };
+        let Some((min_round_trip, _)) = &mut self.min_round_trip else { return false };
+        *min_round_trip = round_trip.min(MAX_SAMPLE_ROUND_TRIP).max(*min_round_trip);
+        self.route_change = RouteChangeDetector::default();
+        true
     }
 
     /// Whether either of the last two pongs was slow.

@@ -35,6 +35,13 @@ impl Relay {
         }
     }
 
+    /// Runs after each pong of `peer`.
+    pub(super) fn detect_route_change(&mut self, peer: RelayId) {
+        if self.context.peers.detect_route_change(peer, self.context.flow.is_window_limited(peer)) {
+            self.context.flow.handle_route_change(peer);
+        }
+    }
+
     pub(super) fn handle_delay_notice(&mut self, peer: RelayId, notice: wire::DelayNotice) {
         let queue_delay = Duration::from_millis(notice.queue_delay_ms);
         self.context.flow.notices.record_queue_delay(self.context.uptime, peer, queue_delay);

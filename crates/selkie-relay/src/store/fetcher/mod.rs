@@ -251,6 +251,7 @@ impl Fetcher {
     ) {
         let (uptime, round_trip) = (context.uptime, context.peers.get_round_trip(source_id));
         let Some(source) = self.sources.get_mut(&source_id) else { return };
+        source.window.raise_min_response_time(context.peers.get_min_round_trip(source_id).unwrap_or_default());
         let answered = source.window.finish_request(response.request_id, response.encoded_len(), uptime, round_trip);
         let Some(window::Request { purpose: request, max_bytes, send_time, .. }) = answered else { return };
         self.changed_sources.insert(source_id);

@@ -67,6 +67,11 @@ impl<T> Window<T> {
             .insert(request_id, Request { purpose, max_bytes, send_time, received_bytes: self.received_bytes });
     }
 
+    /// Discards a fastest response time below `min_round_trip`, which dates from a faster route.
+    pub fn raise_min_response_time(&mut self, min_round_trip: Duration) {
+        self.min_response_time = self.min_response_time.max(min_round_trip);
+    }
+
     /// Resizes the window, and returns the answered request. An unknown `request_id` gives `None`.
     pub fn finish_request(
         &mut self,
@@ -94,5 +99,22 @@ impl<T> Window<T> {
     pub fn take_expired(&mut self, end_time: Duration) -> Vec<T> {
         let expired = self.requests.extract_if(.., |_, request| request.send_time < end_time);
         expired.map(|(_, request)| request.purpose).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_grows_after_the_round_trip_rises() {
+        let mut window = Window::default();
+        for round_trip in [10, 500, 500, 500].map(Duration::from_millis) {
+            let max_bytes = window.get_allowance(MAX_PAGE_BYTES, false).unwrap();
+            window.add_request(0, (), max_bytes, Duration::ZERO);
+            window.raise_min_response_time(round_trip);
+            window.finish_request(0, max_bytes, round_trip, round_trip);
+        }
+        assert!(window.can_carry(4 * MIN_PAGE_BYTES));
     }
 }
