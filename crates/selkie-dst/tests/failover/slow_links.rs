@@ -95,18 +95,24 @@ fn catch_up_at_1_mbit_s_takes_at_most_twice_the_time_of_the_link() {
     }
 }
 
+/// Raises the round trips between relays by `rise`, and resumes a phone that lacks 20 large messages.
+/// `seed` decides how many links they cross.
+fn start_catch_up_after_rise(seed: u64, rise: Duration) -> Network {
+    let mut network = Network::start(9, CHANNEL_SIZE, seed);
+    network.payload_lengths = vec![MAX_PAYLOAD_BYTES];
+    network.update_phone(0, ClientCore::suspend);
+    network.start_traffic(1..CHANNEL_SIZE, 4, 5);
+    network.advance_time(15 * SECOND);
+    network.bottlenecks.route_delay = rise / 2;
+    network.update_phone(0, ClientCore::resume);
+    network
+}
+
 #[test]
 fn catch_up_stays_fast_after_the_round_trips_rise() {
-    // The seed decides how many links the replay crosses.
     for seed in 1..=6 {
-        let mut network = Network::start(9, CHANNEL_SIZE, seed);
-        network.payload_lengths = vec![MAX_PAYLOAD_BYTES];
-        network.update_phone(0, ClientCore::suspend);
-        network.start_traffic(1..CHANNEL_SIZE, 4, 5);
-        network.advance_time(15 * SECOND);
-        network.bottlenecks.route_delay = SECOND / 4;
-        network.update_phone(0, ClientCore::resume);
-        // At the minimum window of 6 KiB per round trip, the 1.3 MB would take about 100 s.
+        let mut network = start_catch_up_after_rise(seed, SECOND / 2);
+        // The minimum window of 6 KiB per round trip would need about 100 s.
         assert!(wait_for_deliveries(&mut network, 20) <= 40 * SECOND, "seed {seed}");
     }
 }
@@ -148,4 +154,14 @@ fn overload_of_texts_drains() {
     // At 22 KB each, the nine uplinks need 20 s.
     network.start_traffic(0..200, 200, 5);
     assert!(wait_for_deliveries(&mut network, 1000) <= 50 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "known issue: catch-up")]
+fn known_issue_catch_up_is_slow_after_the_round_trips_rise_above_1_s() {
+    for seed in 1..=6 {
+        let mut network = start_catch_up_after_rise(seed, 14 * SECOND / 10);
+        network.advance_time(120 * SECOND);
+        assert_eq!(network.count_deliveries(), 20 * CHANNEL_SIZE, "known issue: catch-up stalls with seed {seed}");
+    }
 }
