@@ -30,7 +30,7 @@ would delay deliveries within a partition. Nor does it avoid those relays, which
 In three real runs, none of 1,586 deliveries then took over 20 s. `fanout_that_shares_the_broken_links_of_every_proxy_is_replaced` was an expected failure before.
 
 A partition now costs up to four more requests per subscription, and as many wakes of an idle phone: `partition_costs_a_subscription_four_replacements`.
-If its proxies and five fanouts in a row all lack stores, a phone still keeps the fifth.
+If its proxies and five fanouts in a row all lack stores, a phone still keeps the fifth: `known_issue_fifth_fanout_that_lacks_stores_is_kept`.
 
 **Tests.** `fanout_reports_once_that_a_write_quorum_is_unreachable` and `fanout_that_lacks_stores_is_replaced`
 failed without the fix. With all real relays up, no delivery took over 20 s, in four runs.

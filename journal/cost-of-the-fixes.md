@@ -56,3 +56,17 @@ run does not separate the three changes, and it overstates the share of reserved
 | Acceptance p99, ms | 935, 906, 914 | 1,640, 1,660, 1,588 |
 | Catch-up p50, ms | 688, 682, 681 | 712, 701, 708 |
 | Registration p50, ms | 1,340, 1,323, 1,419 | 1,307, 1,335, 1,343 |
+
+## In the steady state
+
+`peak.toml --scale 0.05 --drain-s 20`, with 2 messages per second for 60 s and then the peak for 40 s, so that few phones reserve. The idle minute
+counts toward the cost per message. The runs' overall latencies were not kept, and each worst second fell in that minute.
+
+| Three runs each | `0cb6927` | `32f6165` |
+|---|---|---|
+| Relay CPU time per message, ms | 5.76, 5.42, 5.39 | 6.16, 6.08, 5.89 |
+| KB per message | 29.7, 29.6, 29.7 | 32.3, 32.1, 32.1 |
+| CPU time of the whole run, phones included, s | 562, 538, 537 | 629, 602, 613 |
+| The worst second's delivery p99, ms | 1,560, 1,500, 1,510 | 2,270, 2,267, 2,052 |
+
+No run broke a promise.

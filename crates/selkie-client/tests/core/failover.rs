@@ -226,6 +226,12 @@ fn partition_costs_a_subscription_four_replacements() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the phone keeps the fifth fanout")]
+fn known_issue_fifth_fanout_that_lacks_stores_is_kept() {
+    assert_eq!(count_fanout_replacements(4, 5), 5, "known issue: the phone keeps the fifth fanout");
+}
+
+#[test]
 fn fanout_that_lacks_stores_is_replaced_although_the_newest_view_lacks_them_too() {
     let mut world = World::connect(16, 1);
     let (epoch, proxy) = (world.time.epoch(), world.get_first_proxy());
