@@ -7,6 +7,7 @@ use selkie_protocol::{Epoch, MessageId, RelayId, Tag, is_prefix_complete};
 use selkie_storage::{Disk, DiskFault, MemoryDisk};
 
 use super::phone::{ReadResult, make_read};
+use crate::harness::Model;
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -156,6 +157,34 @@ fn epoch_completes_when_four_of_its_stores_stop_at_their_departure_and_one_retur
     cluster.start_relay(stores[0]);
     cluster.run_for(45 * SECOND);
     cluster.assert_complete(&successors, last_epoch, &[last_id]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an intact epoch is reported as lost, pause_s = 48")]
+fn known_issue_stores_that_resume_from_a_pause_wait_for_leavers_to_link() {
+    for pause_s in [20, 48] {
+        let departures = (0..4).map(|index| (index, END_EPOCH)).collect();
+        let mut cluster = Cluster::start_with(ClusterPlan { departures, ..ClusterPlan::default() });
+        let leavers = cluster.list_stores()[..4].to_vec();
+        let successors = list_successors(&cluster, END_EPOCH.previous());
+        cluster.run_until(END_EPOCH.previous().freeze_time() - 2 * SECOND);
+        leavers.iter().for_each(|&leaver| cluster.kill_relay(leaver));
+        cluster.run_for(8 * SECOND);
+        for (is_paused, duration) in [(true, pause_s * SECOND), (false, SECOND)] {
+            let harness = cluster.get_harness();
+            successors.iter().for_each(|&store| harness.set_paused(harness.find_relay(store).unwrap(), is_paused));
+            cluster.run_for(duration);
+        }
+        let count_lost = |cluster: &Cluster| -> u64 {
+            successors.iter().map(|&store| cluster.get_relay(store).get_custody().unrecoverable_epochs).sum()
+        };
+        let lost_count = count_lost(&cluster);
+        // A paused store accepts no link, so the leavers link 1 s after the pause.
+        leavers.iter().for_each(|&leaver| cluster.start_relay(leaver));
+        cluster.run_for(45 * SECOND);
+        assert_eq!(count_lost(&cluster), 0);
+        assert!(lost_count == 0, "known issue: an intact epoch is reported as lost, pause_s = {pause_s}");
+    }
 }
 
 #[test]
