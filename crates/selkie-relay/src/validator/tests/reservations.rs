@@ -97,6 +97,34 @@ fn validators_that_have_lost_reservations_merge_them_before_they_grant_another()
 }
 
 #[test]
+#[should_panic(expected = "known issue: wiped validators forgot a reservation")]
+fn known_issue_validators_wiped_before_their_peers_receive_a_reservation_forget_it() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    let validators = list_validators(&cluster, &first);
+    let nullifier = first.envelope.ballot().nullifier;
+    let reservation = Some(Reservation { epoch: EPOCH, nullifier, digest: get_digest(&first) }.to_wire());
+    let request = Validation::ReservationRequest(wire::ReservationRequest { request_id: 0, reservation });
+    let deliver_request = |cluster: &mut Cluster, recipients: &[_]| {
+        recipients.iter().for_each(|&to| send_validation(cluster, validators[7], to, request.clone()));
+        cluster.run_for(Duration::from_secs(1));
+        for relay_id in recipients {
+            let files = cluster.disks[relay_id].list_files().unwrap();
+            assert!(files.iter().any(|(name, _)| name.starts_with("reservations")));
+        }
+    };
+    // The two quorums have only validators 3 and 4 in common.
+    deliver_request(&mut cluster, &validators[3..5]);
+    validators[3..5].iter().for_each(|&relay_id| cluster.replace_disk(relay_id, selkie_storage::MemoryDisk::new()));
+    cluster.run_for(Duration::from_secs(3));
+    deliver_request(&mut cluster, &validators[..3]);
+    cluster.set_partition(&validators[..3]);
+    cluster.run_for(Duration::from_secs(2));
+    let digest_count = reserve_all(&mut cluster, &[(&second, 7)])[0].unwrap();
+    assert_eq!(digest_count, 1, "known issue: wiped validators forgot a reservation");
+}
+
+#[test]
 fn wiped_validator_grants_reservations_as_soon_as_it_votes() {
     let mut cluster = Cluster::start();
     let message = make_message(&cluster, EPOCH, 0, b"a");
