@@ -1,9 +1,12 @@
 //! Changed addresses, and IPv6.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
 
 use selkie_protocol::Network;
+use selkie_registry::select_network_file;
 use selkie_relay::RunError;
+use selkie_storage::Storage;
 use selkie_transport::{connect_as_phone, connect_tcp};
 
 use crate::cluster::{Cluster, RELAY_COUNT, RunningRelay};
@@ -32,6 +35,28 @@ async fn replicas_that_stopped_before_their_first_snapshot_accept_a_corrected_ne
     }
     stop_relays(relays);
     stop_relays(cluster.start_relays().await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an edited network file replaces the file of a committed cut")]
+async fn known_issue_edited_network_file_is_selected_before_the_first_checkpoint_is_stored() {
+    let cluster = Cluster::create(Ipv4Addr::new(127, 77, 1, 7));
+    let (original, data_directory) = (&cluster.network.network, &cluster.configs[0].data_directory);
+    let mut relays = cluster.start_relays().await;
+    // The snapshot shows that the log holds a committed cut.
+    relays[0].wait_until(|_| data_directory.join(SNAPSHOT_FILE).exists()).await;
+    stop_relays(relays);
+    remove_data_files(&cluster, SNAPSHOT_FILE);
+
+    let mut file = original.file.clone();
+    file.relays[1].address = "127.77.1.5:7400".into();
+    let (edited, storage) = (Arc::new(Network::new(file).unwrap()), Storage::open(data_directory).unwrap());
+    let relay_id = cluster.network.relay_keys[0].relay_id();
+    let selected = select_network_file(&edited, relay_id, &storage, || None).unwrap().unwrap();
+    assert!(
+        selected.to_toml() == original.to_toml(),
+        "known issue: an edited network file replaces the file of a committed cut"
+    );
 }
 
 fn remove_data_files(cluster: &Cluster, name: &str) {
