@@ -10,6 +10,7 @@ use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
 use crate::flow::{Flow, Subject};
+use crate::pauses::Pauses;
 use crate::peers::{Duty, Lateness, Liars, Peers};
 use crate::task::RoleCompletion;
 use crate::timers::{Timer, Timers};
@@ -67,6 +68,7 @@ pub(crate) struct Context {
     pub has_replica_failed: bool,
     /// Monotonic time, for timeouts.
     pub uptime: Duration,
+    pub pauses: Pauses,
     pub rng: ChaCha12Rng,
     pub peers: Peers,
     pub flow: Flow,
@@ -103,6 +105,7 @@ impl Context {
             may_lack_chain_head: false,
             has_replica_failed: false,
             uptime: now.uptime,
+            pauses: Pauses::default(),
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),
             flow: Flow::new(),
@@ -116,6 +119,11 @@ impl Context {
             liars: Liars::default(),
             lateness: Lateness::default(),
         }
+    }
+
+    /// The uptime without pauses, for a timeout whose expiry is a verdict about a peer.
+    pub fn get_run_time(&self) -> Duration {
+        self.pauses.get_run_time(self.uptime)
     }
 
     pub fn is_ready(&self) -> bool {

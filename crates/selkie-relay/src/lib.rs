@@ -15,6 +15,7 @@ mod group_commit;
 pub mod harness;
 mod key_file;
 mod pacer;
+mod pauses;
 mod peers;
 mod proxy;
 mod relay;

@@ -285,6 +285,7 @@ impl Relay {
 
     fn set_time(&mut self, now: Now) {
         self.local_time = now;
+        self.context.pauses.record_interval(self.context.uptime, now.uptime, self.context.timers.resolution);
         self.context.uptime = now.uptime;
         self.context.now = self.clock.read_time(now);
         self.context.is_clock_checked = self.clock.is_checked();

@@ -263,6 +263,13 @@ impl Cluster {
         self.resume_connections();
     }
 
+    /// Runs for `duration`, in which `relay_ids` handle no event.
+    pub fn pause_relays(&mut self, relay_ids: &[RelayId], duration: Duration) {
+        relay_ids.iter().for_each(|&relay_id| self.harness.set_paused(self.get_index(relay_id), true));
+        self.run_for(duration);
+        relay_ids.iter().for_each(|&relay_id| self.harness.set_paused(self.get_index(relay_id), false));
+    }
+
     /// Sends `body` on the link from `from` to `to`, without showing it to the filter.
     pub fn send_frame(&mut self, from: RelayId, to: RelayId, body: Body) {
         self.harness.send_frame(self.get_index(from), self.get_index(to), wire::PeerFrame { body: Some(body) });

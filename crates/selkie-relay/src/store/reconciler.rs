@@ -34,7 +34,9 @@ const STALL_WARNING_RETRIES: u32 = 6;
 /// An epoch counts as unrecoverable after this many retries. They take about 15 s, in which a running departed relay
 /// has written its index and linked to a restarted store.
 const UNRECOVERABLE_RETRIES: u32 = 4;
-/// Or after this long without progress, because each recovery of a disk restarts the retries.
+/// The retries decide nothing for this long after a pause, in which the store can have lost or refused its links.
+const RELINK_TIME: Duration = Duration::from_secs(15);
+/// It also counts as unrecoverable after this much run time without progress, because disk faults and pauses can recur.
 const UNRECOVERABLE_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The groups of an epoch that no merge of all reachable stores could complete.
@@ -98,7 +100,7 @@ pub(super) struct Reconciler {
     /// The epochs whose incomplete groups are all unrecoverable. Each is retried until it expires.
     pub unrecoverable_epochs: UnrecoverableEpochs,
     pub unindexed_epochs: UnindexedEpochs,
-    /// The uptime since which merges of all custodians have neither completed an epoch nor added to it.
+    /// The run time since which merges of all custodians have neither completed an epoch nor added to it.
     stall_times: BTreeMap<Epoch, Duration>,
     /// The epochs whose last job has merged every holder but this one.
     blocked_epochs: BTreeMap<Epoch, RelayId>,
@@ -382,10 +384,16 @@ impl Reconciler {
         if is_complete || job.has_copied || job.failed_sources.iter().any(|&id| !context.peers.is_reachable(id)) {
             self.stall_times.remove(&epoch);
         }
-        let is_unrecoverable = !(is_complete || has_failed || job.is_outdated)
+        let (is_stalled, run_time) = (!(is_complete || has_failed || job.is_outdated), context.get_run_time());
+        let is_relinking = context.pauses.has_recent_pause(context.uptime, RELINK_TIME);
+        let is_unrecoverable = is_stalled
             && (was_unrecoverable
-                || job.failure_count >= UNRECOVERABLE_RETRIES
-                || context.uptime >= *self.stall_times.entry(epoch).or_insert(context.uptime) + UNRECOVERABLE_TIMEOUT);
+                || job.failure_count >= UNRECOVERABLE_RETRIES && !is_relinking
+                || run_time >= *self.stall_times.entry(epoch).or_insert(run_time) + UNRECOVERABLE_TIMEOUT);
+        if is_stalled && !is_unrecoverable {
+            // A postponed verdict must not wait for the longest backoff.
+            job.failure_count = job.failure_count.min(UNRECOVERABLE_RETRIES);
+        }
         job.failed_sources.extend(&job.unrecoverable.missing_ids);
         let list_sources = || BTreeSet::from_iter(job.failed_sources.iter().map(RelayId::to_string));
         if has_failed && job.failure_count == STALL_WARNING_RETRIES {

@@ -26,7 +26,7 @@ pub fn load_idle_ids(storage: &Storage) -> BTreeSet<RelayId> {
 
 #[derive(Default)]
 pub struct IdlePeers {
-    /// The uptime since which a peer has been able to hand off, and has not.
+    /// The run time since which a peer has been able to hand off, and has not.
     start_times: BTreeMap<RelayId, Duration>,
     /// The peers for which that has lasted [`HANDOFF_IDLE_TIMEOUT`].
     idle_ids: BTreeSet<RelayId>,
@@ -65,9 +65,10 @@ impl IdlePeers {
         };
         self.idle_ids.retain(|&peer| is_timed(peer));
         self.start_times.retain(|&peer, _| is_timed(peer) && can_hand_off(peer));
+        let run_time = context.get_run_time();
         for peer in directory.relays().filter(|peer| has_departed || peer.has_departed(first_open_epoch)) {
             if can_hand_off(peer.id)
-                && context.uptime >= *self.start_times.entry(peer.id).or_insert(context.uptime) + HANDOFF_IDLE_TIMEOUT
+                && run_time >= *self.start_times.entry(peer.id).or_insert(run_time) + HANDOFF_IDLE_TIMEOUT
                 && !must_repeat(peer.id)
             {
                 self.idle_ids.insert(peer.id);

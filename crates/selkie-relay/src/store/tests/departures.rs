@@ -7,7 +7,6 @@ use selkie_protocol::{Epoch, MessageId, RelayId, Tag, is_prefix_complete};
 use selkie_storage::{Disk, DiskFault, MemoryDisk};
 
 use super::phone::{ReadResult, make_read};
-use crate::harness::Model;
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -160,21 +159,18 @@ fn epoch_completes_when_four_of_its_stores_stop_at_their_departure_and_one_retur
 }
 
 #[test]
-#[should_panic(expected = "known issue: an intact epoch is reported as lost, pause_s = 48")]
-fn known_issue_stores_that_resume_from_a_pause_wait_for_leavers_to_link() {
-    for pause_s in [20, 48] {
+fn stores_that_resume_from_a_pause_wait_for_leavers_to_link() {
+    // After a downtime of 14 s, the first merge after the pause is the last retry.
+    for (downtime_s, pause_s) in [(8, 20), (8, 48), (14, 20)] {
         let departures = (0..4).map(|index| (index, END_EPOCH)).collect();
         let mut cluster = Cluster::start_with(ClusterPlan { departures, ..ClusterPlan::default() });
         let leavers = cluster.list_stores()[..4].to_vec();
         let successors = list_successors(&cluster, END_EPOCH.previous());
         cluster.run_until(END_EPOCH.previous().freeze_time() - 2 * SECOND);
         leavers.iter().for_each(|&leaver| cluster.kill_relay(leaver));
-        cluster.run_for(8 * SECOND);
-        for (is_paused, duration) in [(true, pause_s * SECOND), (false, SECOND)] {
-            let harness = cluster.get_harness();
-            successors.iter().for_each(|&store| harness.set_paused(harness.find_relay(store).unwrap(), is_paused));
-            cluster.run_for(duration);
-        }
+        cluster.run_for(downtime_s * SECOND);
+        cluster.pause_relays(&successors, pause_s * SECOND);
+        cluster.run_for(SECOND);
         let count_lost = |cluster: &Cluster| -> u64 {
             successors.iter().map(|&store| cluster.get_relay(store).get_custody().unrecoverable_epochs).sum()
         };
@@ -183,8 +179,21 @@ fn known_issue_stores_that_resume_from_a_pause_wait_for_leavers_to_link() {
         leavers.iter().for_each(|&leaver| cluster.start_relay(leaver));
         cluster.run_for(45 * SECOND);
         assert_eq!(count_lost(&cluster), 0);
-        assert!(lost_count == 0, "known issue: an intact epoch is reported as lost, pause_s = {pause_s}");
+        assert!(lost_count == 0, "an intact epoch is reported as lost: downtime_s = {downtime_s}, pause_s = {pause_s}");
     }
+}
+
+#[test]
+fn lost_epoch_is_reported_by_stores_that_pause_repeatedly() {
+    let (mut cluster, stores, successors) = start_cluster();
+    cluster.set_partition(&stores);
+    cluster.store_message(&stores[..4]);
+    cluster.run_until(END_EPOCH.start_time());
+    for _ in 0..10 {
+        cluster.pause_relays(&successors, 5 * SECOND);
+        cluster.run_for(8 * SECOND);
+    }
+    assert!(successors.iter().all(|&store| is_unrecoverable(&mut cluster, store)));
 }
 
 #[test]

@@ -392,6 +392,20 @@ fn last_voters_of_a_share_wait_for_the_handoff_of_an_absent_validator() {
 }
 
 #[test]
+fn last_voters_of_a_share_do_not_count_their_pause_as_idle_time_of_a_validator() {
+    let (mut cluster, leavers, holder) = depart_during_offense(7, 0);
+    cluster.filter = Box::new(move |from, _, body| from != holder || !matches!(body, Body::Validation(_)));
+    cluster.set_partition(&[]);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.pause_relays(&leavers, Duration::from_secs(40));
+    cluster.run_for(Duration::from_secs(2));
+    assert!(leavers.iter().all(|&leaver| cluster.get_repair_backlog(leaver) > 0));
+    cluster.filter = Box::new(|_, _, _| true);
+    assert!(has_evidence_after_heal(&mut cluster));
+    assert!(leavers.iter().all(|&leaver| cluster.get_repair_backlog(leaver) == 0));
+}
+
+#[test]
 fn last_voters_of_a_share_wait_for_the_end_of_a_read_error() {
     for is_error_at_holder in [true, false] {
         let (mut cluster, mut leavers, holder) = depart_during_offense(7, 0);
