@@ -39,7 +39,6 @@ A backup that lacks only the log's commits thus gets them. Stored triggers count
 **Cost.** Two more pages per commit, a hash per changed row, and the creation of the triggers for each write of a suspended client. One pass over the
 database at the upgrade, after a kill and after a restore. Statement journals are in memory. A home that is corrupt for another reason is now refused after a kill.
 
-**Limits.** A copy from 0.2.0 has no checksum, and gets only the integrity check. `cp` over a file that another process still has open is not detected.
+**Limits.** A copy from 0.2.0 has no checksum, and gets only the integrity check. `cp` over an open file has [its own fix](bug-overwrite-in-place.md).
 
 **Tests:** `log_of_a_process_killed_before_its_checkpoint_*`, `torn_copy_*` and `copy_opens_after_a_write_by_another_program`.
-`known_issue_running_client_misses_a_backup_that_overwrites_its_database_in_place` shows the second limit: `cp` keeps the inode, which is all that a running client compares.

@@ -541,8 +541,7 @@ async fn first_open_waits_for_another_process_that_creates_the_database() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the client does not report the replacement")]
-async fn known_issue_running_client_misses_a_backup_that_overwrites_its_database_in_place() {
+async fn running_client_reports_a_backup_that_overwrites_its_database_in_place() {
     let ((home, client), scratch) = (create_member(), tempdir().unwrap());
     let backup_path = scratch.path().join("backup.sqlite");
     client.write_backup(&backup_path).unwrap();
@@ -550,5 +549,20 @@ async fn known_issue_running_client_misses_a_backup_that_overwrites_its_database
     fs::copy(backup_path, home.path().join("client.sqlite")).unwrap();
     let error = client.create_channel("family").err();
     let is_reported = matches!(error, Some(Error::HomeReplaced));
-    assert!(is_reported, "known issue: the client does not report the replacement, but {error:?}");
+    assert!(is_reported, "the client does not report the replacement, but {error:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_client_wakes_an_idle_owner_whose_database_was_overwritten_and_opens_the_backup() {
+    let ((home, owner), scratch) = (create_member(), tempdir().unwrap());
+    let backup_path = scratch.path().join("backup.sqlite");
+    owner.write_backup(&backup_path).unwrap();
+    owner.create_channel("friends").unwrap();
+    owner.leave_channel("friends").unwrap();
+    while !is_locked(home.path()) {
+        tokio::task::yield_now().await;
+    }
+    fs::copy(backup_path, home.path().join("client.sqlite")).unwrap();
+    open_client(home.path()).create_channel("family").unwrap();
+    assert!(matches!(owner.list_channels(), Err(Error::HomeReplaced)));
 }

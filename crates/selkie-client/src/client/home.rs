@@ -4,11 +4,13 @@ use std::fs::{DirBuilder, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use rusqlite::ErrorCode;
 use selkie_protocol::{Network, NetworkError};
 
 use super::fork_safe_file::ForkSafeFile;
+use super::ownership::{Ownership, Request};
 use crate::proof::read_proving_key;
 use crate::store::OWNER_ONLY;
 use crate::tracked_path::TrackedPath;
@@ -17,9 +19,28 @@ use crate::{Error, Result, Store};
 pub const DATABASE_FILE: &str = "client.sqlite";
 pub const NETWORK_FILE: &str = "network.toml";
 const PROVING_KEY_FILE: &str = "proving.key";
+const REOPEN_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_REOPEN_ATTEMPTS: u32 = 20;
 
 pub fn create_directory(home: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(home).map_err(|error| Error::from_io(home, error))
+}
+
+/// Repeats `open` while other processes still have the database of `home` open that a backup has replaced. An idle owner
+/// would not notice that for minutes, so this wakes it.
+pub fn retry_while_replaced<T>(home: &Path, open: impl Fn() -> Result<T>) -> Result<T> {
+    let wake_owner = || Ownership::open(home).is_ok_and(|ownership| ownership.send_request(Request::Reload));
+    // SQLite takes a file for corrupt if it is larger than the other processes' index says.
+    let is_corrupt = |error: &Error| matches!(error, Error::Database(cause) if cause.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt));
+    for _ in 1..MAX_REOPEN_ATTEMPTS {
+        match open() {
+            Err(Error::HomeReplaced) => _ = wake_owner(),
+            Err(error) if is_corrupt(&error) && wake_owner() => {}
+            result => return result,
+        }
+        std::thread::sleep(REOPEN_INTERVAL);
+    }
+    open()
 }
 
 /// Whether `file` was deleted, or its directory was replaced. A directory that was only renamed keeps its lock files.

@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 
 use self::claims::Claims;
 use self::driver::Driver;
-use self::home::{DATABASE_FILE, NETWORK_FILE, NetworkFileWatcher};
+use self::home::{DATABASE_FILE, NETWORK_FILE, NetworkFileWatcher, retry_while_replaced};
 pub use self::inbox::ClaimedMessage;
 use self::ownership::{Ownership, REQUEST_INTERVAL, Request};
 use crate::invite::InviteDate;
@@ -191,7 +191,7 @@ impl Client {
     ///
     /// A corrected file of the same network replaces the old one, also for the clients that have `home` open.
     pub fn create(home: &Path, network_file: &Path) -> Result<Self> {
-        let previous = home::install_network(home, network_file)?;
+        let previous = retry_while_replaced(home, || home::install_network(home, network_file))?;
         let client = Self::open(home)?;
         if let Some(previous) = previous {
             let network = client.environment().network.clone();
@@ -223,7 +223,7 @@ impl Client {
         let store = match home {
             Some(home) => {
                 home::create_directory(home)?;
-                Store::open(&home.join(DATABASE_FILE), network_id)?
+                retry_while_replaced(home, || Store::open(&home.join(DATABASE_FILE), network_id))?
             }
             None => Store::open_in_memory(network_id)?,
         };

@@ -248,13 +248,15 @@ impl Ownership {
         self.lock.lock().expect("no panic occurs while the handle is locked")
     }
 
-    /// Without an owner it does nothing: the next one starts by reading the database.
-    pub fn send_request(&self, request: Request) {
+    /// Returns whether it has sent `request`. Without an owner it does nothing: the next one starts by reading the database.
+    pub fn send_request(&self, request: Request) -> bool {
         let send = || match self.build_datagram(request, [0; 8])? {
-            Some((target, datagram)) => UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.send_to(&datagram, target).map(drop),
-            None => Ok(()),
+            Some((target, datagram)) => {
+                UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.send_to(&datagram, target).map(|_| true)
+            }
+            None => Ok(false),
         };
-        send().unwrap_or_else(|error| tracing::warn!(%error, "cannot wake the home's owner"));
+        send().inspect_err(|error| tracing::warn!(%error, "cannot wake the home's owner")).unwrap_or(false)
     }
 
     /// Waits until an owner has caught up after this call. It asks only while `is_follower` holds.

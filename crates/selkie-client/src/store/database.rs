@@ -14,6 +14,7 @@ use rusqlite::{Connection, ErrorCode, MAIN_DB, OpenFlags, Transaction, Transacti
 use rustix::fs::{AtFlags, statat, statfs, statvfs};
 use rustix::io::Errno;
 
+use super::overwrite::OverwriteDetector;
 use super::{OWNER_ONLY, checksum, lineage, recovery, vacuum};
 use crate::tracked_path::TrackedPath;
 use crate::{Error, Result};
@@ -48,6 +49,7 @@ pub struct Database {
     /// Contains that file, also after a rename of the directory.
     directory: OnceCell<File>,
     is_replaced: Cell<bool>,
+    overwrite_detector: OverwriteDetector,
     is_exclusive: Cell<bool>,
     close_count: u16,
     /// Replaces the result of [`query_copy_on_write_space`].
@@ -93,6 +95,9 @@ impl Database {
             return Err(Error::HomeReplaced);
         }
         if let Some(connection) = self.connection.get() {
+            if connection.is_autocommit() {
+                self.check_overwrite()?;
+            }
             return Ok(connection);
         }
         let path = &self.path.as_ref().expect("a database in memory is never closed").resolve_path();
@@ -114,11 +119,29 @@ impl Database {
         self.inode.set(path.metadata().map_err(|error| Error::from_io(path, error))?.ino());
         let directory = File::open(path.with_file_name(".")).map_err(|error| Error::from_io(path, error))?;
         self.directory.get_or_init(|| directory);
-        Ok(self.connection.get_or_init(|| connection))
+        let connection = self.connection.get_or_init(|| connection);
+        self.check_overwrite().map(|()| connection)
     }
 
-    /// Fails if the open file was deleted from its directory, or another has its path. Every later use then fails too,
-    /// because the new file can be incomplete, or another member's. A directory that was only renamed is no failure.
+    /// Fails if another program has overwritten the open file. Every later use then fails too. No change may be uncommitted.
+    fn check_overwrite(&self) -> Result<()> {
+        let (Some(path), Some(connection), false) = (&self.path, self.connection.get(), self.is_exclusive()) else {
+            return Ok(());
+        };
+        let path = path.resolve_path();
+        let Some(metadata) = path.metadata().ok().filter(|file| file.ino() == self.inode.get()) else { return Ok(()) };
+        let result = self.overwrite_detector.is_overwritten(connection, &path, &metadata);
+        if !result.inspect_err(|error| tracing::debug!(%error, "cannot check for an overwrite")).unwrap_or(false) {
+            return Ok(());
+        }
+        self.is_replaced.set(true);
+        // The log belongs to the former content.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        Err(Error::HomeReplaced)
+    }
+
+    /// Fails if the open file was overwritten or deleted from its directory, or another has its path. Every later use then
+    /// fails too, because the new file can be incomplete, or another member's. A directory that was only renamed is no failure.
     pub fn check_path(&self) -> Result<()> {
         if let (Some(path), Some(directory), false) = (&self.path, self.directory.get(), self.is_replaced.get()) {
             let path = path.resolve_path();
@@ -131,7 +154,7 @@ impl Database {
                 }
             });
         }
-        if self.is_replaced.get() { Err(Error::HomeReplaced) } else { Ok(()) }
+        if self.is_replaced.get() { Err(Error::HomeReplaced) } else { self.check_overwrite() }
     }
 
     pub fn get_path(&self) -> Option<&TrackedPath> {
@@ -147,7 +170,10 @@ impl Database {
     /// Closes the files until the next use. SQLite has POSIX record locks on them, which a process loses when it closes
     /// any other descriptor of the same file, as it does after copying that file.
     pub fn close(&mut self) {
+        // The last close runs a checkpoint. The next use reports the error.
+        _ = self.check_overwrite();
         if self.path.is_some() && self.connection.take().is_some() {
+            self.overwrite_detector = OverwriteDetector::default();
             self.directory.take();
             self.is_exclusive.set(false);
             self.close_count = self.close_count.wrapping_add(1);
@@ -209,6 +235,7 @@ impl Database {
         }
         let flushed_id = if self.path.is_some() { self.query_flushed_id()? } else { None };
         let transaction = begin_transaction(connection)?;
+        self.overwrite_detector.invalidate_version();
         self.check_path()?;
         let Some(path) = &self.path else { return body().and_then(|value| Ok(transaction.commit().map(|()| value)?)) };
         let (committed_bytes, change_count) = (query_size(connection)?, connection.total_changes());
@@ -224,13 +251,18 @@ impl Database {
         }
         transaction.commit()?;
         self.flush_log();
-        Ok(value)
+        if self.is_replaced.get() { Err(Error::HomeReplaced) } else { Ok(value) }
     }
 
-    /// Returns the current [`lineage`] id, unless the file lacks a commit of the log.
+    /// Returns the current [`lineage`] id and tells the other connections, unless the file lacks a commit of the log.
     fn query_flushed_id(&self) -> Result<Option<i64>> {
-        let (id, _) = lineage::query_ids(self.connect()?)?;
-        Ok(self.run_checkpoint("PRAGMA main.wal_checkpoint(NOOP)", Duration::ZERO)?.map(|_| id))
+        let connection = self.connect()?;
+        let ids @ (id, _) = lineage::query_ids(connection)?;
+        let is_flushed = self.run_checkpoint("PRAGMA main.wal_checkpoint(NOOP)", Duration::ZERO)?.is_some();
+        if is_flushed && !self.is_exclusive() {
+            self.overwrite_detector.publish_flushed_id(connection, ids)?;
+        }
+        Ok(is_flushed.then_some(id))
     }
 
     /// Copies the committed pages into the database file, so that this file alone is complete. A failure loses nothing.
@@ -238,6 +270,8 @@ impl Database {
         match self.run_checkpoint("PRAGMA wal_checkpoint(PASSIVE)", FLUSH_TIMEOUT) {
             Ok(Some(0)) => {}
             Ok(Some(_)) => {
+                // The next transaction repeats this.
+                _ = self.query_flushed_id();
                 self.restart_log().unwrap_or_else(|error| tracing::debug!(%error, "cannot restart the write-ahead log"))
             }
             Ok(None) => tracing::debug!("another connection delays the checkpoint of the write-ahead log"),
@@ -264,10 +298,10 @@ impl Database {
     /// Repeats `sql` until it has covered the whole log, and returns its frame count, or `None` after `timeout`. SQLite's
     /// busy handler does not wait for the checkpoint of another connection.
     fn run_checkpoint(&self, sql: &str, timeout: Duration) -> Result<Option<i64>> {
-        let (connection, deadline) = (self.connect()?, Instant::now() + timeout);
+        let deadline = Instant::now() + timeout;
         loop {
             let (is_busy, frame_count, copied_count): (bool, i64, i64) =
-                connection.query_row(sql, [], |row| row.try_into())?;
+                self.connect()?.query_row(sql, [], |row| row.try_into())?;
             let is_complete = !is_busy && copied_count == frame_count;
             if is_complete || Instant::now() >= deadline {
                 return Ok(is_complete.then_some(frame_count));

@@ -16,6 +16,9 @@ mod inbox_tests;
 mod lineage;
 mod member;
 mod outbox;
+mod overwrite;
+#[cfg(test)]
+mod overwrite_tests;
 mod recovery;
 #[cfg(all(test, target_os = "linux"))]
 mod recovery_tests;

@@ -141,7 +141,7 @@ fn copy_into_memory(source: &Connection) -> rusqlite::Result<Connection> {
     Ok(connection)
 }
 
-fn open_without_log(path: &Path) -> rusqlite::Result<Connection> {
+pub fn open_without_log(path: &Path) -> rusqlite::Result<Connection> {
     open_without_checkpoint(path, "mode=ro&immutable=true")
 }
 

@@ -1,0 +1,20 @@
+# A running client wrote into a backup that `cp` had put over its database
+
+**Found by** a model-run test of [restores in place](bug-stale-log-changes-backup.md). After `cp backup client.sqlite`, a `listen` kept running and writing.
+It mixed the backup with its cached pages, and kept its own view of which messages were stored.
+
+**Cause.** A client compared only the inode, which `cp` keeps.
+
+**Fix.** All connections share the `lineage` id that has last reached the file, in bytes of the `-shm` file that SQLite never uses and clears at the first opening.
+Each transaction compares it with the file's own id, as does each read, checkpoint and close after the file's size or times have changed. On a mismatch the client fails with
+`HomeReplaced`, and closes without a checkpoint. A counter beside the id shows that the `-shm` file was overwritten too. A process that opens the home meanwhile wakes the
+idle owner, and waits up to 1 s for the others to close. No stored format changes.
+
+**Rejected.** File times alone also change with another process's checkpoint. An id that each process remembers misses a new process that writes first.
+
+**Cost.** One `stat` per query, and about two short-lived read-only connections per commit. A stopped process keeps an overwritten home from opening until it continues or ends.
+
+**Limits.** A `cp` that overlaps a checkpoint is detected, but can leave a mixture, which the checksum then refuses. A file with the last commit, or one commit more,
+passes as the current one, unless `VACUUM` has rewritten it. So can a whole home, with its `-shm` file, if it was copied while the same processes had it open and another writes first.
+
+**Tests:** `running_client_reports_a_backup_that_overwrites_its_database_in_place`, `new_client_wakes_an_idle_owner_*` and `store::overwrite_tests`.
