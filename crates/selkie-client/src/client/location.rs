@@ -1,5 +1,6 @@
 //! Finds out what has become of the member, and takes its identity over from its other homes.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,9 +17,9 @@ use super::routes::RouteHistory;
 use crate::error::make_retryable;
 use crate::progress::Downloads;
 use crate::shared_ids::is_outdated;
-use crate::store::{Member, Transition};
+use crate::store::{CacheKey, Member, Transition};
 use crate::tree::check_newest_root;
-use crate::{Error, Identity, MemberPath, Membership, RegistryAnswer, RegistryTask, Result, Store};
+use crate::{Error, Identity, MemberPath, Membership, RegistryAnswer, RegistryTask, Result, Session, Store};
 
 /// Nobody signs that a member is unknown, and a withdrawal takes one checkpoint to reach the tree. Such an answer counts
 /// once it is repeated after this long.
@@ -27,6 +28,7 @@ const FIRST_POLL_DELAY: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_secs(20);
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(600);
+const MISSED_RESTORE_DETAIL: &str = "the relays within reach have missed a restore of the registry";
 
 /// How far [`Client::update_membership`] goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,11 +50,14 @@ struct Report {
     restore_time: Option<Timestamp>,
     /// The replicas' certificate of a final state.
     certificate: Bytes,
+    /// The restore time of the chain whose replicas have signed `certificate`.
+    certificate_restore_time: Timestamp,
 }
 
 impl Report {
-    fn from_status(membership: Membership, certificate: Bytes) -> Self {
-        Self { answer: RegistryAnswer::Inactive(membership), time: None, restore_time: None, certificate }
+    fn from_status(membership: Membership, certificate: Bytes, certificate_restore_time: Timestamp) -> Self {
+        let answer = RegistryAnswer::Inactive(membership);
+        Self { answer, time: None, restore_time: None, certificate, certificate_restore_time }
     }
 
     fn from_checkpoint(leaf_index: u32, checkpoint: &Checkpoint, restore_time: Timestamp, is_relocated: bool) -> Self {
@@ -62,12 +67,19 @@ impl Report {
         } else {
             RegistryAnswer::Located { leaf_index, height }
         };
-        Self { answer, time: Some(time), restore_time: Some(restore_time), certificate: Bytes::new() }
+        Self {
+            answer,
+            time: Some(time),
+            restore_time: Some(restore_time),
+            certificate: Bytes::new(),
+            certificate_restore_time: Timestamp(0),
+        }
     }
 }
 
 impl Client {
-    /// Asks the network for the member's current state. It names only the member's bucket while the tree holds it.
+    /// Asks the network for the member's current state. It names only the member's bucket while the tree holds it, and
+    /// a refunded member only after a restore of the registry.
     ///
     /// It fails if the relays within reach have no recent checkpoint, and while a failed withdrawal may still take effect.
     pub async fn refresh_membership(&self) -> Result<Membership> {
@@ -150,10 +162,23 @@ impl Client {
 
     async fn update_membership(&self, query: Query) -> Result<Membership> {
         let Some(member) = self.read_store(Store::load_member)? else { return Ok(Membership::Unregistered) };
-        if matches!(member.membership, Membership::Unregistered | Membership::Refunded) {
+        if member.membership == Membership::Unregistered
+            || (member.membership == Membership::Refunded && !self.is_restored_since_refund().await?)
+        {
             return Ok(member.membership);
         }
         self.store_report(&member, query).await.map(|(membership, _)| membership)
+    }
+
+    /// Whether a restore of the registry may have undone the member's withdrawal. The request names no member.
+    async fn is_restored_since_refund(&self) -> Result<bool> {
+        let (session, _) = self.open_session(&Downloads::default(), &RouteHistory::default()).await?;
+        check_checkpoint_age(&session.get_view().checkpoint, &session)?;
+        let stored_time = self.read_store(|store| store.load_cached(CacheKey::RefundRestoreTime))?.unwrap_or(0);
+        match session.get_view().directory.replicas().restore_time().cmp(&Timestamp(stored_time)) {
+            Ordering::Less => Err(reject_as_undecided(MISSED_RESTORE_DETAIL)),
+            ordering => Ok(ordering.is_gt()),
+        }
     }
 
     /// Asks about `member` and stores the answer. Returns the resulting state and any certificate of it.
@@ -184,7 +209,7 @@ impl Client {
             if let Some(restore_time) = report.restore_time
                 && !store.record_restore_time(restore_time)?
             {
-                return Err(reject_as_undecided("the relays within reach have missed a restore of the registry"));
+                return Err(reject_as_undecided(MISSED_RESTORE_DETAIL));
             }
             let deadline = store.load_withdrawal_deadline()?;
             let is_relocated = matches!(report.answer, RegistryAnswer::Relocated { .. });
@@ -203,6 +228,9 @@ impl Client {
                 matches!(report.answer, RegistryAnswer::Located { leaf_index, .. } if leaf_index != stored.leaf_index);
             if !is_left_to_takeover && is_other_leaf {
                 return Err(reject_as_undecided("the answer is older than a checkpoint that this home has seen"));
+            }
+            if stored.membership == Membership::Refunded {
+                store.save_cached(CacheKey::RefundRestoreTime, &report.certificate_restore_time.0)?;
             }
             Ok((stored.membership, report.certificate))
         })
@@ -241,15 +269,17 @@ impl Client {
                 registry_response::Body::Location(location) => Ok(Ok(location)),
                 response => {
                     let directory = &session.get_view().directory;
-                    verify_status(&self.environment().network, directory, owner_key.as_bytes(), response).map(Err)
+                    let (membership, certificate) =
+                        verify_status(&self.environment().network, directory, owner_key.as_bytes(), response)?;
+                    Ok(Err(Report::from_status(membership, certificate, directory.replicas().restore_time())))
                 }
             },
         );
         let wire::Location { leaf_index, is_relocated } = match location.await {
             Ok(Ok(location)) => location,
-            Ok(Err((membership, certificate))) => return Ok(Report::from_status(membership, certificate)),
+            Ok(Err(report)) => return Ok(report),
             Err(Error::Refused(Rejection { code: RejectionCode::Conflict, .. })) if vacated_leaf_index.is_none() => {
-                return Ok(Report::from_status(Membership::Unlisted, Bytes::new()));
+                return Ok(Report::from_status(Membership::Unlisted, Bytes::new(), Timestamp(0)));
             }
             Err(error) => return Err(error),
         };
@@ -279,11 +309,16 @@ impl Client {
         if path.leaf != identity.secret.compute_commitment().into() {
             return Ok(None);
         }
-        if is_outdated(&path.checkpoint, session.get_time(), MAX_CHECKPOINT_LAG) {
-            return Err(reject_as_undecided("the relays within reach are cut off from the registry"));
-        }
+        check_checkpoint_age(&path.checkpoint, &session)?;
         Ok(Some((path, session.get_view().directory.replicas().restore_time())))
     }
+}
+
+fn check_checkpoint_age(checkpoint: &Checkpoint, session: &Session) -> Result<()> {
+    if is_outdated(checkpoint, session.get_time(), MAX_CHECKPOINT_LAG) {
+        return Err(reject_as_undecided("the relays within reach are cut off from the registry"));
+    }
+    Ok(())
 }
 
 fn reject_as_undecided(detail: &'static str) -> Error {

@@ -22,6 +22,8 @@ pub(crate) enum CacheKey {
     RefundVoucherSignature,
     /// The restore time of the chain in which the member's `included_height` counts.
     RestoreTime,
+    /// The restore time of the last chain that has reported the member as refunded.
+    RefundRestoreTime,
     /// The phone's time at which the home stored an identity that had never sent.
     AdoptionTime,
     /// The outbox's last `sequence` that a backup may hold as pending.
@@ -40,6 +42,7 @@ impl CacheKey {
             Self::VoucherSignature => "voucher_signature",
             Self::RefundVoucherSignature => "refund_voucher_signature",
             Self::RestoreTime => "restore_time",
+            Self::RefundRestoreTime => "refund_restore_time",
             Self::AdoptionTime => "adoption_time",
             Self::BackupSequence => "backup_sequence",
             Self::SkippedEndEpoch => "skipped_end_epoch",

@@ -409,8 +409,7 @@ async fn upgraded_home_stays_displaced_after_a_failed_takeover() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the home reports its stored state as current")]
-async fn known_issue_home_stays_refunded_after_a_restore_has_undone_its_withdrawal() {
+async fn refunded_home_is_active_after_a_restore_has_undone_its_withdrawal() {
     let network = Network::start(0).await;
     let home = network.register_home().await;
     let backup = network.lock_state().registry.clone();
@@ -420,5 +419,28 @@ async fn known_issue_home_stays_refunded_after_a_restore_has_undone_its_withdraw
     let membership = home.refresh_membership().await.unwrap();
     assert!(matches!(home.claim_refund().await, Err(Error::Membership(Membership::Active))));
     assert_eq!(home.get_membership(), Membership::Active);
-    assert_eq!(membership, Membership::Active, "known issue: the home reports its stored state as current");
+    assert_eq!(membership, Membership::Active, "the home reports its stored state as current");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refunded_home_names_itself_once_per_restore_and_is_undecided_on_an_old_chain() {
+    let network = Network::start(0).await;
+    let home = network.register_home().await;
+    withdraw_and_unbond(&home).await;
+    assert_eq!(home.refresh_membership().await.unwrap(), Membership::Refunded);
+    let revoked = network.lock_state().registry.clone();
+    for is_restored in [false, true] {
+        if is_restored {
+            network.lock_state().registry.restore_backup(revoked.clone(), network.get_time());
+            assert_eq!(home.refresh_membership().await.unwrap(), Membership::Refunded);
+        }
+        network.cut_off_registry();
+        assert_eq!(home.refresh_membership().await.unwrap(), Membership::Refunded);
+        assert!(network.lock_state().uncommitted.is_empty(), "is_restored = {is_restored}");
+        sleep(3 * EPOCH_DURATION).await;
+        assert!(home.refresh_membership().await.unwrap_err().is_retryable());
+        network.heal_cut(false);
+    }
+    network.lock_state().registry = revoked;
+    assert!(home.refresh_membership().await.is_err());
 }
