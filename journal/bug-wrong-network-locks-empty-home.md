@@ -14,6 +14,16 @@ read of the member checks the network. The database changes before the file, so 
 **Tests.** `home_takes_another_network_unless_it_may_hold_a_stake` and
 `client_of_the_former_network_can_neither_store_nor_load_a_member` fail without the fix.
 
-**Open.** The home also keeps its network if every connection to the issuer was refused, although that code never left:
-`known_issue_home_keeps_a_network_whose_issuer_has_refused_every_connection`. Releasing the code then was not tried. It is unsafe while the home does not record
-whether an earlier call or another process has sent it.
+## An issuer that was never reached
+
+**Cause.** `register` stored the credential before its first connection, and a stored credential counts as spent.
+
+**Fix.** It first sends a `HEAD` request without the credential, and stores that only once a connection was established. A kill or a concurrent call cannot
+make that record wrong, because nothing is released.
+
+**Rejected.** Releasing the credential after a refused connection needs a record of all attempts, and misses a kill during a connection's timeout.
+
+**Cost.** One more round trip. A repeated `register` needs the credential again if no earlier call has reached the issuer. Any HTTP server at the
+issuer's address counts as the issuer, and an error that does not say that the credential is unspent still binds the home.
+
+**Test:** `home_takes_another_network_after_its_issuer_has_refused_every_connection`.

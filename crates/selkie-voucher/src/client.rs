@@ -13,6 +13,8 @@ use crate::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// Shorter than [`REQUEST_TIMEOUT`], so that the error tells whether a connection was established.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(14);
 
 /// Why the issuer gave no voucher.
 #[derive(Debug, thiserror::Error)]
@@ -58,11 +60,20 @@ impl IssuerClient {
     /// Creates a client of the issuer that the network file describes with `url` and `issuer_key`.
     pub fn new(url: &str, issuer_key: &str, network_id: &NetworkId) -> Result<Self, IssuerError> {
         Ok(Self {
-            http: configure_http_client().timeout(REQUEST_TIMEOUT).build()?,
+            http: configure_http_client().timeout(REQUEST_TIMEOUT).connect_timeout(CONNECT_TIMEOUT).build()?,
             url: url.trim_end_matches('/').to_owned(),
             issuer_key: issuer_key.parse()?,
             network_id: *network_id,
         })
+    }
+
+    /// Fails if no connection to the issuer can be established. The next request can reuse the connection.
+    pub async fn check_connection(&self) -> Result<(), IssuerError> {
+        match self.http.head(format!("{}{VOUCHERS_PATH}", self.url)).send().await {
+            Err(error) if error.is_connect() || error.is_builder() => Err(error.into()),
+            // A reverse proxy may drop this method.
+            _ => Ok(()),
+        }
     }
 
     /// Obtains the voucher of `owner_key`. Store the key first: with it, a retry does not use up `credential` again.

@@ -245,8 +245,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: a credential that has never left binds the home")]
-    async fn known_issue_home_keeps_a_network_whose_issuer_has_refused_every_connection() {
+    async fn home_takes_another_network_after_its_issuer_has_refused_every_connection() {
         let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let paths = write_two_networks(source.path());
         // The socket never listens.
@@ -260,7 +259,7 @@ mod tests {
         let result = Client::create(home.path(), &paths[0]).unwrap().register(Some("code")).await;
         assert!(matches!(&result, Err(Error::Issuer(cause)) if cause.is_retryable()), "{result:?}");
         let is_refused = matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork));
-        assert!(!is_refused, "known issue: a credential that has never left binds the home");
+        assert!(!is_refused, "a credential that has never left binds the home");
     }
 
     #[tokio::test]

@@ -31,6 +31,7 @@ impl Client {
     ///
     /// The keys, the credential and the voucher are stored as they come, so repeating the call after any failure or crash
     /// continues the same registration, and spends no second credential. A registered home checks its state instead.
+    /// The credential is stored only once the issuer has accepted a connection.
     pub async fn register(&self, credential: Option<&str>) -> Result<()> {
         let (mut member, is_new) = self.update_store(|store| match store.load_member()? {
             Some(member) => Ok((member, false)),
@@ -181,6 +182,10 @@ impl Client {
         loop {
             let last_credential = Mutex::new(None);
             let result = retry_request(|| async {
+                // A stored credential counts as spent, and so binds the home to its keys and its network.
+                if credential.is_some() && self.read_store(|store| store.load_voucher(identity, key))?.is_none() {
+                    issuer.check_connection().await?;
+                }
                 // Before any attempt, another call can have stored the voucher or replaced the credential.
                 let reserved = match self.update_store(|store| match store.load_voucher(identity, key)? {
                     Some(signature) => Ok(ControlFlow::Break(signature)),
