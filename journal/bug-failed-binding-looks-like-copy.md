@@ -10,7 +10,17 @@ goes beside the binding counter, where it lasts for at least an hour or until th
 
 **Rejected.** A second transaction for the stamp can fail too, and doubles the syncs of each send.
 
-**Limit.** A kill or power cut between the renewal and the commit still looks like a copy, which is safe.
-
 **Tests:** `failed_binding_does_not_look_like_a_copy`, `failed_binding_hides_no_restore`.
-`known_issue_kill_during_a_binding_looks_like_a_copy` shows the limit.
+
+## A kill before the commit
+
+**Cause.** Only a binding that returned an error left the marker.
+
+**Fix.** Every binding creates it, and removes it after the commit, before the share leaves. The renewed stamp's change time is unknown in advance, so the marker first names
+its inode and modification time. That name counts only while the change time is within 2 s of the latter, which a later restore breaks. A rename then makes it exact.
+
+**Cost.** One file creation, rename, directory listing and deletion per binding.
+
+**Limit.** Neither the stamp nor the marker is synced, so a power cut just after a send can still look like a copy, which is safe. So can a kill if the marker could not be created.
+
+**Tests:** `kill_during_a_binding_does_not_look_like_a_copy`, `marker_that_precedes_a_renewal_counts_only_until_the_stamp_is_restored_or_renewed`.

@@ -18,4 +18,8 @@ A leave first commits a write that changes only the id, so that no earlier backu
 That includes a leave if the backup was made during it, or its first checkpoint was delayed or failed: `known_issue_backup_that_equals_the_replaced_file_gets_its_log`.
 If both the log and the backup are from an earlier release, neither has an id.
 
+No rule at the opening can fix that test. Its files have the same bytes and order of times as a killed home that was copied whole, which must keep its confirmed commits,
+as `read_errors_neither_discard_a_log_nor_report_a_torn_copy` demands. A file that is newer than its log also results from a checkpoint that was killed after its first page.
+Confirming a commit only after its checkpoint would let any reader fail writes that other processes have already seen.
+
 **Test:** `log_of_a_killed_leave_changes_no_backup`.

@@ -36,8 +36,14 @@ impl Store {
             }
             Ok(is_bound)
         });
-        if let (Err(_), Some((stamp, committed_stamp, renewed_stamp))) = (&result, renewal) {
-            stamp.create_marker(&committed_stamp, &renewed_stamp);
+        match (&result, renewal) {
+            (Ok(_), Some((stamp, committed_stamp, renewed_stamp))) => {
+                stamp.remove_marker(&committed_stamp, &renewed_stamp)?
+            }
+            (Err(_), Some((stamp, committed_stamp, renewed_stamp))) => {
+                stamp.create_marker(&committed_stamp, &renewed_stamp)
+            }
+            (_, None) => {}
         }
         let is_bound = result?;
         if is_bound && self.is_persistent() {

@@ -62,8 +62,7 @@ fn failed_binding_does_not_look_like_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the home takes itself for a copy")]
-fn known_issue_kill_during_a_binding_looks_like_a_copy() {
+fn kill_during_a_binding_does_not_look_like_a_copy() {
     let directory = tempfile::tempdir().unwrap();
     let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
     let store = open_store();
@@ -71,7 +70,7 @@ fn known_issue_kill_during_a_binding_looks_like_a_copy() {
     // Only this step of a binding outlasts a kill before its commit.
     store.stamp.as_ref().unwrap().renew_stamp(&store.load_stamp().unwrap()).unwrap();
     drop(store);
-    assert!(!open_store().needs_takeover().unwrap(), "known issue: the home takes itself for a copy");
+    assert!(!open_store().needs_takeover().unwrap(), "the home takes itself for a copy");
 }
 
 #[test]
