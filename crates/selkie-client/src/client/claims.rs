@@ -1,7 +1,7 @@
 //! Reserves an unread message for one reader among all processes on a home.
 //!
 //! A claim is an open file description lock on one byte of an empty file, so the kernel releases it when its process ends.
-//! No call waits for that lock: a stopped process holds back only the messages that it has claimed.
+//! No reader waits for that lock: a stopped process holds back only the messages that it has claimed.
 
 use std::collections::HashSet;
 use std::io;
@@ -23,6 +23,11 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The offset of a message's byte in the lock file.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct ClaimKey(libc::off_t);
+
+impl ClaimKey {
+    /// Held by the one call that may send a credential to the issuer. It is beyond every message's key.
+    pub const VOUCHER_REQUEST: Self = Self((libc::off_t::MAX >> 1) + 1);
+}
 
 impl From<&Message> for ClaimKey {
     /// The `sequence` alone is used again after a channel was left.
@@ -81,6 +86,16 @@ impl Claims {
         }
         table.keys.insert(key);
         Ok(Some(Claim { claims: self.clone(), key }))
+    }
+
+    /// Claims `key` once it is free.
+    pub async fn wait_for_claim(&self, key: ClaimKey) -> Result<Claim> {
+        loop {
+            if let Some(claim) = self.try_claim(key)? {
+                return Ok(claim);
+            }
+            tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        }
     }
 
     /// Waits until one of `keys` is not claimed, or for ever if there are none.

@@ -8,8 +8,10 @@ use selkie_protocol::wire::{self, MemberState, registry_request, registry_respon
 use selkie_protocol::{Directory, EPOCH_DURATION, MAX_CHECKPOINT_LAG, Network, Rejection, RejectionCode, Timestamp};
 use selkie_voucher::{IssuerClient, IssuerError, Statement, Voucher};
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use super::Client;
+use super::claims::ClaimKey;
 use super::ownership::Request;
 use super::retry::{hedge_request, retry_request};
 use super::routes::{Route, RouteHistory};
@@ -24,6 +26,8 @@ use crate::{Error, Identity, Membership, RegistryAnswer, Result, Session, Store}
 const HEDGE_DELAY: Duration = Duration::from_millis(2500);
 /// How long the registry accepts one request for a withdrawal.
 const WITHDRAWAL_LIFETIME: Duration = Duration::from_secs(15);
+/// How long a registration waits for another on its home, which can retry two credentials for 45 s each.
+const VOUCHER_CLAIM_TIMEOUT: Duration = Duration::from_secs(100);
 
 impl Client {
     /// Gets a voucher from the network's issuer and spends it on a new identity. `credential` is what the issuer asks
@@ -179,6 +183,10 @@ impl Client {
     /// Returns the signature of the voucher of `identity`, and stores it before anything else can fail.
     async fn obtain_voucher(&self, identity: &Identity, credential: Option<&str>) -> Result<Vec<u8>> {
         let (key, issuer) = (CacheKey::VoucherSignature, self.create_issuer_client()?);
+        // A refusal shows that a credential is unspent only if no other call is sending it.
+        let claim = self.shared.claims.wait_for_claim(ClaimKey::VOUCHER_REQUEST);
+        let _claim =
+            timeout(VOUCHER_CLAIM_TIMEOUT, claim).await.map_err(|_| Error::Timeout(VOUCHER_CLAIM_TIMEOUT))??;
         loop {
             let last_credential = Mutex::new(None);
             let result = retry_request(|| async {

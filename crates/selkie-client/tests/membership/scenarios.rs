@@ -96,15 +96,25 @@ async fn refused_empty_credential_does_not_block_an_import() {
 
 /// Starts a hook that accepts the credential "right", and answers any other with status 500.
 async fn start_failing_hook() -> Policy {
+    start_hook(|request| std::future::ready(if request.ends_with(br#""right"}"#) { 200 } else { 500 })).await
+}
+
+/// Starts a hook that answers each request with the status that `get_status` returns for it.
+async fn start_hook<F: Future<Output = u16> + Send + 'static>(
+    get_status: impl Fn(&[u8]) -> F + Send + 'static,
+) -> Policy {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
     tokio::spawn(async move {
         loop {
             let (mut stream, mut request) = (listener.accept().await.unwrap().0, Vec::new());
             while !request.ends_with(b"}") && stream.read_buf(&mut request).await.is_ok_and(|length| length > 0) {}
-            let status = if request.ends_with(br#""right"}"#) { 200 } else { 500 };
-            let response = format!("HTTP/1.1 {status} Status\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
-            _ = stream.write_all(response.as_bytes()).await;
+            let status = get_status(&request);
+            tokio::spawn(async move {
+                let status = status.await;
+                let response = format!("HTTP/1.1 {status} Status\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
+                _ = stream.write_all(response.as_bytes()).await;
+            });
         }
     });
     Policy::Hook { url }
@@ -130,6 +140,24 @@ async fn repeated_registration_spends_no_second_code_wherever_the_first_ended() 
         home.register(Some(&codes[1])).await.unwrap();
         network.create_home().register(Some(&codes[1])).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_registrations_spend_one_credential_while_the_hook_is_slow() {
+    let request_count = AtomicU32::new(0);
+    // The hook takes 8 s for the first request with "first", and refuses any other with it.
+    let policy = start_hook(move |request| {
+        let index = request.ends_with(br#""first"}"#).then(|| request_count.fetch_add(1, Ordering::Relaxed));
+        sleep(Duration::from_secs(if index == Some(0) { 8 } else { 0 }))
+            .map(move |()| if index > Some(0) { 409 } else { 200 })
+    });
+    let network = Network::start_with_policy(0, policy.await).await;
+    let home = network.create_home();
+    let other_process = Client::open_with(Some(home.directory.path()), home.environment().clone()).unwrap();
+    let second = sleep(Duration::from_secs(2)).then(|()| other_process.register(Some("second")));
+    let (first, second) = tokio::join!(home.register(Some("first")), second);
+    first.and(second).unwrap();
+    network.create_home().register(Some("second")).await.unwrap();
 }
 
 /// Runs a callback at each reading of the time, which precedes each of a client's transactions.

@@ -1,0 +1,13 @@
+# Overlapping `register` calls spent two credentials
+
+**Found by** a model-run test of the clients, with a hook that took about as long as the issuer's timeout.
+
+**Cause.** A call took its own refusal as proof that the stored credential was unspent, and sent the next one. Another call's request with the first was still in the hook.
+
+**Fix.** One call per home at a time asks for the voucher. It holds a byte of `inbox.lock`, which the kernel releases when its process ends.
+
+**Cost.** A `register` that is stopped during its request makes another on that home fail after 100 s.
+
+**Limit.** By reading, a reverse proxy could keep a killed call's request in the hook. If the hook then refuses the repeated request at once, the second credential is sent too.
+
+**Test:** `overlapping_registrations_spend_one_credential_while_the_hook_is_slow`.
