@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use prost::Message;
 use selkie_client::Membership;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
@@ -141,11 +142,13 @@ impl Registry {
             _ => return Err(Rejection::new(RejectionCode::Conflict, "not registered")),
         };
         let statement = StatusStatement { state, refund_time_ms };
-        let certificate = self.test.certify_status(statement, owner_key.try_into().unwrap(), 3).into();
+        let certificate = self.test.certify_status(statement, owner_key.try_into().unwrap(), 3);
+        let handovers = wire::Directory::decode(self.directory.encoded().clone()).unwrap().handovers;
+        let certificate = wire::MemberCertificate { handovers, ..Message::decode(&certificate[..]).unwrap() };
         Ok(registry_response::Body::MemberStatus(wire::MemberStatus {
             state: state.into(),
             refund_time_ms,
-            certificate,
+            certificate: certificate.encode_to_vec().into(),
         }))
     }
 
