@@ -246,6 +246,17 @@ fn older_backup_that_replaces_a_closed_database_is_migrated() {
 }
 
 #[test]
+fn history_can_be_the_first_use_of_a_backup_that_has_replaced_a_closed_database() {
+    let (home, backup) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let mut store = open_store(&home).unwrap();
+    store.close();
+    write_version_2_backup(backup.path());
+    fs::copy(&backup, home.path().join("client.sqlite")).unwrap();
+    store.list_history("friends", None, 1).unwrap();
+    assert_eq!(store.query_value::<u32>("PRAGMA user_version", []).unwrap(), SCHEMA_VERSION);
+}
+
+#[test]
 fn backup_of_another_network_that_replaces_a_closed_database_is_refused() {
     let [home, other_home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut store = open_store(&home).unwrap();
