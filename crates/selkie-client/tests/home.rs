@@ -466,6 +466,21 @@ async fn backup_succeeds_while_writes_to_the_home_fail() {
     assert_eq!(open_client(copy.path()).count_pending(None).unwrap(), 1);
 }
 
+#[tokio::test]
+async fn home_with_an_unmarked_message_opens_while_writes_fail_and_marks_it_in_an_existing_file() {
+    let (home, [client, other]) = create_readers(0);
+    drop(other);
+    client.suspend();
+    client.send("friends", b"queued").unwrap();
+    let sql = "CREATE TRIGGER fail_write BEFORE UPDATE ON outbox BEGIN SELECT RAISE(ABORT, 'disk is full'); END";
+    rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap().execute_batch(sql).unwrap();
+    drop(client);
+    let read_marked_sequence = || home.path().join("client.sqlite.stamp.sequence-v1").metadata().unwrap().len();
+    assert_eq!(read_marked_sequence(), 0);
+    assert_eq!(open_client(home.path()).count_pending(None).unwrap(), 1);
+    assert_eq!(read_marked_sequence(), 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn running_client_fails_and_leaves_the_lock_to_a_home_that_has_replaced_its_own() {
     for is_renamed in [false, true] {

@@ -55,15 +55,23 @@ impl Store {
 
     /// Makes a copied or rolled-back database take over before it sends. Call it whenever the files may have been copied.
     pub(crate) fn check_copies(&self) -> Result<()> {
+        if self.is_persistent() {
+            self.run_transaction(|| self.mark_pending_as_attempted().and_then(|()| self.detect_copy()))?;
+        }
+        Ok(())
+    }
+
+    /// The part of [`Self::check_copies`] that writes only to a copy.
+    pub(super) fn detect_copy(&self) -> Result<()> {
         let Some(stamp) = &self.stamp else { return Ok(()) };
         self.run_transaction(|| {
-            self.mark_pending_as_attempted()?;
             // Another process changes the stamp only under the write lock, which this transaction holds.
             let is_copy = !stamp.is_current(&self.load_stamp()?)?;
             if is_copy {
                 self.execute("UPDATE device SET file_id = ?", [stamp.read_stamp()?])?;
             }
             if is_copy || self.is_behind_counter()? {
+                self.mark_pending_as_attempted()?;
                 self.record_copy()?;
             }
             Ok(())

@@ -384,14 +384,21 @@ fn query_size(connection: &Connection) -> Result<u64> {
     Ok(query("PRAGMA page_count")? * query("PRAGMA page_size")?)
 }
 
-/// Returns the free bytes of the file system at `path`, or `None` if it overwrites blocks in place.
+/// Returns the free bytes of the file system at `path`, or `None` if a write to the home's files never needs a new block.
 fn query_copy_on_write_space(path: &Path) -> Option<u64> {
-    /// The `f_type` of Btrfs, ZFS and bcachefs on Linux.
+    let status = statvfs(path).ok()?;
+    let needs_space =
+        cfg!(target_vendor = "apple") || needs_space_to_overwrite(statfs(path).ok()?.f_type as u32, status.f_frsize);
+    needs_space.then(|| status.f_bavail.saturating_mul(status.f_frsize))
+}
+
+/// `file_system_type` is the `f_type` of Linux.
+fn needs_space_to_overwrite(file_system_type: u32, block_bytes: u64) -> bool {
+    /// Btrfs, ZFS and bcachefs.
     const COPY_ON_WRITE_TYPES: [u32; 3] = [0x9123_683e, 0x2fc1_2fc1, 0xca45_1a4e];
-    let is_copy_on_write =
-        cfg!(target_vendor = "apple") || COPY_ON_WRITE_TYPES.contains(&(statfs(path).ok()?.f_type as u32));
-    let status = is_copy_on_write.then(|| statvfs(path))?.ok()?;
-    Some(status.f_bavail.saturating_mul(status.f_frsize))
+    const EXT4_TYPE: u32 = 0xef53;
+    // SQLite writes one byte in each 4 KiB of the `-shm` file, which leaves holes between smaller blocks.
+    COPY_ON_WRITE_TYPES.contains(&file_system_type) || (file_system_type == EXT4_TYPE && block_bytes < 4096)
 }
 
 /// Extends the database file to `size_bytes`. A checkpoint that ran out of space would leave that file corrupt without its
@@ -473,6 +480,14 @@ mod tests {
         database.close();
         write(&database, "DELETE FROM messages WHERE FALSE").unwrap();
         assert!(database.is_exclusive());
+    }
+
+    #[test]
+    fn ext4_needs_free_space_only_with_small_blocks() {
+        assert_eq!(
+            [1024, 2048, 4096].map(|block_bytes| needs_space_to_overwrite(0xef53, block_bytes)),
+            [true, true, false]
+        );
     }
 
     #[test]

@@ -148,8 +148,12 @@ impl Store {
                 version => return Err(Error::UnsupportedStoreVersion { version, supported: SCHEMA_VERSION }),
             }
             self.check_network()?;
-            self.check_copies()
+            self.detect_copy()
         })?;
+        // The closed home may have been copied. On a full disk, `record_backup` marks the messages without the database.
+        if self.is_persistent() {
+            self.mark_pending_as_attempted().or_else(|_| self.record_backup())?;
+        }
         if let Err(error) = self.erase_deleted() {
             tracing::warn!(%error, "the files still hold a channel that was left");
         }

@@ -50,6 +50,7 @@ impl Store {
             let is_time_unknown = time < min_time || Some(time) <= self.load_verified_time()?;
             let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, is_time_unknown, payload) VALUES (?, ?, ?, ?, ?)";
             self.execute(sql, (uid.0, invite.expose_secret(), time.max(min_time).0, is_time_unknown, payload))?;
+            self.stamp.iter().for_each(StampFile::create_backup_marker);
             Ok(())
         })
     }

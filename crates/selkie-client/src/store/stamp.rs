@@ -126,11 +126,15 @@ impl StampFile {
         }
     }
 
+    /// Creates the file of [`Self::raise_backup_sequence`] if possible, because a full XFS refuses even an empty file.
+    pub fn create_backup_marker(&self) {
+        _ = create_empty_file(&self.locate_backup_marker());
+    }
+
     /// Records that a backup has the messages up to `sequence`. It is the length of a sparse file, which needs no block.
     pub fn raise_backup_sequence(&self, sequence: i64) -> Result<()> {
         let path = self.locate_backup_marker();
-        let file = OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(&path);
-        let result = file.and_then(|file| {
+        let result = create_empty_file(&path).and_then(|file| {
             flock(&file, FlockOperation::LockExclusive)?;
             file.set_len(file.metadata()?.len().max(sequence.cast_unsigned()))?;
             file.sync_all()
