@@ -7,8 +7,8 @@ use rand::{RngExt, SeedableRng};
 use selkie_client::Invite;
 use selkie_harness::{Harness, Model, Node, Packet, Phone, PhoneEvent, Registry, Route};
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::wire::{chain_message, peer_frame::Body};
-use selkie_protocol::{Epoch, Timestamp, wire};
+use selkie_protocol::wire::{chain_message, client_frame, peer_frame::Body, proxy_frame};
+use selkie_protocol::{Epoch, RelayId, Timestamp, wire};
 use selkie_relay::{Action, Event, Lane};
 use selkie_rln::IdentitySecret;
 use selkie_sim::mutator::{get_frame_kind, reflect_message};
@@ -104,6 +104,7 @@ impl Model for World<'_> {
     }
 
     fn route_packet(&mut self, route: Route, packet: &mut Packet) -> Option<Duration> {
+        self.trace_phone_packet(route, packet);
         match (route.sender, route.receiver, packet) {
             (Node::Relay(sender), Node::Relay(receiver), Packet::Peer(frame)) => {
                 self.observe_frame(sender, receiver, frame.body.as_ref()?);
@@ -292,6 +293,34 @@ impl<'a> World<'a> {
         if self.is_traced {
             eprintln!("{:9.3} s, epoch {}: {line}", self.harness.now().as_secs_f64(), self.get_time().epoch());
         }
+    }
+
+    fn trace_phone_packet(&self, route: Route, packet: &Packet) {
+        if !self.is_traced || matches!((route.sender, route.receiver), (Node::Relay(_), Node::Relay(_))) {
+            return;
+        }
+        let find_relay = |id: u32| self.harness.find_relay(RelayId(id));
+        let description = match packet {
+            Packet::Client(wire::ClientFrame { request_id, body: Some(client_frame::Body::Forward(forward)) }) => {
+                let (target, second_hop) = (find_relay(forward.relay_id), forward.second_hop_id.and_then(find_relay));
+                format!("request {request_id}, {:?} to {target:?} via {second_hop:?}", forward.kind())
+            }
+            Packet::Client(frame) => {
+                format!("request {}, {}", frame.request_id, get_frame_kind(&reflect_message(frame)))
+            }
+            Packet::Proxy(wire::ProxyFrame { body: Some(proxy_frame::Body::View(view)), .. }) => {
+                format!(
+                    "view without {:?}",
+                    Vec::from_iter(view.unreachable_relays.iter().filter_map(|&id| find_relay(id)))
+                )
+            }
+            Packet::Proxy(frame) => {
+                format!("request {}, {}", frame.request_id, get_frame_kind(&reflect_message(frame)))
+            }
+            Packet::Open => "open".into(),
+            _ => "close".into(),
+        };
+        self.trace(format_args!("{:?} to {:?}: {description}", route.sender, route.receiver));
     }
 
     pub fn trace_frame(&self, sender: usize, receiver: usize, body: &Body) {

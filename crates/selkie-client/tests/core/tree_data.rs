@@ -178,3 +178,21 @@ fn member_that_the_epoch_root_lacks_takes_no_root_into_the_next_epoch() {
         }
     }
 }
+
+/// Its only root is the one that it has used in the previous epoch.
+#[test]
+#[should_panic(expected = "known issue: a new member")]
+fn known_issue_new_member_waits_an_epoch_while_the_registry_is_down() {
+    let mut world = relocate_before_epoch_end();
+    world.run_for(Duration::from_secs(3));
+    world.restart_phone();
+    let first_id = world.send("first");
+    world.run_for(Duration::from_millis(2_500));
+    assert_eq!(world.list_accepted(&[first_id]).len(), 1);
+    let second_id = world.send("second");
+    world.run_for(Duration::from_secs(10));
+    let early_count = world.list_accepted(&[second_id]).len();
+    world.run_for(EPOCH_DURATION);
+    assert_eq!(world.list_accepted(&[second_id]).len(), 1);
+    assert_eq!(early_count, 1, "known issue: a new member sends nothing for an epoch");
+}
