@@ -55,7 +55,7 @@ tested, at 31.9 KB per message. A phone of 0.2.0 chatted with a new one over 20 
 Three gaps remained:
 
 - A hop that is also a fanout of the tag can match the request with the delivery by time, as a proxy can.
-  [The attempts to avoid that](bug-second-hop-is-fanout.md) have failed so far.
+  That is [fixed for the hop](bug-second-hop-is-fanout.md).
 - A hop throttled only after a refusal, so a lying proxy got [a burst](bug-burst-through-second-hops.md) through each hop every 5 s. That is fixed.
 - In a split run the audit knows a message's proxy only if its hop and coordinator share a machine.
 

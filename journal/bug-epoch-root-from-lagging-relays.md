@@ -43,3 +43,6 @@ before that checkpoint, the member sends nothing for the whole epoch (58 s on ni
 
 **Test.** `member_that_the_epoch_root_lacks_takes_no_root_into_the_next_epoch` failed without the fix. The known issue's test expected a
 second root while the registry stayed cut off, so this one ends the cut or waits an epoch. The case did not run on real processes.
+
+`known_issue_new_member_waits_an_epoch_while_the_registry_is_down` shows the cost. The member is in only one signed root, so any message of that epoch would
+be linked to its earlier one.

@@ -31,6 +31,7 @@ In three real runs, none of 1,586 deliveries then took over 20 s. `fanout_that_s
 
 A partition now costs up to four more requests per subscription, and as many wakes of an idle phone: `partition_costs_a_subscription_four_replacements`.
 If its proxies and five fanouts in a row all lack stores, a phone still keeps the fifth: `known_issue_fifth_fanout_that_lacks_stores_is_kept`.
+The phone cannot tell that from a partition, in which each further replacement [takes a relay from the neighboring epochs](bug-replaced-fanout-serves-next-epoch.md).
 
 **Tests.** `fanout_reports_once_that_a_write_quorum_is_unreachable` and `fanout_that_lacks_stores_is_replaced`
 failed without the fix. With all real relays up, no delivery took over 20 s, in four runs.

@@ -17,7 +17,9 @@ the fetcher's minimum is never below the link's.
 as on a new link. The slow-link tests had the same times, bytes and queues as before on six seeds.
 
 **Tests.** `catch_up_stays_fast_after_the_round_trips_rise`: its three affected seeds take 15, 29 and 23 s, against 28, 101 and 98 s.
-`window_grows_after_the_round_trip_rises` covers the fetcher's window.
+`window_grows_after_the_round_trip_rises` covers the fetcher's window, and fails if `raise_min_response_time` does nothing. The detector is new, so its two
+tests were run against mutations: `constant_delay_is_a_route_despite_jitter_and_loss` fails if it never reports a route, and `varying_or_growing_delay_is_a_queue`
+if every sample matches. Both files were compiled alone for that.
 
 **Real processes.** On a busy machine, with phones joining at the rise, all twelve caught up within 33 s in nine of twelve runs.
 In the other three, six phones took over 45 s, one of them over 75 s. That cause was not found. Phones that joined 15 s after the rise
@@ -38,3 +40,6 @@ These were read, not tested, and are unchanged.
 
 Only the aging handles a rise of under 200 ms, the part of a round trip above 1 s, and a route with more jitter than the tolerance.
 `known_issue_catch_up_is_slow_after_the_round_trips_rise_above_1_s` shows the second case.
+
+`known_issue_catch_up_is_slow_if_it_starts_as_the_round_trips_rise` models the real runs. Over 30 seeds, phones that resume at the rise need up to 30 s.
+Those that resume 15 s later needed 4 s in all of six seeds. No seed took over 45 s, so the real runs can have a further cause.

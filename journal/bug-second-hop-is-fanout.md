@@ -1,11 +1,13 @@
-# Open: a second hop or proxy can be a fanout of its message
+# A second hop or proxy can be a fanout of its message
+
+It is fixed for the second hop, and open for the proxy.
 
 **Found by** a model's reading of [the second hop](bug-coordinator-sees-proxy.md). A modified relay with both roles can match a request with a
 delivery by time, and so learn the message's proxy.
 
 **Cause.** Senders draw second hops, and readers draw fanouts, from the same relays.
 
-**Attempt.** All phones divided each epoch's roster alike. Sorted by region and id, every second or third relay was a second hop, starting
+**First attempts.** All phones divided each epoch's roster alike. Sorted by region and id, every second or third relay was a second hop, starting
 at an offset that the epoch gave. Fanouts and witnesses came from the rest. Among 20 and 45 relays, no second hop of six phones was then a fanout or
 witness of any of them. Dividing by ring position was wrong: with three equal regions, all hops were in one.
 
@@ -17,13 +19,16 @@ Each variant missed a limit of a fault test, so none was kept. In the last two, 
 | The same, with that retry | Isolation seed 6 with 1,610 ms. The run was stopped there. |
 | Every second relay, with that retry | Only `zone_cut_seeds_that_once_failed_pass`, with a late message in seed 95. Its fault-free p99 was 490 to 530 ms, against 500 to 510. |
 
-The last is the one to continue from. It halves the relays that serve an epoch's subscriptions, and its cost in capacity was not measured.
+**Fix.** The last variant is now in use (`core/second_hops.rs`). Its miss was [a bug of its own](bug-lagging-view-stalls-sender.md).
 
-**Seed 95** was again the only miss after [the last fix to fanouts](bug-fanout-without-stores.md). The cut starts at 39.8 s, and the message is queued at 41.5 s.
-The trace shows no relay passing on a request of its size until 47.0 s. That one gets its votes and reaches the fanouts in 0.3 s. So the wait precedes
-the second hop, and is no timeout of a hop across the cut. What the sender waits for was not found, because the trace omits phones' frames.
+**Cost.** Half of the relays serve an epoch's subscriptions, and the other half its second hops. A fanout thus has twice the deliveries in every second epoch,
+and the network's sums of the limits per epoch and per hop halve. The effect on capacity was not measured. A phone is twice as likely to return to a fanout after two epochs.
+
+**Limits.** The division is a preference. It yields if its half has no working relay for the role, and on a retry if it has none in the cell's regions.
+Phones of 0.2.0 draw fanouts from all relays.
 
 **The proxy** is not covered, because it outlasts the epochs. Preferring one among the epoch's second hops left 7 of about 60 messages with a proxy that was
 a fanout or witness, as before. It also raised the messages that a coordinator gets from their own proxy from 38 to 61 of 320.
 
-**Test.** `known_issue_second_hop_can_be_a_fanout_of_its_message`.
+**Tests.** `second_hop_is_no_fanout_of_its_message` was an expected failure before. It did not run on real processes, which would need a modified relay.
+`known_issue_proxy_can_be_a_fanout_of_its_message` shows the rest.

@@ -86,10 +86,22 @@ fn zone_cut_seeds_that_once_failed_pass() {
 #[should_panic(expected = "known issue: a message")]
 fn known_issue_message_at_the_start_of_a_zone_cut_takes_over_two_seconds() {
     let list_violations = |seed| run_scenario(&Scenario::generate_zone_cut(seed), false).violations;
-    let violations: Vec<_> = [157, 209, 409, 411].into_par_iter().flat_map(list_violations).collect();
+    let violations: Vec<_> = [157, 209, 409, 411, 459, 461].into_par_iter().flat_map(list_violations).collect();
     assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
     assert!(violations.len() <= 4, "more late messages than seeds: {violations:?}");
     assert!(violations.is_empty(), "known issue: a message waits until the views show the cut: {violations:?}");
+}
+
+/// A reservation adds a round trip to the time in which the views show the cut.
+#[test]
+#[should_panic(expected = "known issue: a reserved message")]
+fn known_issue_reserved_message_in_a_zone_cut_takes_over_two_seconds() {
+    let list_violations =
+        |seed| run_scenario(&Scenario::generate_zone_cut(seed).require_reservations(), false).violations;
+    let violations: Vec<_> = [35, 75, 157, 459].into_par_iter().flat_map(list_violations).collect();
+    assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
+    assert!(violations.len() <= 4, "more late messages than seeds: {violations:?}");
+    assert!(violations.is_empty(), "known issue: a reserved message is late: {violations:?}");
 }
 
 #[test]

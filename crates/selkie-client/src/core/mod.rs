@@ -20,6 +20,7 @@ mod online;
 mod operations;
 mod proxies;
 mod roots;
+mod second_hops;
 mod sender;
 mod subscriber;
 

@@ -161,6 +161,44 @@ fn each_epoch_has_a_new_fanout_at_a_new_moment_with_padded_tags() {
     assert!(leads.len() > 10 && leads.iter().all(|&lead| lead > EPOCH_ROOT_AGE / 2));
 }
 
+/// Counts the fanout and witness requests whose relay also got one for the next epoch.
+fn count_reused_relays(world: &World) -> usize {
+    let requests = || world.relays.subscribes.iter().chain(&world.relays.witness_requests);
+    let targets = BTreeSet::from_iter(requests().map(|seen| (seen.content.epoch, seen.target)));
+    targets.iter().filter(|&&(epoch, target)| targets.contains(&(epoch + 1, target))).count()
+}
+
+#[test]
+fn replaced_fanout_does_not_serve_a_neighboring_epoch() {
+    for seed in 0..4 {
+        let mut world = World::connect(20, seed);
+        world.use_coarse_timers();
+        for _ in 0..4 {
+            world.relays.refuse_subscriptions();
+            world.run_for(EPOCH_DURATION);
+        }
+        assert_eq!(count_reused_relays(&world), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn fanouts_that_lack_stores_leave_relays_for_the_neighboring_epochs() {
+    for seed in 0..4 {
+        let mut world = World::connect(24, seed);
+        world.use_coarse_timers();
+        // The remaining third of the ring lacks four stores of every tag.
+        let relays = world.relays.test.roster().relays().to_vec();
+        let dead_relays = relays.iter().enumerate().filter(|(position, _)| position % 3 != 0);
+        dead_relays.for_each(|(_, relay)| world.kill_relay(relay.id));
+        world.restart_phone();
+        world.relays.subscribes.clear();
+        world.relays.witness_requests.clear();
+        world.run_for(5 * EPOCH_DURATION);
+        assert!(world.relays.subscribes.len() > 7, "no fanout was replaced with seed {seed}");
+        assert_eq!(count_reused_relays(&world), 0, "seed {seed}");
+    }
+}
+
 #[test]
 fn replacement_fanouts_are_drawn_from_all_hubs_alike_and_spare_coordinators() {
     let create_zone = |region: &str| ZoneSection { weight: 1, regions: vec![region.into()] };
@@ -306,8 +344,7 @@ fn coordinator_gets_a_message_from_its_proxy_only_by_chance() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second hop")]
-fn known_issue_second_hop_can_be_a_fanout_of_its_message() {
+fn second_hop_is_no_fanout_of_its_message() {
     for seed in 0..40 {
         let mut world = World::connect(20, seed);
         world.send_many(10);
@@ -316,8 +353,22 @@ fn known_issue_second_hop_can_be_a_fanout_of_its_message() {
             let mut subscribes = world.relays.subscribes.iter().filter(|seen| seen.content.epoch == envelope.epoch().0);
             assert!(
                 subscribes.all(|seen| seen.target != *sender),
-                "known issue: a second hop also delivers the message"
+                "a second hop also delivers the message with seed {seed}"
             );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a proxy")]
+fn known_issue_proxy_can_be_a_fanout_of_its_message() {
+    for seed in 0..40 {
+        let mut world = World::connect(20, seed);
+        world.send_many(10);
+        world.run_for(Duration::from_secs(5));
+        for Seen { proxy, content: (envelope, _), .. } in &world.relays.publishes {
+            let mut subscribes = world.relays.subscribes.iter().filter(|seen| seen.content.epoch == envelope.epoch().0);
+            assert!(subscribes.all(|seen| seen.target != *proxy), "known issue: a proxy also delivers the message");
         }
     }
 }

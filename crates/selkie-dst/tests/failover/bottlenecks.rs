@@ -43,6 +43,8 @@ pub struct Bottlenecks {
     queues: BTreeMap<(Node, Direction), Queue>,
     /// Added to each frame between relays, on links without a limit.
     pub route_delay: Duration,
+    /// Links between two of these have no `route_delay`.
+    pub undelayed_relays: Vec<Node>,
     /// Of the limited packets.
     pub sent_bytes: usize,
     /// Of a frame between relays.
@@ -63,7 +65,8 @@ impl Bottlenecks {
     /// Returns the delay that the queues add to `packet`, which is sent at `now`.
     pub fn queue_packet(&mut self, now: Duration, route: Route, packet: &Packet) -> Duration {
         let Some(bytes_per_ms) = self.bytes_per_ms else {
-            return if matches!(packet, Packet::Peer(_)) { self.route_delay } else { Duration::ZERO };
+            let is_delayed = [route.sender, route.receiver].iter().any(|node| !self.undelayed_relays.contains(node));
+            return if is_delayed && matches!(packet, Packet::Peer(_)) { self.route_delay } else { Duration::ZERO };
         };
         let byte_count = match packet {
             Packet::Peer(frame) => frame.encoded_len(),

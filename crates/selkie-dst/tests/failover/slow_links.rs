@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selkie_client::ClientCore;
-use selkie_harness::Model;
+use selkie_harness::{Model, Node};
 use selkie_protocol::MAX_PAYLOAD_BYTES;
 
 use crate::bottlenecks::Bottlenecks;
@@ -163,5 +163,30 @@ fn known_issue_catch_up_is_slow_after_the_round_trips_rise_above_1_s() {
         let mut network = start_catch_up_after_rise(seed, 14 * SECOND / 10);
         network.advance_time(120 * SECOND);
         assert_eq!(network.count_deliveries(), 20 * CHANNEL_SIZE, "known issue: catch-up stalls with seed {seed}");
+    }
+}
+
+/// Raises the round trips of three of nine relays by 500 ms, and returns the catch-up time of 12 phones that resume `delay` later.
+fn measure_catch_up_after_rise(seed: u64, delay: Duration) -> Duration {
+    let mut network = Network::start(9, 16, seed);
+    network.payload_lengths = vec![60_000];
+    (0..12).for_each(|phone| network.update_phone(phone, ClientCore::suspend));
+    network.start_traffic(12..16, 6, 5);
+    network.advance_time(15 * SECOND);
+    network.bottlenecks.route_delay = SECOND / 4;
+    network.bottlenecks.undelayed_relays = (3..9).map(Node::Relay).collect();
+    network.advance_time(delay);
+    (0..12).for_each(|phone| network.update_phone(phone, ClientCore::resume));
+    wait_for_deliveries(&mut network, 30)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a catch-up")]
+fn known_issue_catch_up_is_slow_if_it_starts_as_the_round_trips_rise() {
+    for seed in 1..=6 {
+        let [duration, later_duration] =
+            [Duration::ZERO, 15 * SECOND].map(|delay| measure_catch_up_after_rise(seed, delay));
+        assert!(duration <= 40 * SECOND && later_duration <= 10 * SECOND, "seed {seed}");
+        assert!(duration <= 3 * later_duration, "known issue: a catch-up takes {duration:?} with seed {seed}");
     }
 }

@@ -83,11 +83,10 @@ impl Proxies {
         is_excluded: impl Fn(&Proxy) -> bool,
     ) -> Result<bool> {
         let is_outside = |relay_id| groups.iter().all(|group| !group.contains(relay_id));
-        let is_reachable = |relay_id| self.view.as_ref().is_some_and(|view| view.is_reachable(relay_id));
         let is_usable = |proxy: &Proxy| {
             !is_excluded(proxy)
                 && !proxy.is_overdue(context.now)
-                && (proxy.view.is_some() || is_reachable(proxy.relay.id))
+                && (proxy.view.is_some() || self.is_undisputed(proxy.relay.id))
         };
         let usable = || self.proxies.iter().filter(|proxy| is_outside(proxy.relay.id) && is_usable(proxy));
         let (has_usable, has_connected) = (usable().next().is_some(), usable().any(|proxy| proxy.view.is_some()));
@@ -102,10 +101,9 @@ impl Proxies {
         if has_usable {
             return Ok(true);
         }
-        let (view, epoch) = (self.view.as_ref(), context.get_network_time().epoch());
-        let is_candidate = |relay: &Arc<RelayInfo>| {
-            relay.is_active(epoch) && is_outside(relay.id) && view.is_some_and(|view| view.is_reachable(relay.id))
-        };
+        let epoch = context.get_network_time().epoch();
+        let is_candidate =
+            |relay: &Arc<RelayInfo>| relay.is_active(epoch) && is_outside(relay.id) && self.is_undisputed(relay.id);
         let candidate_ids =
             Vec::from_iter(self.directory.relays().filter(|relay| is_candidate(relay)).map(|relay| relay.id));
         if candidate_ids.is_empty() {
@@ -115,7 +113,7 @@ impl Proxies {
             return Ok(true);
         }
         // A dial that the view has ruled out yields before any working proxy.
-        let is_ruled_out = |proxy: &&Proxy| proxy.view.is_none() && !is_reachable(proxy.relay.id);
+        let is_ruled_out = |proxy: &&Proxy| proxy.view.is_none() && !self.is_undisputed(proxy.relay.id);
         if let Some(dial) = self.proxies.iter().find(is_ruled_out).filter(|_| self.proxies.len() >= MAX_PROXIES) {
             self.close_proxy(context, dial.connection_id);
         }

@@ -7,7 +7,7 @@ use selkie_protocol::wire::{self, proxy_frame, reply};
 use selkie_protocol::{MAX_CHECKPOINT_LAG, RejectionCode, RequestKind, Timestamp};
 
 use super::proxy::Probe;
-use super::{Proxies, Proxy, Reply, VIEW_MERGE_WINDOW};
+use super::{Proxies, Proxy, Reply};
 use crate::core::context::Context;
 use crate::core::roots::Roots;
 use crate::core::{ConnectionId, RequestId};
@@ -148,9 +148,7 @@ impl Proxies {
             is_outdated(&head.checkpoint, context.get_network_time(), lag).then_some(interval)
         });
         self.directory = head.directory.clone();
-        let newest_time = self.proxies.iter().map(|proxy| proxy.view_time).max().unwrap_or_default();
-        let fresh = self.proxies.iter().filter(|proxy| proxy.view_time + VIEW_MERGE_WINDOW >= newest_time);
-        let views = fresh.filter_map(|proxy| Some((proxy.view.as_ref()?, self.get_distance(&proxy.relay))));
+        let views = self.list_recent_views().map(|(proxy, view)| (view, self.get_distance(&proxy.relay)));
         let best = views.min_by_key(|&(view, distance)| (view.unreachable_member_count, distance));
         let mut merged = best.map_or(&head, |(view, _)| view).clone();
         (merged.checkpoint, merged.directory) = (head.checkpoint, head.directory);

@@ -249,6 +249,21 @@ impl Proxies {
         self.has_failed(now, relay_id) || self.view.as_ref().is_some_and(|view| !view.is_reachable(relay_id))
     }
 
+    /// Whether the view reaches `relay_id`, and at most one other proxy on its side has lost it. At the start of a cut, one proxy
+    /// can take seconds longer than the others to lose a relay, and the view is then that proxy's.
+    pub fn is_undisputed(&self, relay_id: RelayId) -> bool {
+        let Some(view) = self.view.as_ref().filter(|view| view.is_reachable(relay_id)) else { return false };
+        let same_side = self.list_recent_views().filter(|(proxy, _)| view.is_reachable(proxy.relay.id));
+        same_side.filter(|(_, own_view)| !own_view.is_reachable(relay_id)).count() < 2
+    }
+
+    /// Returns the views that describe the same moment as the newest, with their proxies.
+    fn list_recent_views(&self) -> impl Iterator<Item = (&Proxy, &NetworkView)> {
+        let newest_time = self.proxies.iter().map(|proxy| proxy.view_time).max().unwrap_or_default();
+        let recent = self.proxies.iter().filter(move |proxy| proxy.view_time + VIEW_MERGE_WINDOW >= newest_time);
+        recent.filter_map(|proxy| Some((proxy, proxy.view.as_ref()?)))
+    }
+
     /// Whether `relay_id` has just failed this phone, or is a proxy that does not answer.
     fn has_failed(&self, now: Timestamp, relay_id: RelayId) -> bool {
         self.avoided_until.get(&relay_id).is_some_and(|&time| now < time)
@@ -545,6 +560,7 @@ impl Proxies {
         }
         let Some(proxy) = self.find_proxy(connection_id) else { return };
         let relay_id = proxy.relay.id;
+        let has_blamed_others = proxy.unsealed_refusal_count >= MAX_UNSEALED_REFUSALS;
         // A failed dial counts only if dials keep failing although the phone's link works.
         let has_refused =
             proxy.view.is_some() || (self.outage.is_none() && self.failed_dial_count >= MAX_SPREAD_FAILURES);
@@ -554,6 +570,10 @@ impl Proxies {
         // An idle standby can outlive the restore of a snapshot. A client in memory counts only the loss of its last proxy.
         if context.store.is_persistent() && self.find_proxy(connection_id).is_some_and(Proxy::is_admitted) {
             self.connected_time = None;
+        }
+        // Its refusals can have made the phone avoid every relay, and the next dial would then return to it.
+        if has_blamed_others {
+            self.avoided_until.clear();
         }
         self.avoid_relay(context.now, relay_id);
         self.close_proxy(context, connection_id);

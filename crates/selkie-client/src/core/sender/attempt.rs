@@ -18,6 +18,7 @@ use super::sending::BLOCKED_VIEW_INTERVAL;
 use crate::core::RequestId;
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 use crate::core::proxies::{MIN_SEPARATING_ROSTER, Priority, Proxies, Proxy, Reply, Route, Schedule};
+use crate::core::second_hops::list_second_hops;
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::view::draw_relay;
 use crate::{NetworkView, Result};
@@ -224,7 +225,7 @@ impl Attempt {
         self.coordinator_index = index + 1;
         let previous = self.unanswered.filter(|&(relay_id, _)| relay_id == proxy_id);
         self.unanswered = Some((proxy_id, previous.map_or(1, |(_, count)| count + 1)));
-        let second_hop = self.draw_second_hop(context, proxies, view, &route.target);
+        let second_hop = self.draw_second_hop(context, proxies, &route.target);
         self.open_request(context, proxies, &route, second_hop.as_ref().map(|relay| relay.id), turn);
 
         // The votes and the write take up to three more one-way trips. The payload crosses two links before it is copied.
@@ -248,25 +249,30 @@ impl Attempt {
     }
 
     /// Draws the relay from which `coordinator` gets the next request, if the roster is large enough. It is outside both
-    /// groups, whose members could match the message with its proxy by time, and if possible in the coordinator's region.
+    /// groups, whose members could match the message with its proxy by time. If possible it is no fanout of the epoch,
+    /// and in the coordinator's region.
     ///
     /// The draw must not depend on the proxies, so it can give the request's own, which the coordinator cannot tell.
     fn draw_second_hop(
         &mut self,
         context: &mut Context,
         proxies: &Proxies,
-        view: &NetworkView,
         coordinator: &RelayInfo,
     ) -> Option<Arc<RelayInfo>> {
         let reservation_hop = self.reservation_hop.take();
         let (Groups { validators, stores, .. }, now) =
             (Some(self.get_groups()).filter(|groups| groups.is_strict)?, context.now);
+        let hop_ids = list_second_hops(proxies.directory(), self.envelope.epoch());
+        let is_retry = self.has_failed_request();
         let second_hop = draw_relay(proxies.directory(), self.envelope.epoch(), &mut context.rng, |relay| {
             let is_outside_cell_regions = validators.members().all(|member| member.region != relay.region);
             let distance = (relay.region != coordinator.region, is_outside_cell_regions);
             let health = (proxies.is_avoided(now, relay.id), self.second_hop_counts.get(&relay.id));
-            let rank = (reservation_hop != Some(relay.id), health, distance, self.roster.is_coordinator(relay.id));
-            (view.is_reachable(relay.id) && !validators.contains(relay.id) && !stores.contains(relay.id))
+            // A retry can follow a cut, which the cell's regions are the likeliest to share with the coordinator.
+            let role = (is_retry && is_outside_cell_regions, !hop_ids.contains(&relay.id));
+            let rank =
+                (reservation_hop != Some(relay.id), health, role, distance, self.roster.is_coordinator(relay.id));
+            (proxies.is_undisputed(relay.id) && !validators.contains(relay.id) && !stores.contains(relay.id))
                 .then_some(rank)
         })?;
         *self.second_hop_counts.entry(second_hop.id).or_default() += 1;

@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use selkie_protocol::wire::reply::Body;
 use selkie_protocol::{Epoch, MAX_SUBSCRIBE_TAGS, RelayId, Timestamp};
 
 use self::subscription::Subscription;
+use self::targets::UsedRelays;
 use super::context::Context;
 use super::mailbox::Mailbox;
 use super::proxies::{Proxies, Reply};
@@ -31,6 +33,8 @@ pub struct Subscriber {
     subscriptions: Vec<Subscription>,
     /// The relays of the subscriptions that ended last.
     recent_relays: Vec<(Epoch, RelayId)>,
+    /// Every relay that was sent a request, even if that has been replaced or cancelled.
+    requested_relays: BTreeSet<(Epoch, RelayId)>,
     /// The first epoch that has no subscriptions yet, and the network time at which it gets them.
     next_plan: Option<(Epoch, Timestamp)>,
 }
@@ -84,19 +88,24 @@ impl Subscriber {
         });
         for index in 0..self.subscriptions.len() {
             while let Some(role) = self.subscriptions[index].find_due_role(context) {
-                // One relay with two neighboring epochs of a phone could link their tags.
-                let epoch = self.subscriptions[index].epoch;
-                let relays =
-                    self.subscriptions.iter().flat_map(Subscription::list_relays).chain(self.recent_relays.clone());
-                let neighbors = relays.filter(|(other, _)| other.0.abs_diff(epoch.0) <= 1);
-                let used_relays: Vec<_> = neighbors.map(|(_, relay_id)| relay_id).collect();
-                if self.subscriptions[index]
-                    .send_request(role, context, proxies, mailbox, &view, &used_relays)
-                    .is_none()
-                {
+                let used_relays = self.list_used_relays(self.subscriptions[index].epoch);
+                let subscription = &mut self.subscriptions[index];
+                if subscription.send_request(role, context, proxies, mailbox, &view, &used_relays).is_none() {
                     break;
                 }
+                self.requested_relays.extend(subscription.list_relays());
             }
+        }
+    }
+
+    /// One relay with two neighboring epochs of a phone could link their tags.
+    fn list_used_relays(&self, epoch: Epoch) -> UsedRelays {
+        let latest = self.subscriptions.iter().flat_map(Subscription::list_relays).chain(self.recent_relays.clone());
+        let latest = latest.filter(|(other, _)| other.0.abs_diff(epoch.0) <= 1);
+        let neighboring = self.requested_relays.iter().filter(|(other, _)| other.0.abs_diff(epoch.0) == 1);
+        UsedRelays {
+            latest_ids: latest.map(|(_, relay_id)| relay_id).collect(),
+            neighboring_ids: neighboring.map(|&(_, relay_id)| relay_id).collect(),
         }
     }
 
@@ -104,7 +113,9 @@ impl Subscriber {
         let mut subscriptions = self.subscriptions.iter().enumerate();
         let found = subscriptions.find_map(|(index, other)| Some((index, other.find_role(reply.request_id)?)));
         let Some((index, role)) = found else { return };
-        self.subscriptions[index].handle_reply(role, context, proxies, mailbox, reply);
+        let (epoch, is_delivery) = (self.subscriptions[index].epoch, matches!(reply.body, Ok(Body::Delivery(_))));
+        let used_relays = if is_delivery { UsedRelays::default() } else { self.list_used_relays(epoch) };
+        self.subscriptions[index].handle_reply(role, context, proxies, mailbox, &used_relays, reply);
         if self.subscriptions[index].is_answered() {
             self.recent_relays.extend(self.subscriptions[index].list_relays());
             self.subscriptions.remove(index).finish(mailbox);
@@ -131,6 +142,7 @@ impl Subscriber {
             }
             mailbox.has_new_holes |= planned_epoch < unfrozen_epoch;
             self.recent_relays.retain(|(epoch, _)| epoch.next() >= unfrozen_epoch);
+            self.requested_relays.retain(|(epoch, _)| epoch.next() >= unfrozen_epoch);
             let first_epoch = planned_epoch.max(unfrozen_epoch);
             let end_epoch = Epoch(first_epoch.0 + if context.is_idle() { IDLE_EPOCH_BATCH } else { 1 });
             for epoch in

@@ -13,12 +13,13 @@ use selkie_protocol::{
     hash_message_ids,
 };
 
-use super::targets::{Exclusions, draw_fanout, draw_witness};
+use super::targets::{Exclusions, UsedRelays, draw_fanout, draw_witness, has_spare_fanout};
 use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::context::Context;
 use crate::core::mailbox::Mailbox;
 use crate::core::proxies::{Proxies, Proxy, Reply, Schedule};
+use crate::core::second_hops::list_second_hops;
 use crate::error::reject_unexpected_reply;
 use crate::store::ChannelId;
 use crate::timing::compute_backoff;
@@ -257,7 +258,7 @@ impl Subscription {
         proxies: &mut Proxies,
         mailbox: &Mailbox,
         view: &NetworkView,
-        used_relays: &[RelayId],
+        used_relays: &UsedRelays,
     ) -> Option<()> {
         // An idle phone's requests last for minutes, so they take the connection that expires last.
         let (now, is_idle) = (context.now, context.is_idle());
@@ -269,9 +270,10 @@ impl Subscription {
         let (network_time, release_time) = (context.get_network_time(), self.get_request(role).release_time);
         let release_time = (release_time > network_time || context.is_idle()).then_some(release_time.max(network_time));
         let mut plaintext = wire::Subscribe { epoch: self.epoch.0, ..Default::default() };
+        let second_hop_ids = list_second_hops(proxies.directory(), self.epoch);
         let route = match role {
             Role::Fanout => {
-                let exclusions = Exclusions { counterpart: self.witness.target, used_relays };
+                let exclusions = Exclusions { counterpart: self.witness.target, used_relays, second_hop_ids };
                 // A change of the phone's network is no failure, and can happen in every epoch.
                 let is_urgent = self.fanout_request_time > proxies.arrival_time && self.epoch == network_time.epoch();
                 let route = draw_fanout(context, proxies, proxy, exclusions, &self.degraded_fanouts, is_urgent)?;
@@ -290,7 +292,7 @@ impl Subscription {
             }
             Role::Witness => {
                 plaintext.witness_prefixes = TagPrefix::encode_list(self.padded_tags.iter().map(|tag| tag.prefix()));
-                let exclusions = Exclusions { counterpart: self.fanout.target, used_relays };
+                let exclusions = Exclusions { counterpart: self.fanout.target, used_relays, second_hop_ids };
                 draw_witness(context, proxies, proxy, self.epoch, exclusions)?
             }
         };
@@ -306,6 +308,7 @@ impl Subscription {
         context: &mut Context,
         proxies: &mut Proxies,
         mailbox: &mut Mailbox,
+        used_relays: &UsedRelays,
         reply: Reply,
     ) {
         let result = match reply.body {
@@ -335,6 +338,7 @@ impl Subscription {
                 if lacks_stores
                     && self.degraded_fanouts.len() < MAX_DEGRADED_FANOUTS
                     && !self.degraded_fanouts.contains(&reply.target)
+                    && has_spare_fanout(context.now, proxies, self.epoch, used_relays, &self.degraded_fanouts)
                 {
                     self.degraded_fanouts.push(reply.target);
                     self.fail_request(role, context, proxies);

@@ -7,26 +7,62 @@
 //! are waiting, and messages pass the hubs anyway. All phones draw from the same hubs. See `journal/fanout-regions.md`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
-use selkie_protocol::{COORDINATOR_SEATS, Epoch, RelayId, RelayInfo, Roster};
+use selkie_protocol::{COORDINATOR_SEATS, Epoch, RelayId, RelayInfo, Roster, Timestamp};
 
 use crate::core::context::Context;
-use crate::core::proxies::{Proxies, Proxy, Route};
+use crate::core::proxies::{MIN_SEPARATING_ROSTER, Proxies, Proxy, Route};
 use crate::view::draw_relay;
 
 const MAX_HUB_COUNT: usize = 3;
 /// The share of draws in which a coordinator is a candidate. Coordinators limit the network's capacity, and with this
 /// weight they serve fewer subscriptions than the average relay.
 const COORDINATOR_WEIGHT: f64 = 0.25;
+/// The request's proxy, which cannot be its fanout, and a neighboring epoch's fanout and witness.
+const RESERVED_RELAY_COUNT: usize = 3;
 
 /// The relays that a request must not go to, or only as a last resort.
 pub struct Exclusions<'a> {
     /// The relay that has the subscription's other role.
     pub counterpart: Option<RelayId>,
-    /// The fanouts and witnesses of the same and the neighboring epochs.
-    pub used_relays: &'a [RelayId],
+    pub used_relays: &'a UsedRelays,
+    /// Those of the subscription's epoch.
+    pub second_hop_ids: BTreeSet<RelayId>,
+}
+
+/// The fanouts and witnesses that a draw for one epoch avoids.
+#[derive(Default)]
+pub struct UsedRelays {
+    /// The last ones of each subscription of the same and the neighboring epochs.
+    pub latest_ids: Vec<RelayId>,
+    /// All of the neighboring epochs, including replaced ones.
+    pub neighboring_ids: Vec<RelayId>,
+}
+
+impl UsedRelays {
+    fn rank_relay(&self, relay_id: RelayId) -> (bool, bool) {
+        (self.latest_ids.contains(&relay_id), self.neighboring_ids.contains(&relay_id))
+    }
+}
+
+/// Whether a replacement of a fanout of `epoch` leaves enough unused relays for the next requests. A small roster has too few
+/// to spare any, and promises no separation.
+pub fn has_spare_fanout(
+    now: Timestamp,
+    proxies: &Proxies,
+    epoch: Epoch,
+    used_relays: &UsedRelays,
+    degraded_fanouts: &[RelayId],
+) -> bool {
+    let relays = proxies.directory().get_roster(epoch).map_or(&[][..], |roster| roster.relays());
+    let unused = relays.iter().filter(|relay| {
+        !proxies.is_avoided(now, relay.id)
+            && !degraded_fanouts.contains(&relay.id)
+            && used_relays.rank_relay(relay.id) == (false, false)
+    });
+    relays.len() < MIN_SEPARATING_ROSTER || unused.count() > RESERVED_RELAY_COUNT
 }
 
 fn list_coordinators(roster: &Roster) -> BTreeMap<RelayId, &RelayInfo> {
@@ -63,11 +99,18 @@ pub fn draw_fanout(
         let is_excluded = (
             exclusions.counterpart == Some(relay.id),
             degraded_fanouts.contains(&relay.id),
-            exclusions.used_relays.contains(&relay.id),
+            exclusions.used_relays.rank_relay(relay.id),
         );
         let is_detour = is_urgent && !hubs.contains(&relay.region.as_str());
         let is_skipped = coordinators.contains_key(&relay.id);
-        let rank = (proxies.is_avoided(now, relay.id), is_excluded, is_detour, proxies.is_proxy(relay.id), is_skipped);
+        let rank = (
+            proxies.is_avoided(now, relay.id),
+            is_excluded,
+            exclusions.second_hop_ids.contains(&relay.id),
+            is_detour,
+            proxies.is_proxy(relay.id),
+            is_skipped,
+        );
         (relay.id != proxy.relay.id).then_some(rank)
     })?;
     Some(Route { connection_id: proxy.connection_id, target })
@@ -83,7 +126,11 @@ pub fn draw_witness(
 ) -> Option<Route> {
     let now = context.now;
     let target = draw_relay(proxies.directory(), epoch.next(), &mut context.rng, |relay| {
-        let is_exposed = (exclusions.used_relays.contains(&relay.id), proxies.is_proxy(relay.id));
+        let is_exposed = (
+            exclusions.used_relays.rank_relay(relay.id),
+            exclusions.second_hop_ids.contains(&relay.id),
+            proxies.is_proxy(relay.id),
+        );
         let rank = (proxies.is_avoided(now, relay.id), is_exposed);
         (relay.id != proxy.relay.id && Some(relay.id) != exclusions.counterpart).then_some(rank)
     })?;
