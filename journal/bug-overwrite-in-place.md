@@ -12,7 +12,8 @@ idle owner, and waits up to 1 s for the others to close. No stored format change
 
 **Rejected.** File times alone also change with another process's checkpoint. An id that each process remembers misses a new process that writes first.
 
-**Cost.** One `stat` per query, and about two short-lived read-only connections per commit. A stopped process keeps an overwritten home from opening until it continues or ends.
+**Cost.** One `stat` per query, and about two short-lived read-only connections per commit. In one run on a busy machine, the membership tests took 84 s of CPU time with this and the other
+fixes of the home and two more tests, against 54 s before. A stopped process keeps an overwritten home from opening until it continues or ends.
 
 **Limits.** A `cp` that overlaps a checkpoint is detected, but can leave a mixture, which the checksum then refuses. A file with the last commit, or one commit more,
 passes as the current one, unless `VACUUM` has rewritten it. So can a whole home, with its `-shm` file, if it was copied while the same processes had it open and another writes first.

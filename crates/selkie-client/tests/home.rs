@@ -577,7 +577,11 @@ async fn new_client_wakes_an_idle_owner_whose_database_was_overwritten_and_opens
     while !is_locked(home.path()) {
         tokio::task::yield_now().await;
     }
+    // This waits for the end of the step that has taken the lock.
+    owner.list_channels().unwrap();
     fs::copy(backup_path, home.path().join("client.sqlite")).unwrap();
-    open_client(home.path()).create_channel("family").unwrap();
+    // An opening waits for 1 s, and the owner's step can be later on a busy machine.
+    let opened = (0..20).find_map(|_| Client::open_with(Some(home.path()), owner.environment().clone()).ok());
+    opened.expect("the owner keeps the database open").create_channel("family").unwrap();
     assert!(matches!(owner.list_channels(), Err(Error::HomeReplaced)));
 }
