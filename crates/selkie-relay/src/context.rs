@@ -52,6 +52,10 @@ pub(crate) struct Context {
     pub resume_time: Timestamp,
     /// Set once a peer has shown a start of this relay that its disk does not know of.
     pub has_lost_disk: bool,
+    /// Asks the store's writer to probe the disk, because a repair has failed on it.
+    pub needs_disk_probe: bool,
+    /// Whether the last batch or probe of the store's writer has failed.
+    pub has_write_failed: bool,
     /// The store's [`crate::Relay::get_repair_backlog`] at its last timeout.
     pub repair_backlog_epochs: u64,
     /// The store's [`crate::Relay::get_custody`].
@@ -97,6 +101,8 @@ impl Context {
             is_clock_checked: false,
             resume_time: Timestamp(0),
             has_lost_disk: false,
+            needs_disk_probe: false,
+            has_write_failed: false,
             repair_backlog_epochs: 1,
             custody: wire::CustodyReport::default(),
             blocked_epochs: 0,

@@ -378,6 +378,8 @@ impl Reconciler {
     /// Ends the epoch's job, and schedules a retry unless the epoch is complete.
     pub fn finish_job(&mut self, context: &mut Context, epoch: Epoch, has_succeeded: bool) {
         let Some(mut job) = self.jobs.remove(&epoch) else { return };
+        // Only the writer's probes show when the disk recovers, which ends the delay of the retry.
+        context.needs_disk_probe |= !has_succeeded || job.has_disk_failed;
         let has_failed = !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty();
         let is_complete = !has_failed && job.unrecoverable.positions.is_empty();
         let was_unrecoverable = self.unrecoverable_epochs.contains_key(&epoch);

@@ -65,6 +65,9 @@ impl Schedule {
 
     /// Ends the delays that are over.
     pub fn handle_timeout(&mut self, context: &mut Context) {
+        if context.has_write_failed {
+            self.track_failing_stores(context, BTreeSet::new());
+        }
         let returned_peers = self.awaited_peers.extract_if(.., |&peer| context.peers.is_reachable(peer));
         let recovered_stores = self.failing_stores.extract_if(.., |&store| context.peers.is_storing(store));
         if returned_peers.count() + recovered_stores.count() > 0 {

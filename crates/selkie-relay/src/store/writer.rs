@@ -139,7 +139,7 @@ impl Writer {
 
     /// Starts the next batch if it is due and none is running.
     pub fn start_batch(&mut self, context: &mut Context) {
-        if !self.group_commit.try_start(context, !self.queued.is_empty()) {
+        if !self.group_commit.try_start(context, !self.queued.is_empty() || context.needs_disk_probe) {
             return;
         }
         std::mem::swap(&mut self.queued, &mut self.syncing);
@@ -150,7 +150,7 @@ impl Writer {
                 batch.entry(write.epoch).or_default().push(record.clone());
             }
         }
-        let needs_probe = self.group_commit.has_failed();
+        let needs_probe = std::mem::take(&mut context.needs_disk_probe) || self.group_commit.has_failed();
         context.spawn(Lane::Messages, move |services| {
             let probe_error = needs_probe.then(|| probe_disk(&services.storage)).and_then(Result::err);
             let append = |(epoch, records): (Epoch, Vec<_>)| (epoch, append_batch(&services.storage, epoch, &records));
@@ -178,6 +178,7 @@ impl Writer {
             _ => {}
         }
         self.group_commit.finish_write(context, failure.is_none());
+        context.has_write_failed = failure.is_some();
         let (mut stored, mut durable) = (Vec::with_capacity(self.syncing.len()), BTreeMap::<RelayId, Vec<Hash>>::new());
         for Write { receipt, epoch, prefix, id, first_copy } in std::mem::take(&mut self.syncing) {
             if let Some((_, notice)) = first_copy {

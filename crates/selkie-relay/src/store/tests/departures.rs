@@ -84,8 +84,7 @@ fn epoch_of_cut_off_relays_is_unrecoverable_until_they_return_after_their_depart
 }
 
 #[test]
-#[should_panic(expected = "known issue: the loss is not reported, has_fault = true")]
-fn known_issue_lost_epoch_is_reported_while_the_disk_of_a_successor_fails_intermittently() {
+fn lost_epoch_is_reported_while_the_disk_of_a_successor_fails_intermittently() {
     [false, true].into_iter().for_each(check_loss_reports_of_successors);
 }
 
@@ -102,10 +101,7 @@ fn check_loss_reports_of_successors(has_fault: bool) {
         cluster.disks[&successors[0]].set_fault(None);
         if cycle_index >= 18 {
             let results = Vec::from_iter(successors.iter().map(|&store| is_unrecoverable(&mut cluster, store)));
-            assert!(
-                !results.contains(&false),
-                "known issue: the loss is not reported, has_fault = {has_fault}: {results:?}"
-            );
+            assert!(!results.contains(&false), "the loss is not reported, has_fault = {has_fault}: {results:?}");
         }
         cluster.run_for(2 * SECOND);
     }
