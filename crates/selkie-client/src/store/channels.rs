@@ -256,6 +256,14 @@ impl Store {
         self.execute(sql, [current_epoch.0]).map(drop)
     }
 
+    /// Lets a channel's date fall back to its verified start if a message of `epoch` shows that the date is too late.
+    /// A message that is sent just after the invite was made can carry the previous epoch.
+    pub(super) fn correct_invite_epoch(&self, channel_id: ChannelId, epoch: Epoch) -> Result<()> {
+        let sql = "UPDATE channels SET invite_epoch = first_epoch
+                   WHERE id = ?1 AND first_epoch BETWEEN 1 AND ?2 AND invite_epoch > ?2 + 1";
+        self.execute(sql, (channel_id.0, epoch.0)).map(drop)
+    }
+
     /// Moves each channel's start back to where `offset` puts the join, if that is earlier.
     pub(super) fn correct_first_epochs(&self, offset: ClockOffset) -> Result<()> {
         let read_row = |row: &Row| Ok((row.get::<_, i64>(0)?, Timestamp(row.get(1)?)));

@@ -53,7 +53,7 @@ impl Store {
              ON CONFLICT DO NOTHING",
             (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload, self.is_own_message(delivery)?),
         )?;
-        Ok(())
+        self.correct_invite_epoch(*channel_id, *epoch)
     }
 
     /// Adds `ids`, and keeps the newest `max_count`. Call it in the transaction that inserts their deliveries.

@@ -273,6 +273,22 @@ fn new_channel_of_a_home_that_was_long_offline_has_no_expired_period() {
 }
 
 #[test]
+fn message_from_before_the_date_of_an_invite_reveals_the_expired_epochs() {
+    let invite_time = TIME + TestNetwork::new(5).network.parameters().retention();
+    for (lead_epoch_count, has_expired_epoch) in [(0, false), (1, false), (2, true), (1000, true)] {
+        let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
+        inviter.record_verified_time(TIME).unwrap();
+        inviter.add_channel("friends", &Invite::from_bytes([2; 32]), invite_time).unwrap();
+        joiner.add_channel("friends", &inviter.find_channel("friends").unwrap().invite, invite_time).unwrap();
+        let (channel, epoch) =
+            (joiner.find_channel("friends").unwrap(), Epoch(invite_time.epoch().0 - lead_epoch_count));
+        joiner.insert_delivery(&create_delivery(&channel, epoch, "hello"), invite_time).unwrap();
+        let expected = has_expired_epoch.then_some(channel.first_epoch);
+        assert_eq!(find_first_expired_epoch(&joiner), expected, "lead_epoch_count = {lead_epoch_count}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: the date of a late-joined invite hides an expired epoch")]
 fn known_issue_invite_dated_over_half_the_retention_ahead_hides_an_expired_epoch() {
     let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
