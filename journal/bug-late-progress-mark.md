@@ -36,3 +36,8 @@ If the disk refuses or damages a start's record, and the start before it was und
 **Tests.** Five tests in `store/tests/late_marks.rs` fail without the notices, among them the two that were expected failures.
 `late_progress_mark_voids_no_merge_from_before_the_rollback` and `notices_of_a_liar_are_bounded_and_reopen_no_repaired_epoch` check that no more is voided.
 `known_issue_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening` shows the first limit.
+
+**An untried design for that limit.** All relays hold the notices, so a proxy's `View` can name the epochs that the notices of four relays cover, and an `Alert` can announce them.
+A phone that hears of an epoch from two proxies removes it from its cursors, once, and its catch-up then reports the loss. One relay's word must not suffice, because a liar
+could make every phone download a week again and name all its epochs in one request. The design misses a loss in which one of the four disks was wiped instead,
+and an imported home would get its read messages of those epochs again.
