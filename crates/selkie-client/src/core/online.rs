@@ -84,7 +84,7 @@ impl Online {
         if let Some(view) = self.proxies.get_view() {
             mailbox.record_verified_time(view.checkpoint.time);
         }
-        roots.follow_restore(context, &mut self.proxies);
+        roots.follow_restore(context, &mut self.proxies)?;
         self.reload_channels(context, mailbox)?;
         loop {
             self.proxies.update_busy_period(context);

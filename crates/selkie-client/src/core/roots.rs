@@ -36,6 +36,8 @@ const MAX_HEDGED_REQUESTS: usize = 3;
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
 /// After this many failures to fetch an epoch root, the epoch's proofs use the newest root.
 const MAX_EPOCH_ROOT_FAILURES: u32 = 4;
+/// After this many wrong answers in a row, a request asks for the whole bucket.
+const MAX_INVALID_ANSWERS: u32 = 2;
 /// How often a sender that lacks a recent checkpoint asks for one.
 const CONFIRMATION_VIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a sender with a provisional epoch root asks for a later checkpoint.
@@ -78,8 +80,8 @@ pub struct Roots {
     fetch: Option<Fetch>,
     failure_count: u32,
     retry_time: Timestamp,
-    /// Whether the last answer was wrong, which an unlucky prefix in the request can cause.
-    is_answer_invalid: bool,
+    /// How many answers in a row were wrong. An unlucky prefix in the request can cause one, and a `version` of another chain all.
+    invalid_answer_count: u32,
     /// The size of all answers so far. A hedged request's answer counts for each of its requests.
     pub received_bytes: u64,
 }
@@ -117,7 +119,7 @@ impl Roots {
             fetch: None,
             failure_count: 0,
             retry_time: Timestamp(0),
-            is_answer_invalid: false,
+            invalid_answer_count: 0,
             received_bytes: 0,
         })
     }
@@ -135,10 +137,10 @@ impl Roots {
     }
 
     /// Forgets the checkpoints of a chain that a restore has replaced, because their heights mean nothing in the new one.
-    pub fn follow_restore(&mut self, context: &mut Context, proxies: &mut Proxies) {
+    pub fn follow_restore(&mut self, context: &mut Context, proxies: &mut Proxies) -> Result<()> {
         let restore_time = proxies.directory().replicas().restore_time();
         if std::mem::replace(&mut self.restore_time, restore_time) == restore_time {
-            return;
+            return Ok(());
         }
         for request_id in self.fetch.take().into_iter().flat_map(|fetch| fetch.request_ids) {
             proxies.cancel_request(context, request_id);
@@ -146,6 +148,8 @@ impl Roots {
         (self.version, self.confirmation, self.newest_period) = (None, None, None);
         self.discard_paths();
         self.handle_offline();
+        // Two restores onto the same replicas have the same signers, so the next start could verify the saved bucket.
+        context.store.remove_cached(CacheKey::Tree)
     }
 
     /// Forgets what depends on a network time that was wrong. Asked too early for an epoch's root, a relay gives its
@@ -309,8 +313,9 @@ impl Roots {
             proxies.expire_request(context, fetch.request_ids.remove(0));
             self.failure_count += 1;
         }
-        let mut request = BucketVersion::build_request(self.leaf_index, self.version.as_ref(), fetch.target);
-        if let Some(version) = self.version.as_ref().filter(|_| !self.is_answer_invalid) {
+        let base = self.version.as_ref().filter(|_| self.invalid_answer_count < MAX_INVALID_ANSWERS);
+        let mut request = BucketVersion::build_request(self.leaf_index, base, fetch.target);
+        if let Some(version) = base.filter(|_| self.invalid_answer_count == 0) {
             version.add_prefixes(&mut request, &view.checkpoint);
         }
         fetch.request_ids.push(proxies.send_request(context, &route, RequestKind::Tree, &request, Schedule::Immediate));
@@ -328,7 +333,7 @@ impl Roots {
         self.received_bytes += reply_bytes;
         let result = reply.body.and_then(|body| {
             let result = self.verify_tree(context, proxies, fetch.target, body);
-            self.is_answer_invalid = result.is_err();
+            self.invalid_answer_count = if result.is_err() { self.invalid_answer_count + 1 } else { 0 };
             result
         });
         match result {
@@ -385,7 +390,7 @@ impl Roots {
     ) -> Result<()> {
         let (path, height) = (version.path.clone(), version.path.checkpoint.height);
         self.provisional_epochs.extend(target.filter(|_| tree.successor.is_empty()));
-        let has_changed = self.version.as_ref().is_none_or(|held| held.path.checkpoint.height != height);
+        let has_changed = self.version.as_ref().is_none_or(|held| held.path.checkpoint.hash != path.checkpoint.hash);
         if has_changed && context.store.is_persistent() {
             context.store.save_cached(CacheKey::Tree, &version.to_whole_tree(tree))?;
         }

@@ -91,6 +91,11 @@ impl Chain {
         }
     }
 
+    /// Registers a member in the phone's bucket, which a later restore loses.
+    pub fn add_other_member(&mut self) {
+        self.tree.apply_changes(&[(3 * LEAF_COUNT, derive_leaf(1))]).unwrap();
+    }
+
     pub fn remove_member(&mut self) {
         self.end_membership(Membership::Slashed);
     }

@@ -15,6 +15,7 @@ mod partition;
 mod privacy;
 mod quota;
 mod relays;
+mod restores;
 mod slow_link;
 mod snapshots;
 mod takeover;

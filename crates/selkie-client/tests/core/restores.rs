@@ -1,0 +1,48 @@
+//! A phone's saved bucket across two restores of the registry onto the same replicas.
+
+use std::time::Duration;
+
+use selkie_protocol::EPOCH_DURATION;
+
+use crate::world::World;
+
+/// Returns a phone that has saved a bucket of the first restore, and has then followed the second without a tree request.
+fn follow_two_restores() -> World {
+    let mut world = World::connect(9, 1);
+    world.relays.chain.restore_registry(&world.relays.test, world.time);
+    world.relays.chain.add_other_member();
+    world.run_for(EPOCH_DURATION);
+    expect_acceptance(&mut world);
+    world.core.suspend(world.time);
+    world.run_for(3 * EPOCH_DURATION);
+    world.execute_sql("CREATE TABLE first_tree AS SELECT * FROM cache WHERE name = 'tree'");
+    world.relays.chain.restore_registry(&world.relays.test, world.time);
+    world.restart_phone();
+    world.relays.tree_requests.clear();
+    world.run_for(Duration::from_secs(2));
+    assert!(world.relays.tree_requests.is_empty());
+    world
+}
+
+fn expect_acceptance(world: &mut World) {
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+}
+
+#[test]
+fn restarted_phone_builds_on_no_bucket_of_a_replaced_restore() {
+    let mut world = follow_two_restores();
+    world.restart_phone();
+    expect_acceptance(&mut world);
+    assert_eq!(world.relays.tree_requests[0].content.known_height, 0);
+}
+
+#[test]
+fn phone_replaces_a_saved_bucket_to_which_no_changes_apply() {
+    let mut world = follow_two_restores();
+    world.execute_sql("REPLACE INTO cache SELECT * FROM first_tree");
+    world.restart_phone();
+    expect_acceptance(&mut world);
+    assert_ne!(world.relays.tree_requests[0].content.known_height, 0);
+}
