@@ -261,7 +261,7 @@ impl Node {
             member_count: registry.get_member_count(),
             height: self.get_signed_height(),
             command_sequence: registry.get_command_sequence(),
-            replicas: self.get_newest_directory().replicas().ids().map(describe_replica).collect(),
+            replicas: self.list_replicas_and_voters().into_iter().map(describe_replica).collect(),
             lease_end_epoch: registry.get_lease_end_epoch().0,
             pending_replacement: find_pending_replacement(registry),
             signer_ids: registry.get_directory().replicas().ids().map(|id| id.0).collect(),

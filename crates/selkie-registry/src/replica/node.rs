@@ -290,9 +290,24 @@ impl Node {
     /// During a replacement the newest replica set and the Raft membership differ, and both take part. The membership
     /// has the successor as a learner.
     fn list_replica_ids(&self) -> BTreeSet<RelayId> {
-        let memberships = [self.find_membership(), self.recovery.get_reported_membership()];
-        let nodes = memberships.iter().flatten().flat_map(Membership::nodes).map(|(&id, ())| RelayId(id));
+        let memberships = self.list_memberships();
+        let nodes = memberships.iter().flat_map(Membership::nodes).map(|(&id, ())| RelayId(id));
         self.get_newest_directory().replicas().ids().chain(nodes).collect()
+    }
+
+    /// Returns the replicas, and then each replaced one whose vote Raft may still need.
+    pub(super) fn list_replicas_and_voters(&self) -> Vec<RelayId> {
+        let (directory, memberships) = (self.get_newest_directory(), self.list_memberships());
+        let voter_ids = BTreeSet::from_iter(memberships.iter().flat_map(Membership::voter_ids).map(RelayId));
+        directory
+            .replicas()
+            .ids()
+            .chain(voter_ids.into_iter().filter(|&id| !directory.replicas().contains(id)))
+            .collect()
+    }
+
+    fn list_memberships(&self) -> Vec<Membership> {
+        self.find_membership().into_iter().chain(self.recovery.get_reported_membership()).collect()
     }
 
     fn sign_observation(&self) -> SignedObservation {

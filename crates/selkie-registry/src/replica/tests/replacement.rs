@@ -169,6 +169,27 @@ async fn crash_during_replacement(stage: Stage, select_victim: fn(usize, &[usize
     (0..9).for_each(|index| cluster.kill_relay(index));
 }
 
+#[tokio::test(start_paused = true)]
+async fn forced_recovery_resumes_a_replaced_replica_that_is_still_a_voter() {
+    let cluster = Cluster::start().await;
+    [3, 4].into_iter().for_each(|index| cluster.kill_relay(index));
+    let restart_replica = async {
+        let is_published = || cluster.get_directory().replicas().version() == 1;
+        cluster.wait_until("the handover is published", is_published).await;
+        cluster.replace_disk(0, cluster.copy_disk(0));
+        cluster.start_relay(0);
+    };
+    tokio::join!(cluster.run_command(1, make_replacement(&cluster, 0, 5)), restart_replica).0.unwrap();
+    sleep(SETTLE_TIME).await;
+    assert!(!cluster.is_running(0));
+    let recovery_ids = cluster.get_status(1).await.replicas.iter().map(|replica| replica.recovery_id).collect();
+    cluster.run_command(2, Action::ForceRecovery(wire::ForceRecovery { recovery_ids })).await.unwrap();
+    expect_replicas(&cluster, 1, &[5, 1, 2, 3, 4]).await;
+    cluster.register_member(&TestMember::new(1)).await;
+    assert_eq!(cluster.get_status(1).await.replicas.len(), 5);
+    cluster.get_chain();
+}
+
 async fn crash_at_every_stage(select_victim: fn(usize, &[usize]) -> usize, is_wiped: bool) {
     use Stage::*;
     for stage in [Named, LearnerLogged, SuccessorRunning, HandoverApplied, HandoverPublished, JointLogged, VotersLogged]
