@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Share, Signal};
 
-use crate::ed25519::SignedDigest;
-use crate::{Epoch, Hash, Rejection, Roster, SignatureChecker, hash_parts, split_chunks, to_array, wire};
+use crate::vote::{Vote, find_consistent_quorum};
+use crate::{Epoch, Group, Hash, Rejection, Roster, SignatureChecker, hash_parts, split_chunks, to_array, wire};
 
 const SIGNAL_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 48;
@@ -46,6 +46,14 @@ impl ShareDigest {
     }
 }
 
+/// A grant of version 1 names no incarnations, so it outdates no other, and none outdates it.
+fn decode_grant(group: Group<'_>, grant: &wire::ReservationGrant) -> Option<Vote> {
+    let signer_index = grant.signer_index as usize;
+    let neutral = Vec::from_iter((0..group.size()).map(|index| if index == signer_index { u64::MAX } else { 0 }));
+    let incarnations = if grant.incarnations.is_empty() { &neutral } else { &grant.incarnations };
+    Vote::new(group, signer_index, incarnations, &grant.signature).ok()
+}
+
 /// Announces a share to the validators of its nullifier.
 #[derive(Clone, Copy)]
 pub struct Reservation {
@@ -70,31 +78,48 @@ impl Reservation {
         })
     }
 
-    /// The statement that a validator signs once the reservation is on its disk. `roster` is that of the epoch.
-    pub fn hash_grant(&self, roster: &Roster, other_digests: &[u8]) -> Hash {
+    /// The statement that a validator signs once the reservation is on its disk. `roster` is that of the epoch, and
+    /// `incarnations` has the newest one that the signer knows of each validator.
+    pub fn hash_grant(&self, roster: &Roster, other_digests: &[u8], incarnations: &[u64]) -> Hash {
         let epoch = self.epoch.0.to_le_bytes();
-        let parts = [&roster.hash()[..], &epoch, self.nullifier.as_bytes(), &self.digest.0, other_digests];
-        hash_parts("selkie reservation grant v1", &parts)
+        let numbers = Vec::from_iter(incarnations.iter().flat_map(|number| number.to_le_bytes()));
+        let parts = [&roster.hash()[..], &epoch, self.nullifier.as_bytes(), &self.digest.0, other_digests, &numbers];
+        match incarnations {
+            [] => hash_parts("selkie reservation grant v1", &parts[..parts.len() - 1]),
+            _ => hash_parts("selkie reservation grant v2", &parts),
+        }
     }
 
-    /// Whether `grants` are those of different validators for this reservation.
+    /// Whether `grants` are well formed, and signed for this reservation.
     pub fn are_grants_valid(
         &self,
         grants: &[wire::ReservationGrant],
         roster: &Roster,
         checker: &SignatureChecker,
     ) -> bool {
-        let validators = roster.get_validators(&self.nullifier);
-        let claims = Vec::from_iter((0..).zip(validators.members()).filter_map(|(index, validator)| {
-            let grant = grants.iter().find(|grant| grant.signer_index == index)?;
-            let digest = self.hash_grant(roster, &grant.other_digests);
-            Some(SignedDigest {
-                signer: &validator.public_key,
-                digest,
-                signature: grant.signature[..].try_into().ok()?,
-            })
-        }));
-        claims.len() == grants.len() && checker.are_valid(claims)
+        let group = roster.get_validators(&self.nullifier);
+        let build_claim = |grant: &wire::ReservationGrant| {
+            let vote = decode_grant(group, grant)?;
+            Some(vote.to_claim(group, self.hash_grant(roster, &grant.other_digests, &grant.incarnations)))
+        };
+        Option::<Vec<_>>::from_iter(grants.iter().map(build_claim)).is_some_and(|claims| checker.are_valid(claims))
+    }
+
+    /// Returns the `grants` of a vote quorum, of which none comes from an incarnation that another knows to be over: its
+    /// successor can have merged before the reservation reached the others. It checks no signature.
+    pub fn select_quorum(
+        &self,
+        grants: &[wire::ReservationGrant],
+        roster: &Roster,
+    ) -> Option<Vec<wire::ReservationGrant>> {
+        let group = roster.get_validators(&self.nullifier);
+        let grants = &grants[..grants.len().min(group.size())];
+        let votes = Option::<Vec<_>>::from_iter(grants.iter().map(|grant| decode_grant(group, grant)))?;
+        // The identity of the vote selects the grant, because a signer can occur twice in `grants`.
+        let quorum = find_consistent_quorum(&votes, group.vote_quorum())?;
+        let selected =
+            grants.iter().zip(&votes).filter(|(_, vote)| quorum.clone().any(|other| std::ptr::eq(*vote, other)));
+        Some(selected.map(|(grant, _)| grant.clone()).collect())
     }
 
     /// Encodes the reservation.

@@ -72,6 +72,14 @@ pub(crate) fn are_consistent<'a>(votes: impl Iterator<Item = &'a Vote> + Clone) 
     get_signer_mask(votes.clone()).count_ones() as usize == votes.clone().count() && votes.clone().all(is_current)
 }
 
+/// Returns `quorum` of `votes` that are consistent. It searches the subsets, at most 2^8, because a liar's vote may claim
+/// to outdate all the honest ones.
+pub(crate) fn find_consistent_quorum(votes: &[Vote], quorum: usize) -> Option<impl Iterator<Item = &Vote> + Clone> {
+    let select = |mask: u32| (0..).zip(votes).filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, vote)| vote);
+    let masks = ((1u32 << quorum) - 1..1 << votes.len()).filter(|mask| mask.count_ones() as usize == quorum);
+    masks.map(select).find(|votes| are_consistent(votes.clone()))
+}
+
 fn get_signer_mask<'a>(votes: impl Iterator<Item = &'a Vote>) -> u32 {
     votes.fold(0, |mask, vote| mask | 1 << vote.signer_index)
 }
@@ -122,14 +130,10 @@ impl VoteSet {
         invalid.filter_map(|vote| Some(self.get_group().get_member(vote.signer_index)?.id)).collect()
     }
 
-    /// Encodes a quorum of votes of which none outdates another, if there is one. It searches the subsets, at most 2^8,
-    /// because a liar's vote may claim to outdate all the honest ones.
+    /// Encodes a quorum of votes of which none outdates another, if there is one.
     pub fn build_certificate(&self) -> Option<wire::Certificate> {
         let (quorum, group_size) = (self.get_group().vote_quorum(), self.get_group().size());
-        let select =
-            |mask: u32| (0..).zip(&self.votes).filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, vote)| vote);
-        let masks = ((1u32 << quorum) - 1..1 << self.votes.len()).filter(|mask| mask.count_ones() as usize == quorum);
-        let votes = masks.map(select).find(|votes| are_consistent(votes.clone()))?;
+        let votes = find_consistent_quorum(&self.votes, quorum)?;
         let first = votes.clone().next()?;
         let vector_count = if votes.clone().all(|vote| vote.incarnations == first.incarnations) { 1 } else { quorum };
         Some(wire::Certificate {

@@ -31,13 +31,16 @@ struct Round {
     /// The validators that were asked and have not answered.
     awaited_ids: Vec<RelayId>,
     grants: Vec<wire::ReservationGrant>,
+    /// Whether `grants` are a consistent quorum.
+    has_quorum: bool,
     other_digests: BTreeSet<ShareDigest>,
     deadline: Duration,
 }
 
 impl Round {
+    /// At least 1: if a quorum's number of grants do not suffice, one of them is outdated.
     fn count_missing_grants(&self) -> usize {
-        self.roster.get_validators(&self.reservation.nullifier).vote_quorum() - self.grants.len()
+        self.roster.get_validators(&self.reservation.nullifier).vote_quorum().saturating_sub(self.grants.len()).max(1)
     }
 
     /// Asks the next `count` validators.
@@ -65,10 +68,13 @@ impl Round {
         self.other_digests
             .extend(ShareDigest::decode_list(&answer.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
         let signer_index = self.roster.get_validators(&self.reservation.nullifier).get_index(validator)? as u32;
-        let grants =
-            [wire::ReservationGrant { signer_index, other_digests: answer.other_digests, signature: answer.signature }];
-        (self.count_missing_grants() > 0 && self.reservation.are_grants_valid(&grants, &self.roster, checker))
-            .then(|| self.grants.extend(grants))
+        let wire::ReservationAnswer { other_digests, signature, incarnations, .. } = answer;
+        let grants = [wire::ReservationGrant { signer_index, other_digests, signature, incarnations }];
+        if !self.has_quorum && self.reservation.are_grants_valid(&grants, &self.roster, checker) {
+            self.grants.extend(grants);
+            (self.grants, self.has_quorum) = (self.reservation.select_quorum(&self.grants, &self.roster)?, true);
+        }
+        Some(())
     }
 }
 
@@ -110,6 +116,7 @@ impl ReservationRounds {
             hedge_time,
             awaited_ids,
             grants,
+            has_quorum: false,
             other_digests,
             deadline,
         };
@@ -125,7 +132,7 @@ impl ReservationRounds {
             }
         }
         let is_finished = |&request_id: &u64, round: &mut Round| {
-            if round.count_missing_grants() == 0 {
+            if round.has_quorum {
                 return true;
             }
             if !round.can_reach_quorum(context) || context.is_due(round.hedge_time) {
@@ -135,7 +142,7 @@ impl ReservationRounds {
         };
         for (_, round) in Vec::from_iter(self.0.extract_if(.., is_finished)) {
             // A digest can show a conflict without any grant.
-            if round.count_missing_grants() == 0 || !round.other_digests.is_empty() {
+            if round.has_quorum || !round.other_digests.is_empty() {
                 let (other_digests, grants) = (ShareDigest::encode_list(round.other_digests), round.grants);
                 round.responder.finish(context, reply::Body::Reserved(wire::Reserved { other_digests, grants }));
             } else {

@@ -216,7 +216,10 @@ impl Validator {
         if !is_complete {
             return self.refuse_reservation(context, request, reject_excess_digests());
         }
-        answer.signature = context.keys.sign_digest(&request.reservation.hash_grant(roster, &answer.other_digests));
+        let validators = roster.get_validators(&request.reservation.nullifier).ids();
+        answer.incarnations = validators.map(|relay_id| self.recovery.incarnations.get_number(relay_id)).collect();
+        let statement = request.reservation.hash_grant(roster, &answer.other_digests, &answer.incarnations);
+        answer.signature = context.keys.sign_digest(&statement);
         send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
     }
 

@@ -132,10 +132,12 @@ impl Disclosure {
         }
         digests.remove(&reservation.digest);
         let Claim { external_nullifier: ref scope, message_id, .. } = self.claim;
-        let quorum = roster.get_validators(&reservation.nullifier).vote_quorum();
         Some(if digests.iter().any(|other| other.is_authentic(&self.secret, scope, message_id)) {
             ReservationOutcome::Conflict
-        } else if grants.len() >= quorum && reservation.are_grants_valid(grants, roster, checker) {
+        } else if reservation
+            .select_quorum(grants, roster)
+            .is_some_and(|quorum| reservation.are_grants_valid(&quorum, roster, checker))
+        {
             ReservationOutcome::Granted
         } else {
             ReservationOutcome::NoQuorum

@@ -1,5 +1,7 @@
 //! Reservations on whole relays.
 
+use std::cell::RefCell;
+
 use selkie_protocol::{Reservation, ShareDigest};
 use selkie_rln::Nullifier;
 use selkie_storage::Disk as _;
@@ -13,12 +15,16 @@ fn get_digest(message: &Message) -> ShareDigest {
     ShareDigest::new(Share { x: message.envelope.ballot().x, y: message.proof.y })
 }
 
+fn build_reservation(message: &Message) -> Reservation {
+    let ballot = message.envelope.ballot();
+    Reservation { epoch: ballot.epoch, nullifier: ballot.nullifier, digest: get_digest(message) }
+}
+
 /// Reserves all `messages` at once, each through the validator at its index. Returns the number of other digests.
 fn reserve_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Result<usize, RejectionCode>> {
-    let build_request = |message: &Message| {
-        let ballot = message.envelope.ballot();
-        let reservation = Reservation { epoch: ballot.epoch, nullifier: ballot.nullifier, digest: get_digest(message) };
-        wire::Publish { reservation: Some(reservation.to_wire()), ..Default::default() }
+    let build_request = |message: &Message| wire::Publish {
+        reservation: Some(build_reservation(message).to_wire()),
+        ..Default::default()
     };
     let count_digests = |body| match body {
         reply::Body::Reserved(reserved) => ShareDigest::decode_list(&reserved.other_digests, usize::MAX).unwrap().len(),
@@ -96,32 +102,90 @@ fn validators_that_have_lost_reservations_merge_them_before_they_grant_another()
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: wiped validators forgot a reservation")]
-fn known_issue_validators_wiped_before_their_peers_receive_a_reservation_forget_it() {
-    let mut cluster = Cluster::start();
-    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
-    let validators = list_validators(&cluster, &first);
-    let nullifier = first.envelope.ballot().nullifier;
-    let reservation = Some(Reservation { epoch: EPOCH, nullifier, digest: get_digest(&first) }.to_wire());
-    let request = Validation::ReservationRequest(wire::ReservationRequest { request_id: 0, reservation });
-    let deliver_request = |cluster: &mut Cluster, recipients: &[_]| {
-        recipients.iter().for_each(|&to| send_validation(cluster, validators[7], to, request.clone()));
-        cluster.run_for(Duration::from_secs(1));
-        for relay_id in recipients {
-            let files = cluster.disks[relay_id].list_files().unwrap();
-            assert!(files.iter().any(|(name, _)| name.starts_with("reservations")));
+/// Collects the answers to reservations with their senders, instead of delivering them.
+fn withhold_answers(cluster: &mut Cluster) -> Rc<RefCell<Vec<(RelayId, wire::ReservationAnswer)>>> {
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let sink = answers.clone();
+    cluster.filter = Box::new(move |from, _, body| match body {
+        Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) => {
+            sink.borrow_mut().push((from, answer.clone()));
+            false
         }
-    };
-    // The two quorums have only validators 3 and 4 in common.
-    deliver_request(&mut cluster, &validators[3..5]);
-    validators[3..5].iter().for_each(|&relay_id| cluster.replace_disk(relay_id, selkie_storage::MemoryDisk::new()));
-    cluster.run_for(Duration::from_secs(3));
-    deliver_request(&mut cluster, &validators[..3]);
-    cluster.set_partition(&validators[..3]);
-    cluster.run_for(Duration::from_secs(2));
-    let digest_count = reserve_all(&mut cluster, &[(&second, 7)])[0].unwrap();
-    assert_eq!(digest_count, 1, "known issue: wiped validators forgot a reservation");
+        _ => true,
+    });
+    answers
+}
+
+/// The coordinator of the first reservation lies: it paces its requests, and passes on all grants.
+#[test]
+fn reservation_that_wiped_validators_forget_has_no_quorum() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::start();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        let (validators, roster) = (list_validators(&cluster, &first), cluster.network.roster().clone());
+        let (reservation, answers) = (build_reservation(&first), withhold_answers(&mut cluster));
+        let request = wire::ReservationRequest { request_id: 0, reservation: Some(reservation.to_wire()) };
+        let deliver_request = |cluster: &mut Cluster, recipients: &[_]| {
+            let body = Validation::ReservationRequest(request.clone());
+            recipients.iter().for_each(|&to| send_validation(cluster, validators[7], to, body.clone()));
+            cluster.run_for(Duration::from_secs(1));
+        };
+        // The two quorums have only validators 3 and 4 in common.
+        deliver_request(&mut cluster, &validators[3..5]);
+        for &relay_id in validators[3..5].iter().filter(|_| is_wiped) {
+            cluster.replace_disk(relay_id, selkie_storage::MemoryDisk::new());
+        }
+        cluster.run_for(Duration::from_secs(3));
+        deliver_request(&mut cluster, &validators[..3]);
+        let mut grants = Vec::from_iter(answers.take().into_iter().map(|(signer, answer)| wire::ReservationGrant {
+            signer_index: validators.iter().position(|&relay_id| relay_id == signer).unwrap() as u32,
+            other_digests: answer.other_digests,
+            signature: answer.signature,
+            incarnations: answer.incarnations,
+        }));
+        let checker = SignatureChecker::default();
+        assert!(grants.len() == 5 && reservation.are_grants_valid(&grants, &roster, &checker));
+        let has_quorum = reservation.select_quorum(&grants, &roster).is_some();
+
+        cluster.filter = Box::new(|_, _, _| true);
+        cluster.set_partition(&validators[..3]);
+        cluster.run_for(Duration::from_secs(2));
+        let digest_count = reserve_all(&mut cluster, &[(&second, 7)])[0].unwrap();
+        assert_eq!((has_quorum, digest_count), if is_wiped { (false, 0) } else { (true, 1) });
+
+        for incarnations in [vec![], vec![u64::MAX; 8]] {
+            grants[0].incarnations = incarnations;
+            assert!(!reservation.are_grants_valid(&grants, &roster, &checker));
+        }
+    }
+}
+
+/// An empty vector is a grant of version 1, and the full one claims to outdate all others.
+#[test]
+fn coordinator_accepts_a_grant_without_incarnations_and_replaces_an_inconsistent_one() {
+    for (incarnations, absent_count) in [(vec![], 3), (vec![u64::MAX; 8], 2)] {
+        let mut cluster = Cluster::start();
+        let message = make_message(&cluster, EPOCH, 0, b"a");
+        let (validators, roster) = (list_validators(&cluster, &message), cluster.network.roster().clone());
+        let (reservation, signer) = (build_reservation(&message), validators[1]);
+        validators[8 - absent_count..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+        let statement = reservation.hash_grant(&roster, &[], &incarnations);
+        let signature = cluster.network.get_keys(signer).sign_digest(&statement);
+        cluster.filter = Box::new(move |from, _, body| {
+            if let Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) =
+                body
+                && from == signer
+            {
+                (answer.signature, answer.incarnations) = (signature.clone(), incarnations.clone());
+            }
+            true
+        });
+        let request = wire::Publish { reservation: Some(reservation.to_wire()), ..Default::default() };
+        let reply = send_requests(&mut cluster, &[(&message, 0)], PUBLISH_TIME, |_| request.clone()).remove(0);
+        let Ok(reply::Body::Reserved(wire::Reserved { grants, .. })) = reply else { panic!("the round has failed") };
+        assert!(reservation.select_quorum(&grants, &roster) == Some(grants.clone()));
+        assert!(reservation.are_grants_valid(&grants, &roster, &SignatureChecker::default()));
+    }
 }
 
 #[test]
