@@ -16,7 +16,7 @@ use selkie_storage::compute_reread_delay;
 use super::Completion;
 use super::epoch_records::EpochRecords;
 use super::idle_peers::IdlePeers;
-use super::records::{MAX_PAGE_RECORDS, Record, RecordLog};
+use super::records::{HandoffProgress, MAX_PAGE_RECORDS, Record, RecordLog};
 use super::send_validation;
 use crate::Lane;
 use crate::chain::Chain;
@@ -39,6 +39,7 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const RESIDENT_EPOCHS: u64 = 3;
 const MAX_LOADING_BACKLOGS: usize = 16;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const PROGRESS_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// How long a peer's read error delays this relay's handover. The peer keeps the shares, and its error may be permanent.
 const PEER_READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// A reachable peer that has sent no handoff for this long has none left for this relay.
@@ -76,6 +77,8 @@ struct UncertifiedShares {
     is_incomplete: bool,
     /// Whether every peer has got `records`, and only read errors beyond [`PEER_READ_TIMEOUT`] have them repeated.
     is_delivered: bool,
+    /// Whether a [`HandoffProgress`] for `records` is on disk or being written.
+    is_progress_stored: bool,
 }
 
 impl UncertifiedShares {
@@ -87,6 +90,7 @@ impl UncertifiedShares {
         failure_time: None,
         is_incomplete: false,
         is_delivered: false,
+        is_progress_stored: false,
     };
 
     fn schedule_retry(&mut self, uptime: Duration) {
@@ -144,8 +148,8 @@ fn can_send(context: &Context, windows: &BTreeMap<RelayId, Window>, peer: RelayI
 pub struct Handoff {
     /// Fresh records with the time at which they are due, oldest first.
     undecided: VecDeque<(Duration, Epoch, Record)>,
-    /// The epochs whose last records the next start would take as undecided.
-    unmarked_epochs: BTreeSet<Epoch>,
+    /// The epochs whose last records the next start would take as undecided, each with the earliest uptime of its mark.
+    unmarked_epochs: BTreeMap<Epoch, Duration>,
     /// The backlog writes that are running, without retries.
     running_write_count: usize,
     backlogs: BTreeMap<BacklogId, UncertifiedShares>,
@@ -154,6 +158,8 @@ pub struct Handoff {
     unwritten_records: BTreeMap<BacklogId, Vec<Record>>,
     /// The uptime of their next write; [`Duration::MAX`] while one runs.
     write_retry_time: Duration,
+    /// The earliest uptime of the next write of a [`HandoffProgress`].
+    progress_write_time: Duration,
     page_count: u64,
     keeping_quotas: BTreeMap<RelayId, TokenBucket>,
     pub idle_peers: IdlePeers,
@@ -171,7 +177,7 @@ impl Handoff {
 
     pub fn track_record(&mut self, context: &Context, epoch: Epoch, record: Record) {
         self.undecided.push_back((context.uptime + HANDOFF_DELAY, epoch, record));
-        self.unmarked_epochs.insert(epoch);
+        self.unmarked_epochs.entry(epoch).or_default();
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain, epochs: &BTreeMap<Epoch, EpochRecords>) {
@@ -206,7 +212,7 @@ impl Handoff {
 
     /// Records that each share of the oldest unmarked epoch is certified or in a backlog on disk, once the epoch has closed.
     fn mark_decided_epoch(&mut self, context: &mut Context) {
-        if let Some(&epoch) = self.unmarked_epochs.first()
+        if let Some((&epoch, _)) = self.unmarked_epochs.iter().find(|&(_, &time)| time <= context.uptime)
             && epoch < *context.now.open_epochs().start()
             && self.running_write_count == 0
             && !self.unwritten_records.contains_key(&(epoch, RecordLog::UNCERTIFIED))
@@ -216,9 +222,13 @@ impl Handoff {
             // A start takes only the pages within `MAX_UNDECIDED_TIME` of the last one as undecided.
             let time = context.now + 2 * MAX_UNDECIDED_TIME;
             context.spawn(Lane::Records, move |services| {
-                Completion::Maintained(RecordLog::ALL.append_empty_page(&services.storage, epoch, time))
+                Completion::EpochMarked(epoch, RecordLog::ALL.append_empty_page(&services.storage, epoch, time))
             });
         }
+    }
+
+    pub fn schedule_mark_retry(&mut self, context: &Context, epoch: Epoch) {
+        self.unmarked_epochs.insert(epoch, context.uptime + PROGRESS_RETRY_INTERVAL);
     }
 
     /// Sends empty pages to the peers that would otherwise count this relay as idle while it cannot read a backlog.
@@ -245,11 +255,11 @@ impl Handoff {
     /// Whether this relay has left the roster, and a relay that has not may lack one of its shares, or have one that only
     /// leavers can match.
     pub fn is_pending_after_departure(&mut self, context: &Context, chain: &Chain) -> bool {
-        let has_departed_by =
-            |relay_id, epoch| chain.get_directory().get_relay(relay_id).is_some_and(|relay| relay.has_departed(epoch));
-        let has_departed = |&relay_id: &RelayId| has_departed_by(relay_id, context.now.epoch());
+        let has_departed = |&relay_id: &RelayId| {
+            chain.get_directory().get_relay(relay_id).is_some_and(|relay| relay.has_departed(context.now.epoch()))
+        };
         let mut has_finished = || {
-            has_departed_by(context.id, *context.now.open_epochs().start())
+            has_closed_last_epoch(context, chain)
                 && self.has_received_handoffs(context, chain)
                 && self.undecided.is_empty()
                 && self.backlogs.values_mut().all(|backlog| {
@@ -261,6 +271,33 @@ impl Handoff {
                 })
         };
         has_departed(&context.id) && !has_finished()
+    }
+
+    /// Stores who has acknowledged the backlogs that remain after the handover, or a restart would wait for all again.
+    pub fn store_progress(&mut self, context: &mut Context, chain: &Chain) {
+        if context.has_pending_handoffs
+            || !has_closed_last_epoch(context, chain)
+            || context.uptime < self.progress_write_time
+        {
+            return;
+        }
+        for (&backlog_id @ (epoch, log), backlog) in &mut self.backlogs {
+            if let Some(cursors) = &backlog.cursors
+                && !std::mem::replace(&mut backlog.is_progress_stored, true)
+            {
+                let UncertifiedShares { record_count, is_delivered, .. } = *backlog;
+                let progress =
+                    HandoffProgress { record_count, is_delivered, pending_ids: cursors.keys().copied().collect() };
+                context.spawn(Lane::Records, move |services| {
+                    Completion::ProgressWritten(backlog_id, log.append_progress(&services.storage, epoch, &progress))
+                });
+            }
+        }
+    }
+
+    pub fn schedule_progress_retry(&mut self, context: &Context, backlog_id: BacklogId) {
+        self.progress_write_time = context.uptime + PROGRESS_RETRY_INTERVAL;
+        self.backlogs.entry(backlog_id).and_modify(|backlog| backlog.is_progress_stored = false);
     }
 
     /// Whether each of [`list_dependent_validators`] has been idle for [`HANDOFF_IDLE_TIMEOUT`], and has nothing to repeat.
@@ -334,7 +371,7 @@ impl Handoff {
             ..UncertifiedShares::UNSEEN
         };
         let backlog = self.backlogs.entry((epoch, log)).or_insert_with(empty);
-        (backlog.failure_time, backlog.is_delivered) = (None, false);
+        (backlog.failure_time, backlog.is_delivered, backlog.is_progress_stored) = (None, false, false);
         match backlog {
             UncertifiedShares { records: Records::Loaded(records), record_count, cursors: Some(cursors), .. } => {
                 add_cursors(cursors, context.id, chain, epoch, records.len(), &new_records);
@@ -351,8 +388,7 @@ impl Handoff {
     ///
     /// A departed relay deletes a finished backlog at once, because a restart would owe it to the whole group again.
     fn manage_backlogs(&mut self, context: &mut Context, chain: &Chain) {
-        let own_entry = chain.get_directory().get_relay(context.id);
-        let has_departed = own_entry.is_some_and(|relay| relay.has_departed(*context.now.open_epochs().start()));
+        let has_departed = has_closed_last_epoch(context, chain);
         let first_resident = Epoch(context.now.epoch().0.saturating_sub(RESIDENT_EPOCHS));
         let first_kept = (context.now - context.network.parameters().evidence_retention()).epoch();
         self.unmatched_handoffs.retain(|&(_, epoch)| epoch >= first_kept);
@@ -362,8 +398,9 @@ impl Handoff {
             if matches!(backlog.records, Records::OnDisk | Records::Loaded(_))
                 && backlog.retry_time.is_some_and(|retry_time| context.is_due(retry_time))
             {
-                let UncertifiedShares { failure_time, is_delivered, .. } = *backlog;
-                *backlog = UncertifiedShares { failure_time, is_delivered, ..UncertifiedShares::UNSEEN };
+                let UncertifiedShares { failure_time, is_delivered, is_progress_stored, .. } = *backlog;
+                *backlog =
+                    UncertifiedShares { failure_time, is_delivered, is_progress_stored, ..UncertifiedShares::UNSEEN };
             }
             let is_finished = backlog.retry_time.is_none() && backlog.cursors.as_ref().is_some_and(BTreeMap::is_empty);
             let is_old = has_departed || epoch < first_resident;
@@ -382,10 +419,12 @@ impl Handoff {
                 Records::Loaded(_) if !is_needed => backlog.records = Records::OnDisk,
                 Records::OnDisk if is_needed && (!is_old || loading_count < MAX_LOADING_BACKLOGS) => {
                     (backlog.records, loading_count) = (Records::Loading, loading_count + 1);
+                    let needs_progress = has_departed && backlog.cursors.is_none();
                     context.spawn(Lane::Records, move |services| {
                         let mut records = Vec::new();
                         let result = log.scan_pages(&services.storage, epoch, |_, page| records.extend(page));
-                        Completion::UncertifiedLoaded(backlog_id, records, result)
+                        let progress = needs_progress.then(|| log.read_progress(&services.storage, epoch)).flatten();
+                        Completion::UncertifiedLoaded(backlog_id, records, progress, result)
                     });
                 }
                 _ => {}
@@ -400,6 +439,7 @@ impl Handoff {
         chain: &Chain,
         backlog_id: BacklogId,
         mut records: Vec<Record>,
+        progress: Option<HandoffProgress>,
         is_complete: bool,
     ) {
         let Some(backlog) = self.backlogs.get_mut(&backlog_id) else { return };
@@ -420,6 +460,14 @@ impl Handoff {
             let mut cursors = BTreeMap::new();
             add_cursors(&mut cursors, context.id, chain, backlog_id.0, 0, &records);
             cursors.retain(|peer, _| backlog.cursors.as_ref().is_none_or(|unfinished| unfinished.contains_key(peer)));
+            if let Some(progress) =
+                progress.filter(|progress| is_complete && unwritten.is_none() && progress.record_count == records.len())
+            {
+                (backlog.is_delivered, backlog.is_progress_stored) =
+                    (backlog.is_delivered || progress.is_delivered, true);
+                // It does not say which peers had the read errors.
+                cursors.retain(|peer, _| progress.is_delivered || progress.pending_ids.contains(peer));
+            }
             backlog.cursors = Some(cursors);
         }
         (backlog.record_count, backlog.records) = (records.len(), Records::Loaded(records));
@@ -478,6 +526,12 @@ impl Handoff {
             }
         }
     }
+}
+
+/// Whether this relay has departed, and none of its epochs is open.
+fn has_closed_last_epoch(context: &Context, chain: &Chain) -> bool {
+    let own_entry = chain.get_directory().get_relay(context.id);
+    own_entry.is_some_and(|relay| relay.has_departed(*context.now.open_epochs().start()))
 }
 
 /// The members, departed ones included, of those of this relay's groups in which a certificate can have fewer than

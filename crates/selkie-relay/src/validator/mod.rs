@@ -32,7 +32,7 @@ pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
 use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
 use self::matching::{MatchedHandoff, Matching};
-use self::records::Record;
+use self::records::{HandoffProgress, Record};
 use self::recovery::Recovery;
 use self::repair::Repair;
 pub(crate) use self::request::{VoteRequest, find_shared_group, send_validation};
@@ -46,8 +46,10 @@ pub(crate) enum Completion {
     Loaded(Timestamp, Result<StoredState, StorageError>),
     Verified(Verdicts),
     Committed(Commit, Result<(), StorageError>),
-    /// The records that could be read, and whether those are all.
-    UncertifiedLoaded(BacklogId, Vec<Record>, Result<bool, StorageError>),
+    /// The records that could be read, their stored progress, and whether those are all.
+    UncertifiedLoaded(BacklogId, Vec<Record>, Option<HandoffProgress>, Result<bool, StorageError>),
+    ProgressWritten(BacklogId, Result<(), StorageError>),
+    EpochMarked(Epoch, Result<(), StorageError>),
     UncertifiedWritten(BacklogWrite, Result<(), StorageError>),
     IdlePeersWritten(Result<BTreeSet<RelayId>, StorageError>),
     /// A peer's handoff has been matched against a closed epoch's segment.
@@ -205,9 +207,27 @@ impl Validator {
                 }
                 self.finish_commit(context, chain, commit, log_failure(result).is_some())
             }
-            Completion::UncertifiedLoaded(backlog_id, records, result) => {
-                self.handoff.handle_backlog(context, chain, backlog_id, records, log_failure(result) == Some(true));
+            Completion::UncertifiedLoaded(backlog_id, records, progress, result) => {
+                self.handoff.handle_backlog(
+                    context,
+                    chain,
+                    backlog_id,
+                    records,
+                    progress,
+                    log_failure(result) == Some(true),
+                );
                 context.trigger_timer(Timer::Validator);
+            }
+            Completion::ProgressWritten(backlog_id, result) => {
+                if log_failure(result).is_none() {
+                    self.handoff.schedule_progress_retry(context, backlog_id);
+                }
+            }
+            Completion::EpochMarked(epoch, result) => {
+                let is_damaged = matches!(result, Err(StorageError::Corrupt { .. }));
+                if log_failure(result).is_none() && !is_damaged {
+                    self.handoff.schedule_mark_retry(context, epoch);
+                }
             }
             Completion::UncertifiedWritten(write, result) => {
                 self.handoff.finish_write(context, write, log_failure(result).is_some())
@@ -334,6 +354,7 @@ impl Role for Validator {
             ledger.expire_epochs(context);
             self.handoff.handle_timeout(context, chain, &ledger.epochs);
             context.has_pending_handoffs = self.handoff.is_pending_after_departure(context, chain);
+            self.handoff.store_progress(context, chain);
             self.repair.handle_timeout(context, chain, ledger);
             self.recovery.send_requests(context, chain, &self.neighbors);
         } else if context.is_clock_checked

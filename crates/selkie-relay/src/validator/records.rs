@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use bytes::Bytes;
-use selkie_protocol::{Epoch, Evidence, Rejection, Timestamp, split_chunks};
+use selkie_protocol::{Epoch, Evidence, Rejection, RelayId, Timestamp, split_chunks};
 use selkie_rln::{Nullifier, Share, ShareValue, Signal};
 use selkie_storage::{Integrity, PreservedSegment, SegmentId, Storage, StorageError};
 
@@ -47,8 +47,40 @@ impl Record {
     }
 }
 
+/// How far a departed relay had handed off a backlog when its handover was done.
+///
+/// It is stored as `record_count` in 8 little-endian bytes, the version, `is_delivered`, and each id in 4 little-endian
+/// bytes. No page of records has that length, so earlier releases skip it.
+pub struct HandoffProgress {
+    pub record_count: usize,
+    /// Whether every peer has got the records, and only read errors have them repeated.
+    pub is_delivered: bool,
+    /// The peers that lack some of the records.
+    pub pending_ids: BTreeSet<RelayId>,
+}
+
+impl HandoffProgress {
+    const VERSION: u8 = 1;
+
+    fn encode(&self) -> Vec<u8> {
+        let header =
+            (self.record_count as u64).to_le_bytes().into_iter().chain([Self::VERSION, self.is_delivered.into()]);
+        header.chain(self.pending_ids.iter().flat_map(|id| id.0.to_le_bytes())).collect()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (record_count, [Self::VERSION, is_delivered, ids @ ..]) = bytes.split_first_chunk()? else { return None };
+        let ids = split_chunks("pending_ids", ids).ok()?;
+        Some(Self {
+            record_count: u64::from_le_bytes(*record_count).try_into().ok()?,
+            is_delivered: *is_delivered != 0,
+            pending_ids: ids.iter().map(|&id| RelayId(u32::from_le_bytes(id))).collect(),
+        })
+    }
+}
+
 /// A kind of segment that holds one epoch's records. Each storage record is the time of its write, as 8 little-endian
-/// bytes, and then a page of records.
+/// bytes, and then a page of records. A backlog can also have a [`HandoffProgress`].
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RecordLog {
     kind: &'static str,
@@ -63,7 +95,7 @@ impl RecordLog {
     /// The same for the shares that other validators have handed off, and can have made up.
     pub const KEPT: Self = Self { kind: "kept-shares-v1", backup_kind: "kept-shares-v1-unreadable" };
     /// Has the records of [`Self::ALL`] for an epoch in which a start could not read those, until their groups have them.
-    /// Its own segment is empty.
+    /// Its own segment has no records.
     pub const REREAD: Self = Self { kind: "reread-shares-v1", backup_kind: "reread-shares-v1-unreadable" };
 
     fn get_segment(self, epoch: Epoch) -> PreservedSegment {
@@ -95,6 +127,23 @@ impl RecordLog {
         } else {
             storage.append(segment, [time.0.to_le_bytes()]).map(drop)
         }
+    }
+
+    pub fn append_progress(
+        self,
+        storage: &Storage,
+        epoch: Epoch,
+        progress: &HandoffProgress,
+    ) -> Result<(), StorageError> {
+        storage.append(self.get_segment(epoch).segment, [progress.encode()]).map(drop)
+    }
+
+    /// Returns the progress at the end of the intact segment of `epoch`. A later page has outdated any other.
+    pub fn read_progress(self, storage: &Storage, epoch: Epoch) -> Option<HandoffProgress> {
+        let mut progress = None;
+        let keep_last = |_, bytes: Bytes| progress = HandoffProgress::decode(&bytes);
+        let integrity = storage.inspect_segment(self.get_segment(epoch).segment, keep_last).ok()?;
+        progress.filter(|_| integrity == Integrity::Intact)
     }
 
     /// Makes the records that an earlier process has written to the intact segment of `epoch` durable.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use selkie_protocol::RelayId;
 use selkie_rln::{Nullifier, Share};
+use selkie_storage::{Disk as _, DiskFault};
 
 use super::{Body, Record, RecordLog, RejectionCode, Validation, count_frames, list_validators, make_message, publish};
 use crate::test_cluster::{Cluster, EPOCH};
@@ -66,9 +68,8 @@ fn merge_of_twenty_seconds_at_the_peak_takes_one_round_trip() {
     assert_eq!((publish(&mut cluster, &message, 0), continued_count.get()), (Ok(()), 0));
 }
 
-#[test]
-#[should_panic(expected = "known issue: the handover is pending again")]
-fn known_issue_restart_reverts_a_handover_whose_share_a_stopped_leaver_lacks() {
+/// Returns a leaver with an uncertified share, a stopped leaver that lacks it, and a relay that stays, as the first two depart.
+fn depart_beside_stopped_leaver() -> (Cluster, [RelayId; 3]) {
     let end_epoch = EPOCH.next();
     let departures = vec![(0, end_epoch), (1, end_epoch)];
     let plan = crate::test_cluster::ClusterPlan { relay_count: 8, departures, ..Default::default() };
@@ -81,11 +82,57 @@ fn known_issue_restart_reverts_a_handover_whose_share_a_stopped_leaver_lacks() {
     assert!(publish(&mut cluster, &message, index).is_err());
     cluster.kill_relay(stopped_leaver);
     cluster.set_partition(&[]);
-    cluster.run_until(end_epoch.start_time() + Duration::from_secs(60));
+    cluster.run_until(end_epoch.start_time());
+    (cluster, [leaver, stopped_leaver, absent_relay])
+}
+
+#[test]
+fn restart_keeps_a_handover_whose_share_a_stopped_leaver_lacks() {
+    let (mut cluster, [leaver, stopped_leaver, absent_relay]) = depart_beside_stopped_leaver();
+    cluster.run_for(Duration::from_secs(60));
     cluster.kill_relay(absent_relay);
     assert_eq!(cluster.get_repair_backlog(leaver), 0);
     cluster.kill_relay(leaver);
     cluster.start_relay(leaver);
     cluster.run_for(Duration::from_secs(30));
-    assert_eq!(cluster.get_repair_backlog(leaver), 0, "known issue: the handover is pending again");
+    assert_eq!(cluster.get_repair_backlog(leaver), 0);
+
+    let count_backlogs = |cluster: &Cluster| {
+        cluster.disks[&leaver].list_files().unwrap().iter().filter(|(name, _)| name.starts_with("handoff-v1")).count()
+    };
+    assert_eq!(count_backlogs(&cluster), 1);
+    cluster.start_relay(stopped_leaver);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(count_backlogs(&cluster), 0);
+}
+
+#[test]
+fn progress_that_a_full_disk_has_refused_is_stored_later() {
+    let (mut cluster, [leaver, _, absent_relay]) = depart_beside_stopped_leaver();
+    cluster.disks[&leaver].set_fault(Some(DiskFault::Full));
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(cluster.get_repair_backlog(leaver), 0);
+    cluster.disks[&leaver].set_fault(None);
+    cluster.run_for(Duration::from_secs(40));
+    [absent_relay, leaver].into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
+    cluster.start_relay(leaver);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.get_repair_backlog(leaver), 0);
+}
+
+#[test]
+fn share_after_the_stored_progress_is_owed_to_the_whole_cell() {
+    let (mut cluster, [leaver, _, absent_relay]) = depart_beside_stopped_leaver();
+    cluster.run_for(Duration::from_secs(60));
+    [absent_relay, leaver].into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
+    let message = make_message(&cluster, EPOCH, 1, b"b");
+    let ballot = message.envelope.ballot();
+    let record = Record { nullifier: ballot.nullifier, share: Share { x: ballot.x, y: message.proof.y } };
+    RecordLog::UNCERTIFIED.append(&cluster.open_storage(leaver), EPOCH, cluster.get_time(), &[record]).unwrap();
+    cluster.start_relay(leaver);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.get_repair_backlog(leaver), 1);
+    cluster.start_relay(absent_relay);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.get_repair_backlog(leaver), 0);
 }
