@@ -23,7 +23,7 @@ use self::attempt::{Attempt, Outcome};
 pub(crate) use self::attempt::{compute_attempt_timeout, reject_timeout};
 use self::byte_window::ByteWindow;
 use self::reserving::ReservationRounds;
-use self::tag_limiter::TagLimiter;
+pub(crate) use self::tag_limiter::TagLimiter;
 pub(crate) use self::window::Priority;
 use self::window::Windows;
 use crate::chain::Chain;
@@ -273,6 +273,7 @@ fn plan_attempt(
     }
     let roster = chain.get_roster(envelope.epoch())?.clone();
     let rate_share = crate::store::check_room(context, &roster, &envelope)?;
+    crate::store::check_spare_rate(context, &roster, &envelope)?;
     let stores = roster.get_stores(envelope.tag().prefix());
     let backlogged_count = stores.ids().filter(|&store| context.peers.is_backlogged(store)).count();
     if backlogged_count > stores.size() - WRITE_QUORUM && envelope.payload().len() < MIN_LARGE_BYTES {

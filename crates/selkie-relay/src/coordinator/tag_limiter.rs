@@ -1,6 +1,7 @@
 //! Limits the rate of each channel, so that a very busy one does not delay the other channels of its stores.
 //!
 //! Nullifiers spread a tag's messages evenly over the coordinators, so each enforces its share of the limit alone.
+//! A validator without a seat has the same share, but only until the channel's stores report that it is at the limit.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -50,12 +51,23 @@ impl TagLimiter {
     /// half of the burst, so forged proofs cannot lower a channel's sustained rate.
     pub fn check_rate(&self, tag: Tag, count_unverified: impl FnOnce() -> usize) -> Result<(), Rejection> {
         let Bucket { excess_count, rate_share } = self.buckets.get(&tag).copied().unwrap_or(EMPTY_BUCKET);
-        let burst_count = (self.local_rate * rate_share * BURST_DURATION.as_secs_f64()).max(MIN_BURST_MESSAGES);
-        if excess_count < burst_count / 2.0 || excess_count + (count_unverified() as f64) < burst_count {
+        if !self.has_used_half_of_burst(tag)
+            || excess_count + (count_unverified() as f64) < self.compute_burst_count(rate_share)
+        {
             return Ok(());
         }
         let detail = format!("the channel exceeds {:.0} messages per second", self.channel_rate * rate_share);
         Err(Rejection::new(RejectionCode::QuotaExceeded, detail))
+    }
+
+    pub fn has_used_half_of_burst(&self, tag: Tag) -> bool {
+        self.buckets
+            .get(&tag)
+            .is_some_and(|bucket| bucket.excess_count >= self.compute_burst_count(bucket.rate_share) / 2.0)
+    }
+
+    fn compute_burst_count(&self, rate_share: f64) -> f64 {
+        (self.local_rate * rate_share * BURST_DURATION.as_secs_f64()).max(MIN_BURST_MESSAGES)
     }
 
     /// Counts a message of `tag`, whose stores allow `rate_share` of the limit.

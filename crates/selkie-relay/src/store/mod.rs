@@ -16,6 +16,7 @@
 
 mod archive;
 mod backfill;
+mod busy_tags;
 mod capacity;
 mod completeness;
 mod entry;
@@ -56,6 +57,8 @@ use selkie_storage::{SegmentId, Storage, StorageError};
 
 use self::archive::{LogHistory, RepairPlan};
 use self::backfill::Backfill;
+use self::busy_tags::TagMeter;
+pub(crate) use self::busy_tags::{BusyTagNotices, check_spare_rate};
 use self::capacity::Capacity;
 pub use self::capacity::compute_sustained_rate;
 pub(crate) use self::capacity::{MAX_PRESSURE, check_room, find_limited_class};
@@ -125,6 +128,7 @@ pub(crate) struct Store {
     writer: Writer,
     attestations: Attestations<Replica>,
     receipts: Receipts,
+    tag_meter: TagMeter,
     notifier: Notifier,
     phone_reads: PhoneReads,
     peer_reads: PeerReads,
@@ -171,6 +175,7 @@ impl Store {
             writer,
             attestations: Attestations::new(Timer::Store),
             receipts: Receipts::default(),
+            tag_meter: TagMeter::default(),
             notifier: Notifier::default(),
             phone_reads: PhoneReads::new(),
             peer_reads: PeerReads::new(),
@@ -226,6 +231,9 @@ impl Store {
             }
             Some(store_message::Body::RollbackNotice(notice)) => {
                 return self.rollbacks.handle_notice(context, chain, notice);
+            }
+            Some(store_message::Body::BusyTags(notice)) => {
+                return context.peers.busy_tags.handle_notice(context.uptime, peer, &notice);
             }
             None => return,
         };
@@ -469,6 +477,7 @@ impl Role for Store {
 
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
         self.notifier.send_pushes(context);
+        self.tag_meter.send_notices(context, chain);
         self.writer.start_batch(context);
         self.progress_marks.start_write(context, chain);
         self.rollbacks.start_write(context);

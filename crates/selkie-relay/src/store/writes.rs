@@ -198,6 +198,9 @@ impl Store {
         if let Some((record, _)) = &first_copy {
             receipt.map_or(Ok(()), |_| self.capacity.check_write(envelope.payload().len()))?;
             self.capacity.record_write(envelope.payload().len(), record.as_ref().len());
+            if receipt.is_some() {
+                self.tag_meter.record_message(context.uptime, envelope.tag());
+            }
         }
         self.writer.queue_write(Write { receipt, epoch, prefix, id, first_copy });
         Ok(())

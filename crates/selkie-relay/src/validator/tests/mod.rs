@@ -297,8 +297,7 @@ fn channel_over_its_rate_is_refused_before_any_vote_and_replays_do_not_count() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the channel exceeds its rate")]
-fn known_issue_channel_exceeds_its_rate_through_all_validators_of_a_cell() {
+fn channel_keeps_to_its_rate_through_all_validators_of_a_cell() {
     let mut cluster = Cluster::start();
     let messages = Vec::from_iter((0..2560).map(|id| make_message(&cluster, EPOCH, id, b"hello")));
     let requests = Vec::from_iter(messages.iter().zip((0..8).cycle()));
@@ -307,7 +306,53 @@ fn known_issue_channel_exceeds_its_rate_through_all_validators_of_a_cell() {
     let accepted_count = outcomes.filter(Result::is_ok).count();
     // The limit is 400 messages per second, with a burst of 2 s.
     let max_count = (400.0 * (cluster.get_time().duration_since(start_time).as_secs_f64() + 2.0)) as usize;
-    assert!(accepted_count <= max_count, "known issue: the channel exceeds its rate, {accepted_count} > {max_count}");
+    assert!(accepted_count <= max_count, "the channel exceeds its rate, {accepted_count} > {max_count}");
+}
+
+/// Offers a channel `step_count` messages every 400 ms for 8 s, spread over the validators at `indices`. Returns the
+/// messages per second that are accepted in the last 4 s.
+fn measure_channel_rate(
+    cluster: &mut Cluster,
+    indices: std::ops::Range<usize>,
+    step_count: u16,
+    mut prepare_step: impl FnMut(&mut Cluster),
+) -> usize {
+    let mut publish_step = |step: u16| {
+        prepare_step(cluster);
+        let ids = step * step_count..(step + 1) * step_count;
+        let messages = Vec::from_iter(ids.map(|id| make_message(cluster, EPOCH, id, b"hello")));
+        let requests = Vec::from_iter(messages.iter().zip(indices.clone().cycle()));
+        publish_within(cluster, &requests, Duration::from_millis(400)).into_iter().filter(Result::is_ok).count()
+    };
+    Vec::from_iter((0..20).map(&mut publish_step))[10..].iter().sum::<usize>() / 4
+}
+
+fn start_single_cell() -> Cluster {
+    Cluster::start_with(crate::test_cluster::ClusterPlan { relay_count: 8, ..Default::default() })
+}
+
+#[test]
+fn busy_channel_gets_its_rate_with_any_number_of_seats() {
+    for first_index in [0, 1, 3] {
+        let rate = measure_channel_rate(&mut start_single_cell(), first_index..8, 400, |_| {});
+        assert!((340..460).contains(&rate), "{rate} messages per second without {first_index} seats");
+    }
+}
+
+#[test]
+fn one_store_cannot_keep_a_channel_from_the_validators_without_a_seat() {
+    for (liar_count, expected_rate) in [(1, 390), (2, 0)] {
+        let send_notices = |cluster: &mut Cluster| {
+            let notice = wire::store_message::Body::BusyTags(wire::BusyTags { tags: TAG.to_vec().into() });
+            let body = Body::Store(wire::StoreMessage { body: Some(notice) });
+            let validators = list_validators(cluster, &make_message(cluster, EPOCH, 0, b"hello"));
+            let seats = cluster.list_stores().into_iter().filter(|store| validators[..3].contains(store));
+            for liar in seats.take(liar_count) {
+                validators[3..].iter().for_each(|&to| cluster.send_frame(liar, to, body.clone()));
+            }
+        };
+        assert_eq!(measure_channel_rate(&mut start_single_cell(), 3..8, 156, send_notices), expected_rate);
+    }
 }
 
 #[test]
