@@ -11,9 +11,7 @@ a nullifier than a grant can list refuses it, so a liar's digests displace none.
 **Cost.** About 90 bytes per reservation in each merge. Merged ones stay in memory only. By calculation, a full flood of reservations takes over 100 MB per epoch,
 and keeps a validator that restarts from voting until the epoch ends.
 
-**Limit.** Unlike a vote, a grant names no incarnations. A validator that grants, is wiped and merges before its peers get the same request forgets it.
-That matters only if the other validator that the two quorums share lies, or does the same.
-`known_issue_validators_wiped_before_their_peers_receive_a_reservation_forget_it` shows it as an expected failure.
+A validator could still [forget a grant that its peers lacked](bug-wiped-validator-forgets-grant.md).
 
 **Tests.** `wiped_validator_grants_reservations_as_soon_as_it_votes`, `validators_that_have_lost_reservations_merge_them_before_they_grant_another` and
 `merge_brings_back_a_reservation_behind_several_pages_of_others` fail without the fix. On real relays, the send takes 0.9 s.
