@@ -8,7 +8,9 @@ its peers got the same request. With a liar as the other validator that two quor
 **Fix.** A grant signs the incarnations that its signer knows. The coordinator and the phone take only a quorum in which none outdates another, by the code that does so for votes.
 Each quorum shares an honest peer with the merge, which either had the reservation by then, or names the new incarnation. A coordinator with an outdated grant asks the other validators.
 
-**Cost.** About 10 bytes for each grant. A liar that claims to outdate the others counts as absent, and adds a round trip. The statement is now version 2.
+**Failed attempt.** With a vector in each grant of the reply, a message took 29,376 bytes against 26,700, over the test's limit of a tenth more. Equal vectors now go once.
+
+**Cost.** About 10 bytes for each answer and reply. A liar that claims to outdate the others counts as absent, and adds a round trip. The statement is now version 2.
 Version 1 stays valid, and no validator of this build signs it. Clients and coordinators of earlier builds of 0.3.0 cannot verify version 2. 0.2.0 has no reservations.
 
 **Tests.** `reservation_that_wiped_validators_forget_has_no_quorum` replaces the expected failure, with the same schedule. That one required the second reservation to find the first,

@@ -131,3 +131,23 @@ impl Reservation {
         }
     }
 }
+
+impl wire::Reserved {
+    /// Encodes `grants`, with only one copy of their incarnations if those are equal.
+    pub fn new(other_digests: Bytes, mut grants: Vec<wire::ReservationGrant>) -> Self {
+        let mut incarnations = Vec::new();
+        if grants.iter().all(|grant| grant.incarnations == grants[0].incarnations) {
+            grants.iter_mut().for_each(|grant| incarnations = std::mem::take(&mut grant.incarnations));
+        }
+        Self { other_digests, grants, incarnations }
+    }
+
+    /// Returns the grants, each with its incarnations, up to the size of a group.
+    pub fn list_grants(&self) -> Vec<wire::ReservationGrant> {
+        let mut grants = Vec::from_iter(self.grants.iter().take(crate::VALIDATOR_GROUP_SIZE).cloned());
+        for grant in grants.iter_mut().filter(|grant| grant.incarnations.is_empty()) {
+            grant.incarnations.clone_from(&self.incarnations);
+        }
+        grants
+    }
+}

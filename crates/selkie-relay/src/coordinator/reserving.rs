@@ -144,7 +144,7 @@ impl ReservationRounds {
             // A digest can show a conflict without any grant.
             if round.has_quorum || !round.other_digests.is_empty() {
                 let (other_digests, grants) = (ShareDigest::encode_list(round.other_digests), round.grants);
-                round.responder.finish(context, reply::Body::Reserved(wire::Reserved { other_digests, grants }));
+                round.responder.finish(context, reply::Body::Reserved(wire::Reserved::new(other_digests, grants)));
             } else {
                 let rejection =
                     Rejection::new(RejectionCode::NoQuorum, "too few validators have taken the reservation");

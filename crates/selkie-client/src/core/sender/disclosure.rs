@@ -123,11 +123,12 @@ impl Disclosure {
         reservation: Reservation,
         roster: &Roster,
         checker: &SignatureChecker,
-        wire::Reserved { other_digests, grants }: &wire::Reserved,
+        reserved: &wire::Reserved,
     ) -> Option<ReservationOutcome> {
+        let (other_digests, grants) = (&reserved.other_digests, &reserved.list_grants());
         let max_count = VALIDATOR_GROUP_SIZE * Reservation::MAX_OTHER_DIGESTS;
         let mut digests = BTreeSet::from_iter(ShareDigest::decode_list(other_digests, max_count).ok()?);
-        for grant in grants.iter().take(VALIDATOR_GROUP_SIZE) {
+        for grant in grants {
             digests.extend(ShareDigest::decode_list(&grant.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
         }
         digests.remove(&reservation.digest);

@@ -182,7 +182,8 @@ fn coordinator_accepts_a_grant_without_incarnations_and_replaces_an_inconsistent
         });
         let request = wire::Publish { reservation: Some(reservation.to_wire()), ..Default::default() };
         let reply = send_requests(&mut cluster, &[(&message, 0)], PUBLISH_TIME, |_| request.clone()).remove(0);
-        let Ok(reply::Body::Reserved(wire::Reserved { grants, .. })) = reply else { panic!("the round has failed") };
+        let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
+        let grants = reserved.list_grants();
         assert!(reservation.select_quorum(&grants, &roster) == Some(grants.clone()));
         assert!(reservation.are_grants_valid(&grants, &roster, &SignatureChecker::default()));
     }
