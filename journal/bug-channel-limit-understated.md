@@ -20,3 +20,6 @@ Notices for that would show every relay the tags of channels with one message pe
 
 **Tests.** `channel_keeps_to_its_rate_through_all_validators_of_a_cell` was an expected failure. `busy_channel_gets_its_rate_with_any_number_of_seats` and
 `one_store_cannot_keep_a_channel_from_the_validators_without_a_seat` cover failed seats and a liar.
+
+**Check.** `selkie-sim` offered one channel 1,400 messages per second on 8 relay processes of a busy machine, with simulated proofs. In the second 10 s of one run each,
+it got 858 per second before the fix and 428 after it.

@@ -21,7 +21,7 @@ The second and fourth are written again every 30 s after a failure. A test with 
 **Tests.** `leaver_stays_finished_after_a_restart_beside_stopped_leavers`, `leaver_stays_finished_after_a_restart_beside_an_absent_validator` and
 `leaver_whose_name_is_reused_is_ignored_by_its_id`.
 `restart_keeps_a_handover_whose_share_a_stopped_leaver_lacks` was an expected failure. `progress_that_a_full_disk_has_refused_is_stored_later` and
-`share_after_the_stored_progress_is_owed_to_the_whole_cell` cover its record.
+`share_after_the_stored_progress_is_owed_to_the_whole_cell` cover its record. On eight real relays, that restart gave `pending_shares` before the fix and `done` after it.
 
 **Open: a leaver's own unreadable shares.** It stays at `pending_shares` until they expire or the operator deletes the file
 (`known_issue_leaver_finishes_although_its_own_shares_are_unreadable`). No code was changed, because no rule can be right. The unreadable page can hold the only copy of an offender's share,
