@@ -119,7 +119,7 @@ fn withhold_answers(cluster: &mut Cluster) -> Rc<RefCell<Vec<(RelayId, wire::Res
 /// The coordinator of the first reservation lies: it paces its requests, and passes on all grants.
 #[test]
 fn reservation_that_wiped_validators_forget_has_no_quorum() {
-    for is_wiped in [false, true] {
+    for is_wiped in [true, false] {
         let mut cluster = Cluster::start();
         let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
         let (validators, roster) = (list_validators(&cluster, &first), cluster.network.roster().clone());
