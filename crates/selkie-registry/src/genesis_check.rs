@@ -14,7 +14,7 @@ use crate::raft::log_store::LogStore;
 use crate::raft::snapshot_store::SnapshotStore;
 use crate::raft::state_machine::StateMachine;
 
-/// Its record is the network file, as TOML, of the last start before the first checkpoint.
+/// Its record is the network file, as TOML, of the last start before the log had a cut.
 const SEGMENT: SegmentId = SegmentId { kind: "registry-genesis-v1", number: 0 };
 
 /// Returns the network file for the replica of `relay_id` in `storage`: `network`, or its stored earlier version. Returns
@@ -29,14 +29,18 @@ pub fn select_network_file(
     if !(is_genesis_replica || LogStore::exists(storage)) || SnapshotStore::exists(storage)? {
         return Ok(Some(network.clone()));
     }
+    let stored = read_stored_file(storage).filter(|stored| stored.id == network.id).map(Arc::new);
     let Some(published) = find_published() else {
+        // Another replica can have applied the cut to its copy already. An unreadable log can have one.
+        if stored.is_some() && has_cut(storage).unwrap_or(true) {
+            return Ok(stored);
+        }
         storage.replace(SEGMENT, [network.to_toml()]).map_err(io::Error::other)?;
         return Ok(Some(network.clone()));
     };
     if !LogStore::exists(storage) {
         return Ok(Some(network.clone()));
     }
-    let stored = read_stored_file(storage).filter(|stored| stored.id == network.id).map(Arc::new);
     for candidate in stored.into_iter().chain([network.clone()]) {
         // A log that cannot be replayed here, as after a bulk load, contradicts no file.
         if !has_edited_genesis(&candidate, storage, &published).unwrap_or(false) {
@@ -49,6 +53,11 @@ pub fn select_network_file(
 fn read_stored_file(storage: &Storage) -> Option<Network> {
     let (_, record) = storage.scan(SEGMENT).ok()?.pop()?;
     Network::parse(str::from_utf8(&record).ok()?).ok()
+}
+
+fn has_cut(storage: &Storage) -> io::Result<bool> {
+    let storage = storage.clone().with_strict_reads(true);
+    Ok(LogStore::exists(&storage) && LogStore::open(storage)?.read_log().count_cuts_after(None) > 0)
 }
 
 /// Returns whether the log in `storage` would derive another checkpoint from `network` than `published`.

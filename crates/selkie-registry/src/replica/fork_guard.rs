@@ -117,9 +117,13 @@ impl Node {
         let active_count = active_relays.clone().count();
         let heights = self.host.fork_guard.heights.lock().clone();
         let empty_relay_ids = self.host.fork_guard.empty_relay_ids.lock().clone();
+        // A kill can leave the first cut in the log before any relay has its checkpoint.
+        let is_unpublished = self.host.config.is_first_start
+            && self.host.get_chain_height() == 0
+            && self.get_newest_directory().replicas().version() == 0;
         let is_covered = |relay: &RelayInfo| {
             heights.get(&relay.id).is_some_and(|&confirmed| confirmed <= height)
-                && (height == 0 || !empty_relay_ids.contains(&relay.id))
+                && (height == 0 || is_unpublished || !empty_relay_ids.contains(&relay.id))
         };
         let covered_count = active_relays.filter(|relay| is_covered(relay)).count();
         let ahead_count = relays.filter(|relay| heights.get(&relay.id) > Some(&height)).count();

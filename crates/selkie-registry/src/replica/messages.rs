@@ -143,7 +143,7 @@ pub struct Report {
     pub membership: Option<Membership>,
     /// Oldest first.
     pub snapshots: Vec<Descriptor>,
-    /// Of the directory in the sender's network file.
+    /// Of the directory of the sender's first checkpoint while it retains that, and otherwise of its network file.
     pub genesis_hash: Hash,
 }
 

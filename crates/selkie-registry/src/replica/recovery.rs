@@ -177,8 +177,11 @@ impl Node {
     /// Returns what this replica holds.
     pub fn make_report(&self) -> Report {
         let (is_running, membership) = (self.has_recovered(), self.find_membership());
+        // The network file of a replica with a snapshot can have been edited since its first checkpoint.
+        let first_cut = self.read_registry(|registry| registry.get_cuts().front().cloned());
+        let first_cut = first_cut.filter(|cut| cut.checkpoint.height == 1);
+        let genesis_hash = *first_cut.as_ref().map_or(&self.machine.network.genesis, |cut| &cut.directory).hash();
         let (snapshots, log) = (self.machine.snapshots.list_complete(), self.log.read_log());
-        let genesis_hash = *self.machine.network.genesis.hash();
         Report { is_running, vote: log.vote, last_log_id: log.get_last_log_id(), membership, snapshots, genesis_hash }
     }
 
@@ -279,16 +282,19 @@ impl Node {
         Ok(())
     }
 
-    /// Returns whether this replica has already started its log from its network file, or a majority has the same
-    /// directory in theirs. The network id omits addresses, but the first checkpoint covers them. A replica that runs
-    /// Raft on another file would apply the majority's log to that, so it must return to its recovery first.
+    /// Returns whether a majority has the same directory in their network files, or this replica has started its log
+    /// and knows of no other file. The network id omits addresses, but the first checkpoint covers them. A replica that
+    /// runs Raft on another file would apply the majority's log to that, so it must return to its recovery first.
     fn can_start_from_file(&self, round: &Round) -> bool {
         let own_report = self.make_report();
         let has_same_file = |report: &Report| report.genesis_hash == own_report.genesis_hash;
         let runs_on_other_file = |report: &Report| report.is_running && !has_state(report) && !has_same_file(report);
-        has_state(&own_report)
-            || self.is_majority(|id| id == round.own_id || round.reports.get(&id).is_some_and(has_same_file))
-                && !round.reports.values().any(runs_on_other_file)
+        let has_majority =
+            self.is_majority(|id| id == round.own_id || round.reports.get(&id).is_some_and(has_same_file));
+        match has_state(&own_report) {
+            true => has_majority || round.reports.values().all(has_same_file) || self.recovery.is_forced(),
+            false => has_majority && !round.reports.values().any(runs_on_other_file),
+        }
     }
 
     /// Returns once a majority has restarted with other network files while this replica runs Raft without any state.

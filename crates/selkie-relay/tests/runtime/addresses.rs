@@ -38,8 +38,7 @@ async fn replicas_that_stopped_before_their_first_snapshot_accept_a_corrected_ne
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an edited network file replaces the file of a committed cut")]
-async fn known_issue_edited_network_file_is_selected_before_the_first_checkpoint_is_stored() {
+async fn file_of_a_committed_cut_is_selected_before_the_first_checkpoint_is_stored() {
     let cluster = Cluster::create(Ipv4Addr::new(127, 77, 1, 7));
     let (original, data_directory) = (&cluster.network.network, &cluster.configs[0].data_directory);
     let mut relays = cluster.start_relays().await;
@@ -53,10 +52,7 @@ async fn known_issue_edited_network_file_is_selected_before_the_first_checkpoint
     let (edited, storage) = (Arc::new(Network::new(file).unwrap()), Storage::open(data_directory).unwrap());
     let relay_id = cluster.network.relay_keys[0].relay_id();
     let selected = select_network_file(&edited, relay_id, &storage, || None).unwrap().unwrap();
-    assert!(
-        selected.to_toml() == original.to_toml(),
-        "known issue: an edited network file replaces the file of a committed cut"
-    );
+    assert!(selected.to_toml() == original.to_toml(), "an edited network file replaces the file of a committed cut");
 }
 
 fn remove_data_files(cluster: &Cluster, name: &str) {

@@ -1,6 +1,7 @@
 //! Five replicas and their relays in one process. Durations are virtual, so no test depends on the machine's speed.
 
 mod cluster;
+mod edited_files;
 mod faults;
 mod forks;
 mod formats;
