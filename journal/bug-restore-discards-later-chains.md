@@ -36,6 +36,11 @@ and `later_chain_that_was_unreadable_replaces_a_conditional_restore`. On eight r
 Only the replicas' logs had the cause. A blocked replica now refuses the command with it. The command repeats its request every 2 s, because
 the replica that answers can be the holder, or learn of the block later. Both tests of a blocked restore failed with the timeout before.
 
+## `network status` did not name the relay that blocks
+
+It listed only the relays that had seen the conflict. `Statistics.blocking_relay_id` now has the holder, also after that has stopped. A holder outside
+the restored directory has no id there. Both tests of a blocked restore expect the name.
+
 ## Not a stall: epochs to repair after a restore
 
 With one of nine relays down, two relays that were wiped together still had two epochs to repair after 150 s. `--check` counts such epochs by

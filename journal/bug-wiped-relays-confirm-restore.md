@@ -11,6 +11,17 @@ It learns of new ones from the restored chain, whose height it then confirmed.
 **Cost.** Such a restore waits for the other relays or `force-recovery`, as one on the former replicas does.
 
 **Limit.** A wiped relay still counts if it has first copied the old chain from another relay, as in [the guard's limits](bug-fork-guard-below-half.md).
-So does one that restarts with the restored chain, for a replica that has restarted too.
 
 **Test.** `new_replicas_count_no_wiped_relay_as_confirming_a_restore` failed without the fix.
+
+## After a restart, or with the restore file
+
+**Found by** a model's reading of this fix. The relay kept the fact in memory only, so after a restart it confirmed the restored height to a replica that had restarted too.
+A wiped relay that was given the restore file confirmed at once, and a second restore that arrived as an update also cleared the fact.
+
+**Fix.** The chain's file ends with a `has_only_restore` record, in the same atomic write as the restored chain. It holds until a checkpoint is no restore.
+Earlier releases skip the record.
+
+**Cost.** A wiped relay that has the restore file no longer counts toward the half, so more restores need `force-recovery`.
+
+**Tests.** `wiped_relay_confirms_no_restore_after_a_restart` and, on real processes, `wiped_relay_with_the_restore_file_confirms_no_restore`. Both failed without the fix.

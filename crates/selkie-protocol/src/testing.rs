@@ -130,6 +130,7 @@ impl TestNetwork {
             root: UpperTree::new().get_root().as_bytes().to_vec().into(),
             directory_hash: directory.hash().to_vec().into(),
             lease_end_epoch: lease_end_epoch.0,
+            replica_set_version: directory.replicas().version(),
             delta_hash: hash_bytes(&[]).to_vec().into(),
             ..Default::default()
         };

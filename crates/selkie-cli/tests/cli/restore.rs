@@ -362,7 +362,9 @@ async fn expect_blocked_restore(holder_name: &'static str) {
     let has_conflict = async || {
         let arguments = "network status --network net/network.toml --check".split(' ');
         let output = deployment.workspace.run_with_input(arguments, b"").await;
-        String::from_utf8_lossy(&output.stderr).contains("signed checkpoints conflict").then_some(())
+        let error = String::from_utf8_lossy(&output.stderr);
+        let cause = format!("the later chain of {holder_name} blocks the restore");
+        (error.contains("signed checkpoints conflict") && error.contains(&cause)).then_some(())
     };
     poll_until(has_conflict).await;
     let command = format!("roster force-recovery {OPERATOR}");
@@ -507,6 +509,22 @@ async fn new_replicas_count_no_wiped_relay_as_confirming_a_restore() {
     deployment.expect_recovering(8, &next_replicas).await;
     deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
     deployment.workspace.run(&format!("roster replace-replica d a {OPERATOR}")).await;
+}
+
+#[tokio::test]
+async fn wiped_relay_with_the_restore_file_confirms_no_restore() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::create_stopped(&mut ports, &["f"]).await;
+    deployment
+        .workspace
+        .run(&format!("{RESTORE} --backup e/data --chain e/data --allow-unconfirmed-chain {REPLICAS}"))
+        .await;
+    deployment.copy_segments("restored", "kept");
+    deployment.install_files(&REPLICA_NAMES);
+    deployment.repeat_installation(&["f"], true);
+    deployment.expect_recovering(6, &REPLICA_NAMES).await;
+    deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
+    deployment.workspace.run(&format!("roster replace-replica a f {OPERATOR}")).await;
 }
 
 #[tokio::test]

@@ -22,8 +22,15 @@ pub struct Conflicts {
     height: Option<u64>,
     /// The peers whose last head was on another chain, with its height.
     peer_heights: BTreeMap<RelayId, u64>,
-    /// The height of a checkpoint that blocks the restore at the head.
-    pub blocking_height: Option<u64>,
+    pub blocker: Option<Blocker>,
+}
+
+/// A checkpoint that blocks the restore at the head.
+#[derive(Clone, Copy)]
+pub struct Blocker {
+    height: u64,
+    /// Its holder, or `None` for a relay outside the directory.
+    pub relay_id: Option<RelayId>,
 }
 
 /// Returns the head of `ledger` for a peer. It is empty if there is no ledger.
@@ -57,7 +64,7 @@ impl Conflicts {
     /// Returns the height of a conflict that this relay's own chain may be the wrong side of, or that a linked peer has.
     pub fn find_height(&self, context: &Context) -> Option<u64> {
         let linked = self.peer_heights.iter().find(|&(&peer, _)| context.peers.is_linked(peer));
-        self.height.or(self.blocking_height).or(linked.map(|(_, &height)| height))
+        self.height.or(self.blocker.map(|blocker| blocker.height)).or(linked.map(|(_, &height)| height))
     }
 
     /// Returns whether a snapshot from the same restore may replace this relay's chain.
@@ -83,7 +90,7 @@ impl Conflicts {
 
     /// Tells this relay's replica if `head` is authentic and blocks the restore at the head of `ledger`.
     fn check_restore(&mut self, context: &mut Context, ledger: &Ledger, peer: Option<RelayId>, head: &wire::ChainHead) {
-        if self.blocking_height.is_none()
+        if self.blocker.is_none()
             && let Some(signed) = &head.checkpoint
             && let Ok(claimed) = Checkpoint::decode(&signed.checkpoint)
             && ledger.checkpoint().is_blocked_by(&claimed)
@@ -91,7 +98,7 @@ impl Conflicts {
             && directory.replicas().restore_time() < ledger.directory().replicas().restore_time()
             && directory.verify_checkpoint(signed).is_ok()
         {
-            self.blocking_height = Some(claimed.height);
+            self.blocker = Some(Blocker { height: claimed.height, relay_id: peer });
             let report = registry_message::Body::BlockingCheckpoint(signed.checkpoint.clone());
             send_registry_message(context, context.id, report);
             tracing::error!(

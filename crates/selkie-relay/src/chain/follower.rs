@@ -24,6 +24,8 @@ use crate::timers::Timer;
 
 pub const SEGMENT: SegmentId = SegmentId { kind: "chain", number: 0 };
 pub const PRESERVED_SEGMENT: PreservedSegment = PreservedSegment { segment: SEGMENT, backup_kind: "chain-unreadable" };
+/// Follows the records of a restored chain on a disk that has held no other. Earlier releases skip it.
+pub const ONLY_RESTORE_RECORD: wire::ChainMessage = wire::ChainMessage { body: Some(Body::HasOnlyRestore(true)) };
 /// How long the broadcast tree, or the last peer asked, gets to deliver an update before the next peer is asked.
 const FETCH_INTERVAL: Duration = Duration::from_millis(400);
 /// How long an answer may take if it contains a snapshot.
@@ -101,12 +103,14 @@ impl Follower {
     /// Replays the `records` of one file, keeps the later of that chain and this one, and extends its history with the
     /// other's. Returns the other.
     fn merge_records(&mut self, network: &Network, records: Vec<wire::ChainMessage>) -> Option<Ledger> {
-        let previous = self.ledger.take();
+        let (had_no_chain, previous) = (self.has_had_no_chain(), self.ledger.take());
+        self.has_only_restore = false;
         let mut bodies = convert_past_deltas(records.into_iter().filter_map(|record| record.body)).into_iter();
         if let Err(error) = bodies.try_for_each(|body| self.apply_record(network, &body)) {
             tracing::warn!(%error, height = self.get_height(), "the stored chain is invalid above this height");
             self.writer.request_rewrite();
         }
+        let has_had_no_chain = had_no_chain && self.has_had_no_chain();
         let mut ledgers = [self.ledger.take(), previous];
         ledgers.sort_by_key(|ledger| {
             let replicas = ledger.as_ref()?.directory().replicas();
@@ -118,7 +122,7 @@ impl Follower {
             ledgers.reverse();
         }
         let [earlier, later] = ledgers;
-        self.ledger = later;
+        (self.has_only_restore, self.ledger) = (has_had_no_chain && later.is_some(), later);
         let earlier = earlier?;
         while let Some(gap_height) = self.get_gap_height()
             && let Some(encoded) = earlier.history.list_before(gap_height).next()
@@ -155,6 +159,11 @@ impl Follower {
 
     pub fn ledger_mut(&mut self) -> Option<&mut Ledger> {
         self.ledger.as_mut()
+    }
+
+    /// Whether this relay has held no chain that could have blocked a restore.
+    pub fn has_had_no_chain(&self) -> bool {
+        self.ledger.is_none() || self.has_only_restore
     }
 
     pub fn get_height(&self) -> u64 {
@@ -257,9 +266,8 @@ impl Follower {
         snapshot: wire::ChainSnapshot,
     ) -> Result<(), Rejection> {
         if self.needs_snapshot(context, peer, &snapshot)? {
-            let had_no_chain = self.ledger.is_none() || self.has_only_restore;
+            let had_no_chain = self.has_had_no_chain();
             self.apply_record(&context.network, &Body::Snapshot(snapshot))?;
-            let is_at_restore = |ledger: &Ledger| ledger.checkpoint().restore_kind != wire::RestoreKind::Unspecified;
             self.has_only_restore = had_no_chain && self.ledger().is_some_and(is_at_restore);
             self.writer.request_rewrite();
             self.history_fetch_time = context.uptime;
@@ -340,9 +348,14 @@ impl Follower {
                 ledger.prepend_deltas(&page.deltas);
                 return Ok(());
             }
+            (Body::HasOnlyRestore(has_only_restore), Some(_)) => {
+                self.has_only_restore = *has_only_restore;
+                return Ok(());
+            }
             _ => return Err(Rejection::malformed("the record is no snapshot, update or history")),
         };
-        (self.conflicts.blocking_height, self.has_only_restore) = (None, false);
+        self.conflicts.blocker = None;
+        self.has_only_restore &= is_at_restore(ledger);
         if !ledger.checkpoint().slashed_secrets.is_empty() {
             self.slashings.push(ledger.checkpoint().clone());
         }
@@ -531,7 +544,8 @@ impl Follower {
     pub fn start_write(&mut self, context: &mut Context) {
         self.writer.start_backup_read(context, Completion::ChainBackupRead);
         let (ledger, height) = (self.ledger.as_ref(), self.get_height());
-        let export_state = || ledger.map(Ledger::export_records).unwrap_or_default();
+        let marker = self.has_only_restore.then_some(ONLY_RESTORE_RECORD);
+        let export_state = || ledger.into_iter().flat_map(Ledger::export_records).chain(marker).collect();
         self.writer.start_write(context, export_state, move |is_written| Completion::ChainWrite { height, is_written });
     }
 
@@ -552,6 +566,10 @@ impl Follower {
     fn get_gap_height(&self) -> Option<u64> {
         self.ledger()?.history.get_gap_height()
     }
+}
+
+fn is_at_restore(ledger: &Ledger) -> bool {
+    ledger.checkpoint().restore_kind != wire::RestoreKind::Unspecified
 }
 
 /// Decodes a checkpoint without verifying it.

@@ -114,6 +114,11 @@ impl Chain {
         self.follower.may_lack_head()
     }
 
+    /// The relay that has shown a checkpoint which blocks the restore at the head, if the directory has it.
+    pub fn get_blocking_relay_id(&self) -> Option<RelayId> {
+        self.follower.conflicts.blocker?.relay_id
+    }
+
     /// The time of the newest checkpoint, or 0.
     pub fn get_head_time(&self) -> Timestamp {
         self.follower.ledger().map(|ledger| ledger.checkpoint().time).unwrap_or_default()
@@ -250,7 +255,9 @@ impl Chain {
                 self.evidence.handle_reports(context, self.follower.get_directory(), &mut self.blocklist, &reports)?;
             }
             Body::GetEvidence(request) => self.evidence.serve_pull(context, peer, &request)?,
-            Body::PastDelta(_) => return Err(Rejection::malformed("past_delta is not sent between relays")),
+            Body::PastDelta(_) | Body::HasOnlyRestore(_) => {
+                return Err(Rejection::malformed("past_delta and has_only_restore are not sent between relays"));
+            }
         }
         Ok(())
     }

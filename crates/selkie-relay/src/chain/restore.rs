@@ -11,7 +11,7 @@ use selkie_protocol::{Checkpoint, Network, Rejection, RelayId, hash_bytes, wire}
 use selkie_registry::{PublishedChain, RestoreFile, RestoreOrder, Restored, restore_backup};
 use selkie_storage::{MemoryDisk, Storage};
 
-use super::follower::{Follower, SEGMENT};
+use super::follower::{Follower, ONLY_RESTORE_RECORD, SEGMENT};
 use super::ledger::Ledger;
 
 /// `storage` holds copies of a replica's registry files and of a relay's chain, which this changes. Writes a
@@ -61,7 +61,8 @@ pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage:
             );
             return Ok(());
         }
-        file.storage.replace(SEGMENT, &records).map_err(io::Error::other)?;
+        let marker = follower.has_had_no_chain().then(|| ONLY_RESTORE_RECORD.encode_to_vec());
+        file.storage.replace(SEGMENT, records.into_iter().chain(marker)).map_err(io::Error::other)?;
     }
     let is_current = directory.replicas().restore_time() == file.restore_time;
     if is_current && directory.replicas().contains(relay_id) {

@@ -45,6 +45,7 @@ impl EpochTotals {
             may_lack_chain_head: context.may_lack_chain_head,
             custody: Some(context.custody.clone()),
             conflict_height: context.conflict_height,
+            blocking_relay_id: chain.get_blocking_relay_id().map(|id| id.0),
             accepted_messages: current.accepted_messages - previous.accepted_messages,
             deliveries: current.deliveries - previous.deliveries,
             rejections: rejections.filter(|rejection| rejection.count > 0).collect(),

@@ -1,5 +1,6 @@
 //! Finds a registry that has a leader and running replicas, and still does not work.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selkie_protocol::{RelayId, Timestamp, wire};
@@ -27,6 +28,10 @@ pub(super) fn list_registry_problems(
         relays.iter().filter_map(|relay| Some(format!("{} at height {}", relay.name, relay.conflict_height?)));
     let conflicts = Vec::from_iter(conflicts).join(", ");
     problems.extend((!conflicts.is_empty()).then(|| format!("signed checkpoints conflict, as seen by {conflicts}")));
+    for id in BTreeSet::from_iter(relays.iter().filter_map(|relay| relay.blocking_relay_id)) {
+        let name = relays.iter().find(|relay| relay.id == id).map_or(id.to_string(), |relay| relay.name.clone());
+        problems.push(format!("the later chain of {name} blocks the restore"));
+    }
     let Some(status) = status else { return problems };
     if status.voter_ids.iter().any(|id| !status.signer_ids.contains(id)) {
         problems.push("a former replica is still a voter".into());

@@ -104,6 +104,9 @@ pub(super) struct RelayReport {
     height: Option<u64>,
     /// The height of a signed checkpoint that the relay has seen, and that its chain cannot have.
     pub conflict_height: Option<u64>,
+    /// The relay that has shown it a later chain than that of its restore.
+    #[serde(skip)]
+    pub blocking_relay_id: Option<RelayId>,
     /// The smallest size class, in bytes, for which the relay's disk lacks room.
     limited_size_class: Option<u32>,
     /// By how much its file system is too small for its disk budget.
@@ -255,6 +258,7 @@ async fn query_relay(
         version: Some(statistics.version.chars().filter(char::is_ascii_graphic).take(32).collect()),
         height: Some(statistics.chain_height),
         conflict_height: statistics.conflict_height,
+        blocking_relay_id: statistics.blocking_relay_id.map(RelayId),
         limited_size_class: statistics.limited_size_class,
         disk_shortfall_mb: Some(statistics.disk_shortfall_mb),
         accepted_per_s: statistics.accepted_messages as f64 / EPOCH_DURATION.as_secs_f64(),

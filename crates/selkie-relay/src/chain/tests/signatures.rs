@@ -1,10 +1,14 @@
 //! Which signatures a relay accepts, keeps and follows.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message};
 use selkie_protocol::{RelayKeys, hash_bytes, sign_checkpoint, sign_restore};
+use selkie_storage::MemoryDisk;
 
 use super::cluster::{Cluster, SECOND, START_EPOCH};
 use crate::chain::log_writer::MAX_APPENDED_COUNT;
@@ -147,6 +151,39 @@ fn only_a_signed_later_checkpoint_blocks_a_conditional_restore() {
         let node = &mut cluster.nodes[8];
         node.chain.follower.handle_head(&mut node.context, None, head);
         assert_eq!(node.chain.follower.conflicts.find_height(&node.context), expected);
+    }
+}
+
+#[test]
+fn wiped_relay_confirms_no_restore_after_a_restart() {
+    for (is_wiped, expected_height) in [(true, 0), (false, 1)] {
+        let mut cluster = Cluster::start(9);
+        let restored =
+            make_snapshot_with_kind(&cluster, &cluster.network.operator_keys, wire::RestoreKind::Conditional);
+        let heights = Rc::new(RefCell::new(Vec::new()));
+        let sent_heights = heights.clone();
+        cluster.filter = Box::new(move |from, to, frame| {
+            if let Body::Registry(wire::RegistryMessage { body: Some(body) }) = &frame
+                && let (3, wire::registry_message::Body::ConfirmedHeight(height)) = (from, body)
+            {
+                sent_heights.borrow_mut().push(*height);
+            }
+            (from != 3 && to != 3).then_some(frame)
+        });
+        cluster.run_for(SECOND);
+        if is_wiped {
+            cluster.disks[3] = MemoryDisk::new().into();
+            cluster.restart_node(3);
+        }
+        cluster.deliver_chain_message(3, 3, chain_message::Body::Snapshot(restored));
+        for _ in 0..2 {
+            cluster.run_for(SECOND);
+            cluster.restart_node(3);
+            heights.borrow_mut().clear();
+            cluster.run_for(SECOND);
+            assert_eq!(cluster.nodes[3].chain.get_height(), 1);
+            assert_eq!(heights.borrow().iter().max(), Some(&expected_height), "is_wiped {is_wiped}");
+        }
     }
 }
 
