@@ -2,18 +2,20 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, Coverage};
 use selkie_protocol::{
-    Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RelayId, TagPrefix, mark_prefix_complete,
+    CertifiedMessage, Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RelayId, Roster,
+    SignatureChecker, TagPrefix, mark_prefix_complete,
 };
 use selkie_storage::{Location, Storage, StorageError};
 
 use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use super::index::read_index;
-use super::log::read_message;
+use super::log::{read_first_message, read_message};
 use super::markers::Marker;
 use super::open_index::OpenIndexes;
 use super::provenance::RollbackNotices;
@@ -23,6 +25,8 @@ use super::reconciler::{UnindexedEpochs, UnrecoverableEpochs};
 const SLICE_STEPS: usize = 256;
 /// The most prefixes in one `ListPrefixes`.
 pub(crate) const MAX_LIST_PREFIXES: usize = 4096;
+/// The epochs that start later than this after a restore's time are taken to have the restored chain's rosters.
+const MAX_RESTORE_DURATION: Duration = Duration::from_secs(24 * 3600);
 
 /// Identifies this store's logs. It changes whenever they may have lost records, which invalidates all cursors.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +56,25 @@ pub(crate) struct StoreView {
     pub indexed_end_epoch: Epoch,
     /// The epochs whose logs have lost records. An index on disk overrides this with its coverage.
     pub damaged_epochs: BTreeSet<Epoch>,
+}
+
+impl StoreView {
+    /// Returns the roster of `epoch` if a restore of the registry has changed it since the store took its first message.
+    /// No reader can verify the messages from before that, and they lie in other groups.
+    fn find_changed_roster(&self, storage: &Storage, epoch: Epoch) -> Option<&Roster> {
+        let restore_time = self.directory.replicas().restore_time();
+        if restore_time.0 == 0 || epoch > (restore_time + MAX_RESTORE_DURATION).epoch() {
+            return None;
+        }
+        let (message, roster) = (read_first_message(storage, epoch)?, self.directory.get_roster(epoch)?);
+        (!is_certified(&message, roster)).then_some(roster)
+    }
+}
+
+/// Whether the `encoded` `CertifiedEnvelope` has a valid certificate under `roster`.
+fn is_certified(encoded: &[u8], roster: &Roster) -> bool {
+    let message = wire::CertifiedEnvelope::decode(encoded);
+    message.is_ok_and(|message| CertifiedMessage::from_wire(message, roster, &SignatureChecker::with_tables()).is_ok())
 }
 
 /// Whether a store has every accepted message of a prefix.
@@ -132,11 +155,12 @@ impl Lookup {
             let prefix_count = queries.take_while(|query| query.0 == epoch).count();
             remaining_steps = remaining_steps.saturating_sub(1 + prefix_count);
             let end_index = self.next_index + prefix_count;
-            let result = self.search_epoch(storage, view, epoch, end_index);
+            let changed_roster = view.find_changed_roster(storage, epoch);
+            let result = self.search_epoch(storage, view, epoch, end_index, changed_roster);
             if !self.is_truncated {
                 (self.next_index, self.next_location) = (end_index, Location::FIRST);
             }
-            if !matches!(result, Ok(false)) {
+            if !matches!(result, Ok(false)) || changed_roster.is_some() {
                 self.lost_end_epoch = self.lost_end_epoch.max(epoch.next());
             }
             if let Err(error) = result {
@@ -153,18 +177,19 @@ impl Lookup {
         view: &StoreView,
         epoch: Epoch,
         end_index: usize,
+        changed_roster: Option<&Roster>,
     ) -> Result<bool, StorageError> {
         // The marker covers a repair that has removed the index since `view` was taken.
         let is_damaged = || view.damaged_epochs.contains(&epoch) || Marker::DAMAGED.is_set(storage, epoch);
         if let Some(index) = view.open_indexes.get(&epoch) {
             let list_entries = |first, max_count| Ok((index.list_entries(first, max_count), Completeness::Incomplete));
-            return self.search_prefixes(storage, end_index, list_entries).map(|()| is_damaged());
+            return self.search_prefixes(storage, end_index, changed_roster, list_entries).map(|()| is_damaged());
         }
         let Some(roster) = view.directory.get_roster(epoch) else { return Ok(false) };
         let unrecoverable = view.unrecoverable_epochs.get(&epoch);
         let mut is_lost = false;
         let result = read_index(storage, epoch, |index| {
-            self.search_prefixes(storage, end_index, |first, max_count| {
+            self.search_prefixes(storage, end_index, changed_roster, |first, max_count| {
                 let group = roster.get_stores(first.prefix);
                 let position = group.position() as u32;
                 let entries = index.list_entries(position, first, max_count, |entry| entry.prefix == first.prefix)?;
@@ -191,16 +216,26 @@ impl Lookup {
         &mut self,
         storage: &Storage,
         end_index: usize,
+        changed_roster: Option<&Roster>,
         mut list_entries: impl FnMut(Entry, usize) -> Result<(Vec<Entry>, Completeness), StorageError>,
     ) -> Result<(), StorageError> {
         while self.next_index < end_index {
             let (epoch, prefix) = self.queries[self.next_index];
             let first = Entry::make_lower_bound(prefix, self.next_location);
-            let (entries, completeness) = list_entries(first, MAX_PAGE_ENTRIES + 1 - self.entries.len())?;
-            for entry in entries {
-                if self.entries.len() == MAX_PAGE_ENTRIES || self.message_bytes >= MAX_PAGE_BYTES {
+            let max_count = MAX_PAGE_ENTRIES - self.entries.len();
+            let (entries, completeness) = list_entries(first, max_count + 1)?;
+            for (index, entry) in entries.into_iter().enumerate() {
+                if index == max_count || self.message_bytes >= MAX_PAGE_BYTES {
                     (self.is_truncated, self.next_location) = (true, entry.location);
                     return Ok(());
+                }
+                // A reader discards an answer that has an invalid certificate, and with it the report of the loss.
+                if let Some(roster) = changed_roster {
+                    let message = read_message(storage, epoch, &entry)?;
+                    if !is_certified(&message, roster) {
+                        self.message_bytes += message.len();
+                        continue;
+                    }
                 }
                 if self.known_ids.as_ref().is_some_and(|known_ids| !known_ids.contains(&entry.id)) {
                     let message = read_message(storage, epoch, &entry)?;
@@ -210,7 +245,7 @@ impl Lookup {
                 self.entries.push(entry);
                 self.prefix_indices.push(self.next_index as u32);
             }
-            match completeness {
+            match changed_roster.map_or(completeness, |_| Completeness::Unrecoverable) {
                 Completeness::Complete => mark_prefix_complete(&mut self.complete, self.next_index),
                 Completeness::Unrecoverable => {
                     self.unrecoverable.resize(self.complete.len(), 0);

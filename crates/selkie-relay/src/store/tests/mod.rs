@@ -14,6 +14,7 @@ mod phone;
 mod reads;
 mod registrations;
 mod repair;
+mod restored_rosters;
 mod slow_links;
 mod witness;
 mod writes;
