@@ -17,8 +17,35 @@ is lost, sends wait that long.
 **Open.** A restore that takes effect from a chain without some admission, removal or cell layout still changes the rosters from
 that change's first epoch on, and their messages are unreadable. The chain must be over a lease old, and all later ones unreachable or
 discarded by option. The restore's inputs are then those of a network without that change, so it could only refuse to start, and a
-network whose later chains are really lost would never return. Merging the rosters of a chain that returns afterwards was not tried.
+network whose later chains are really lost would never return.
 `known_issue_restore_from_a_chain_without_an_admission_changes_its_rosters` shows it.
 
 **Test.** `restore_from_an_old_chain_changes_no_roster_that_later_checkpoints_have_leased`. On eight real relays with
 `--discard-later-checkpoints`, all 26 messages stayed readable.
+
+## Readers got no report of those messages
+
+**Found by** a model-run test on nine real relays. After a restore from a chain without an admission, `listen` printed none of three later messages,
+exited with 0, and `status` counted no lost epoch.
+
+**Cause.** An index keeps its coverage by ring position. Under the other roster a store looked in another group, and called that complete.
+
+**Fix.** After a restore, a store that reads an epoch for a phone or fanout verifies the first message of its log under the current roster. If that fails, it reports the
+epoch as unrecoverable and leaves out the invalid messages, for which a phone would discard the answer. Nothing is stored or deleted, so it also covers earlier restores,
+and a restore that brings the roster back makes the messages readable.
+
+**Cost.** One read and one certificate check for each nonempty epoch of a request, for the epochs up to a day after the restore's time.
+
+**Tests.** `epoch_is_lost_while_a_restore_has_changed_its_roster`. An earlier form of it failed without the fix.
+
+**Open.** A store without a message of the epoch notices nothing, and two such stores complete it for a phone. That takes an epoch with few channels, or stores that were down:
+`known_issue_store_without_a_message_reports_an_epoch_whose_roster_has_changed`. A scan after each restore, whose findings the stores exchange, would close that.
+`network status` shows no loss, and at most an epoch to repair. A revoked chain that runs for over a day after the restore's time is not covered.
+
+**Merging the rosters** was designed and not built. The messages therefore stay unreadable.
+
+| Step | Obstacle |
+|---|---|
+| The registry adopts the rosters of a chain that returns | Only revoked keys vouch for them. A thief could replace past rosters with its own relays, so it needs a new operator command. |
+| The directory states them | Both chains can certify in the epochs around the restore, and a directory has one roster for each. Nor can it express a relay that left and came back. |
+| The stores serve them | They have indexed those epochs under the other ring, and phones have finished with them. |

@@ -26,3 +26,7 @@ The home that registered needs no such rule, because identity codes and copies c
 
 **Tests.** `takeover_draws_no_leaf_that_was_vacated_before_the_upgrade` was an expected failure. `home_that_has_taken_over_reserves_although_it_stays_connected`,
 `relocation_after_an_upgrade_without_an_upgrade_cut_replays_to_the_first_free_leaf`.
+
+**Considered later, and not built.** A forced recovery could skip 16 buckets as a restore does. That needs a new log entry, which stops replicas of earlier builds, and every
+forced recovery would then send members to empty buckets, although only a rollback of all relays loses an answered takeover. Such a rollback needs no `force-recovery` if half of the other
+relays share it, so the case would remain. The second leaf is the only exact fix, and is still untried.
