@@ -24,7 +24,8 @@ snapshot now needs a majority with its file even if it has log entries, unless n
 A replica reports the directory of its first checkpoint while it retains that, since its file can have been edited after its snapshot.
 
 The new test also showed that such a kill needed `force-recovery` without any edit if the network had other relays: the log was at height 1, and relays at height 0 counted
-as wiped. They now count for a replica of the first set that has its first-start file and whose relay has no checkpoint.
+as wiped. They now count for a replica of the first set that started with its first-start file and whose relay has no second checkpoint.
+If three replicas' relays had stored the first checkpoint and the other relays had not, it still needs `force-recovery`.
 
 **Cost.** A correction after the first cut does not reach the first checkpoint, and needs `roster admit` like any later one.
 

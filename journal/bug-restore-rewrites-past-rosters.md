@@ -31,8 +31,7 @@ exited with 0, and `status` counted no lost epoch.
 **Cause.** An index keeps its coverage by ring position. Under the other roster a store looked in another group, and called that complete.
 
 **Fix.** After a restore, a store that reads an epoch for a phone or fanout verifies the first message of its log under the current roster. If that fails, it reports the
-epoch as unrecoverable and leaves out the invalid messages, for which a phone would discard the answer. Nothing is stored or deleted, so it also covers earlier restores,
-and a restore that brings the roster back makes the messages readable.
+epoch as unrecoverable and leaves out the invalid messages, for which a phone would discard the answer. It stores nothing, so it also covers earlier restores.
 
 **Cost.** One read and one certificate check for each nonempty epoch of a request, for the epochs up to a day after the restore's time.
 
@@ -40,7 +39,8 @@ and a restore that brings the roster back makes the messages readable.
 
 **Open.** A store without a message of the epoch notices nothing, and two such stores complete it for a phone. That takes an epoch with few channels, or stores that were down:
 `known_issue_store_without_a_message_reports_an_epoch_whose_roster_has_changed`. A scan after each restore, whose findings the stores exchange, would close that.
-`network status` shows no loss, and at most an epoch to repair. A revoked chain that runs for over a day after the restore's time is not covered.
+A second restore that brings the roster back ends the report, but a store can still omit the message, probably because it has indexed the epoch under the other ring:
+`known_issue_message_is_readable_once_a_second_restore_brings_its_roster_back`. `network status` shows no loss, and at most an epoch to repair. A revoked chain that runs for over a day after the restore's time is not covered.
 
 **Merging the rosters** was designed and not built. The messages therefore stay unreadable.
 

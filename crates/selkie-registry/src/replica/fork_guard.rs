@@ -117,9 +117,9 @@ impl Node {
         let active_count = active_relays.clone().count();
         let heights = self.host.fork_guard.heights.lock().clone();
         let empty_relay_ids = self.host.fork_guard.empty_relay_ids.lock().clone();
-        // A kill can leave the first cut in the log before any relay has its checkpoint.
+        // A kill can leave the first cut in the log before any relay has its checkpoint. Replicas sign it while they recover.
         let is_unpublished = self.host.config.is_first_start
-            && self.host.get_chain_height() == 0
+            && self.host.get_chain_height() <= 1
             && self.get_newest_directory().replicas().version() == 0;
         let is_covered = |relay: &RelayInfo| {
             heights.get(&relay.id).is_some_and(|&confirmed| confirmed <= height)
