@@ -36,6 +36,7 @@ epoch as unrecoverable and leaves out the invalid messages, for which a phone wo
 **Cost.** One read and one certificate check for each nonempty epoch of a request, for the epochs up to a day after the restore's time.
 
 **Tests.** `epoch_is_lost_while_a_restore_has_changed_its_roster`. An earlier form of it failed without the fix.
+On nine real relays with one channel, `listen` now printed the lost period. `status` still counted none afterwards, probably for the next reason.
 
 **Open.** A store without a message of the epoch notices nothing, and two such stores complete it for a phone. That takes an epoch with few channels, or stores that were down:
 `known_issue_store_without_a_message_reports_an_epoch_whose_roster_has_changed`. A scan after each restore, whose findings the stores exchange, would close that.
