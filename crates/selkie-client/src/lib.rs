@@ -33,6 +33,7 @@ mod invite;
 mod progress;
 mod proof;
 mod redial;
+mod rollback_counts;
 mod session;
 mod shared_ids;
 mod store;

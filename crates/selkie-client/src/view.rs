@@ -7,11 +7,12 @@ use std::time::Duration;
 use prost::Message;
 use rand::{Rng, RngExt};
 use selkie_protocol::{
-    CertifiedMessage, Checkpoint, Directory, Epoch, Group, Rejection, RejectionCode, RelayId, RelayInfo, Roster,
-    Timestamp, hash_bytes, require_field, wire,
+    CertifiedMessage, Checkpoint, Directory, Epoch, Group, MAX_ROLLBACK_RANGES, MIN_ROLLBACK_RELAYS, Rejection,
+    RejectionCode, RelayId, RelayInfo, Roster, Timestamp, hash_bytes, require_field, wire,
 };
 
 use crate::Environment;
+use crate::rollback_counts::RollbackCounts;
 
 /// Assumed for a region that the proxy has not measured, and the most that its report is believed.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
@@ -32,6 +33,8 @@ pub struct NetworkView {
     /// Whether those are most of that roster.
     is_minority: bool,
     pub(crate) round_trips: Vec<(String, Duration)>,
+    /// The phone cannot verify these.
+    pub(crate) rollback_counts: RollbackCounts,
 }
 
 impl NetworkView {
@@ -64,7 +67,19 @@ impl NetworkView {
         let unreachable_member_count =
             roster.map_or(unreachable_relays.len(), |roster| roster.count_unreachable(is_reachable));
         let is_minority = roster.is_some_and(|roster| roster.is_minority(is_reachable));
-        Ok(Self { checkpoint, directory, unreachable_relays, unreachable_member_count, is_minority, round_trips })
+        let rollback_counts = (view.rollback_ranges.iter().take(MAX_ROLLBACK_RANGES))
+            .filter(|range| (MIN_ROLLBACK_RELAYS..=relay_count as u32).contains(&range.relay_count))
+            .copied()
+            .collect();
+        Ok(Self {
+            checkpoint,
+            directory,
+            unreachable_relays,
+            unreachable_member_count,
+            is_minority,
+            round_trips,
+            rollback_counts,
+        })
     }
 
     /// Returns the roster of `epoch`, if the registry has fixed it.

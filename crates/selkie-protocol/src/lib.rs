@@ -63,8 +63,8 @@ pub use evidence::Evidence;
 pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, take_prefix, to_array};
 pub use keys::{PublicKey, RelayId, RelayKeys};
 pub use limits::{
-    COMPLETE_STORE_QUORUM, DELAY_NOTICE_VALIDITY, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_SUBSCRIBE_TAGS,
-    UPLOAD_REPORT_BYTES,
+    COMPLETE_STORE_QUORUM, DELAY_NOTICE_VALIDITY, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_ROLLBACK_RANGES,
+    MAX_SUBSCRIBE_TAGS, MIN_ROLLBACK_RELAYS, UPLOAD_REPORT_BYTES,
 };
 pub use listing::{compute_epoch_digest, hash_message_ids, is_prefix_complete, mark_prefix_complete};
 pub use member_status::StatusStatement;

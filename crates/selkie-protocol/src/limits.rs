@@ -6,6 +6,10 @@ pub const MAX_SUBSCRIBE_TAGS: usize = 1024;
 pub const MAX_READ_PREFIXES: usize = 32_768;
 /// Entries of `known_ids` in one Subscribe or Read.
 pub const MAX_KNOWN_IDS: usize = 16_384;
+/// Entries of `rollback_ranges` in one View.
+pub const MAX_ROLLBACK_RANGES: usize = 128;
+/// Relays whose rollback notices must name an epoch before phones read it again. One liar could name all epochs.
+pub const MIN_ROLLBACK_RELAYS: u32 = 2;
 /// Complete stores that a reader must hear from, so that one liar hides nothing.
 pub const COMPLETE_STORE_QUORUM: usize = 2;
 /// How long a `DelayNotice` or `Delayed` frame postpones the timeouts of its subject. The next one crosses up to three

@@ -60,6 +60,8 @@ pub(crate) struct Context {
     pub repair_backlog_epochs: u64,
     /// The store's [`crate::Relay::get_custody`].
     pub custody: wire::CustodyReport,
+    /// As `View.rollback_ranges`.
+    pub rollback_ranges: Vec<wire::RollbackRange>,
     /// The epochs of the repair backlog that wait only for one unreachable relay. The statistics leave them out.
     pub blocked_epochs: u64,
     /// The relay has left the roster, and still has shares to hand off. That adds one epoch to its repair backlog.
@@ -105,6 +107,7 @@ impl Context {
             has_write_failed: false,
             repair_backlog_epochs: 1,
             custody: wire::CustodyReport::default(),
+            rollback_ranges: Vec::new(),
             blocked_epochs: 0,
             has_pending_handoffs: false,
             conflict_height: None,

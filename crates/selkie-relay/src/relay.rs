@@ -164,6 +164,11 @@ impl Relay {
         self.context.blocked_epochs
     }
 
+    #[cfg(test)]
+    pub(crate) fn get_rollback_ranges(&self) -> &[wire::RollbackRange] {
+        &self.context.rollback_ranges
+    }
+
     /// Which epochs the store has completed for its present and future groups, and how many it cannot complete.
     pub fn get_custody(&self) -> &wire::CustodyReport {
         &self.context.custody

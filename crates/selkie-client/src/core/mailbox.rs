@@ -1,12 +1,15 @@
 //! The channels' cursors and the messages on their way to the inbox.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
+use selkie_protocol::wire::RollbackRange;
 use selkie_protocol::{CertifiedMessage, Epoch, MessageId, Timestamp};
 
 use super::context::Context;
 use crate::Result;
+use crate::rollback_counts::{RollbackCounts, create_range};
 use crate::store::{Channel, ChannelId, Delivery};
 
 /// Forgetting an id costs only a second download.
@@ -23,7 +26,7 @@ pub struct Mailbox {
     pub disputes: BTreeSet<(Epoch, ChannelId)>,
     /// Whether an epoch may have become a hole since catch-up last looked.
     pub has_new_holes: bool,
-    /// The same for holes whose messages a fanout has delivered, and that lack only the confirmation.
+    /// The same for holes whose messages a fanout or an earlier read has delivered, and that lack only the confirmation.
     pub has_unconfirmed_epochs: bool,
     /// The messages received in epochs that are not complete yet, which relays need not send again.
     known_ids: BTreeSet<(Epoch, ChannelId, MessageId)>,
@@ -33,6 +36,8 @@ pub struct Mailbox {
     unsaved_completions: Vec<(Epoch, ChannelId)>,
     unsaved_deliveries: Vec<Delivery>,
     unsaved_cursors: BTreeSet<ChannelId>,
+    /// The rollbacks that the cursors account for.
+    rollback_counts: RollbackCounts,
     /// See [`Store::load_verified_time`](crate::Store::load_verified_time).
     verified_time: Timestamp,
     saved_verified_epoch: Epoch,
@@ -52,6 +57,8 @@ impl Mailbox {
             self.known_ids.extend(context.store.load_known_ids()?);
             self.has_loaded_ids = true;
         }
+        // After the channels, because an import in another process writes these first.
+        self.rollback_counts = context.store.load_rollback_counts()?;
         self.known_ids.retain(|(epoch, channel_id, _)| {
             channels.get(channel_id).is_some_and(|channel| channel.needs_epoch(*epoch))
         });
@@ -103,6 +110,24 @@ impl Mailbox {
         }
     }
 
+    /// Makes holes of the `readable_epochs` for which `ranges` count more rollbacks than before. It does so in all
+    /// channels, so the reads do not show which stores a channel has had.
+    pub fn reopen_epochs(&mut self, ranges: impl Iterator<Item = RollbackRange>, readable_epochs: &Range<Epoch>) {
+        if self.is_stale {
+            return;
+        }
+        for range in ranges {
+            let epochs = range.first_epoch.max(readable_epochs.start.0)..range.end_epoch.min(readable_epochs.end.0);
+            for epochs in self.rollback_counts.raise_counts(create_range(epochs, range.relay_count)) {
+                for channel in self.channels.values_mut().filter(|channel| channel.complete_epochs.overlaps(&epochs)) {
+                    channel.complete_epochs.remove(epochs.clone());
+                    self.unsaved_cursors.insert(channel.id);
+                    self.has_unconfirmed_epochs = true;
+                }
+            }
+        }
+    }
+
     /// Returns the `known_ids` field of a request for these channels and epochs.
     pub fn encode_known_ids(&self, keys: impl Iterator<Item = (Epoch, ChannelId)>) -> Bytes {
         MessageId::encode_list(self.list_known_ids(keys).take(MAX_IDS_PER_REQUEST))
@@ -130,6 +155,9 @@ impl Mailbox {
             self.unsaved_deliveries.iter().try_for_each(|delivery| store.insert_delivery(delivery, time))?;
             store.insert_known_ids(&self.unsaved_ids, MAX_REMEMBERED_IDS)?;
             self.unsaved_completions.iter().try_for_each(|&(epoch, id)| store.delete_known_ids(epoch, id))?;
+            if !self.unsaved_cursors.is_empty() {
+                store.raise_rollback_counts(self.rollback_counts.list_ranges())?;
+            }
             let mut channels = self.unsaved_cursors.iter().filter_map(|channel_id| self.channels.get(channel_id));
             channels.try_for_each(|channel| store.save_cursor(channel))
         })?;
@@ -144,6 +172,6 @@ impl Mailbox {
     }
 }
 
-fn select_ids(epoch: Epoch, channel_id: ChannelId) -> std::ops::RangeInclusive<(Epoch, ChannelId, MessageId)> {
+fn select_ids(epoch: Epoch, channel_id: ChannelId) -> RangeInclusive<(Epoch, ChannelId, MessageId)> {
     (epoch, channel_id, [0; MessageId::BYTES].into())..=(epoch, channel_id, [u8::MAX; MessageId::BYTES].into())
 }

@@ -30,6 +30,8 @@ pub(crate) enum CacheKey {
     BackupSequence,
     /// The end of the unread epochs that a catch-up has skipped as expired.
     SkippedEndEpoch,
+    /// See [`Store::load_rollback_counts`].
+    RollbackCounts,
 }
 
 impl CacheKey {
@@ -46,6 +48,7 @@ impl CacheKey {
             Self::AdoptionTime => "adoption_time",
             Self::BackupSequence => "backup_sequence",
             Self::SkippedEndEpoch => "skipped_end_epoch",
+            Self::RollbackCounts => "rollback_counts_v1",
         }
     }
 }

@@ -6,11 +6,13 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use rusqlite::Error::SqliteFailure;
 use rusqlite::{Row, ffi};
+use selkie_protocol::wire::RollbackRange;
 use selkie_protocol::{Epoch, Timestamp};
 use zeroize::Zeroize;
 
-use super::Store;
+use super::{CacheKey, Store};
 use crate::invite::InviteDate;
+use crate::rollback_counts::{FINAL_COUNT, RollbackCounts, create_range};
 use crate::view::ClockOffset;
 use crate::{CodeError, Error, Invite, Result};
 
@@ -56,6 +58,14 @@ pub(crate) struct ExportedChannel {
     #[prost(bytes, tag = "5")]
     read_epochs: Vec<u8>,
     // Tag 6 is reserved: unreleased builds wrote a join time.
+}
+
+/// The content of [`CacheKey::RollbackCounts`].
+#[derive(prost::Message, PartialEq)]
+#[prost(skip_debug)]
+struct StoredRollbackCounts {
+    #[prost(message, repeated, tag = "1")]
+    ranges: Vec<RollbackRange>,
 }
 
 impl Channel {
@@ -165,6 +175,26 @@ impl Store {
         Ok(())
     }
 
+    /// Returns the rollbacks that the cursors account for. The epochs that an earlier release has completed are final,
+    /// because it can have imported them.
+    pub(crate) fn load_rollback_counts(&self) -> Result<RollbackCounts> {
+        if let Some(stored) = self.load_cached::<StoredRollbackCounts>(CacheKey::RollbackCounts)? {
+            return Ok(stored.ranges.into_iter().collect());
+        }
+        let complete_epochs = self.load_channels()?.into_iter().flat_map(|channel| channel.complete_epochs);
+        Ok(complete_epochs.map(|epochs| create_range(epochs, FINAL_COUNT)).collect())
+    }
+
+    /// Call it in the transaction that saves the cursors, and before those.
+    pub(crate) fn raise_rollback_counts(&self, ranges: impl Iterator<Item = RollbackRange>) -> Result<()> {
+        let counts = RollbackCounts::from_iter(self.load_rollback_counts()?.list_ranges().chain(ranges));
+        let stored = StoredRollbackCounts { ranges: counts.list_ranges().collect() };
+        if self.load_cached(CacheKey::RollbackCounts)?.as_ref() != Some(&stored) {
+            self.save_cached(CacheKey::RollbackCounts, &stored)?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn export_channels(&self) -> Result<Vec<ExportedChannel>> {
         let export_channel = |mut channel: Channel| {
             let sql = "SELECT DISTINCT epoch FROM inbox WHERE channel_id = ? AND NOT is_read";
@@ -222,7 +252,11 @@ impl Store {
         self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (name, secret))?;
         self.add_channel(name, &Invite::from_bytes(secret).with_date(date), now)?;
         let mut channel = self.find_channel(name)?;
-        channel.complete_epochs.extend(decode_epochs(&exported.read_epochs));
+        let read_epochs = decode_epochs(&exported.read_epochs);
+        // The inbox lacks the messages that were read in another home, and would deliver them again.
+        let imported_epochs = read_epochs.iter().flat_map(|epochs| channel.complete_epochs.gaps(epochs));
+        self.raise_rollback_counts(imported_epochs.map(|epochs| create_range(epochs, FINAL_COUNT)))?;
+        channel.complete_epochs.extend(read_epochs);
         self.save_cursor(&channel)
     }
 

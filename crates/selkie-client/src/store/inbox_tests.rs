@@ -298,3 +298,18 @@ fn known_issue_invite_dated_over_half_the_retention_ahead_hides_an_expired_epoch
     joiner.add_channel("friends", &inviter.find_channel("friends").unwrap().invite, invite_time).unwrap();
     find_first_expired_epoch(&joiner).expect("known issue: the date of a late-joined invite hides an expired epoch");
 }
+
+#[test]
+fn epochs_that_an_earlier_release_has_completed_are_never_reopened() {
+    let (store, mut channel) = create_store_with_channel();
+    channel.complete_epochs.insert(EPOCH.0..EPOCH.0 + 5);
+    store.save_cursor(&channel).unwrap();
+    store.raise_rollback_counts(std::iter::empty()).unwrap();
+    channel.complete_epochs.insert(EPOCH.0 + 5..EPOCH.0 + 7);
+    store.save_cursor(&channel).unwrap();
+    // The home has the messages of its own code.
+    store.import_channels(&store.export_channels().unwrap(), TIME).unwrap();
+    let range = crate::rollback_counts::create_range(EPOCH.0..EPOCH.0 + 7, 2);
+    let raised_epochs = store.load_rollback_counts().unwrap().raise_counts(range);
+    assert_eq!(raised_epochs, Vec::from_iter(Some(EPOCH.0 + 5..EPOCH.0 + 7)));
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selkie_client::{CatchUpResult, Invite};
-use selkie_protocol::RelayId;
+use selkie_protocol::{Epoch, RelayId, wire};
 
 use crate::frames::Input;
 use crate::world::World;
@@ -226,6 +226,119 @@ fn epoch_that_two_stores_cannot_recover_is_reported_until_it_completes() {
     }
 }
 
+/// Returns a phone that has finished with the epoch of its one message, and that epoch.
+fn create_caught_up_world(seed: u64) -> (World, Epoch) {
+    let (mut world, _) = create_suspended_world(seed);
+    let epoch = world.time.epoch();
+    world.run_for(80 * SECOND);
+    world.core.resume(world.time);
+    assert_eq!(wait_until_caught_up(&mut world, 5 * SECOND), CatchUpResult::Confirmed);
+    assert_eq!(world.take_texts(), ["missed"]);
+    world.run_for(5 * SECOND);
+    (world, epoch)
+}
+
+/// Has `proxies`, or else all, report that `relay_count` relays have rolled `epoch` back, and alert the phone.
+fn report_rollbacks(world: &mut World, proxies: Option<&[RelayId]>, epoch: Epoch, relay_count: u32) {
+    let range = wire::RollbackRange { first_epoch: epoch.0, end_epoch: epoch.next().0, relay_count };
+    let reporters = world.relays.test.list_relay_ids().filter(|id| proxies.is_none_or(|ids| ids.contains(id)));
+    world.relays.rollback_ranges.extend(reporters.map(|proxy| (proxy, range)));
+    let alert = wire::ProxyFrame { request_id: 0, body: Some(wire::proxy_frame::Body::Alert(wire::Alert {})) };
+    world.relays.output.extend(world.relays.proxies.keys().map(|&connection_id| (connection_id, Some(alert.clone()))));
+    world.run_for(35 * SECOND);
+}
+
+fn count_reads(world: &World, epoch: Epoch) -> usize {
+    world.relays.reads.iter().filter(|read| read.content.queries.iter().any(|query| query.epoch == epoch.0)).count()
+}
+
+#[test]
+fn phone_that_has_finished_an_epoch_reports_its_loss_after_a_reopening() {
+    for (seed, is_suspended) in [(5, false), (5, true), (6, true), (7, true)] {
+        let (mut world, epoch) = create_caught_up_world(seed);
+        if is_suspended {
+            world.core.suspend(world.time);
+        }
+        let prefix = world.invite.derive_tag(epoch).prefix();
+        world.relays.unrecoverable = world.relays.test.roster().get_stores(prefix).ids().collect();
+        report_rollbacks(&mut world, None, epoch, 4);
+        if is_suspended {
+            world.core.resume(world.time);
+            wait_until_caught_up(&mut world, 5 * SECOND);
+        }
+        for _ in 0..2 {
+            let lost_epoch_count = world.core.get_status(world.time).unwrap().lost_epoch_count;
+            assert_eq!(lost_epoch_count, 1, "seed = {seed}, is_suspended = {is_suspended}");
+            world.restart_phone();
+        }
+        assert!(world.take_texts().is_empty());
+    }
+}
+
+#[test]
+fn reopening_delivers_the_message_that_the_stores_have_repaired() {
+    let (mut world, _) = create_suspended_world(5);
+    let epoch = world.time.epoch();
+    world.run_for(80 * SECOND);
+    world.relays.hiding = world.relays.test.list_relay_ids().collect();
+    world.core.resume(world.time);
+    assert_eq!(wait_until_caught_up(&mut world, 5 * SECOND), CatchUpResult::Confirmed);
+    assert!(world.take_texts().is_empty());
+    world.relays.hiding.clear();
+    for (relay_count, expected) in [(2, &["missed"][..]), (3, &[])] {
+        report_rollbacks(&mut world, None, epoch, relay_count);
+        assert_eq!(world.take_texts(), expected);
+    }
+}
+
+#[test]
+fn epoch_is_read_again_only_if_two_proxies_count_more_rollbacks() {
+    let (mut world, epoch) = create_caught_up_world(5);
+    let liar = [world.get_first_proxy()];
+    let is_read_again = |world: &mut World, proxies: Option<&[RelayId]>, relay_count| {
+        let read_count = count_reads(world, epoch);
+        report_rollbacks(world, proxies, epoch, relay_count);
+        wait_until_caught_up(world, 5 * SECOND);
+        count_reads(world, epoch) > read_count
+    };
+    assert!(!is_read_again(&mut world, Some(&liar), 9));
+    assert!(!is_read_again(&mut world, None, 1));
+    assert!(is_read_again(&mut world, None, 2));
+    assert!(!is_read_again(&mut world, Some(&liar), 3));
+    world.restart_phone();
+    assert!(!is_read_again(&mut world, None, 2));
+    assert!(is_read_again(&mut world, None, 4));
+    assert!(!is_read_again(&mut world, None, 3));
+    assert!(!is_read_again(&mut world, None, 4));
+    assert!(world.take_texts().is_empty());
+}
+
+#[test]
+fn reopening_repeats_no_message_in_an_imported_home() {
+    let (mut world, epoch) = create_caught_up_world(5);
+    let mut imported_home = world.import_into_new_home();
+    world.swap_home(&mut imported_home);
+    wait_until_caught_up(&mut world, 20 * SECOND);
+    report_rollbacks(&mut world, None, epoch, 4);
+    wait_until_caught_up(&mut world, 5 * SECOND);
+    assert!(world.take_texts().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "known issue: the phone reports no lost epoch")]
+fn known_issue_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch() {
+    let (mut world, epoch) = create_caught_up_world(5);
+    let mut imported_home = world.import_into_new_home();
+    world.swap_home(&mut imported_home);
+    wait_until_caught_up(&mut world, 20 * SECOND);
+    let prefix = world.invite.derive_tag(epoch).prefix();
+    world.relays.unrecoverable = world.relays.test.roster().get_stores(prefix).ids().collect();
+    let read_count = count_reads(&world, epoch);
+    report_rollbacks(&mut world, None, epoch, 4);
+    assert!(count_reads(&world, epoch) > read_count, "known issue: the phone reports no lost epoch");
+}
+
+/// No two proxies report the reopening: it rests on one relay's notice beside three lost disks, or a proxy hides it.
 #[test]
 #[should_panic(expected = "known issue: the phone reports no lost epoch")]
 fn known_issue_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening() {

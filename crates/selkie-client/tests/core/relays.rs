@@ -76,6 +76,8 @@ pub struct Relays {
     pub pauses_next_carrier: bool,
     /// Relays of 0.2.0 do not.
     pub reports_uploads: bool,
+    /// What each of these proxies reports as rolled back.
+    pub rollback_ranges: BTreeMap<RelayId, wire::RollbackRange>,
     /// Replaces the views of one proxy.
     pub false_view: Option<(RelayId, wire::View)>,
     /// A proxy that forwards every request, and replaces each sealed reply with a refusal or, for `None`, drops it.
@@ -141,6 +143,7 @@ impl Relays {
             full: BTreeSet::new(),
             pauses_next_carrier: false,
             reports_uploads: true,
+            rollback_ranges: BTreeMap::new(),
             false_view: None,
             withholding_proxy: None,
             withholding_hop: None,
@@ -248,6 +251,7 @@ impl Relays {
             unreachable_relays: self.dead.iter().map(|relay_id| relay_id.0).collect(),
             round_trips: (0..3).map(measure).collect(),
             reports_uploads: self.reports_uploads,
+            rollback_ranges: self.rollback_ranges.get(&proxy).into_iter().copied().collect(),
             directory: self
                 .chain
                 .restored_directory

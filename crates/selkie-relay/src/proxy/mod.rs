@@ -80,6 +80,8 @@ pub(crate) struct Proxy {
     held_requests: HeldRequests,
     hop_timeouts: HopTimeouts,
     quorum_alerts: view::QuorumAlerts,
+    /// The context's `rollback_ranges` at the last sweep.
+    alerted_ranges: Vec<wire::RollbackRange>,
     /// The part of a view that is the same for every phone. Dropped at each timeout.
     cached_view: Option<wire::View>,
     alerts: Alerts,
@@ -203,6 +205,7 @@ impl Role for Proxy {
             self.next_sweep_time = context.uptime + SWEEP_INTERVAL;
             self.remove_expired_state(context);
             self.send_reachability_alerts(context, chain);
+            self.send_rollback_alerts(context);
         }
     }
 

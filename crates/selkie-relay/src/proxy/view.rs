@@ -51,9 +51,23 @@ impl Proxy {
         let loss_count = lost_cell_count + usize::from(is_mass_failure);
         let has_new_loss = std::mem::replace(&mut alerts.loss_count, loss_count) < loss_count;
         if !was_isolated && (is_isolated || has_new_loss) && alerts.budget.try_take(context.uptime, 1.0) {
-            for connection in self.connections.values_mut().filter(|connection| connection.member.is_some()) {
-                connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
+            self.alert_members(context);
+        }
+    }
+
+    /// Alerts the admitted phones to new `rollback_ranges`, which they would otherwise get only with their next view.
+    pub(super) fn send_rollback_alerts(&mut self, context: &mut Context) {
+        if self.alerted_ranges != context.rollback_ranges {
+            let previous_ranges = std::mem::replace(&mut self.alerted_ranges, context.rollback_ranges.clone());
+            if self.alerted_ranges.iter().any(|range| !previous_ranges.contains(range)) {
+                self.alert_members(context);
             }
+        }
+    }
+
+    fn alert_members(&mut self, context: &mut Context) {
+        for connection in self.connections.values_mut().filter(|connection| connection.member.is_some()) {
+            connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
         }
     }
 
@@ -71,6 +85,7 @@ impl Proxy {
         };
         let mut view = self.cached_view.get_or_insert_with(|| describe_peers(context, chain)).clone();
         view.time_ms = context.now.0;
+        view.rollback_ranges.clone_from(&context.rollback_ranges);
         view.checkpoint = Some(checkpoint.clone());
         if request.directory_hash != directory.hash()[..] {
             view.directory = directory.encoded().clone();

@@ -80,6 +80,8 @@ use self::phone_reads::PhoneReads;
 use self::progress::ProgressMarks;
 use self::receipts::Receipts;
 use self::reconciler::Reconciler;
+#[cfg(test)]
+pub(crate) use self::rollbacks::hash_notice;
 use self::rollbacks::{RollbackRecord, Rollbacks};
 use self::scrubber::Scrubber;
 use self::start_state::StartState;

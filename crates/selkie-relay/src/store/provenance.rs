@@ -3,10 +3,11 @@
 //! Indexes and peers' pages are never trusted as they are: each use applies the known notices. The order in which
 //! stores learn of a rollback therefore does not matter, and a store that has not learned of it completes no other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use selkie_protocol::wire::{Coverage, LogSource, RollbackNotice};
-use selkie_protocol::{Epoch, Group, RelayId};
+use selkie_protocol::wire::{Coverage, LogSource, RollbackNotice, RollbackRange};
+use selkie_protocol::{Epoch, Group, MAX_ROLLBACK_RANGES, MIN_ROLLBACK_RELAYS, RelayId};
 
 use super::completeness::Tally;
 
@@ -46,6 +47,31 @@ impl RollbackNotices {
                 && notice.boot_nonces.contains(&source.boot_nonce)
         };
         source.boot_nonce != 0 && self.0.iter().any(names_source)
+    }
+
+    /// Returns `View.rollback_ranges`, without those that end before `first_retained_epoch`.
+    pub fn list_ranges(&self, first_retained_epoch: Epoch) -> Vec<RollbackRange> {
+        // By epoch: how the number of a relay's notices that name it differs from the previous epoch's.
+        let mut changes = BTreeMap::<u64, Vec<(u32, i32)>>::new();
+        for notice in self.0.iter().filter(|notice| notice.first_epoch <= notice.last_epoch) {
+            changes.entry(notice.first_epoch).or_default().push((notice.relay_id, 1));
+            changes.entry(notice.last_epoch.saturating_add(1)).or_default().push((notice.relay_id, -1));
+        }
+        let (mut notice_counts, mut ranges) = (BTreeMap::<u32, i32>::new(), Vec::new());
+        let mut range = RollbackRange::default();
+        for (epoch, epoch_changes) in changes {
+            epoch_changes
+                .into_iter()
+                .for_each(|(relay_id, change)| *notice_counts.entry(relay_id).or_default() += change);
+            notice_counts.retain(|_, count| *count > 0);
+            let relay_count = notice_counts.len() as u32;
+            if relay_count != range.relay_count {
+                ranges.push(RollbackRange { end_epoch: epoch, ..range });
+                range = RollbackRange { first_epoch: epoch, end_epoch: epoch, relay_count };
+            }
+        }
+        ranges.retain(|range| range.relay_count >= MIN_ROLLBACK_RELAYS && range.end_epoch > first_retained_epoch.0);
+        ranges.split_off(ranges.len().saturating_sub(MAX_ROLLBACK_RANGES))
     }
 
     /// Removes the void sources from `provenance` of `holder`, and lowers its coverage to what the rest support.

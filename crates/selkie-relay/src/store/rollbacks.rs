@@ -49,11 +49,13 @@ pub(super) struct Rollbacks {
     pub notices: RollbackNotices,
     /// The epochs of new notices, which the reconciler has yet to examine again.
     pub affected_epochs: Vec<RangeInclusive<Epoch>>,
+    /// Whether the context's `rollback_ranges` may differ from those of `notices`.
+    has_stale_ranges: bool,
     first_retained_epoch: Epoch,
     writer: LogWriter<RollbackRecord>,
 }
 
-pub(super) fn hash_notice(network_id: &NetworkId, notice: &RollbackNotice) -> Hash {
+pub(crate) fn hash_notice(network_id: &NetworkId, notice: &RollbackNotice) -> Hash {
     let numbers = [notice.relay_id.into(), notice.first_epoch, notice.last_epoch];
     let bytes = Vec::from_iter(numbers.iter().chain(&notice.boot_nonces).flat_map(|number| number.to_le_bytes()));
     hash_parts("selkie rollback notice v1", &[&network_id.0, &bytes])
@@ -77,6 +79,7 @@ impl Rollbacks {
             has_reported_logs: false,
             notices: RollbackNotices::default(),
             affected_epochs: Vec::new(),
+            has_stale_ranges: false,
             first_retained_epoch: Epoch(0),
             writer,
         };
@@ -127,6 +130,9 @@ impl Rollbacks {
 
     /// Corrects this start's epoch once the clock is checked, and records a loss of the disk before it once peers have shown that.
     pub fn handle_timeout(&mut self, context: &mut Context, lifecycle: &mut Lifecycle) {
+        if std::mem::take(&mut self.has_stale_ranges) {
+            context.rollback_ranges = self.notices.list_ranges(self.first_retained_epoch);
+        }
         if !context.is_clock_checked {
             return;
         }
@@ -199,6 +205,7 @@ impl Rollbacks {
 
     fn insert_notice(&mut self, notice: RollbackNotice) {
         self.affected_epochs.push(Epoch(notice.first_epoch)..=Epoch(notice.last_epoch));
+        self.has_stale_ranges = true;
         // The copy frees the buffer that the signature points into.
         let signature = notice.signature.to_vec().into();
         Arc::make_mut(&mut self.notices.0).push(RollbackNotice { signature, ..notice });
@@ -230,7 +237,7 @@ impl Rollbacks {
     }
 
     pub fn remove_expired(&mut self, chain: &Chain, first_retained_epoch: Epoch) {
-        self.first_retained_epoch = first_retained_epoch;
+        (self.first_retained_epoch, self.has_stale_ranges) = (first_retained_epoch, true);
         self.earlier_starts.retain(|start| start.last_epoch >= first_retained_epoch.0);
         Arc::make_mut(&mut self.notices.0).retain(|notice| {
             notice.last_epoch.saturating_add(EXPIRED_NOTICE_EPOCHS) >= first_retained_epoch.0

@@ -31,6 +31,8 @@ const CONFIRMATION_DELAYS: Range<Duration> = Duration::from_secs(5)..Duration::f
 const DISPUTE_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(15);
 /// How often the view is fetched while a request waits for a lease.
 const LEASE_VIEW_INTERVAL: Duration = Duration::from_secs(4);
+/// How long a request waits for a second proxy to confirm the rollbacks that the first reports.
+const SECOND_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -40,6 +42,8 @@ pub struct CatchUp {
     failure_count: u32,
     retry_time: Option<Timestamp>,
     next_dispute_times: BTreeMap<Epoch, Timestamp>,
+    /// Set while only one proxy has a view, and that reports rollbacks.
+    second_report_deadline: Option<Timestamp>,
     /// Whether every hole was asked for since the phone came online.
     pub has_finished_round: bool,
     pub request_progress: RequestProgress,
@@ -79,8 +83,13 @@ impl CatchUp {
         if context.is_catch_up_requested && !has_lease {
             proxies.poll_view(context, LEASE_VIEW_INTERVAL);
         }
+        let deadline = self.second_report_deadline.unwrap_or(context.now + SECOND_REPORT_TIMEOUT);
+        self.second_report_deadline = proxies.lacks_second_rollback_report().then_some(deadline);
+        let awaits_report = self.second_report_deadline.is_some_and(|time| !context.is_due(time));
         loop {
             if self.round.is_none() {
+                // Only between rounds, because a running one can hold answers from before the reopening.
+                mailbox.reopen_epochs(proxies.list_rollback_ranges(), &epochs);
                 if std::mem::take(&mut mailbox.has_unconfirmed_epochs) {
                     self.retry_time.get_or_insert(context.now + context.draw_duration(CONFIRMATION_DELAYS));
                 }
@@ -88,7 +97,7 @@ impl CatchUp {
                     self.retry_time = Some(context.now + context.draw_duration(RELEASE_DELAYS));
                     self.failure_count = 0;
                 }
-                let is_requested = context.is_catch_up_requested && has_lease && !mailbox.is_stale;
+                let is_requested = context.is_catch_up_requested && has_lease && !mailbox.is_stale && !awaits_report;
                 let is_new_request = is_requested && self.request_progress == RequestProgress::NotStarted;
                 if is_new_request {
                     self.blocked.clear();

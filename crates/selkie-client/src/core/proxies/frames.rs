@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, proxy_frame, reply};
-use selkie_protocol::{MAX_CHECKPOINT_LAG, RejectionCode, RequestKind, Timestamp};
+use selkie_protocol::{MAX_CHECKPOINT_LAG, RejectionCode, RelayId, RequestKind, Timestamp};
 
 use super::proxy::Probe;
 use super::{Proxies, Proxy, Reply};
@@ -12,6 +12,7 @@ use crate::core::context::Context;
 use crate::core::roots::Roots;
 use crate::core::{ConnectionId, RequestId};
 use crate::error::{make_retryable, reject_unexpected_reply};
+use crate::rollback_counts::RollbackCounts;
 use crate::shared_ids::is_outdated;
 use crate::store::CacheKey;
 use crate::timing::DelayEstimator;
@@ -154,6 +155,23 @@ impl Proxies {
         (merged.checkpoint, merged.directory) = (head.checkpoint, head.directory);
         self.view = Some(merged);
         Ok(())
+    }
+
+    /// Lists the counts that two proxies report. One liar could make the phone download and name all epochs repeatedly.
+    pub fn list_rollback_ranges(&self) -> impl Iterator<Item = wire::RollbackRange> {
+        self.list_rollback_reports().flat_map(|(relay_id, counts)| {
+            let others = self.list_rollback_reports().filter(move |&(other_id, _)| other_id < relay_id);
+            others.flat_map(|(_, other_counts)| counts.list_common_ranges(other_counts))
+        })
+    }
+
+    /// Whether a proxy reports rollbacks, and no other has sent a view yet.
+    pub fn lacks_second_rollback_report(&self) -> bool {
+        self.list_rollback_reports().count() == 1 && self.list_rollback_reports().any(|(_, counts)| !counts.is_empty())
+    }
+
+    fn list_rollback_reports(&self) -> impl Iterator<Item = (RelayId, &RollbackCounts)> {
+        self.proxies.iter().filter_map(|proxy| Some((proxy.relay.id, &proxy.view.as_ref()?.rollback_counts)))
     }
 
     fn handle_reply(

@@ -54,3 +54,22 @@ fn returning_relay_causes_one_alert() {
     harness.run_for(Duration::from_secs(3));
     assert_eq!((harness.take_outputs(watcher), harness.take_outputs(other)), (vec![Alert], vec![]));
 }
+
+#[test]
+fn members_are_alerted_once_for_each_further_relay_that_has_rolled_an_epoch_back() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    let epoch = harness.inner.get_time().epoch().0;
+    let alert_counts = [(1, 9), (1, 8), (2, 7), (2, 5), (3, 6)].map(|(index, epoch_count)| {
+        let relay_id = harness.get_relay_id(index);
+        let (first_epoch, last_epoch) = (epoch - epoch_count, epoch);
+        let mut notice = wire::RollbackNotice { relay_id: relay_id.0, first_epoch, last_epoch, ..Default::default() };
+        let digest = crate::store::hash_notice(&harness.network.network.id, &notice);
+        notice.signature = harness.network.get_keys(relay_id).sign_digest(&digest);
+        let body = Some(wire::store_message::Body::RollbackNotice(notice));
+        harness.receive_peer_frame(relay_id, peer_frame::Body::Store(wire::StoreMessage { body }));
+        harness.run_for(Duration::from_secs(4));
+        harness.take_outputs(member).iter().filter(|output| **output == Alert).count()
+    });
+    assert_eq!(alert_counts, [0, 0, 1, 0, 1]);
+}

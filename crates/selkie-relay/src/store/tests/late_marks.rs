@@ -96,6 +96,63 @@ fn late_progress_mark_reopens_a_complete_epoch_durably() {
     }
 }
 
+/// Returns how many relays have rolled `epoch` back according to the view of `proxy`.
+fn get_rollback_count(cluster: &Cluster, proxy: RelayId, epoch: Epoch) -> u32 {
+    let mut ranges = cluster.get_relay(proxy).get_rollback_ranges().iter();
+    ranges.find(|range| (range.first_epoch..range.end_epoch).contains(&epoch.0)).map_or(0, |range| range.relay_count)
+}
+
+#[test]
+fn every_proxy_reports_the_epoch_that_late_progress_marks_have_reopened() {
+    let (mut cluster, stores) = deliver_late_marks(9, None);
+    let relay_ids = cluster.list_relays();
+    for _ in 0..2 {
+        cluster.run_for(5 * SECOND);
+        for &proxy in &relay_ids {
+            assert!(get_rollback_count(&cluster, proxy, EPOCH) >= stores.len() as u32);
+            assert_eq!(get_rollback_count(&cluster, proxy, Epoch(EPOCH.0 + 4)), 0);
+        }
+        restart_relays(&mut cluster, &relay_ids);
+    }
+}
+
+#[test]
+fn losses_that_are_detected_at_the_start_make_no_phone_read_again() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::start();
+        let stores = cluster.list_stores();
+        let copies = copy_disks(&cluster, &stores[..3]);
+        cluster.store_message(&stores);
+        cluster.run_past_freeze(EPOCH.next());
+        stores[..3].iter().for_each(|&store| cluster.kill_relay(store));
+        for (&store, copy) in stores.iter().zip(copies) {
+            cluster.replace_disk(store, if is_wiped { MemoryDisk::new() } else { copy });
+        }
+        cluster.run_for(30 * SECOND);
+        assert!(cluster.get_relay(stores[6]).get_rollback_ranges().is_empty(), "is_wiped = {is_wiped}");
+    }
+}
+
+#[test]
+fn rollback_ranges_count_each_relay_once_and_need_two() {
+    let mut cluster = Cluster::start();
+    let (stores, epoch) = (cluster.list_stores(), EPOCH.0);
+    let mut send_notice = |store: RelayId, first_epoch, last_epoch| {
+        let mut notice = wire::RollbackNotice { relay_id: store.0, first_epoch, last_epoch, ..Default::default() };
+        notice.signature =
+            cluster.network.get_keys(store).sign_digest(&hash_notice(&cluster.network.network.id, &notice));
+        cluster.send_frame(store, stores[5], wrap_store_message(store_message::Body::RollbackNotice(notice)));
+        cluster.run_for(SECOND);
+        let ranges = cluster.get_relay(stores[6]).get_rollback_ranges().iter();
+        Vec::from_iter(ranges.map(|range| (range.first_epoch..range.end_epoch, range.relay_count)))
+    };
+    for (first_epoch, last_epoch) in [(0, u64::MAX), (epoch - 3, epoch), (u64::MAX, u64::MAX), (epoch + 9, epoch)] {
+        assert_eq!(send_notice(stores[0], first_epoch, last_epoch), []);
+    }
+    assert_eq!(send_notice(stores[1], epoch - 5, epoch), [(epoch - 5..epoch + 1, 2)]);
+    assert_eq!(send_notice(stores[2], epoch - 1, epoch), [(epoch - 5..epoch - 1, 2), (epoch - 1..epoch + 1, 3)]);
+}
+
 #[test]
 fn late_progress_mark_reopens_an_epoch_although_its_stores_have_restarted_since() {
     for restart_delay in [2 * SECOND, 100 * SECOND] {
