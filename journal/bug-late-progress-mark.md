@@ -30,14 +30,8 @@ could leave a mark of an unknown start.
 **Cost.** One small write at each start. An epoch with four uninterrupted stores records no sources. Any other has up to 112 more bytes for each group.
 Each relay forwards a notice once to each peer, and takes eight from one relay at a time.
 
-**Limits.** A phone that has finished with the epoch is not told. Completeness that a relay of 0.2.0 has reported has no sources, and stays.
+**Limits.** Phones [learn of it separately](bug-finished-epoch-reopened.md). Completeness that a relay of 0.2.0 has reported has no sources, and stays.
 If the disk refuses or damages a start's record, and the start before it was under two minutes earlier, its mark can make that store count those epochs as lost, and repair them.
 
 **Tests.** Five tests in `store/tests/late_marks.rs` fail without the notices, among them the two that were expected failures.
 `late_progress_mark_voids_no_merge_from_before_the_rollback` and `notices_of_a_liar_are_bounded_and_reopen_no_repaired_epoch` check that no more is voided.
-`known_issue_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening` shows the first limit.
-
-**An untried design for that limit.** All relays hold the notices, so a proxy's `View` can name the epochs that the notices of four relays cover, and an `Alert` can announce them.
-A phone that hears of an epoch from two proxies removes it from its cursors, once, and its catch-up then reports the loss. One relay's word must not suffice, because a liar
-could make every phone download a week again and name all its epochs in one request. The design misses a loss in which one of the four disks was wiped instead,
-and an imported home would get its read messages of those epochs again.

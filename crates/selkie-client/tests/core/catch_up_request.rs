@@ -325,7 +325,7 @@ fn reopening_repeats_no_message_in_an_imported_home() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the phone reports no lost epoch")]
+#[should_panic(expected = "known issue: the phone does not read the epoch again")]
 fn known_issue_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch() {
     let (mut world, epoch) = create_caught_up_world(5);
     let mut imported_home = world.import_into_new_home();
@@ -335,7 +335,7 @@ fn known_issue_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch()
     world.relays.unrecoverable = world.relays.test.roster().get_stores(prefix).ids().collect();
     let read_count = count_reads(&world, epoch);
     report_rollbacks(&mut world, None, epoch, 4);
-    assert!(count_reads(&world, epoch) > read_count, "known issue: the phone reports no lost epoch");
+    assert!(count_reads(&world, epoch) > read_count, "known issue: the phone does not read the epoch again");
 }
 
 /// No two proxies report the reopening: it rests on one relay's notice beside three lost disks, or a proxy hides it.
