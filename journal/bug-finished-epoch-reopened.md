@@ -30,3 +30,6 @@ A view has the newest 128 ranges.
 **Tests.** `phone_that_has_finished_an_epoch_reports_its_loss_after_a_reopening`, `reopening_delivers_the_message_that_the_stores_have_repaired` and
 `epoch_is_read_again_only_if_two_proxies_count_more_rollbacks` fail if the phone ignores the counts. `reopening_repeats_no_message_in_an_imported_home` fails
 without the exception for imports.
+
+On eight real relays, a running `listen` and a later one both reported the message's epoch as lost and repeated nothing. With the previous programs neither reported it.
+With only six stores rolled back and two down, the epoch never became complete, and the previous programs delivered the message too.
