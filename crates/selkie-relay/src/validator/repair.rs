@@ -28,8 +28,6 @@ const START_DELAY: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The delay before an epoch's next attempt starts at [`REQUEST_TIMEOUT`], and doubles this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 10;
-/// The records of one epoch that are stored on the word of one peer, which may lie. A cell has 25,000 at the peak.
-const MAX_UNCONFIRMED_RECORDS: usize = 16 * MAX_PAGE_RECORDS;
 /// How long an epoch waits for its last peer, which may lie.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How soon the pending epochs are checked again if none can start.
@@ -93,7 +91,7 @@ impl EpochRepair {
         has_quorum(roster, own_id, |peer| self.complete_peers.contains(&peer))
     }
 
-    /// Treats the records that only `peer` has sent as confirmed, up to [`MAX_UNCONFIRMED_RECORDS`].
+    /// Treats the records that only `peer` has sent as confirmed. [`MAX_MERGE_PAGES`] bounds those of a liar.
     fn accept_unconfirmed_records(&mut self, peer: RelayId) {
         let unconfirmed = self
             .senders
@@ -101,7 +99,7 @@ impl EpochRepair {
             .filter(|&(encoded, &sender)| sender == peer && !self.confirmed_records.contains_key(encoded));
         let decode_entry =
             |(encoded, _): (&Bytes, _)| Some((encoded.clone(), Record::decode_list(encoded).ok()?.pop()?));
-        let records = Vec::from_iter(unconfirmed.take(MAX_UNCONFIRMED_RECORDS).filter_map(decode_entry));
+        let records = Vec::from_iter(unconfirmed.filter_map(decode_entry));
         self.confirmed_records.extend(records);
     }
 

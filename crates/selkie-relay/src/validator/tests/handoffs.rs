@@ -580,6 +580,31 @@ fn share_outlasts_wipes_of_its_last_two_voters() {
 }
 
 #[test]
+fn share_repair_takes_every_record_of_a_busy_epoch_from_the_last_voter() {
+    let (mut cluster, voters) = create_cluster_with_absent_holder();
+    let [wiped, source, ..] = voters[..] else { unreachable!() };
+    voters[1..].iter().for_each(|&voter| cluster.kill_relay(voter));
+    let storage = cluster.open_storage(source);
+    let original = RecordLog::ALL.read_records(&storage, EPOCH).unwrap()[0];
+    let make_record = |index: u32| {
+        let value = selkie_rln::Signal::derive("filler", &[&index.to_le_bytes()]);
+        Record { nullifier: Nullifier::from_bytes(value.as_bytes()).unwrap(), ..original }
+    };
+    let roster = cluster.network.roster();
+    let is_shared =
+        |record: &Record| [wiped, source].iter().all(|&id| roster.get_validators(&record.nullifier).contains(id));
+    let records = Vec::from_iter((0..400_000).map(make_record).filter(is_shared).take(40_000));
+    assert_eq!(records.len(), 40_000);
+    RecordLog::ALL.append(&storage, EPOCH, EPOCH.start_time(), &records).unwrap();
+    drop(storage);
+    cluster.start_relay(source);
+    cluster.replace_disk(wiped, selkie_storage::MemoryDisk::new());
+    cluster.run_for(Duration::from_secs(120));
+    cluster.kill_relay(wiped);
+    assert_eq!(RecordLog::ALL.read_records(&cluster.open_storage(wiped), EPOCH).unwrap().len(), records.len() + 1);
+}
+
+#[test]
 fn share_repair_is_repeated_after_its_sources_were_unreadable_or_down() {
     for has_read_error in [true, false] {
         let (mut cluster, voters) = create_cluster_with_absent_holder();
