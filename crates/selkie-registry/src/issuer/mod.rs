@@ -5,6 +5,7 @@ mod ledger;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,8 @@ use selkie_voucher::api::{
     ErrorResponse, HOOK_FAILURE_REASON, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH,
 };
 use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Statement, VoucherError};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use serde_json::value::RawValue;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -102,8 +104,8 @@ enum Check {
     Hook { url: Url, client: reqwest::Client },
 }
 
-/// The body of a request to the hook, and optionally of its response.
-#[derive(Serialize, Deserialize)]
+/// The body of a request to the hook.
+#[derive(Serialize)]
 struct HookBody {
     credential: String,
 }
@@ -261,7 +263,27 @@ async fn call_hook(client: &reqwest::Client, url: &Url, credential: &str) -> Res
             return Err(report_failure(&format_args!("the response exceeds {MAX_HOOK_RESPONSE_BYTES} bytes")));
         }
     }
-    Ok(Json::<HookBody>::from_bytes(&body).ok().map(|Json(body)| body.credential))
+    let body = String::from_utf8_lossy(&body);
+    let canonical = parse_canonical_credential(&body);
+    if canonical.is_none() && body.to_ascii_lowercase().contains("credential") {
+        tracing::warn!(
+            "the hook's response is no JSON object with a string or number as \"credential\", so only the submitted \
+             spelling is spent"
+        );
+    }
+    Ok(canonical)
+}
+
+/// Returns the non-empty string or the number in the `credential` field of `body`. Any other `body` is no error, because
+/// version 0.2.0 has ignored the response.
+fn parse_canonical_credential(body: &str) -> Option<String> {
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(body.trim_start_matches('\u{feff}')).ok()?;
+    let json = fields.get("credential")?.get();
+    // A conversion to `f64` would make distinct long numbers equal.
+    if json.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
+        return Some(json.into());
+    }
+    serde_json::from_str(json).ok().filter(|text: &String| !text.is_empty())
 }
 
 impl Failure {

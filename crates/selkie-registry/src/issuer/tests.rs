@@ -213,6 +213,31 @@ async fn every_spelling_that_the_hook_maps_to_one_credential_buys_the_same_vouch
     }
 }
 
+#[tokio::test]
+async fn only_a_string_or_number_in_an_object_is_a_canonical_credential() {
+    // The hook answers with the credential as its body.
+    let echo_credential = async |Json(body): Json<serde_json::Value>| body["credential"].as_str().unwrap().to_owned();
+    let (listener, url) = bind_loopback().await;
+    tokio::spawn(axum::serve(listener, Router::new().route("/", axum::routing::post(echo_credential))).into_future());
+    let client = start_issuer(Policy::Hook { url: url.parse().unwrap() }, &Arc::default()).await;
+    let cases = [
+        (r#"{"credential": "7"}"#, r#"{"credential": 7 }"#, 409),
+        (r#"{"credential": "a"}"#, "\u{feff}{\"credential\": \"a\"}", 409),
+        (r#"{"credential": 100000000000000000001}"#, r#"{"credential": 100000000000000000002}"#, 200),
+        // Version 0.2.0 has allowed any body.
+        (r#"["ok"]"#, r#"[ "ok"]"#, 200),
+        (r#"{"credential": true}"#, r#"{"credential":true}"#, 200),
+        (r#"{"credential": null}"#, r#"{"credential":null}"#, 200),
+        (r#"{"credential": ""}"#, r#"{"credential":""}"#, 200),
+        (r#"{"credential": {"id": 1}}"#, r#"{"credential":{"id": 1}}"#, 200),
+        ("OK", "OK.", 200),
+    ];
+    for (first_body, second_body, status) in cases {
+        assert_eq!(get_status(client.request_voucher(&make_key(1), Some(first_body)).await), 200, "{first_body}");
+        assert_eq!(get_status(client.request_voucher(&make_key(2), Some(second_body)).await), status, "{second_body}");
+    }
+}
+
 #[test]
 fn private_key_is_used_only_for_a_signature_that_the_caller_gets() {
     let disk = Arc::new(MemoryDisk::new());
