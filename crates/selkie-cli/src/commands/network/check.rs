@@ -112,14 +112,14 @@ impl Check<'_> {
             reasons.push("the registry has no leader".into());
         }
         for relay in self.input.relays {
-            let RelayReport { name, roster, replica, state, repair_backlog_epochs, .. } = relay;
+            let RelayReport { name, replica, state, repair_backlog_epochs, .. } = relay;
             let is_absent = self.is_absent(relay);
             match (replica.as_deref(), repair_backlog_epochs) {
                 (Some(_), _) if is_absent => reasons.push(format!("replica {name} is absent")),
                 (Some(phase), _) if !["leader", "running"].contains(&phase) => {
                     reasons.push(format!("replica {name} is {phase}"))
                 }
-                _ if *roster == "joining" => {}
+                _ if relay.is_before_first_epoch() => {}
                 _ if self.is_unreachable_or_ignored(relay) => absent_names.push(name.as_str()),
                 _ if *state != "ready" => reasons.push(format!("{name} is not ready")),
                 (_, Some(epoch_count @ 1..)) => reasons.push(format!("{name} has {epoch_count} epoch(s) to repair")),

@@ -24,6 +24,8 @@ const QUERY_TIMEOUT: Option<Duration> = Some(Duration::from_secs(5));
 /// `--check` redials a relay for this long, so that one which has just been started does not count as absent.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// Relays of these versions answer phones, but cannot link with later ones.
+const OUTDATED_VERSION_PREFIX: &str = "0.2.";
 const MAX_CONCURRENT_QUERIES: usize = 64;
 
 #[derive(clap::Args)]
@@ -87,6 +89,9 @@ pub(super) struct RelayReport {
     region: String,
     /// `active`, `joining` or `leaving`.
     pub roster: &'static str,
+    /// Whether it is `leaving` although its first epoch has not begun.
+    #[serde(skip)]
+    pub is_leaving_early: bool,
     /// `leader`, `running`, `learner`, `recovering`, `unreachable` or `unknown`, for a replica.
     pub replica: Option<String>,
     /// `ready`, `not_ready`, `incompatible` or `unreachable`.
@@ -114,6 +119,34 @@ pub(super) struct RelayReport {
     accepted_per_s: f64,
     deliveries_per_s: f64,
     rejections: BTreeMap<String, u64>,
+}
+
+impl RelayReport {
+    fn new(relay: &RelayInfo, epoch: Epoch) -> Self {
+        let RelayInfo { id, name, address, region, first_epoch, end_epoch, .. } = relay.clone();
+        let roster = match end_epoch {
+            Some(_) => "leaving",
+            None if epoch < first_epoch => "joining",
+            None => "active",
+        };
+        let is_leaving_early = end_epoch.is_some() && epoch < first_epoch;
+        Self { name, id, address, region, roster, is_leaving_early, ..Self::default() }
+    }
+
+    pub fn is_before_first_epoch(&self) -> bool {
+        self.roster == "joining" || self.is_leaving_early
+    }
+}
+
+/// Marks the outdated `relays` as `incompatible` if any other has been upgraded.
+fn mark_incompatible_relays(relays: &mut [RelayReport]) {
+    let is_outdated = |relay: &RelayReport| Some(relay.version.as_ref()?.starts_with(OUTDATED_VERSION_PREFIX));
+    if relays.iter().any(|relay| is_outdated(relay) == Some(false)) {
+        relays
+            .iter_mut()
+            .filter(|relay| is_outdated(relay) == Some(true))
+            .for_each(|relay| relay.state = "incompatible");
+    }
 }
 
 pub(super) fn serialize_id<S: Serializer>(id: &RelayId, serializer: S) -> Result<S::Ok, S::Error> {
@@ -154,7 +187,8 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         let replica = is_replica.then(|| describe_replica(registry.as_ref(), relay.id));
         RelayReport { replica, ..query_relay(environment, relay, epoch, redial_deadline).await }
     });
-    let relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
+    let mut relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
+    mark_incompatible_relays(&mut relays);
 
     let mut rejections = BTreeMap::new();
     for (code, count) in relays.iter().flat_map(|relay| &relay.rejections) {
@@ -230,13 +264,7 @@ async fn query_relay(
     epoch: Epoch,
     redial_deadline: Instant,
 ) -> RelayReport {
-    let RelayInfo { name, address, region, .. } = RelayInfo::clone(relay);
-    let roster = match relay.end_epoch {
-        _ if epoch < relay.first_epoch => "joining",
-        Some(_) => "leaving",
-        None => "active",
-    };
-    let report = RelayReport { name, id: relay.id, address, region, roster, ..RelayReport::default() };
+    let report = RelayReport::new(relay, epoch);
     let (statistics, unreachable_ids) = loop {
         match apply_timeout(QUERY_TIMEOUT, fetch_statistics(environment, relay)).await {
             Ok(Ok(answer)) => break answer,
@@ -352,4 +380,40 @@ fn render_relays(relays: &[RelayReport]) -> String {
         .map(str::to_owned)
     };
     render_table(header, relays.iter().map(render_row))
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn relay_that_is_removed_before_its_first_epoch_is_leaving() {
+        let network = TestNetwork::new(5).network;
+        let relay = network.genesis.relays().next().unwrap();
+        for (epoch, end_epoch, expected) in [
+            (9, None, ("joining", true)),
+            (9, Some(10), ("leaving", true)),
+            (10, None, ("active", false)),
+            (10, Some(20), ("leaving", false)),
+        ] {
+            let info = RelayInfo { first_epoch: Epoch(10), end_epoch: end_epoch.map(Epoch), ..RelayInfo::clone(relay) };
+            let report = RelayReport::new(&info, Epoch(epoch));
+            assert_eq!((report.roster, report.is_before_first_epoch()), expected);
+        }
+    }
+
+    #[test]
+    fn relay_of_0_2_0_is_incompatible_beside_an_upgraded_one() {
+        for (other_version, expected) in [(Some("0.3.0"), "incompatible"), (Some("0.2.0"), "ready"), (None, "ready")] {
+            let mut relays = [Some("0.2.0"), other_version].map(|version| RelayReport {
+                version: version.map(String::from),
+                state: "ready",
+                ..Default::default()
+            });
+            mark_incompatible_relays(&mut relays);
+            assert_eq!(relays.map(|relay| relay.state), [expected, "ready"]);
+        }
+    }
 }
