@@ -248,14 +248,15 @@ impl CommandSigner {
         }
     }
 
-    /// Signs `action` as the command after `last_sequence`. Returns its number, or `None` if another command has that.
+    /// Signs `action` as the command after `last_sequence`. Returns its number, or `None` if it is outdated.
     async fn submit_after(&self, last_sequence: u64, action: Action) -> Result<Option<u64>> {
-        let request = sign_command(&self.environment.network, &self.keys, last_sequence + 1, action);
+        let request = sign_command(&self.environment.network, &self.keys, last_sequence + 1, action.clone());
         let Err(error) = self.call_registry(&request).await else { return Ok(Some(last_sequence + 1)) };
         sleep(RETRY_DELAY).await;
         let is_conflict = matches!(&error, Error::Refused(rejection) if rejection.code == RejectionCode::Conflict);
-        let is_taken = is_conflict && self.fetch_current_status().await?.command_sequence > last_sequence;
-        if is_taken { Ok(None) } else { Err(error.into()) }
+        let is_outdated =
+            is_conflict && is_command_outdated(&action, last_sequence, &self.fetch_current_status().await?);
+        if is_outdated { Ok(None) } else { Err(error.into()) }
     }
 
     async fn fetch_directory(&self) -> Result<Arc<Directory>, Error> {
@@ -405,6 +406,13 @@ pub(super) fn resolve_label<'a>(directory: &'a Directory, label: &str) -> Result
     Ok(relay)
 }
 
+/// Returns whether another command follows `last_sequence`, or the replacement that `action` cancels has ended, which takes no
+/// sequence number.
+fn is_command_outdated(action: &Action, last_sequence: u64, status: &wire::RegistryStatus) -> bool {
+    status.command_sequence > last_sequence
+        || matches!(action, Action::CancelReplacement(_)) && status.pending_replacement.is_none()
+}
+
 /// Returns whether each of `relay_ids` runs, or is none of the `replicas`: the log that it has resumed can replace it.
 fn have_resumed(replicas: &[wire::ReplicaStatus], relay_ids: &[RelayId]) -> bool {
     let mut named = replicas.iter().filter(|replica| relay_ids.contains(&RelayId(replica.relay_id)));
@@ -433,6 +441,17 @@ mod tests {
             assert!(line.contains(&describe_epoch(relay.first_epoch)), "{error}");
             assert_eq!(resolve_label(&directory, &relay.id.to_string()).unwrap().id, relay.id);
         }
+    }
+
+    #[test]
+    fn cancellation_is_outdated_once_its_replacement_has_completed() {
+        let cancellation = Action::CancelReplacement(wire::CancelReplacement {});
+        let mut status = wire::RegistryStatus { command_sequence: 3, ..Default::default() };
+        assert!(is_command_outdated(&cancellation, 3, &status));
+        assert!(!is_command_outdated(&Action::AdvanceSequence(wire::AdvanceSequence {}), 3, &status));
+        status.pending_replacement = Some(wire::PendingReplacement::default());
+        assert!(!is_command_outdated(&cancellation, 3, &status));
+        assert!(is_command_outdated(&cancellation, 2, &status));
     }
 
     #[test]
