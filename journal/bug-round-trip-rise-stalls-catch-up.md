@@ -38,7 +38,7 @@ These were read, not tested, and are unchanged.
 
 ## Limits
 
-Only the aging handles a rise of under 200 ms, the part of a round trip above 1 s, and a route with more jitter than the tolerance.
+Only the aging handles a rise of under 200 ms, the part of a round trip above 1 s, and [a route with jitter](bug-route-change-with-jitter.md) during a backlog.
 `known_issue_catch_up_is_slow_after_the_round_trips_rise_above_1_s` shows the second case.
 
 `known_issue_catch_up_is_slow_if_it_starts_as_the_round_trips_rise` models the real runs. Over 30 seeds, phones that resume at the rise need up to 30 s.

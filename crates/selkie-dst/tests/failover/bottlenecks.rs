@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use prost::Message;
+use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
 use selkie_harness::{Node, Packet, Route};
 
 /// TCP keeps the rest of a phone's backlog in its socket, where it delays no other connection.
@@ -43,6 +45,8 @@ pub struct Bottlenecks {
     queues: BTreeMap<(Node, Direction), Queue>,
     /// Added to each frame between relays, on links without a limit.
     pub route_delay: Duration,
+    /// Up to this much is added to `route_delay`. The amount changes every 100 ms.
+    pub route_jitter: Duration,
     /// Links between two of these have no `route_delay`.
     pub undelayed_relays: Vec<Node>,
     /// Of the limited packets.
@@ -66,7 +70,13 @@ impl Bottlenecks {
     pub fn queue_packet(&mut self, now: Duration, route: Route, packet: &Packet) -> Duration {
         let Some(bytes_per_ms) = self.bytes_per_ms else {
             let is_delayed = [route.sender, route.receiver].iter().any(|node| !self.undelayed_relays.contains(node));
-            return if is_delayed && matches!(packet, Packet::Peer(_)) { self.route_delay } else { Duration::ZERO };
+            if !is_delayed || !matches!(packet, Packet::Peer(_)) {
+                return Duration::ZERO;
+            } else if self.route_jitter.is_zero() {
+                return self.route_delay;
+            }
+            let fraction = ChaCha12Rng::seed_from_u64(now.as_millis() as u64 / 100).random();
+            return self.route_delay + self.route_jitter.mul_f64(fraction);
         };
         let byte_count = match packet {
             Packet::Peer(frame) => frame.encoded_len(),

@@ -117,6 +117,32 @@ fn catch_up_stays_fast_after_the_round_trips_rise() {
     }
 }
 
+/// Raises the round trips between relays by 400 to 520 ms, and resumes a phone that lacks 20 large messages `delay` later.
+fn measure_catch_up_with_jitter(seed: u64, delay: Duration) -> Duration {
+    let mut network = Network::start(9, CHANNEL_SIZE, seed);
+    network.payload_lengths = vec![MAX_PAYLOAD_BYTES];
+    network.update_phone(0, ClientCore::suspend);
+    network.start_traffic(1..CHANNEL_SIZE, 4, 5);
+    network.advance_time(15 * SECOND);
+    (network.bottlenecks.route_delay, network.bottlenecks.route_jitter) = (SECOND / 5, 60 * SECOND / 1000);
+    network.advance_time(delay);
+    network.update_phone(0, ClientCore::resume);
+    wait_for_deliveries(&mut network, 20)
+}
+
+#[test]
+fn catch_up_stays_fast_after_the_round_trips_rise_with_jitter() {
+    let durations = Vec::from_iter((1..=6).map(|seed| measure_catch_up_with_jitter(seed, 30 * SECOND)));
+    assert!(durations.iter().all(|&duration| duration <= 20 * SECOND), "{durations:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: catch-ups")]
+fn known_issue_catch_up_is_slow_if_it_starts_as_the_round_trips_rise_with_jitter() {
+    let durations = Vec::from_iter((1..=6).map(|seed| measure_catch_up_with_jitter(seed, Duration::ZERO)));
+    assert!(durations.iter().all(|&duration| duration <= 40 * SECOND), "known issue: catch-ups take {durations:?}");
+}
+
 #[test]
 fn overload_of_large_messages_drains_and_keeps_the_queues_short() {
     let mut network = start_network(40, [vec![5; 4], vec![MAX_PAYLOAD_BYTES]].concat());

@@ -140,7 +140,7 @@ impl Flow {
         self.busy_ids.iter().map(|peer| self.links[peer].get_queue_length()).sum::<usize>() / self.links.len().max(1)
     }
 
-    fn count_queued_bytes(&self) -> usize {
+    pub fn count_queued_bytes(&self) -> usize {
         self.busy_ids.iter().map(|peer| self.links[peer].get_queued_bytes()).sum()
     }
 

@@ -155,8 +155,8 @@ impl Peers {
     }
 
     /// See [`Peer::detect_route_change`].
-    pub fn detect_route_change(&mut self, relay_id: RelayId, is_window_limited: bool) -> bool {
-        self.linked.update_peer(relay_id, |peer| peer.detect_route_change(is_window_limited)) == Some(true)
+    pub fn detect_route_change(&mut self, relay_id: RelayId, is_window_limited: bool, has_backlog: bool) -> bool {
+        self.linked.update_peer(relay_id, |peer| peer.detect_route_change(is_window_limited, has_backlog)) == Some(true)
     }
 
     /// How long frames queue on the link to `relay_id`, in both directions together. Zero on a link that keeps up.

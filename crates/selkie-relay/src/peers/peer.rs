@@ -218,11 +218,15 @@ impl Peer {
 
     /// Raises the shortest round trip to what a new link would measure, if the pongs show a slower route. Returns whether
     /// it did. Pongs do not count while `is_window_limited`, because a window keeps its own queue constant too.
-    pub fn detect_route_change(&mut self, is_window_limited: bool) -> bool {
+    /// `has_backlog` tells whether large frames wait on any link.
+    pub fn detect_route_change(&mut self, is_window_limited: bool, has_backlog: bool) -> bool {
         if is_window_limited {
             self.route_change = RouteChangeDetector::default();
+        } else if has_backlog {
+            self.route_change.reset_minima();
         }
-        let Some(round_trip) = self.route_change.get_round_trip() else { return false };
+        let round_trip = self.route_change.get_round_trip().or(self.route_change.get_constant_minimum());
+        let Some(round_trip) = round_trip else { return false };
         let Some((min_round_trip, _)) = &mut self.min_round_trip else { return false };
         *min_round_trip = round_trip.min(MAX_SAMPLE_ROUND_TRIP).max(*min_round_trip);
         self.route_change = RouteChangeDetector::default();

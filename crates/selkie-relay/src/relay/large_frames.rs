@@ -37,7 +37,8 @@ impl Relay {
 
     /// Runs after each pong of `peer`.
     pub(super) fn detect_route_change(&mut self, peer: RelayId) {
-        if self.context.peers.detect_route_change(peer, self.context.flow.is_window_limited(peer)) {
+        let has_backlog = self.context.flow.count_queued_bytes() > 0;
+        if self.context.peers.detect_route_change(peer, self.context.flow.is_window_limited(peer), has_backlog) {
             self.context.flow.handle_route_change(peer);
         }
     }
