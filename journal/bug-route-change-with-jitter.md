@@ -9,7 +9,7 @@ while no large frame waits on any link of the relay, because its own backlog cou
 
 **Cost.** A queue of others' making with a constant minimum for 8 s passes for a route, until the next faster pong.
 
-**Tests.** `catch_up_stays_fast_after_the_round_trips_rise_with_jitter` took 4 to 137 s without the fix. `constant_minimum_is_a_route_unless_the_relay_has_a_backlog` covers the detector.
+**Tests.** `catch_up_stays_fast_after_the_round_trips_rise_with_jitter` took 4 to 137 s without the fix. The real catch-up now takes 29 s on a loaded machine. `constant_minimum_is_a_route_unless_the_relay_has_a_backlog` covers the detector.
 
 **Limit.** A backlog that starts before the route is adopted keeps it from being adopted: `known_issue_catch_up_is_slow_if_it_starts_as_the_round_trips_rise_with_jitter`.
 Counting pongs during a backlog was not tried, since a slow uplink's own queue would then raise the minimum.
