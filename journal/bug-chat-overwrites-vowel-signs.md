@@ -14,3 +14,6 @@
 
 **A sign stayed in the emptied input box,** as a model-run test in tmux found. Only the padding of a wide grapheme differed from a blank, so the next
 frame skipped the cell before it. Every covered cell is now marked. Test: `blank_frame_erases_every_cell_of_a_padded_grapheme`.
+
+**A letter with thousands of vowel signs showed as blank lines,** as a model-run test of the clients found. Its later lines held only signs, and ratatui skips a grapheme
+without a width. Such a line now starts with a dotted circle. Test: `vowel_signs_at_the_start_of_a_line_are_shown`.

@@ -209,6 +209,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn vowel_signs_at_the_start_of_a_line_are_shown() {
+        for (prefix, marks, count) in [("ক", "\u{9be}", 300), ("ক", "\u{9be}\u{301}", 150), ("", "\u{9be}", 41)] {
+            let home = tempfile::tempdir().unwrap();
+            let client = create_client(home.path());
+            insert_messages(home.path(), 1, [prefix.to_owned() + &marks.repeat(count)]);
+            let mut screen =
+                Screen::new("chat".into(), client.list_history("chat", 1).unwrap(), client.get_status().unwrap());
+            let mut terminal = Terminal::new(TestBackend::new(62, 24)).unwrap();
+            draw_screen(&client, &mut terminal, &mut screen).unwrap();
+            let cells: String = terminal.backend().buffer().content.iter().map(|cell| cell.symbol()).collect();
+            assert_eq!(cells.matches('\u{9be}').count(), count, "prefix = {prefix:?}, marks = {marks:?}");
+        }
+    }
+
+    #[tokio::test]
     async fn long_message_stays_unread_until_each_line_was_shown() {
         let home = tempfile::tempdir().unwrap();
         let client = create_client(home.path());

@@ -12,13 +12,15 @@ use ratatui::text::Span;
 pub const MIN_LINE_WIDTH: usize = 2;
 /// Reserves a cell for the grapheme before it. Escaped text never contains it.
 const PADDING: &str = "\u{2028}";
+/// The dotted circle, which is the base of the spacing marks that start a line. ratatui skips a grapheme without a width.
+const PLACEHOLDER_BASE: char = '\u{25cc}';
 
 /// Splits `text`, which has no control character, into one or more lines of at most `max_width` cells.
 pub fn wrap_text(text: &str, max_width: usize) -> Vec<String> {
     let (span, mut symbols) = (Span::raw(text), Vec::new());
     for grapheme in span.styled_graphemes(Style::new()).map(|grapheme| grapheme.symbol) {
         match usize::from(grapheme.cell_width()) + count_missing_cells(grapheme) {
-            width if width <= max_width => symbols.push((grapheme, width)),
+            width if width <= max_width && (width == 0 || grapheme.cell_width() > 0) => symbols.push((grapheme, width)),
             // A character without a width of its own, such as U+FE0F, can add one cell to its predecessor.
             _ => symbols.extend(grapheme.split_inclusive(|_| true).map(|part| (part, part.cell_width().max(1).into()))),
         }
@@ -30,6 +32,11 @@ pub fn wrap_text(text: &str, max_width: usize) -> Vec<String> {
             if symbol != " " && line_width > 0 && line_width + required_width > max_width {
                 lines.push(std::mem::take(&mut line).trim_end_matches(' ').into());
                 line_width = 0;
+            }
+            let mut marks = word[index..].iter().take(max_width).take_while(|(symbol, _)| symbol.cell_width() == 0);
+            if line.is_empty() && marks.any(|(mark, _)| count_missing_cells(mark) > 0) {
+                line.push(PLACEHOLDER_BASE);
+                line_width += 1;
             }
             line.push_str(symbol);
             line_width += width;
