@@ -27,3 +27,13 @@ make that record wrong, because nothing is released.
 issuer's address counts as the issuer, and an error that does not say that the credential is unspent still binds the home.
 
 **Test:** `home_takes_another_network_after_its_issuer_has_refused_every_connection`.
+
+## The check used up a proxy's rate limit
+
+**Found by** a model-run test of that fix. Behind nginx with `limit_req` and no burst, `register` never succeeded.
+
+**Cause.** Each attempt began with the `HEAD` request, which took the proxy's only token.
+
+**Fix.** A home that has stored its credential sends no `HEAD` request, so a retry is one request.
+
+**Test:** `retries_of_a_registration_use_one_request_of_a_rate_limit_each`.

@@ -244,6 +244,38 @@ mod tests {
         }
     }
 
+    fn set_issuer(path: &Path, address: std::net::SocketAddr) {
+        let pem = include_str!("../../../selkie-registry/fixtures/test-issuer.pem");
+        let mut file = Network::load(path).unwrap().file;
+        file.issuer.url = format!("http://{address}");
+        file.issuer.public_key = selkie_voucher::IssuerSecretKey::from_pem(pem).unwrap().get_public_key().to_string();
+        std::fs::write(path, Network::new(file).unwrap().to_toml()).unwrap();
+    }
+
+    #[tokio::test]
+    async fn retries_of_a_registration_use_one_request_of_a_rate_limit_each() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (path, listener) =
+            (write_network(source.path(), None), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        set_issuer(&path, listener.local_addr().unwrap());
+        let client = Client::create(home.path(), &path).unwrap();
+        let refuse_requests = async {
+            for expected_method in ["HEAD", "POST", "POST"] {
+                let (mut stream, mut request) = (listener.accept().await.unwrap().0, Vec::new());
+                while ![&b"\r\n\r\n"[..], b"}"].iter().any(|end| request.ends_with(end)) {
+                    assert!(stream.read_buf(&mut request).await.unwrap() > 0);
+                }
+                assert_eq!(String::from_utf8_lossy(&request[..4]), expected_method);
+                stream.write_all(b"HTTP/1.1 503 Limited\r\nconnection: close\r\n\r\n").await.unwrap();
+            }
+        };
+        tokio::select! {
+            result = client.register(Some("code")) => panic!("result = {result:?}"),
+            () = refuse_requests => {}
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn home_takes_another_network_after_its_issuer_has_refused_every_connection() {
         let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
@@ -251,11 +283,7 @@ mod tests {
         // The socket never listens.
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let pem = include_str!("../../../selkie-registry/fixtures/test-issuer.pem");
-        let mut file = Network::load(&paths[0]).unwrap().file;
-        file.issuer.url = format!("http://{}", socket.local_addr().unwrap());
-        file.issuer.public_key = selkie_voucher::IssuerSecretKey::from_pem(pem).unwrap().get_public_key().to_string();
-        std::fs::write(&paths[0], Network::new(file).unwrap().to_toml()).unwrap();
+        set_issuer(&paths[0], socket.local_addr().unwrap());
         let result = Client::create(home.path(), &paths[0]).unwrap().register(Some("code")).await;
         assert!(matches!(&result, Err(Error::Issuer(cause)) if cause.is_retryable()), "{result:?}");
         let is_refused = matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork));

@@ -191,7 +191,8 @@ impl Client {
             let last_credential = Mutex::new(None);
             let result = retry_request(|| async {
                 // A stored credential counts as spent, and so binds the home to its keys and its network.
-                if credential.is_some() && self.read_store(|store| store.load_voucher(identity, key))?.is_none() {
+                // A check before each retry would use up a reverse proxy's rate limit.
+                if credential.is_some() && !self.read_store(Store::may_hold_stake)? {
                     issuer.check_connection().await?;
                 }
                 // Before any attempt, another call can have stored the voucher or replaced the credential.

@@ -157,7 +157,7 @@ impl Store {
         })
     }
 
-    fn may_hold_stake(&self) -> Result<bool> {
+    pub(crate) fn may_hold_stake(&self) -> Result<bool> {
         Ok(self.query_value("SELECT credential IS NOT NULL OR has_unknown_credential FROM member", [])?
             || self.load_cached::<Vec<u8>>(CacheKey::VoucherSignature)?.is_some())
     }
