@@ -15,7 +15,12 @@ idle owner, and waits up to 1 s for the others to close. No stored format change
 **Cost.** One `stat` per query, and about two short-lived read-only connections per commit. In one run on a busy machine, the membership tests took 84 s of CPU time with this and the other
 fixes of the home and two more tests, against 54 s before. A stopped process keeps an overwritten home from opening until it continues or ends.
 
-**Limits.** A `cp` that overlaps a checkpoint is detected, but can leave a mixture, which the checksum then refuses. A file with the last commit, or one commit more,
-passes as the current one, unless `VACUUM` has rewritten it. So can a whole home, with its `-shm` file, if it was copied while the same processes had it open and another writes first.
+**Open.** Each case has a `known_issue_overwrite_*` test. No fix was attempted.
+
+| Case | Why it remains |
+|---|---|
+| A `cp` that overlaps a checkpoint can leave a mixture. If the checkpoint writes the id last, only the next verification of the checksum notices. | `cp` takes no lock |
+| A copy with one commit more passes as the current file | So does the file itself between a checkpoint and the publication of its id |
+| A whole home that was copied while the same processes had it open passes, if one that was idle since then writes first | Its `-shm` file is the one that this process has last seen |
 
 **Tests:** `running_client_reports_a_backup_that_overwrites_its_database_in_place`, `new_client_wakes_an_idle_owner_*` and `store::overwrite_tests`.

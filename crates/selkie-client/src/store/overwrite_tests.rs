@@ -110,6 +110,48 @@ fn overwrite_of_the_index_hides_none_of_the_database() {
     assert_replaced(write_offset(&store, 3));
 }
 
+/// `cp` takes no lock, so no check can exclude it from the checkpoint that follows.
+#[test]
+#[should_panic(expected = "known issue: the checkpoint has written into the backup")]
+fn known_issue_overwrite_that_overlaps_a_checkpoint_is_usable() {
+    let (home, mut store) = Home::create();
+    home.copy_file("db", "backup");
+    store.execute("INSERT INTO cache VALUES ('later', x'')", []).unwrap();
+    let reader = home.block_checkpoints();
+    write_offset(&store, 2).unwrap();
+    drop(reader);
+    let checked_connection = store.connection.connect().unwrap();
+    home.copy_file("backup", "db");
+    checked_connection.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |_| Ok(())).unwrap();
+    store.close();
+    let file = recovery::open_without_log(&home.get_path("db")).unwrap();
+    assert!(checksum::find_defect(&file).unwrap().is_none(), "known issue: the checkpoint has written into the backup");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the overwrite passes as another process's commit")]
+fn known_issue_overwrite_by_a_copy_with_one_more_commit_is_detected() {
+    let (home, store) = Home::create();
+    home.copy_file("db", "backup");
+    // The opening of a copy is one commit.
+    drop(Store::open(&home.get_path("backup"), &NETWORK_ID).unwrap());
+    home.copy_file("backup", "db");
+    let is_detected = matches!(store.check_path(), Err(Error::HomeReplaced));
+    assert!(is_detected, "known issue: the overwrite passes as another process's commit");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the overwritten index matches the overwritten database")]
+fn known_issue_overwrite_of_the_whole_home_is_detected_by_a_connection_that_was_idle_since_the_copy() {
+    let (home, writer) = Home::create();
+    let (idle, suffixes) = (home.open_store().unwrap(), ["", "-wal", "-shm"]);
+    suffixes.iter().for_each(|suffix| home.copy_file(&format!("db{suffix}"), &format!("backup{suffix}")));
+    write_offset(&writer, 2).unwrap();
+    suffixes.iter().for_each(|suffix| home.copy_file(&format!("backup{suffix}"), &format!("db{suffix}")));
+    let is_detected = matches!(write_offset(&idle, 3), Err(Error::HomeReplaced));
+    assert!(is_detected, "known issue: the overwritten index matches the overwritten database");
+}
+
 #[test]
 fn unfinished_copy_is_an_overwrite() {
     for size_bytes in [0, 5000] {
