@@ -21,6 +21,19 @@ its inode and modification time. That name counts only while the change time is 
 
 **Cost.** One file creation, rename, directory listing and deletion per binding.
 
-**Limit.** Neither the stamp nor the marker is synced, so a power cut just after a send can still look like a copy, which is safe. So can a kill if the marker could not be created.
+**Limit.** A kill still looks like a copy, which is safe, if the file system has refused the marker.
 
 **Tests:** `kill_during_a_binding_does_not_look_like_a_copy`, `marker_that_precedes_a_renewal_counts_only_until_the_stamp_is_restored_or_renewed`.
+
+## A power cut after a send
+
+**Found by** reading that fix, and shown with an image of a mounted Btrfs. ext4 and XFS passed.
+
+**Cause.** The commit was synced and the stamp was not, so the database came back with a newer stamp than the file.
+
+**Fix.** A renewal syncs the directory, for the marker, and then the stamp. A marker whose removal is lost hides no restore that matters, because a home skips the epochs
+that were open when the machine started.
+
+**Cost.** Two more syncs per binding. They were not timed.
+
+**Test:** `power_cut_during_a_binding_keeps_its_marker_and_then_its_stamp` checks the syncs and their order.

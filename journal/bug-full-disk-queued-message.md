@@ -6,10 +6,14 @@
 |---|---|---|
 | The opening failed, and with it `write_backup` | It had to mark the pending messages, because a closed home may have been copied | It falls back on the backup's marker file |
 | `write_backup` failed on XFS | XFS refused to create that empty file | `send` creates it |
+| The opening failed on XFS if that file was missing | An earlier release had queued the message | The process remembers the mark, and each later opening repeats the attempt |
+| `identity export` failed on Btrfs after a kill of 0.2.0 | The migration was refused, and the read-only fallback could not extend the `-shm` file | The fallback builds the index in memory |
 | SIGBUS on ext4 with 1 KiB blocks | SQLite allocates one block per 4 KiB of the mapped `-shm` file | That file system gets the margin of a copy-on-write disk |
 
 **Cost.** One `open` per `send`. On ext4 with blocks under 4 KiB, a write needs 8 MiB of free space.
 
-**Limit.** On a full XFS, the marker is still missing for a message that an earlier release has queued, or whose database was copied alone.
+**Open.** `write_backup` still fails on a full XFS if the marker file is missing. Other running processes must learn of the backup, so a mark in memory is not enough, and a
+counter file can expire. Test: `known_issue_home_whose_pending_message_cannot_be_marked_writes_a_backup`.
 
-**Tests:** `home_with_an_unmarked_message_opens_while_writes_fail_and_marks_it_in_an_existing_file`, `ext4_needs_free_space_only_with_small_blocks`.
+**Tests:** `home_with_an_unmarked_message_opens_while_writes_fail_and_marks_it_in_an_existing_file`, `ext4_needs_free_space_only_with_small_blocks`,
+`home_whose_pending_message_cannot_be_marked_opens_and_never_rejects_it`, `snapshot_includes_a_log_whose_index_file_is_unusable`.

@@ -83,6 +83,8 @@ pub struct Store {
     needs_verification: Cell<bool>,
     /// The committed stamp of the last copy that [`Self::verify_copy`] has accepted.
     verified_stamp: RefCell<Option<String>>,
+    /// The highest sequence number that was pending at an opening which could not mark it, or 0.
+    unmarked_sequence: Cell<i64>,
 }
 
 impl Store {
@@ -93,6 +95,7 @@ impl Store {
             network_id: *network_id,
             needs_verification: Cell::new(false),
             verified_stamp: RefCell::default(),
+            unmarked_sequence: Cell::new(0),
         };
         store.initialize().map(|()| store)
     }
@@ -151,8 +154,12 @@ impl Store {
             self.detect_copy()
         })?;
         // The closed home may have been copied. On a full disk, `record_backup` marks the messages without the database.
-        if self.is_persistent() {
-            self.mark_pending_as_attempted().or_else(|_| self.record_backup())?;
+        if self.is_persistent()
+            && let Err(error) = self.mark_pending_as_attempted().or_else(|_| self.record_backup())
+        {
+            // Every later opening repeats the attempt.
+            tracing::debug!(%error, "marking the pending messages only in memory");
+            self.unmarked_sequence.set(self.load_last_pending_sequence()?.unwrap_or(0));
         }
         if let Err(error) = self.erase_deleted() {
             tracing::warn!(%error, "the files still hold a channel that was left");

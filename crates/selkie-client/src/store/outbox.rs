@@ -120,13 +120,17 @@ impl Store {
 
     /// Records that a backup may send the pending messages, including those whose first attempt is in progress.
     pub(crate) fn record_backup(&self) -> Result<()> {
-        let sql = "SELECT max(sequence) FROM outbox WHERE is_pending";
-        let Some(sequence) = self.query_value::<Option<i64>>(sql, [])? else { return Ok(()) };
+        let Some(sequence) = self.load_last_pending_sequence()? else { return Ok(()) };
         let result = self.run_transaction(|| {
             self.mark_pending_as_attempted()?;
-            if self.is_in_backup(sequence)? { Ok(()) } else { self.save_cached(CacheKey::BackupSequence, &sequence) }
+            let is_recorded = sequence <= self.load_recorded_sequence()?;
+            if is_recorded { Ok(()) } else { self.save_cached(CacheKey::BackupSequence, &sequence) }
         });
         result.or_else(|error| self.stamp.as_ref().ok_or(error)?.raise_backup_sequence(sequence))
+    }
+
+    pub(super) fn load_last_pending_sequence(&self) -> Result<Option<i64>> {
+        self.query_value("SELECT max(sequence) FROM outbox WHERE is_pending", [])
     }
 
     /// Returns whether it has rejected the message.
@@ -147,6 +151,11 @@ impl Store {
 
     /// Returns the highest sequence number that was pending in a backup, or 0.
     fn load_backup_sequence(&self) -> Result<i64> {
+        Ok(self.load_recorded_sequence()?.max(self.unmarked_sequence.get()))
+    }
+
+    /// The part of [`Self::load_backup_sequence`] that other processes see too.
+    fn load_recorded_sequence(&self) -> Result<i64> {
         let marked_sequence = self.stamp.as_ref().map(StampFile::read_backup_sequence).transpose()?;
         Ok(marked_sequence.max(self.load_cached(CacheKey::BackupSequence)?).unwrap_or(0))
     }

@@ -108,14 +108,18 @@ pub fn load_snapshot(path: &Path) -> rusqlite::Result<Connection> {
         // A write in the same tick as the previous one leaves the versions unchanged.
         std::thread::sleep(FILE_TIME_RESOLUTION);
         // SQLite would create the files of a missing log, and needs space for the index of an empty one.
+        // In exclusive mode SQLite builds the index in memory. A read-only file cannot take that mode's lock.
+        let copy_without_index = || copy_with_log(path, "unix-none", "EXCLUSIVE");
         let with_log = match versions {
-            [_, Some((1.., _))] if append_suffix(path, "-shm").exists() => match copy_with_log(path, "unix", "NORMAL")?
-            {
-                Some(copy) => return Ok(copy),
-                None => Ok(None),
-            },
-            // In exclusive mode SQLite builds a missing index in memory. A read-only file cannot take that mode's lock.
-            [_, Some((1.., _))] => copy_with_log(path, "unix-none", "EXCLUSIVE"),
+            [_, Some((1.., _))] if append_suffix(path, "-shm").exists() => {
+                match copy_with_log(path, "unix", "NORMAL") {
+                    Ok(Some(copy)) => return Ok(copy),
+                    // The first connection truncates the index, which a full copy-on-write disk cannot extend again.
+                    Err(error) if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy) => copy_without_index(),
+                    result => result,
+                }
+            }
+            [_, Some((1.., _))] => copy_without_index(),
             _ => Ok(None),
         };
         let result = with_log.transpose().unwrap_or_else(|| copy_into_memory(&open_without_log(path)?));

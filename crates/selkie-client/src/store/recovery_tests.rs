@@ -96,6 +96,18 @@ fn read_errors_neither_discard_a_log_nor_report_a_torn_copy() {
 }
 
 #[test]
+fn snapshot_includes_a_log_whose_index_file_is_unusable() {
+    let ((home, store), killed_home) = (create_home(1), tempdir().unwrap());
+    copy_file(&home, &killed_home, "db");
+    let _reader = block_checkpoints(&home);
+    store.execute("UPDATE channels SET name = 'renamed' WHERE name = 'room'", []).unwrap();
+    copy_file(&home, &killed_home, "db-wal");
+    // SQLite fails on this index as it does on one that a full disk cannot extend.
+    rustix::fs::mkfifoat(rustix::fs::CWD, killed_home.path().join("db-shm"), OWNER_ONLY.into()).unwrap();
+    Store::load_snapshot(&killed_home.path().join("db"), &NETWORK_ID).unwrap().find_channel("renamed").unwrap();
+}
+
+#[test]
 fn log_of_a_killed_leave_changes_no_backup() {
     let ((home, store), backup) = (create_home(1), tempdir().unwrap());
     copy_file(&home, &backup, "db");

@@ -1,13 +1,16 @@
 //! Rollbacks of a whole file system, which restore the stamp together with the database.
 
+use std::cell::RefCell;
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
-use selkie_protocol::MESSAGE_LIMIT;
+use selkie_protocol::{MESSAGE_LIMIT, Rejection, RejectionCode};
 use selkie_rln::Signal;
 
 use super::Store;
 use super::tests::{EPOCH, NETWORK_ID, TIME};
-use crate::MessageUid;
+use crate::{Invite, MessageUid, SendState};
 
 /// Binds an id, rolls the database and its stamp back, and returns whether the id can be bound to another signal.
 fn can_bind_after_rollback() -> bool {
@@ -71,6 +74,57 @@ fn kill_during_a_binding_does_not_look_like_a_copy() {
     store.stamp.as_ref().unwrap().renew_stamp(&store.load_stamp().unwrap()).unwrap();
     drop(store);
     assert!(!open_store().needs_takeover().unwrap(), "the home takes itself for a copy");
+}
+
+/// Models a file system that keeps only what was synced, as Btrfs and F2FS do for up to a minute.
+#[test]
+fn power_cut_during_a_binding_keeps_its_marker_and_then_its_stamp() {
+    thread_local! {
+        static SYNCED_FILES: RefCell<Vec<(u64, SystemTime)>> = const { RefCell::new(Vec::new()) };
+    }
+    fn get_version(metadata: Metadata) -> (u64, SystemTime) {
+        (metadata.ino(), metadata.modified().unwrap())
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+    let stamp = store.stamp.as_mut().unwrap();
+    stamp.sync_file =
+        |file| file.metadata().map(|file| SYNCED_FILES.with_borrow_mut(|files| files.push(get_version(file))));
+    stamp.renew_stamp(&stamp.read_stamp().unwrap()).unwrap();
+    let expected =
+        [".", "client.sqlite.stamp"].map(|name| get_version(directory.path().join(name).metadata().unwrap()));
+    assert_eq!(SYNCED_FILES.take(), expected);
+}
+
+/// Returns a home with a pending message, whose disk refuses both its update and its marker file, as a full XFS does.
+fn create_unmarkable_home() -> (tempfile::TempDir, Store) {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID);
+    std::os::unix::fs::symlink("missing/file", directory.path().join("client.sqlite.stamp.sequence-v1")).unwrap();
+    let store = open_store().unwrap();
+    store.enqueue_message(MessageUid([1; 16]), &Invite::from_bytes([2; 32]), b"text", TIME).unwrap();
+    store
+        .execute("CREATE TRIGGER fail_write BEFORE UPDATE ON outbox BEGIN SELECT RAISE(ABORT, 'full'); END", [])
+        .unwrap();
+    drop(store);
+    let store = open_store().unwrap();
+    (directory, store)
+}
+
+#[test]
+fn home_whose_pending_message_cannot_be_marked_opens_and_never_rejects_it() {
+    let ((_directory, store), uid) = (create_unmarkable_home(), MessageUid([1; 16]));
+    store.connection.execute_batch("DROP TRIGGER fail_write").unwrap();
+    let rejection = Rejection::new(RejectionCode::default(), "test");
+    assert!(!store.reject_unless_in_backup(uid, 1, &rejection).unwrap());
+    store.abandon_pending(&rejection, false).unwrap();
+    assert_eq!(store.get_send_state(uid).unwrap(), SendState::Unconfirmed);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backup cannot be recorded")]
+fn known_issue_home_whose_pending_message_cannot_be_marked_writes_a_backup() {
+    create_unmarkable_home().1.record_backup().expect("known issue: the backup cannot be recorded");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::{FlockOperation, flock};
+use rustix::fs::{FlockOperation, flock, fsync};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::OWNER_ONLY;
@@ -27,13 +27,15 @@ pub struct StampFile {
     database_path: TrackedPath,
     /// Returns at most the time since the machine has started.
     pub get_uptime: fn() -> Duration,
+    /// Makes the metadata of a file or directory durable, at the latest with the database's next commit.
+    pub sync_file: fn(&File) -> std::io::Result<()>,
 }
 
 impl StampFile {
     /// Opens or creates the stamp file of the database at `database_path`.
     pub fn open(database_path: impl Into<TrackedPath>) -> Result<Self> {
         let get_uptime = || clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default();
-        let stamp = Self { database_path: database_path.into(), get_uptime };
+        let stamp = Self { database_path: database_path.into(), get_uptime, sync_file: |file| Ok(fsync(file)?) };
         stamp.read_stamp().map(|_| stamp)
     }
 
@@ -75,7 +77,18 @@ impl StampFile {
             fs::remove_file(&renewal_path).map_err(|error| Error::from_io(&renewal_path, error))?;
         }
         self.remove_void_markers(&marker_path);
+        self.sync_renewal();
         Ok(stamp)
+    }
+
+    /// Syncs the marker and then the stamp, so that a power cut does not look like a restore either. A failure is safe.
+    fn sync_renewal(&self) {
+        let stamp_path = self.resolve_path();
+        for path in [stamp_path.with_file_name("."), stamp_path] {
+            File::open(&path)
+                .and_then(|file| (self.sync_file)(&file))
+                .unwrap_or_else(|error| tracing::debug!(%error, ?path, "cannot sync the renewal of the stamp"));
+        }
     }
 
     /// Ends a renewal that was committed. No share may leave before it has succeeded.
