@@ -6,8 +6,18 @@
 
 **Fix.** One call per home at a time asks for the voucher. It holds a byte of `inbox.lock`, which the kernel releases when its process ends.
 
-**Cost.** A `register` that is stopped during its request makes another on that home fail after 100 s.
+**Cost.** A `register` that is stopped during its request delays another on that home by 100 s.
 
 **Limit.** By reading, a reverse proxy could keep a killed call's request in the hook. If the hook then refuses the repeated request at once, the second credential is sent too.
 
 **Test:** `overlapping_registrations_spend_one_credential_while_the_hook_is_slow`.
+
+## A stopped `register` made the next one fail
+
+**Found by** a model-run test of that fix, with Ctrl-Z while the issuer was down.
+
+**Cause.** The stopped call held the lock from its start, and the other's timeout was an error.
+
+**Fix.** A call takes the lock only after its check of the connection. After 100 s, which no running call needs, the other continues without it.
+
+**Test:** `stopped_registration_does_not_block_another_on_its_home`.

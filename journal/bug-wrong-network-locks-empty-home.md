@@ -18,22 +18,22 @@ read of the member checks the network. The database changes before the file, so 
 
 **Cause.** `register` stored the credential before its first connection, and a stored credential counts as spent.
 
-**Fix.** It first sends a `HEAD` request without the credential, and stores that only once a connection was established. A kill or a concurrent call cannot
+**Fix.** It first posts an empty object, and stores the credential only once a connection was established and no status 502 to 504 came back. A kill or a concurrent call cannot
 make that record wrong, because nothing is released.
 
 **Rejected.** Releasing the credential after a refused connection needs a record of all attempts, and misses a kill during a connection's timeout.
 
-**Cost.** One more round trip. A repeated `register` needs the credential again if no earlier call has reached the issuer. Any HTTP server at the
+**Cost.** One more round trip. A repeated `register` needs the credential again if no earlier call has reached the issuer. Any other HTTP server at the
 issuer's address counts as the issuer, and an error that does not say that the credential is unspent still binds the home.
 
 **Test:** `home_takes_another_network_after_its_issuer_has_refused_every_connection`.
 
-## The check used up a proxy's rate limit
+**Failed attempt.** The first fix sent a `HEAD` request before each attempt, and accepted any response. A model-run test of it with reverse proxies found three faults.
 
-**Found by** a model-run test of that fix. Behind nginx with `limit_req` and no burst, `register` never succeeded.
+| Symptom | Cause | Fix |
+|---|---|---|
+| `register` never succeeded behind a rate limit without a burst | Each check took the proxy's only token | A home that has stored its credential makes no check |
+| It never succeeded behind a proxy that redirects other methods to an unreachable site | The check failed to connect there | The check is a `POST` |
+| An issuer that was down behind its proxy bound the home | Status 502 counted as an answer | Statuses 502 to 504 count as unreachable |
 
-**Cause.** Each attempt began with the `HEAD` request, which took the proxy's only token.
-
-**Fix.** A home that has stored its credential sends no `HEAD` request, so a retry is one request.
-
-**Test:** `retries_of_a_registration_use_one_request_of_a_rate_limit_each`.
+**Tests:** `retries_of_a_registration_use_one_request_of_a_rate_limit_each`, `home_takes_another_network_after_its_issuer_was_down_behind_a_proxy`.

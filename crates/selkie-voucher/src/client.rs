@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reqwest::StatusCode;
+use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
 
 use crate::api::{
@@ -67,11 +68,16 @@ impl IssuerClient {
         })
     }
 
-    /// Fails if no connection to the issuer can be established. The next request can reuse the connection.
+    /// Fails if the issuer or its reverse proxy is unreachable. It posts an empty object, which the issuer refuses, because a
+    /// proxy need not pass any other method.
     pub async fn check_connection(&self) -> Result<(), IssuerError> {
-        match self.http.head(format!("{}{VOUCHERS_PATH}", self.url)).send().await {
+        let request = self.http.post(format!("{}{VOUCHERS_PATH}", self.url)).header(CONTENT_TYPE, "application/json");
+        match request.body("{}").send().await.map(|response| response.status()) {
             Err(error) if error.is_connect() || error.is_builder() => Err(error.into()),
-            // A reverse proxy may drop this method.
+            Ok(status @ (StatusCode::BAD_GATEWAY | StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT)) => {
+                Err(IssuerError::Refused { status, reason: "the request has not reached the issuer".into() })
+            }
+            // A reverse proxy may drop an invalid request.
             _ => Ok(()),
         }
     }

@@ -252,28 +252,42 @@ mod tests {
         std::fs::write(path, Network::new(file).unwrap().to_toml()).unwrap();
     }
 
-    #[tokio::test]
-    async fn retries_of_a_registration_use_one_request_of_a_rate_limit_each() {
+    /// Registers through a reverse proxy that answers with `statuses`. Returns whether each request had the credential, and
+    /// whether the home then refuses another network.
+    async fn register_through_proxy(statuses: &[u16]) -> (Vec<bool>, bool) {
         use tokio::io::{AsyncReadExt, AsyncWriteExt};
         let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let (path, listener) =
-            (write_network(source.path(), None), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
-        set_issuer(&path, listener.local_addr().unwrap());
-        let client = Client::create(home.path(), &path).unwrap();
-        let refuse_requests = async {
-            for expected_method in ["HEAD", "POST", "POST"] {
+        let paths = write_two_networks(source.path());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        set_issuer(&paths[0], listener.local_addr().unwrap());
+        let (client, mut has_credential) = (Client::create(home.path(), &paths[0]).unwrap(), Vec::new());
+        let answer_requests = async {
+            for status in statuses {
                 let (mut stream, mut request) = (listener.accept().await.unwrap().0, Vec::new());
-                while ![&b"\r\n\r\n"[..], b"}"].iter().any(|end| request.ends_with(end)) {
+                while !request.ends_with(b"}") {
                     assert!(stream.read_buf(&mut request).await.unwrap() > 0);
+                    assert!(request.starts_with(b"POST"), "a proxy need not pass another method");
                 }
-                assert_eq!(String::from_utf8_lossy(&request[..4]), expected_method);
-                stream.write_all(b"HTTP/1.1 503 Limited\r\nconnection: close\r\n\r\n").await.unwrap();
+                has_credential.push(String::from_utf8_lossy(&request).contains("credential"));
+                let response = format!("HTTP/1.1 {status} Status\r\nconnection: close\r\n\r\n");
+                stream.write_all(response.as_bytes()).await.unwrap();
             }
         };
         tokio::select! {
             result = client.register(Some("code")) => panic!("result = {result:?}"),
-            () = refuse_requests => {}
+            () = answer_requests => {}
         }
+        (has_credential, matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork)))
+    }
+
+    #[tokio::test]
+    async fn retries_of_a_registration_use_one_request_of_a_rate_limit_each() {
+        assert_eq!(register_through_proxy(&[400, 503, 503]).await, (vec![false, true, true], true));
+    }
+
+    #[tokio::test]
+    async fn home_takes_another_network_after_its_issuer_was_down_behind_a_proxy() {
+        assert_eq!(register_through_proxy(&[502, 503, 504, 502]).await, (vec![false; 4], false));
     }
 
     #[tokio::test(start_paused = true)]

@@ -26,7 +26,8 @@ use crate::{Error, Identity, Membership, RegistryAnswer, Result, Session, Store}
 const HEDGE_DELAY: Duration = Duration::from_millis(2500);
 /// How long the registry accepts one request for a withdrawal.
 const WITHDRAWAL_LIFETIME: Duration = Duration::from_secs(15);
-/// How long a registration waits for another on its home, which can retry two credentials for 45 s each.
+/// How long a registration waits for another on its home, which can retry two credentials for 45 s each. After that the
+/// other one counts as stopped.
 const VOUCHER_CLAIM_TIMEOUT: Duration = Duration::from_secs(100);
 
 impl Client {
@@ -35,7 +36,7 @@ impl Client {
     ///
     /// The keys, the credential and the voucher are stored as they come, so repeating the call after any failure or crash
     /// continues the same registration, and spends no second credential. A registered home checks its state instead.
-    /// The credential is stored only once the issuer has accepted a connection.
+    /// The credential is stored only once the issuer was reachable.
     pub async fn register(&self, credential: Option<&str>) -> Result<()> {
         let (mut member, is_new) = self.update_store(|store| match store.load_member()? {
             Some(member) => Ok((member, false)),
@@ -183,18 +184,20 @@ impl Client {
     /// Returns the signature of the voucher of `identity`, and stores it before anything else can fail.
     async fn obtain_voucher(&self, identity: &Identity, credential: Option<&str>) -> Result<Vec<u8>> {
         let (key, issuer) = (CacheKey::VoucherSignature, self.create_issuer_client()?);
+        // A stored credential counts as spent, and so binds the home to its keys and its network.
+        retry_request(|| async {
+            if credential.is_some() && !self.read_store(Store::may_hold_stake)? {
+                issuer.check_connection().await?;
+            }
+            Ok(())
+        })
+        .await?;
         // A refusal shows that a credential is unspent only if no other call is sending it.
         let claim = self.shared.claims.wait_for_claim(ClaimKey::VOUCHER_REQUEST);
-        let _claim =
-            timeout(VOUCHER_CLAIM_TIMEOUT, claim).await.map_err(|_| Error::Timeout(VOUCHER_CLAIM_TIMEOUT))??;
+        let _claim = timeout(VOUCHER_CLAIM_TIMEOUT, claim).await.ok().transpose()?;
         loop {
             let last_credential = Mutex::new(None);
             let result = retry_request(|| async {
-                // A stored credential counts as spent, and so binds the home to its keys and its network.
-                // A check before each retry would use up a reverse proxy's rate limit.
-                if credential.is_some() && !self.read_store(Store::may_hold_stake)? {
-                    issuer.check_connection().await?;
-                }
                 // Before any attempt, another call can have stored the voucher or replaced the credential.
                 let reserved = match self.update_store(|store| match store.load_voucher(identity, key)? {
                     Some(signature) => Ok(ControlFlow::Break(signature)),

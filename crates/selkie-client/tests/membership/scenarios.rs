@@ -160,6 +160,17 @@ async fn overlapping_registrations_spend_one_credential_while_the_hook_is_slow()
     network.create_home().register(Some("second")).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn stopped_registration_does_not_block_another_on_its_home() {
+    let network = Network::start_with_policy(0, start_failing_hook().await).await;
+    let home = network.create_home();
+    let other_process = Client::open_with(Some(home.directory.path()), home.environment().clone()).unwrap();
+    // It is not polled again after its timeout.
+    let mut stopped = pin!(home.register(Some("mistyped")));
+    timeout(Duration::from_secs(5), &mut stopped).await.unwrap_err();
+    other_process.register(Some("right")).await.unwrap();
+}
+
 /// Runs a callback at each reading of the time, which precedes each of a client's transactions.
 struct CallbackClock<F>(Network, F);
 
