@@ -8,8 +8,6 @@
 
 **Cost.** A `register` that is stopped during its request delays another on that home by 100 s.
 
-**Limit.** By reading, a reverse proxy could keep a killed call's request in the hook. If the hook then refuses the repeated request at once, the second credential is sent too.
-
 **Test:** `overlapping_registrations_spend_one_credential_while_the_hook_is_slow`.
 
 ## A stopped `register` made the next one fail
@@ -21,3 +19,15 @@
 **Fix.** A call takes the lock only after its check of the connection. After 100 s, which no running call needs, the other continues without it.
 
 **Test:** `stopped_registration_does_not_block_another_on_its_home`.
+
+## A killed call's request stayed in the hook
+
+**Found by** reading the first fix. A reverse proxy can keep a request whose client has gone.
+
+**Cause.** If the hook refused or failed the repeated request meanwhile, the phone sent its next credential, and the issuer then spent both.
+
+**Fix.** An issuer with a hook takes one request per blinded message at a time, and answers another with the retryable status 429.
+
+**Rejected.** Spending no credential on a message that is already signed would still send the second one to the hook, and needs an index of the ledger.
+
+**Test:** `credential_is_not_reported_as_unspent_while_the_hook_can_still_accept_it`.

@@ -5,7 +5,7 @@ mod ledger;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
+use parking_lot::Mutex;
 use selkie_protocol::{Hash, Network, StatusStatement, hash_bytes, hash_parts};
 use selkie_storage::StorageError;
 use selkie_voucher::api::{
@@ -96,6 +97,17 @@ pub struct Issuer {
     check: Check,
     ledger: Ledger,
     request_permits: Semaphore,
+    /// The hashes of the blinded messages that have a [`MessageGuard`].
+    guarded_messages: Mutex<HashSet<Hash>>,
+}
+
+/// Excludes other requests for one blinded message until it is dropped.
+struct MessageGuard(Arc<Issuer>, Hash);
+
+impl Drop for MessageGuard {
+    fn drop(&mut self) {
+        self.0.guarded_messages.lock().remove(&self.1);
+    }
 }
 
 enum Check {
@@ -135,7 +147,8 @@ impl Issuer {
         };
         let ledger = Ledger::open(storage)?;
         let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
-        Ok(Self { network, invitation_key: InvitationKey::new(&key), key, check, ledger, request_permits })
+        let (invitation_key, guarded_messages) = (InvitationKey::new(&key), Mutex::default());
+        Ok(Self { network, invitation_key, key, check, ledger, request_permits, guarded_messages })
     }
 
     /// Serves HTTP on `listener` until `shutdown` completes.
@@ -154,6 +167,18 @@ impl Issuer {
     fn admit_request(&self) -> Result<SemaphorePermit<'_>, Failure> {
         let error = format!("the issuer has its limit of {MAX_CONCURRENT_REQUESTS} requests in progress");
         self.request_permits.try_acquire().map_err(|_| Failure(StatusCode::TOO_MANY_REQUESTS, error))
+    }
+
+    /// Lets one request for `blinded_message` use the hook at a time. A phone takes a refusal as proof that its credential is
+    /// unspent and sends another, which is wrong while the hook can still accept an earlier request.
+    fn guard_message(self: &Arc<Self>, blinded_message: &[u8]) -> Result<Option<MessageGuard>, Failure> {
+        let Check::Hook { .. } = self.check else { return Ok(None) };
+        let hash = hash_bytes(blinded_message);
+        if !self.guarded_messages.lock().insert(hash) {
+            let error = "another request for this blinded_message is in progress";
+            return Err(Failure(StatusCode::TOO_MANY_REQUESTS, error.into()));
+        }
+        Ok(Some(MessageGuard(self.clone(), hash)))
     }
 
     /// Returns the claims that pay for a voucher, which are none if vouchers are free.
@@ -227,9 +252,15 @@ async fn issue_voucher(
             "this issuer serves another network: ask the operator for the current network file",
         ));
     }
+    let guard = issuer.guard_message(&request.blinded_message)?;
     let claims = issuer.check_credential(request.credential.as_deref()).await?;
     let issuer = issuer.clone();
-    run_blocking(move || issuer.sign_message(claims, &request.blinded_message)).await
+    run_blocking(move || {
+        // The write continues if the connection ends.
+        let _guard = guard;
+        issuer.sign_message(claims, &request.blinded_message)
+    })
+    .await
 }
 
 async fn issue_refund(

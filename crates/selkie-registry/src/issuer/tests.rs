@@ -280,6 +280,31 @@ async fn hook_decides_and_its_failure_is_retryable() {
 }
 
 #[tokio::test]
+async fn credential_is_not_reported_as_unspent_while_the_hook_can_still_accept_it() {
+    let (sender, mut hook_requests) = tokio::sync::mpsc::unbounded_channel();
+    let forward_request = move || {
+        let (reply, status) = tokio::sync::oneshot::channel::<StatusCode>();
+        let is_forwarded = sender.send(reply).is_ok();
+        async move { if is_forwarded { status.await.unwrap() } else { StatusCode::CONFLICT } }
+    };
+    let (listener, url) = bind_loopback().await;
+    tokio::spawn(axum::serve(listener, Router::new().route("/", axum::routing::post(forward_request))).into_future());
+    let (client, key) = (start_issuer(Policy::Hook { url: url.parse().unwrap() }, &Arc::default()).await, make_key(1));
+    let repeat_request = async {
+        let reply = hook_requests.recv().await.unwrap();
+        // The hook refuses every later request at once.
+        hook_requests.close();
+        let error = client.request_voucher(&key, Some("paid")).await.err().unwrap();
+        assert!(error.is_retryable() && !error.is_credential_unspent(), "error = {error}");
+        assert_eq!(get_status(client.request_voucher(&make_key(2), Some("other")).await), 403);
+        reply.send(StatusCode::OK).unwrap();
+    };
+    let (result, ()) = tokio::join!(client.request_voucher(&key, Some("paid")), repeat_request);
+    assert_eq!(get_status(result), 200);
+    assert_eq!(get_status(client.request_voucher(&key, Some("paid")).await), 200);
+}
+
+#[tokio::test]
 async fn refund_needs_a_majority_and_the_owner_key_and_is_paid_once() {
     let (keys, owner_key) = (make_network(5), make_key(1));
     let public_key = *owner_key.get_public_key().as_bytes();
