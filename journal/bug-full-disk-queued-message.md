@@ -17,3 +17,13 @@ counter file can expire. Test: `known_issue_home_whose_pending_message_cannot_be
 
 **Tests:** `home_with_an_unmarked_message_opens_while_writes_fail_and_marks_it_in_an_existing_file`, `ext4_needs_free_space_only_with_small_blocks`,
 `home_whose_pending_message_cannot_be_marked_opens_and_never_rejects_it`, `snapshot_includes_a_log_whose_index_file_is_unusable`.
+
+## Open: SIGBUS while another program fills a Btrfs
+
+**Found by** a model-run stress test of open clients. It is older than these fixes.
+
+**Cause,** by reading. SQLite maps the `-shm` file, and even a read transaction can write to it. On a copy-on-write disk that needs a block, and the margin is checked only at an opening or a commit.
+
+**No fix was attempted.** Btrfs's attribute `NOCOW` might help there, but not after a snapshot or on other file systems.
+
+**Test:** `known_issue_index_page_without_a_block_results_in_an_error`. A full Btrfs needs a mount, so it provokes the same signal by truncating the file.

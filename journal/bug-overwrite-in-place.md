@@ -22,5 +22,6 @@ fixes of the home and two more tests, against 54 s before. A stopped process kee
 | A `cp` that overlaps a checkpoint can leave a mixture. If the checkpoint writes the id last, only the next verification of the checksum notices. | `cp` takes no lock |
 | A copy with one commit more passes as the current file | So does the file itself between a checkpoint and the publication of its id |
 | A whole home that was copied while the same processes had it open passes, if one that was idle since then writes first | Its `-shm` file is the one that this process has last seen |
+| A suspended client that makes a call while another process has the overwritten file open fails until it is opened again | The error is permanent on purpose, because the file can be incomplete |
 
 **Tests:** `running_client_reports_a_backup_that_overwrites_its_database_in_place`, `new_client_wakes_an_idle_owner_*` and `store::overwrite_tests`.

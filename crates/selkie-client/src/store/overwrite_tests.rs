@@ -153,6 +153,22 @@ fn known_issue_overwrite_of_the_whole_home_is_detected_by_a_connection_that_was_
 }
 
 #[test]
+#[should_panic(expected = "known issue: the closed store keeps failing")]
+fn known_issue_overwrite_under_another_connection_leaves_a_closed_store_usable() {
+    let (home, mut closed) = Home::create();
+    home.copy_file("db", "backup");
+    closed.close();
+    let other = home.open_store().unwrap();
+    write_offset(&other, 2).unwrap();
+    home.copy_file("backup", "db");
+    _ = closed.load_clock_offset();
+    closed.close();
+    assert_replaced(other.load_clock_offset());
+    drop(other);
+    closed.load_clock_offset().expect("known issue: the closed store keeps failing");
+}
+
+#[test]
 fn unfinished_copy_is_an_overwrite() {
     for size_bytes in [0, 5000] {
         let (home, store) = Home::create();

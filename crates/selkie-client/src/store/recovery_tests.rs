@@ -144,6 +144,25 @@ fn known_issue_backup_that_equals_the_replaced_file_gets_its_log() {
     assert!(result.is_ok(), "known issue: the backup gets the log's commits");
 }
 
+/// A truncation stands in for a full copy-on-write disk, which also cannot back a page of the mapped `-shm` file.
+#[test]
+#[should_panic(expected = "known issue: a fault in the mapped index ends the process")]
+fn known_issue_index_page_without_a_block_results_in_an_error() {
+    use std::os::unix::process::ExitStatusExt;
+    const PATH_VARIABLE: &str = "SELKIE_TEST_DATABASE";
+    if let Some(path) = std::env::var_os(PATH_VARIABLE) {
+        let store = Store::open(Path::new(&path), &NETWORK_ID).unwrap();
+        fs::write(database::append_suffix(Path::new(&path), "-shm"), []).unwrap();
+        _ = store.load_clock_offset();
+        std::process::exit(0);
+    }
+    let (home, mut child) = (tempdir().unwrap(), std::process::Command::new("sh"));
+    child.args(["-c", r#"ulimit -c 0; exec "$0" "$1""#]).env(PATH_VARIABLE, home.path().join("db"));
+    child.arg(std::env::current_exe().unwrap()).arg("known_issue_index_page_without_a_block").current_dir(&home);
+    let signal = child.output().unwrap().status.signal();
+    assert_ne!(signal, Some(libc::SIGBUS), "known issue: a fault in the mapped index ends the process");
+}
+
 fn read_statistic(path: &str, key: &str) -> u64 {
     fs::read_to_string(path)
         .unwrap()
