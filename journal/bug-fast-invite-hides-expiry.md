@@ -23,6 +23,10 @@ before the phone can compare it with a correct time, therefore still shortens th
 **Fix.** The joiner reads from `first_epoch` anyway. A message that precedes the date by more than one epoch disproves it, and the date then falls back to `first_epoch`.
 That reports no period for a maker who was merely offline. `message_from_before_the_date_of_an_invite_reveals_the_expired_epochs` shows both.
 
+A model-run test of that change found that it skipped the invite of a home that had never been online, which has no `first_epoch`. Such a date falls back to the message's epoch.
+Falling back to 0 would report the network's whole past as expired for a new channel whose maker was two minutes fast.
+`message_from_before_the_date_of_an_unverified_invite_dates_the_channel` fails without this.
+
 **Why the rest stays open.** If every message from before the date has expired, the joiner has only the invite, its own clock and the signed time. These are the same, byte for byte,
 for a maker whose clock was fast by a week and for one who was offline for a week, and the stores keep nothing of an expired epoch. Any rule that passes
 `known_issue_invite_dated_over_half_the_retention_ahead_hides_an_expired_epoch` therefore reports a false loss for each new channel of such an offline home.

@@ -291,10 +291,11 @@ impl Store {
     }
 
     /// Lets a channel's date fall back to its verified start if a message of `epoch` shows that the date is too late.
-    /// A message that is sent just after the invite was made can carry the previous epoch.
+    /// Without a verified start it falls back to `epoch`. A message that is sent just after the invite was made can
+    /// carry the previous epoch.
     pub(super) fn correct_invite_epoch(&self, channel_id: ChannelId, epoch: Epoch) -> Result<()> {
-        let sql = "UPDATE channels SET invite_epoch = first_epoch
-                   WHERE id = ?1 AND first_epoch BETWEEN 1 AND ?2 AND invite_epoch > ?2 + 1";
+        let sql = "UPDATE channels SET invite_epoch = iif(first_epoch > 0, first_epoch, ?2)
+                   WHERE id = ?1 AND first_epoch <= ?2 AND invite_epoch > ?2 + 1";
         self.execute(sql, (channel_id.0, epoch.0)).map(drop)
     }
 

@@ -289,6 +289,19 @@ fn message_from_before_the_date_of_an_invite_reveals_the_expired_epochs() {
 }
 
 #[test]
+fn message_from_before_the_date_of_an_unverified_invite_dates_the_channel() {
+    let invite_time = TIME + TestNetwork::new(5).network.parameters().retention();
+    for (epoch, has_expired_epoch) in [(Epoch(invite_time.epoch().0 - 2), false), (TIME.epoch().next(), true)] {
+        let joiner = Store::open_in_memory(&NETWORK_ID).unwrap();
+        let date = crate::invite::InviteDate { first_epoch: Epoch(0), invite_epoch: invite_time.epoch() };
+        joiner.add_channel("friends", &Invite::from_bytes([2; 32]).with_date(date), invite_time).unwrap();
+        let channel = joiner.find_channel("friends").unwrap();
+        joiner.insert_delivery(&create_delivery(&channel, epoch, "hello"), invite_time).unwrap();
+        assert_eq!(find_first_expired_epoch(&joiner).is_some(), has_expired_epoch, "epoch = {epoch:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: the date of a late-joined invite hides an expired epoch")]
 fn known_issue_invite_dated_over_half_the_retention_ahead_hides_an_expired_epoch() {
     let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
