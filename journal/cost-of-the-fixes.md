@@ -70,3 +70,15 @@ counts toward the cost per message. The runs' overall latencies were not kept, a
 | The worst second's delivery p99, ms | 1,560, 1,500, 1,510 | 2,270, 2,267, 2,052 |
 
 No run broke a promise.
+
+The same again with the division of second hops and fanouts, the incarnations of grants and the notices of busy channels. [The performance page](../docs/performance.md#reservations)
+has the 40 s of the peak, whose delivery p99 has doubled. The runs do not separate the changes, and no run broke a promise.
+
+| Three runs each | `0cb6927` | `18db33e` |
+|---|---|---|
+| Relay CPU time per message, idle minute included, ms | 5.53, 4.84, 5.15 | 5.48, 5.86, 5.65 |
+| CPU time of the whole run, phones included, s | 562, 500, 526 | 570, 595, 593 |
+| Acceptance p99, ms | 913, 922, 888 | 1,434, 1,381, 1,440 |
+| The worst second's delivery p99, ms | 1,409, 1,469, 1,469 | 2,138, 1,920, 1,868 |
+| Catch-up p50, ms | 678, 682, 651 | 731, 703, 713 |
+| Registration p50, ms | 1,218, 1,292, 1,273 | 1,524, 1,352, 1,502 |
