@@ -36,10 +36,20 @@ epoch as unrecoverable and leaves out the invalid messages, for which a phone wo
 **Cost.** One read and one certificate check for each nonempty epoch of a request, for the epochs up to a day after the restore's time.
 
 **Tests.** `epoch_is_lost_while_a_restore_has_changed_its_roster`. An earlier form of it failed without the fix.
-On nine real relays with one channel, `listen` now printed the lost period. `status` still counted none afterwards, probably for the next reason.
+On nine real relays with one channel, `listen` now printed the lost period. `status` still counted none afterwards.
 
-**Open.** A store without a message of the epoch notices nothing, and two such stores complete it for a phone. That takes an epoch with few channels, or stores that were down:
-`known_issue_store_without_a_message_reports_an_epoch_whose_roster_has_changed`. A scan after each restore, whose findings the stores exchange, would close that.
+**Second fix.** A store without a message of the epoch noticed nothing, and two such stores completed it for a phone. Each store of a restored network now checks the first message of
+each log, and sends the failed epochs to its peers. A store also reports an epoch as lost once two other members of the group have named it for the same directory, so one liar changes nothing.
+While missing reports could make up those two, it calls the epoch incomplete, for at most 60 s. Nothing is stored.
+
+**Its cost.** A new store message, which earlier builds ignore. Until the restore's epochs expire, each start and each new directory takes one read and one certificate check for each nonempty epoch.
+If two of a group are down then, the store completes none of those epochs for 60 s. A network that has never been restored pays nothing.
+
+**Its tests.** `store_without_a_message_reports_an_epoch_whose_roster_has_changed` was an expected failure. `epoch_is_lost_only_after_the_reports_of_two_members`,
+`store_is_complete_after_a_timeout_if_two_reports_are_missing`.
+On nine real relays, `status` now counted the lost epoch in both runs. A run without the admission read all messages and counted none.
+
+**Open.** If fewer than two holders in the new group are reachable, its other stores still complete the epoch after the timeout. One holder cannot be told from a liar.
 A second restore that brings the roster back ends the report, but a store can still omit the message, probably because it has indexed the epoch under the other ring:
 `known_issue_message_is_readable_once_a_second_restore_brings_its_roster_back`. `network status` shows no loss, and at most an epoch to repair. A revoked chain that runs for over a day after the restore's time is not covered.
 

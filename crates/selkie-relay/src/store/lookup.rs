@@ -2,20 +2,20 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, Coverage};
 use selkie_protocol::{
-    CertifiedMessage, Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RelayId, Roster,
-    SignatureChecker, TagPrefix, mark_prefix_complete,
+    Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RelayId, Roster, TagPrefix,
+    mark_prefix_complete,
 };
 use selkie_storage::{Location, Storage, StorageError};
 
 use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use super::index::read_index;
-use super::log::{read_first_message, read_message};
+use super::invalidated_epochs::{PeerReports, RosterState, find_changed_roster, is_certified};
+use super::log::read_message;
 use super::markers::Marker;
 use super::open_index::OpenIndexes;
 use super::provenance::RollbackNotices;
@@ -25,8 +25,6 @@ use super::reconciler::{UnindexedEpochs, UnrecoverableEpochs};
 const SLICE_STEPS: usize = 256;
 /// The most prefixes in one `ListPrefixes`.
 pub(crate) const MAX_LIST_PREFIXES: usize = 4096;
-/// The epochs that start later than this after a restore's time are taken to have the restored chain's rosters.
-const MAX_RESTORE_DURATION: Duration = Duration::from_secs(24 * 3600);
 
 /// Identifies this store's logs. It changes whenever they may have lost records, which invalidates all cursors.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,29 +50,11 @@ pub(crate) struct StoreView {
     pub lost_end_epoch: Epoch,
     pub store_id: RelayId,
     pub notices: RollbackNotices,
+    pub roster_reports: PeerReports,
     /// The store has indexed its epochs before this one.
     pub indexed_end_epoch: Epoch,
     /// The epochs whose logs have lost records. An index on disk overrides this with its coverage.
     pub damaged_epochs: BTreeSet<Epoch>,
-}
-
-impl StoreView {
-    /// Returns the roster of `epoch` if a restore of the registry has changed it since the store took its first message.
-    /// No reader can verify the messages from before that, and they lie in other groups.
-    fn find_changed_roster(&self, storage: &Storage, epoch: Epoch) -> Option<&Roster> {
-        let restore_time = self.directory.replicas().restore_time();
-        if restore_time.0 == 0 || epoch > (restore_time + MAX_RESTORE_DURATION).epoch() {
-            return None;
-        }
-        let (message, roster) = (read_first_message(storage, epoch)?, self.directory.get_roster(epoch)?);
-        (!is_certified(&message, roster)).then_some(roster)
-    }
-}
-
-/// Whether the `encoded` `CertifiedEnvelope` has a valid certificate under `roster`.
-fn is_certified(encoded: &[u8], roster: &Roster) -> bool {
-    let message = wire::CertifiedEnvelope::decode(encoded);
-    message.is_ok_and(|message| CertifiedMessage::from_wire(message, roster, &SignatureChecker::with_tables()).is_ok())
 }
 
 /// Whether a store has every accepted message of a prefix.
@@ -155,7 +135,7 @@ impl Lookup {
             let prefix_count = queries.take_while(|query| query.0 == epoch).count();
             remaining_steps = remaining_steps.saturating_sub(1 + prefix_count);
             let end_index = self.next_index + prefix_count;
-            let changed_roster = view.find_changed_roster(storage, epoch);
+            let changed_roster = find_changed_roster(storage, &view.directory, epoch);
             let result = self.search_epoch(storage, view, epoch, end_index, changed_roster);
             if !self.is_truncated {
                 (self.next_index, self.next_location) = (end_index, Location::FIRST);
@@ -196,8 +176,11 @@ impl Lookup {
                 let coverage = index.header.groups.get(&position).map(|header| {
                     view.notices.remove_void_sources(epoch, group, view.store_id, header.get_provenance()).coverage
                 });
-                is_lost |= coverage == Some(Coverage::Lost);
-                let completeness = if coverage == Some(Coverage::Complete) {
+                let roster_state = view.roster_reports.get_state(&view.directory, epoch, group, view.store_id);
+                is_lost |= coverage == Some(Coverage::Lost) || roster_state == RosterState::Changed;
+                let completeness = if roster_state == RosterState::Changed {
+                    Completeness::Unrecoverable
+                } else if coverage == Some(Coverage::Complete) && roster_state == RosterState::Unchanged {
                     Completeness::Complete
                 } else if unrecoverable.is_some_and(|groups| groups.positions.contains(&position)) {
                     Completeness::Unrecoverable

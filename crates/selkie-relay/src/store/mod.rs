@@ -26,6 +26,7 @@ mod holdings;
 #[cfg(any(test, feature = "testing"))]
 mod import;
 mod index;
+mod invalidated_epochs;
 mod lifecycle;
 mod log;
 mod lookup;
@@ -67,6 +68,7 @@ use self::fetcher::{Fetched, Fetcher, Listing};
 use self::holdings::Holdings;
 #[cfg(any(test, feature = "testing"))]
 pub use self::import::import_complete_epoch;
+use self::invalidated_epochs::InvalidatedEpochs;
 pub(crate) use self::lifecycle::CLOCK_SLACK;
 use self::lifecycle::{Lifecycle, LifecycleStep};
 pub use self::log::scan_stored_messages;
@@ -121,6 +123,7 @@ pub(crate) enum Completion {
     RollbackBackupRead(Vec<BackupRecords<RollbackRecord>>),
     Fetched(Fetched),
     EpochScrubbed { epoch: Epoch, log_bytes: u64, error: Option<StorageError> },
+    RostersChecked(Vec<Epoch>),
     LengthsChecked(Result<Vec<SegmentId>, StorageError>),
 }
 
@@ -140,6 +143,7 @@ pub(crate) struct Store {
     scrubber: Scrubber,
     progress_marks: ProgressMarks,
     rollbacks: Rollbacks,
+    invalidated_epochs: InvalidatedEpochs,
     generation: LogGeneration,
     /// The earliest uptime of the next custody report.
     report_time: Duration,
@@ -185,6 +189,7 @@ impl Store {
             backfill: Backfill::default(),
             fetcher: Fetcher::default(),
             scrubber: Scrubber::default(),
+            invalidated_epochs: InvalidatedEpochs::default(),
             generation,
             report_time: Duration::ZERO,
         })
@@ -236,6 +241,9 @@ impl Store {
             }
             Some(store_message::Body::BusyTags(notice)) => {
                 return context.peers.busy_tags.handle_notice(context.uptime, peer, &notice);
+            }
+            Some(store_message::Body::InvalidatedEpochs(report)) => {
+                return self.invalidated_epochs.handle_report(peer, &report);
             }
             None => return,
         };
@@ -301,6 +309,7 @@ impl Store {
                     self.handle_disk_error(context, epoch, &error);
                 }
             }
+            Completion::RostersChecked(epochs) => self.invalidated_epochs.finish_check(epochs),
             Completion::LengthsChecked(Ok(truncated_segments)) => {
                 for segment in truncated_segments {
                     self.handle_disk_error(
@@ -449,6 +458,7 @@ impl Role for Store {
             self.rollbacks.remove_expired(chain, step.first_retained_epoch);
             self.apply_lifecycle_step(context, step);
         }
+        self.invalidated_epochs.handle_timeout(context, chain);
         self.capacity.handle_timeout(context);
         self.check_unattested(context, chain);
         self.receipts.remove_expired(context);
@@ -490,6 +500,7 @@ impl Role for Store {
             lost_end_epoch,
             store_id,
             notices: self.rollbacks.notices.clone(),
+            roster_reports: self.invalidated_epochs.peer_reports.clone(),
             indexed_end_epoch: self.lifecycle.indexed_end_epoch,
             damaged_epochs: &self.lifecycle.damaged_epochs | &self.reconciler.damaged_epochs,
             directory: chain.get_directory().clone(),
@@ -504,6 +515,7 @@ impl Role for Store {
     fn handle_link_up(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.progress_marks.handle_link_up(context, peer);
         self.rollbacks.handle_link_up(context, peer);
+        self.invalidated_epochs.send_report(context, peer);
     }
 
     fn handle_link_down(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {

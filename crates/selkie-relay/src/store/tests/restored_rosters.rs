@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use prost::Message;
-use selkie_protocol::{Directory, Epoch, RelayId, Tag, is_prefix_complete, sign_restore, wire};
+use selkie_protocol::wire::{self, store_message};
+use selkie_protocol::{Directory, Epoch, MessageId, RelayId, Tag, is_prefix_complete, sign_restore};
 
 use super::phone::make_read;
+use crate::store::invalidated_epochs::REPORT_TIMEOUT;
+use crate::store::wrap_store_message;
 use crate::test_cluster::{Cluster, EPOCH, TAG};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -63,15 +66,65 @@ fn known_issue_message_is_readable_once_a_second_restore_brings_its_roster_back(
     assert_eq!(ids, [id], "known issue: the message is missing under its original roster");
 }
 
-#[test]
-#[should_panic(expected = "known issue: a store without a message of the epoch reports no loss")]
-fn known_issue_store_without_a_message_reports_an_epoch_whose_roster_has_changed() {
-    let mut cluster = Cluster::start();
+/// Returns a store without a message of [`EPOCH`], whose group for [`TAG`] it has entered through a restore.
+fn restore_with_new_store(cluster: &mut Cluster) -> RelayId {
     let stores = cluster.list_stores();
     cluster.store_message(&stores);
     cluster.run_past_freeze(EPOCH);
-    restore_chain(&mut cluster, stores[0], EPOCH.next());
+    restore_chain(cluster, stores[0], EPOCH.next());
     let group = cluster.directory.get_roster(EPOCH).unwrap().get_stores(Tag::from(TAG).prefix());
-    let new_store = group.ids().find(|id| !stores.contains(id)).unwrap();
-    assert!(is_lost(&mut cluster, new_store), "known issue: a store without a message of the epoch reports no loss");
+    group.ids().find(|id| !stores.contains(id)).unwrap()
+}
+
+#[test]
+fn store_without_a_message_reports_an_epoch_whose_roster_has_changed() {
+    let mut cluster = Cluster::start();
+    let new_store = restore_with_new_store(&mut cluster);
+    assert!(is_lost(&mut cluster, new_store), "a store without a message of the epoch reports no loss");
+
+    cluster.kill_relay(new_store);
+    cluster.start_relay(new_store);
+    cluster.run_for(10 * SECOND);
+    assert!(is_lost(&mut cluster, new_store), "a restart has ended the report");
+}
+
+/// Restores a chain with the same rosters. Returns the stores of [`TAG`], and their message in [`EPOCH`].
+fn restore_same_rosters(cluster: &mut Cluster) -> (Vec<RelayId>, MessageId) {
+    let stores = cluster.list_stores();
+    let id = cluster.store_message(&stores);
+    cluster.run_past_freeze(EPOCH);
+    restore_chain(cluster, stores[0], Epoch(0));
+    (stores, id)
+}
+
+#[test]
+fn epoch_is_lost_only_after_the_reports_of_two_members() {
+    let mut cluster = Cluster::start();
+    let (stores, id) = restore_same_rosters(&mut cluster);
+    let send_report = |cluster: &mut Cluster, sender| {
+        let directory_hash = cluster.directory.hash().to_vec().into();
+        let report = wire::InvalidatedEpochs { directory_hash, epochs: vec![EPOCH.0] };
+        cluster.send_frame(sender, stores[0], wrap_store_message(store_message::Body::InvalidatedEpochs(report)));
+        cluster.run_for(SECOND);
+    };
+    for sender in [stores[1], stores[1], cluster.select_fanout().0] {
+        send_report(&mut cluster, sender);
+        cluster.assert_complete(&stores, EPOCH, &[id]);
+    }
+    send_report(&mut cluster, stores[2]);
+    assert!(!cluster.read_tag(stores[0], EPOCH).is_complete);
+}
+
+#[test]
+fn store_is_complete_after_a_timeout_if_two_reports_are_missing() {
+    let mut cluster = Cluster::start();
+    let (stores, id) = restore_same_rosters(&mut cluster);
+    for (silent_store, expected) in [(stores[1], true), (stores[2], false)] {
+        [silent_store, stores[0]].into_iter().for_each(|store| cluster.kill_relay(store));
+        cluster.start_relay(stores[0]);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.read_tag(stores[0], EPOCH).is_complete, expected);
+    }
+    cluster.run_for(REPORT_TIMEOUT);
+    cluster.assert_complete(&stores[..1], EPOCH, &[id]);
 }
