@@ -25,7 +25,9 @@ A replica reports the directory of its first checkpoint while it retains that, s
 
 The new test also showed that such a kill needed `force-recovery` without any edit if the network had other relays: the log was at height 1, and relays at height 0 counted
 as wiped. They now count for a replica of the first set that started with its first-start file and whose relay has no second checkpoint.
-If three replicas' relays had stored the first checkpoint and the other relays had not, it still needs `force-recovery`.
+If three replicas' relays had stored the first checkpoint and the other relays had not, it can still need `force-recovery`:
+`known_issue_first_start_resumes_if_only_the_replicas_have_stored_the_first_checkpoint`. The replicas cannot tell that from their own rollback to height 1 with all other relays wiped.
+On eight real relays, with the three others reset to their first start, it did in all three runs in which the replicas started 4 s earlier. It did not in two runs in which they started no earlier.
 
 **Cost.** A correction after the first cut does not reach the first checkpoint, and needs `roster admit` like any later one.
 

@@ -29,4 +29,17 @@ The home that registered needs no such rule, because identity codes and copies c
 
 **Considered later, and not built.** A forced recovery could skip 16 buckets as a restore does. That needs a new log entry, which stops replicas of earlier builds, and every
 forced recovery would then send members to empty buckets, although only a rollback of all relays loses an answered takeover. Such a rollback needs no `force-recovery` if half of the other
-relays share it, so the case would remain. The second leaf is the only exact fix, and is still untried.
+relays share it, so the case would remain.
+
+**Failed attempt: a marker leaf.** The registry's half was built. A relocation took a leaf whose neighbor was free, and wrote a hash of the commitment and the request's nonce
+into that neighbor. The member's next relocation or its withdrawal emptied both. Six of the 45 registry tests of relocations, restores and formats then failed.
+
+| Failure | What a fix needs |
+|---|---|
+| A stored relocation replays to other leaves, and so to another root (four tests). | A new log entry that turns markers on, and a flag in each member's record and in the snapshot. Replicas of earlier builds stop at it. |
+| A restore takes each marker for a member without a registration, and reports the chain as incomplete (two tests). | Deltas that name their markers, which is a new checkpoint version. |
+
+Each takeover also changes up to four leaves instead of two, so a checkpoint has capacity for as few as half as many. The home's half was not built: it must store its marker, which changes
+its database, and compare it in each epoch. The attempt was dropped, since those three format changes could not be tested in the time left. Nothing showed that it cannot work.
+
+No fix in the home alone was found. After a forced recovery, the root and the bucket can equal those of the lost history, so the home sees no difference.

@@ -93,6 +93,23 @@ async fn rolled_back_replicas_count_no_wiped_or_leaving_relay_and_round_the_half
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the first start needs force-recovery")]
+async fn known_issue_first_start_resumes_if_only_the_replicas_have_stored_the_first_checkpoint() {
+    let cluster = Cluster::start().await;
+    cluster.wait_until("the first checkpoint", || cluster.get_chain().len() == 1).await;
+    sleep(Duration::from_secs(1)).await;
+    restart_cut_off(&cluster, (0..5).map(|index| cluster.copy_disk(index)).collect()).await;
+    for (from, height) in (5..9).flat_map(|from| [(from, 0), (from, 1)]) {
+        (0..5).for_each(|to| send_body(&cluster, from, to, registry_message::Body::ConfirmedHeight(height)));
+    }
+    sleep(SETTLE_TIME).await;
+    let has_resumed = cluster.is_running(0);
+    force_recovery(&cluster, 0).await;
+    cluster.wait_until_running(0..5).await;
+    assert!(has_resumed, "known issue: the first start needs force-recovery");
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a second chain has started")]
 async fn known_issue_replicas_that_are_rolled_back_with_half_of_the_other_relays_start_no_second_chain() {
     let cluster = Cluster::start().await;
