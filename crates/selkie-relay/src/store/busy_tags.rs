@@ -15,7 +15,8 @@ use crate::context::Context;
 use crate::coordinator::TagLimiter;
 use crate::timers::Timer;
 
-const DRAIN_INTERVAL: Duration = Duration::from_millis(100);
+/// At most one message per tag and interval counts as other traffic, which raises the limit.
+const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 /// One notice can be 250 ms late.
 const NOTICE_VALIDITY: Duration = Duration::from_millis(750);
@@ -92,4 +93,38 @@ pub(crate) fn check_spare_rate(context: &Context, roster: &Roster, envelope: &En
         return Err(Rejection::new(RejectionCode::QuotaExceeded, "the channel exceeds its messages per second"));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::ChaCha12Rng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// Returns whether a channel at `channel_rate` becomes busy beside 20 others, which start earlier and send `other_rate` in all.
+    fn is_reported(channel_rate: f64, other_rate: f64) -> bool {
+        let (mut meter, mut rng) = (TagMeter::default(), ChaCha12Rng::seed_from_u64(1));
+        for uptime in (0..60_000).map(Duration::from_millis) {
+            if rng.random_bool(other_rate / 1000.0) {
+                meter.record_message(uptime, Tag::from([rng.random_range(1..=20); Tag::BYTES]));
+            }
+            if uptime.as_secs() >= 20 && rng.random_bool(channel_rate / 1000.0) {
+                meter.record_message(uptime, Tag::from([0; Tag::BYTES]));
+            }
+        }
+        !meter.busy_tags.is_empty()
+    }
+
+    #[test]
+    fn few_active_channels_raise_the_limit_of_a_store() {
+        assert!(!is_reported(600.0, 500.0));
+        assert!(is_reported(850.0, 500.0));
+    }
+
+    #[test]
+    fn channel_does_not_raise_its_own_limit() {
+        assert!(!is_reported(380.0, 0.0));
+        assert!(is_reported(430.0, 0.0));
+    }
 }
