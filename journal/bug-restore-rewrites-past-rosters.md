@@ -60,3 +60,12 @@ A second restore that brings the roster back ends the report, but a store can st
 | The registry adopts the rosters of a chain that returns | Only revoked keys vouch for them. A thief could replace past rosters with its own relays, so it needs a new operator command. |
 | The directory states them | Both chains can certify in the epochs around the restore, and a directory has one roster for each. Nor can it express a relay that left and came back. |
 | The stores serve them | They have indexed those epochs under the other ring, and phones have finished with them. |
+
+## The repair of such an epoch does not end
+
+**Found by** a model-run test on eight real relays. After the restore, up to six stores kept `REPAIR 1`, and no option made `network status --check` pass.
+
+**Cause, by reading.** Stores still serve the invalid messages to their peers, whose merge then fails. The epoch becomes neither complete nor unrecoverable.
+
+**Open.** No fix was tried, for lack of time. The reconciler could mark a group unrecoverable once its roster counts as changed.
+`known_issue_wiped_store_ends_its_repair_of_an_epoch_whose_roster_has_changed` shows it.

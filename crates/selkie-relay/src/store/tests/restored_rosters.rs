@@ -128,3 +128,14 @@ fn store_is_complete_after_a_timeout_if_two_reports_are_missing() {
     cluster.run_for(REPORT_TIMEOUT);
     cluster.assert_complete(&stores[..1], EPOCH, &[id]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the repair of an unreadable epoch never ends")]
+fn known_issue_wiped_store_ends_its_repair_of_an_epoch_whose_roster_has_changed() {
+    let mut cluster = Cluster::start();
+    let new_store = restore_with_new_store(&mut cluster);
+    cluster.replace_disk(new_store, selkie_storage::MemoryDisk::new());
+    cluster.run_for(300 * SECOND);
+    let backlog_epochs = cluster.get_repair_backlog(new_store);
+    assert_eq!(backlog_epochs, 0, "known issue: the repair of an unreadable epoch never ends");
+}
