@@ -15,4 +15,4 @@ number now becomes the length of a sparse file, and only a disk that refuses eve
 messages up to its number are never reported as rejected.
 
 **Tests:** `backup_does_not_send_a_message_that_another_process_rejects_meanwhile`, `message_that_a_backup_can_send_is_not_rejected_at_its_first_refusal`,
-`message_is_not_rejected_after_a_backup_of_a_home_on_a_full_disk`.
+`message_is_not_rejected_after_a_backup_of_a_home_on_a_full_disk`, `backup_fails_only_if_the_home_cannot_mark_a_pending_message`.

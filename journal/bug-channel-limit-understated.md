@@ -16,7 +16,7 @@ Counts that coordinators report to each other cannot be checked, so one liar cou
 
 **Cost.** While a channel is at its limit, each of its seven stores sends two small frames per second to most relays, which thereby learn that tag.
 Relays of 0.2.0 ignore the frame. The stores count against the full limit, so retries can still reach 8/3 of one that disk pressure has lowered.
-Notices for that would show every relay the tags of channels with one message per second.
+Notices for that would show every relay the tags of channels with one message per second. `known_issue_channel_exceeds_a_rate_that_disk_pressure_has_lowered` shows that case.
 
 **Tests.** `channel_keeps_to_its_rate_through_all_validators_of_a_cell` was an expected failure. `busy_channel_gets_its_rate_with_any_number_of_seats` and
 `one_store_cannot_keep_a_channel_from_the_validators_without_a_seat` cover failed seats and a liar.

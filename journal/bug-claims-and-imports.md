@@ -9,8 +9,7 @@ which shows the bug only when it runs as root.
 **A second import of `selkie` hung.** The library has one queue of continuations, and each import had its own table of handles.
 Imports now share the table. The script then passed. Test: `check_second_import` in `exchange.py`.
 
-**A forked worker keeps the claim of an app that has ended.** This is still open, and no fix was tried. A claim is a lock on an
+**A forked worker keeps the claim of an app that has ended.** It was [fixed later](bug-forked-child.md). A claim is a lock on an
 open file description, which a fork shares. The message is delivered once the worker ends. Locks that belong to the process
 would end it, but any close of that file in the process drops those, as an app's copy of its home would. Closing the descriptor
-in a `pthread_atfork` handler has no such flaw. Test: `check_known_issue_forked_child_keeps_claim` in `exchange.py`, which fails once
-the bug is gone.
+in a `pthread_atfork` handler has no such flaw. Test: `check_forked_child_keeps_no_claim` in `exchange.py`.

@@ -13,8 +13,8 @@ damaged or lost epoch until it is complete. Both variants of the script now pass
 **Cost.** One more small file and its fsyncs in the first batch of each epoch, not measured. The repair of a frozen epoch needs room for
 its marker. An epoch whose open logs were damaged on four stores is now reported as lost.
 
-**Still open.** The end marker of a log is not synced, so after a power cut, damage to the last batch looks like a torn write
-(`known_issue_damage_to_the_last_write_before_a_power_cut_is_not_detected`). The first version of the test showed that, and it is fixed
+**Left open, and [fixed later](bug-lost-log-tail.md).** The end marker of a log is not synced, so after a power cut, damage to the last batch looks like a torn write
+(`damage_to_the_last_write_before_a_power_cut_is_detected`). The first version of the test showed that, and it is fixed
 only for a log's first batch. Counting every torn write as a loss would let a plain power cut of four stores report a lost epoch, and
 syncing the marker would double the fsyncs; neither was built. By reading, a log that is cut short during downtime is the same case, and
 a disk that cannot take the marker at the start forgets the damage at the next one.

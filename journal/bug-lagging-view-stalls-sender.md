@@ -14,6 +14,6 @@ so neither one liar nor a minority's proxies can make the phone use a proxy insi
 **Test.** Seed 95 of `zone_cut_seeds_that_once_failed_pass` fails without the fix. The case did not run on real processes.
 
 **Still open.** This is not the cause of `known_issue_message_at_the_start_of_a_zone_cut_takes_over_two_seconds`. In its traced seeds 157 and 411, no view was complete until 1.5 to 2 s after the cut.
-With the present draws those seeds pass by chance, so the test also has 459 and 461.
+With the present draws those seeds pass by chance, so they are in the ordinary test, and the expected failure has 459 and 461.
 `known_issue_reserved_message_in_a_zone_cut_takes_over_two_seconds` shows the same with a reservation's further round trip. The late reserved messages
 [long after a cut's start](bug-failing-seeds.md#with-reservations-and-homes) did not recur in 42 seeds.

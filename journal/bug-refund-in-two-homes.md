@@ -11,9 +11,9 @@ did not know them when it asked. A refund always takes over. Having the registry
 rejected, because a hedged request would then cost a new member a takeover after each leader crash.
 
 **Cost.** After a refund, or a repeated `register` whose first request had been committed, the first message waits 20 to 80 s
-and the quota is 10 for one lease. What is left: a copy of an unfinished registration that registers and takes over while the
-original's own `register` is in flight (`known_issue_copy_takes_over_during_the_registration_of_its_original`). A fix needs the
-registry to store whether a member was ever relocated, and was not tried.
+and the quota is 10 for one lease. One case was left: a copy of an unfinished registration that registers and takes over while the
+original's own `register` is in flight (`copy_that_takes_over_during_the_registration_of_its_original_is_the_only_sender`).
+It was [fixed later](bug-third-import-same-leaf.md).
 
 **Test:** `refund_in_two_homes_leaves_one_sender`, `registration_that_a_copy_has_completed_leaves_one_sender`, and the seeded
 sequences in `selkie-client/tests/membership`.

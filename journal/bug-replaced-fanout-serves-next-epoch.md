@@ -14,7 +14,7 @@ as all proxies do is replaced only while over three reachable relays are unused.
 **Cost.** With that few, the phone keeps such a fanout, and its messages can be minutes late if that is no partition.
 
 **Limits.** A phone that has no unused reachable relay still takes a used one. A smaller roster has none to spare, so it keeps all four replacements.
-The memory ends with the process.
+The memory ends with the process: `known_issue_restarted_phone_gives_a_fanout_a_neighboring_epoch`.
 
 **Tests.** `replaced_fanout_does_not_serve_a_neighboring_epoch` and `fanouts_that_lack_stores_leave_relays_for_the_neighboring_epochs` failed without the fix.
 The case did not run on real processes, which do not log their subscriptions.

@@ -25,7 +25,7 @@ Each variant missed a limit of a fault test, so none was kept. In the last two, 
 and the network's sums of the limits per epoch and per hop halve. The effect on capacity was not measured. A phone is twice as likely to return to a fanout after two epochs.
 
 **Limits.** The division is a preference. It yields if its half has no working relay for the role, and on a retry if it has none in the cell's regions.
-Phones of 0.2.0 draw fanouts from all relays.
+Phones of 0.2.0 draw fanouts from all relays. `known_issue_second_hop_can_be_a_fanout_of_its_message_after_a_failure` shows the first case.
 
 **The proxy** is not covered, because it outlasts the epochs. Preferring one among the epoch's second hops left 7 of about 60 messages with a proxy that was
 a fanout or witness, as before. It also raised the messages that a coordinator gets from their own proxy from 38 to 61 of 320.

@@ -11,3 +11,4 @@ Both tests call new functions, so only the runs on real processes were seen to f
 
 The same test found that `--check` can need more than the documented two minutes: a relay first repairs every epoch since `network create`, or of an outage.
 On a loaded machine, two days took 169 s and a week 9 minutes. The documentation now says so.
+That is open, and no fix was tried: `known_issue_repair_after_a_long_outage_takes_over_two_minutes_on_slow_disks`.

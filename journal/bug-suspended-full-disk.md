@@ -8,9 +8,9 @@ export failed with "disk I/O error". For a suspended client that was a regressio
 **Fix.** `SQLITE_FCNTL_PERSIST_WAL` keeps that file. With a `journal_size_limit` the last close empties the log, which SQLite would
 otherwise apply to a restored database. The script passes on a full tmpfs, including its two commands on the closed home.
 
-**Open.** SQLite truncates the file and extends it again at each first open, so another writer can take the space in between. With a
+**Left open, and [fixed later](bug-home-without-log-index.md).** SQLite truncates the file and extends it again at each first open, so another writer can take the space in between. With a
 program that retried its write in a loop, 20 of 20 commands failed. The error now names the disk, and reads work again once space is
-free: `known_issue_home_is_unreadable_if_its_log_index_cannot_grow_again`. `locking_mode = EXCLUSIVE` needs no such file, but locks other
+free: `home_is_readable_if_its_log_index_cannot_grow_again`. `locking_mode = EXCLUSIVE` needs no such file, but locks other
 processes out, and was not tried.
 
 **Test.** `suspended_home_keeps_the_space_of_its_log_index_and_an_empty_log`. `signal_closes_the_database_and_keeps_its_disposition`

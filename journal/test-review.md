@@ -195,3 +195,28 @@ mark on a full disk, a kill during a binding, a reopened epoch, an undone refund
 
 The changes up to `f5c0354` were read, but not run. The wiped validators must now report the other digest instead of refusing, which is stricter. A partition
 costs exactly four replacements of a fanout instead of none, [by design](bug-fanout-without-stores.md). The rest are as strict.
+
+## Changed from f5c0354 to a50a25b
+
+A model that wrote none of them read them, both as one diff and commit by commit, and ran those that it changed. No fixture or workload changed, and no test became ignored.
+
+| Change | Verdict |
+|---|---|
+| Zone-cut seeds 459 and 461 joined an expected failure whose four seeds now pass | **Weaker,** because those four could fail again unnoticed. **They must now pass,** and at most two messages of the new ones may be late. Before the division of second hops, 157, 411 and 459 failed, and now 459 and 461 do. The rate over many seeds was not compared. |
+| `backup_fails_only_if_the_home_cannot_mark_a_pending_message` was deleted | Its disk no longer fails a backup, but one that also refuses the marker file must. **Restored** with that disk. |
+| `reservation_that_wiped_validators_forget_has_no_quorum` replaced an expected failure | As strict. The old test demanded a digest that no reachable validator has. The new one keeps the schedule, requires five valid grants, and allows no quorum unless the second reservation finds the first. |
+| `vacuum_opens_no_temporary_file_outside_the_home` allows a file in the home | [By design](bug-erasure-writes-outside-home.md). It still fails for the bug's file, and for any large one of a database in memory. |
+| `new_client_wakes_an_idle_owner_*` tries 20 openings instead of one | **Weaker:** it shows that the owner is woken, but no longer that the first opening succeeds. That has a timeout of 1 s on the wall clock, so the old form could fail on a busy machine. It was not restored. |
+| `epoch_is_lost_while_a_restore_has_changed_its_roster` lost its read after a second restore | That assertion is now an expected failure with a README line. Both were written with the fix. |
+| The model registry's certificates have handovers; `make_leased_snapshot` sets `replica_set_version` | As strict. Both follow the real registry, and change nothing before a restore or replacement. |
+| The bottlenecks' delay and jitter; the trace of phones' frames; the hook that answers concurrently | As strict. The defaults and the existing draws are the same. |
+| The tests of a blocked restore expect the blocker's name; the pause of stores has a third case; a restart must also delete the backlog | Stricter. |
+| Overwrites, refunds, kills during a binding, an unreachable issuer, second hops, a successor's disk, a channel's rate, an edited network file | Expected failures that became ordinary tests, with the same steps, seeds and limits. |
+| The test of an unreachable issuer shares its setup | As strict. |
+| `878bb07`, `dcdb328` and `953d08e` | They add tests, and change no assertion. |
+
+**Added.** Six open cases had no expected failure, and five of them no README line: a liar's records in a share repair, a channel's lowered rate and where that starts, the repair after a long outage,
+a restarted phone's fanout, and a second hop after a failure.
+
+**Adapted scripts** kept their assertions. Kotlin's counts a message in the handler that `receive` now takes. That of a restore without network time passes `--allow-unconfirmed-chain`,
+as the documented steps do while no relay runs.

@@ -73,10 +73,10 @@ fn cut_off_zone_delivers_for_ten_minutes_and_the_heal_completes_its_messages() {
 }
 
 /// In 75, 95 and 101 a message of the cut's first 2 s needs a new proxy or id. In 99 a fanout fails just before the heal.
-/// In 151 the sender's dials across the cut fill its list of proxies.
+/// In 151 the sender's dials across the cut fill its list of proxies. The rest once showed the known issue below.
 #[test]
 fn zone_cut_seeds_that_once_failed_pass() {
-    [75, 95, 99, 101, 151].into_par_iter().for_each(|seed| {
+    [75, 95, 99, 101, 151, 157, 209, 409, 411].into_par_iter().for_each(|seed| {
         assert_eq!(run_scenario(&Scenario::generate_zone_cut(seed), false).violations, [""; 0], "seed {seed}");
     });
 }
@@ -86,9 +86,9 @@ fn zone_cut_seeds_that_once_failed_pass() {
 #[should_panic(expected = "known issue: a message")]
 fn known_issue_message_at_the_start_of_a_zone_cut_takes_over_two_seconds() {
     let list_violations = |seed| run_scenario(&Scenario::generate_zone_cut(seed), false).violations;
-    let violations: Vec<_> = [157, 209, 409, 411, 459, 461].into_par_iter().flat_map(list_violations).collect();
+    let violations: Vec<_> = [459, 461].into_par_iter().flat_map(list_violations).collect();
     assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
-    assert!(violations.len() <= 4, "more late messages than seeds: {violations:?}");
+    assert!(violations.len() <= 2, "more late messages than seeds: {violations:?}");
     assert!(violations.is_empty(), "known issue: a message waits until the views show the cut: {violations:?}");
 }
 

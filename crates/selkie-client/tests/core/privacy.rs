@@ -182,6 +182,26 @@ fn replaced_fanout_does_not_serve_a_neighboring_epoch() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a restarted phone")]
+fn known_issue_restarted_phone_gives_a_fanout_a_neighboring_epoch() {
+    let count_reuses = |seed, is_restarted| {
+        let mut world = World::connect(16, seed);
+        world.use_coarse_timers();
+        for _ in 0..4 {
+            world.run_for(EPOCH_DURATION);
+            if is_restarted {
+                world.restart_phone();
+            }
+        }
+        count_reused_relays(&world)
+    };
+    for seed in 0..4 {
+        assert_eq!(count_reuses(seed, false), 0, "seed {seed}");
+        assert_eq!(count_reuses(seed, true), 0, "known issue: a restarted phone returns to a fanout with seed {seed}");
+    }
+}
+
+#[test]
 fn fanouts_that_lack_stores_leave_relays_for_the_neighboring_epochs() {
     for seed in 0..4 {
         let mut world = World::connect(24, seed);
@@ -355,6 +375,26 @@ fn second_hop_is_no_fanout_of_its_message() {
                 subscribes.all(|seen| seen.target != *sender),
                 "a second hop also delivers the message with seed {seed}"
             );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a second hop")]
+fn known_issue_second_hop_can_be_a_fanout_of_its_message_after_a_failure() {
+    for seed in 0..40 {
+        let mut world = World::connect(20, seed);
+        // These are one half of the division: the second hops or the fanouts.
+        let relays = world.relays.test.roster().relays();
+        let sorted = BTreeSet::from_iter(relays.iter().map(|relay| (relay.region.clone(), relay.id)));
+        sorted.into_iter().step_by(2).for_each(|(_, relay_id)| world.kill_relay(relay_id));
+        world.restart_phone();
+        world.send_many(10);
+        world.run_for(Duration::from_secs(5));
+        for Seen { proxy, sender, content: (envelope, _), .. } in &world.relays.publishes {
+            let mut subscribes = world.relays.subscribes.iter().filter(|seen| seen.content.epoch == envelope.epoch().0);
+            let is_separate = sender == proxy || subscribes.all(|seen| seen.target != *sender);
+            assert!(is_separate, "known issue: a second hop also delivers the message with seed {seed}");
         }
     }
 }

@@ -280,3 +280,21 @@ fn message_that_a_backup_can_send_is_not_rejected_at_its_first_refusal() {
 fn message_is_not_rejected_after_a_backup_of_a_home_on_a_full_disk() {
     assert_eq!(refuse_after_backup(true), SendState::Pending);
 }
+
+#[test]
+fn backup_fails_only_if_the_home_cannot_mark_a_pending_message() {
+    for has_pending_message in [false, true] {
+        let (mut world, backup) = (World::connect(9, 4), tempfile::tempdir().unwrap());
+        let backup_path = backup.path().join("client.sqlite");
+        if has_pending_message {
+            world.send("pending");
+        }
+        world.execute_sql("CREATE TRIGGER fail_write BEFORE INSERT ON cache BEGIN SELECT RAISE(ABORT, 'full'); END");
+        // The link's target cannot be created, so the marker file fails too.
+        let marker_path = world.home.path().join("client.sqlite.stamp.sequence-v1");
+        _ = std::fs::remove_file(&marker_path);
+        std::os::unix::fs::symlink("missing/marker", marker_path).unwrap();
+        world.use_second_client(|client| assert_eq!(client.write_backup(&backup_path).is_err(), has_pending_message));
+        assert_eq!(backup_path.exists(), !has_pending_message);
+    }
+}

@@ -82,7 +82,7 @@ pub struct World {
     pub last_publish_id: u64,
     pub clock_skew_ms: i64,
     environment: Environment,
-    home: TempDir,
+    pub home: TempDir,
     tasks: BTreeMap<(Timestamp, u64), Task>,
     task_count: u64,
     last_wake_time: Timestamp,

@@ -388,3 +388,20 @@ fn repair_resumes_as_soon_as_its_sources_store_again() {
     cluster.run_for(10 * SECOND);
     cluster.assert_complete(&stores[6..], EPOCH, &[id]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the repair takes over two minutes")]
+fn known_issue_repair_after_a_long_outage_takes_over_two_minutes_on_slow_disks() {
+    for outage_s in [600, 12 * 3600] {
+        let mut cluster = Cluster::start();
+        let relays = cluster.list_relays();
+        relays.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+        cluster.run_for(outage_s * SECOND);
+        cluster.task_durations.insert(crate::Lane::Archive, SECOND / 10);
+        relays.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+        cluster.run_for(120 * SECOND);
+        let backlog = cluster.get_repair_backlog(relays[0]);
+        assert!(backlog == 0 || outage_s > 600, "backlog = {backlog} after a short outage");
+        assert_eq!(backlog, 0, "known issue: the repair takes over two minutes");
+    }
+}

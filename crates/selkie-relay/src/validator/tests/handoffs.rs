@@ -579,8 +579,8 @@ fn share_outlasts_wipes_of_its_last_two_voters() {
     assert!(has_evidence_after_heal(&mut cluster));
 }
 
-#[test]
-fn share_repair_takes_every_record_of_a_busy_epoch_from_the_last_voter() {
+/// Gives the last voter `record_count` records that no other validator has, and returns a wiped one after its repair.
+fn repair_from_last_voter(record_count: usize, disk_budget_bytes: Option<u64>) -> (Cluster, RelayId) {
     let (mut cluster, voters) = create_cluster_with_absent_holder();
     let [wiped, source, ..] = voters[..] else { unreachable!() };
     voters[1..].iter().for_each(|&voter| cluster.kill_relay(voter));
@@ -593,15 +593,36 @@ fn share_repair_takes_every_record_of_a_busy_epoch_from_the_last_voter() {
     let roster = cluster.network.roster();
     let is_shared =
         |record: &Record| [wiped, source].iter().all(|&id| roster.get_validators(&record.nullifier).contains(id));
-    let records = Vec::from_iter((0..400_000).map(make_record).filter(is_shared).take(40_000));
-    assert_eq!(records.len(), 40_000);
+    let records = Vec::from_iter((0..400_000).map(make_record).filter(is_shared).take(record_count));
+    assert_eq!(records.len(), record_count);
     RecordLog::ALL.append(&storage, EPOCH, EPOCH.start_time(), &records).unwrap();
     drop(storage);
     cluster.start_relay(source);
+    cluster.disk_budget_bytes = disk_budget_bytes.unwrap_or(cluster.disk_budget_bytes);
     cluster.replace_disk(wiped, selkie_storage::MemoryDisk::new());
     cluster.run_for(Duration::from_secs(120));
+    (cluster, wiped)
+}
+
+#[test]
+fn share_repair_takes_every_record_of_a_busy_epoch_from_the_last_voter() {
+    let (mut cluster, wiped) = repair_from_last_voter(40_000, None);
     cluster.kill_relay(wiped);
-    assert_eq!(RecordLog::ALL.read_records(&cluster.open_storage(wiped), EPOCH).unwrap().len(), records.len() + 1);
+    assert_eq!(RecordLog::ALL.read_records(&cluster.open_storage(wiped), EPOCH).unwrap().len(), 40_001);
+}
+
+#[test]
+#[should_panic(expected = "known issue: one peer's records fill the disk")]
+fn known_issue_liar_fills_the_disk_of_a_wiped_validator_in_a_cell_without_a_quorum() {
+    let measure_disk = |record_count, budget_bytes| -> u64 {
+        let (cluster, wiped) = repair_from_last_voter(record_count, budget_bytes);
+        cluster.disks[&wiped].list_files().unwrap().iter().map(|(_, length)| length).sum()
+    };
+    // The budget just fits the made-up records. Without them the disk holds under 250 KB.
+    let budget_bytes = measure_disk(20_000, None).max(1_000_000) / 32 * 33;
+    let used_bytes = measure_disk(20_000, Some(budget_bytes));
+    // From this size on, a store refuses all messages.
+    assert!(used_bytes < budget_bytes / 16 * 15, "known issue: one peer's records fill the disk: {used_bytes} bytes");
 }
 
 #[test]

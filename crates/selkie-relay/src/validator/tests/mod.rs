@@ -340,6 +340,25 @@ fn busy_channel_gets_its_rate_with_any_number_of_seats() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the channel exceeds its lowered rate")]
+fn known_issue_channel_exceeds_a_rate_that_disk_pressure_has_lowered() {
+    let [seat_rate, cell_rate] = [3, 8].map(|validator_count| {
+        let mut cluster = start_single_cell();
+        // This pressure lowers the limit to 101 messages per second.
+        cluster.filter = Box::new(|_, _, body| {
+            if let Body::Ping(heartbeat) | Body::Pong(heartbeat) = body {
+                heartbeat.disk_pressure = 655_000;
+            }
+            true
+        });
+        cluster.run_for(Duration::from_secs(3));
+        measure_channel_rate(&mut cluster, 0..validator_count, 160, |_| {})
+    });
+    assert!((75..125).contains(&seat_rate) && cell_rate < 310, "seat_rate = {seat_rate}, cell_rate = {cell_rate}");
+    assert!(cell_rate < 125, "known issue: the channel exceeds its lowered rate with {cell_rate} messages per second");
+}
+
+#[test]
 fn one_store_cannot_keep_a_channel_from_the_validators_without_a_seat() {
     for (liar_count, expected_rate) in [(1, 390), (2, 0)] {
         let send_notices = |cluster: &mut Cluster| {
