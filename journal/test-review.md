@@ -196,7 +196,7 @@ mark on a full disk, a kill during a binding, a reopened epoch, an undone refund
 The changes up to `f5c0354` were read, but not run. The wiped validators must now report the other digest instead of refusing, which is stricter. A partition
 costs exactly four replacements of a fanout instead of none, [by design](bug-fanout-without-stores.md). The rest are as strict.
 
-## Changed from f5c0354 to a50a25b
+## Changed from f5c0354 to 32163cc
 
 A model that wrote none of them read them, both as one diff and commit by commit, and ran those that it changed. No fixture or workload changed, and no test became ignored.
 
@@ -213,6 +213,7 @@ A model that wrote none of them read them, both as one diff and commit by commit
 | The tests of a blocked restore expect the blocker's name; the pause of stores has a third case; a restart must also delete the backlog | Stricter. |
 | Overwrites, refunds, kills during a binding, an unreachable issuer, second hops, a successor's disk, a channel's rate, an edited network file | Expected failures that became ordinary tests, with the same steps, seeds and limits. |
 | The test of an unreachable issuer shares its setup | As strict. |
+| The expected failure of a store without a message became an ordinary test | Stricter: it adds a restart. The remaining case, with fewer than two reachable holders, has a README line but no expected failure. |
 | `878bb07`, `dcdb328` and `953d08e` | They add tests, and change no assertion. |
 
 **Added.** Six open cases had no expected failure, and five of them no README line: a liar's records in a share repair, a channel's lowered rate and where that starts, the repair after a long outage,
