@@ -196,7 +196,7 @@ mark on a full disk, a kill during a binding, a reopened epoch, an undone refund
 The changes up to `f5c0354` were read, but not run. The wiped validators must now report the other digest instead of refusing, which is stricter. A partition
 costs exactly four replacements of a fanout instead of none, [by design](bug-fanout-without-stores.md). The rest are as strict.
 
-## Changed from f5c0354 to 32163cc
+## Changed from f5c0354 to 4947b72
 
 A model that wrote none of them read them, both as one diff and commit by commit, and ran those that it changed. No fixture or workload changed, and no test became ignored.
 
