@@ -94,6 +94,7 @@ impl Mailbox {
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.complete_epochs.insert(epoch.0..epoch.next().0);
         channel.lost_epochs.remove(epoch.0..epoch.next().0);
+        channel.reopened_epochs.remove(epoch.0..epoch.next().0);
         self.unsaved_cursors.insert(channel_id);
         self.record_verified_time(epoch.freeze_time());
         if self.known_ids.extract_if(select_ids(epoch, channel_id), |_| true).count() > 0 {
@@ -120,6 +121,10 @@ impl Mailbox {
             let epochs = range.first_epoch.max(readable_epochs.start.0)..range.end_epoch.min(readable_epochs.end.0);
             for epochs in self.rollback_counts.raise_counts(create_range(epochs, range.relay_count)) {
                 for channel in self.channels.values_mut().filter(|channel| channel.complete_epochs.overlaps(&epochs)) {
+                    let finished_epochs = channel.complete_epochs.overlapping(&epochs);
+                    let overlaps =
+                        finished_epochs.map(|other| other.start.max(epochs.start)..other.end.min(epochs.end));
+                    channel.reopened_epochs.extend(overlaps);
                     channel.complete_epochs.remove(epochs.clone());
                     self.unsaved_cursors.insert(channel.id);
                     self.has_unconfirmed_epochs = true;

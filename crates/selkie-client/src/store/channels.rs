@@ -22,7 +22,9 @@ pub const MAX_CHANNELS: usize = 4096;
 pub const MAX_CHANNEL_NAME_BYTES: usize = 256;
 /// The lowest number that an import appends to an ambiguous name.
 const FIRST_SUFFIX: u32 = 2;
-const SELECT_CHANNELS: &str = "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch, lost_epochs FROM channels";
+const SELECT_CHANNELS: &str =
+    "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch, lost_epochs,
+    ifnull((SELECT content FROM cache WHERE cache.name = 'reopened_epochs_v1:' || id), x'') FROM channels";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChannelId(pub i64);
@@ -36,6 +38,8 @@ pub(crate) struct Channel {
     pub complete_epochs: RangeSet<u64>,
     /// The incomplete epochs that two stores have reported as unrecoverable.
     pub lost_epochs: RangeSet<u64>,
+    /// The epochs that were complete, and that the phone has to read again because of a rollback.
+    pub reopened_epochs: RangeSet<u64>,
     /// See [`InviteDate::invite_epoch`].
     pub invite_epoch: Epoch,
     /// The user was told of the expired epochs before this one.
@@ -76,8 +80,23 @@ impl Channel {
 
     /// Returns the parts of `epochs` that the phone still has to read.
     pub fn list_gaps(&self, epochs: Range<Epoch>) -> Vec<Range<u64>> {
+        self.list_gaps_of(&self.complete_epochs, epochs)
+    }
+
+    /// Returns the parts of `epochs` that the phone has never finished, or has since found lost.
+    pub fn list_unread_gaps(&self, epochs: Range<Epoch>) -> Vec<Range<u64>> {
+        self.list_gaps_of(&self.collect_finished_epochs(), epochs)
+    }
+
+    fn list_gaps_of(&self, covered_epochs: &RangeSet<u64>, epochs: Range<Epoch>) -> Vec<Range<u64>> {
         let range = epochs.start.max(self.first_epoch).0..epochs.end.0;
-        if range.is_empty() { Vec::new() } else { self.complete_epochs.gaps(&range).collect() }
+        if range.is_empty() { Vec::new() } else { covered_epochs.gaps(&range).collect() }
+    }
+
+    /// Returns the complete epochs, and the reopened ones that are not known to be lost.
+    fn collect_finished_epochs(&self) -> RangeSet<u64> {
+        let reopened_epochs = self.reopened_epochs.iter().flat_map(|epochs| self.lost_epochs.gaps(epochs));
+        self.complete_epochs.iter().cloned().chain(reopened_epochs).collect()
     }
 }
 
@@ -129,6 +148,7 @@ impl Store {
             for table in ["inbox", "pruned_digests", "known_ids"] {
                 self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [channel.id.0])?;
             }
+            self.save_reopened_epochs(channel.id, &RangeSet::new())?;
             self.execute("DELETE FROM channels WHERE id = ?", [channel.id.0])?;
             // The value differs for each removal, so that an erasure that began earlier does not clear it.
             self.execute("UPDATE device SET needs_vacuum = random() | 1", []).map(drop)
@@ -172,7 +192,16 @@ impl Store {
         let [complete, lost] = [&channel.complete_epochs, &channel.lost_epochs].map(encode_epochs);
         let sql = "UPDATE channels SET complete_epochs = ?, lost_epochs = ? WHERE id = ?";
         self.execute(sql, (complete, lost, channel.id.0))?;
-        Ok(())
+        self.save_reopened_epochs(channel.id, &channel.reopened_epochs)
+    }
+
+    fn save_reopened_epochs(&self, channel_id: ChannelId, epochs: &RangeSet<u64>) -> Result<()> {
+        let name = format!("reopened_epochs_v1:{}", channel_id.0);
+        if epochs.is_empty() {
+            return self.execute("DELETE FROM cache WHERE name = ?", [name]).map(drop);
+        }
+        let sql = "REPLACE INTO cache SELECT ?, ? FROM channels WHERE id = ?";
+        self.execute(sql, (name, encode_epochs(epochs), channel_id.0)).map(drop)
     }
 
     /// Returns the rollbacks that the cursors account for. The epochs that an earlier release has completed are final,
@@ -196,17 +225,18 @@ impl Store {
     }
 
     pub(crate) fn export_channels(&self) -> Result<Vec<ExportedChannel>> {
-        let export_channel = |mut channel: Channel| {
+        let export_channel = |channel: Channel| {
+            let mut read_epochs = channel.collect_finished_epochs();
             let sql = "SELECT DISTINCT epoch FROM inbox WHERE channel_id = ? AND NOT is_read";
             for epoch in self.query_rows(sql, [channel.id.0], |row| row.get::<_, u64>(0))? {
-                channel.complete_epochs.remove(epoch..epoch + 1);
+                read_epochs.remove(epoch..epoch + 1);
             }
             Ok(ExportedChannel {
                 name: channel.name,
                 secret: channel.invite.expose_secret().to_vec(),
                 first_epoch: channel.first_epoch.0,
                 invite_epoch: Some(channel.invite_epoch.0),
-                read_epochs: encode_epochs(&channel.complete_epochs),
+                read_epochs: encode_epochs(&read_epochs),
             })
         };
         self.load_channels()?.into_iter().map(export_channel).collect()
@@ -341,6 +371,7 @@ fn read_channel(row: &Row) -> rusqlite::Result<Channel> {
         first_epoch,
         complete_epochs: decode_epochs(row.get_ref(4)?.as_blob()?),
         lost_epochs: decode_epochs(row.get_ref(7)?.as_blob()?),
+        reopened_epochs: decode_epochs(row.get_ref(8)?.as_blob()?),
         invite_epoch,
         dismissed_end_epoch: Epoch(row.get(6)?),
     })

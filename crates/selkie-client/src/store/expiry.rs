@@ -113,7 +113,7 @@ impl Store {
     ) -> Vec<ExpiredPeriod> {
         let periods = channels.iter().flat_map(|channel| {
             let start_epoch = get_min_epoch(channel).max(get_first_reported_epoch(network, channel));
-            (channel.list_gaps(start_epoch..end_epoch).into_iter())
+            (channel.list_unread_gaps(start_epoch..end_epoch).into_iter())
                 .map(|gap| ExpiredPeriod { channel: channel.name.clone(), epochs: Epoch(gap.start)..Epoch(gap.end) })
         });
         periods.collect()

@@ -239,12 +239,16 @@ fn create_caught_up_world(seed: u64) -> (World, Epoch) {
 }
 
 /// Has `proxies`, or else all, report that `relay_count` relays have rolled `epoch` back, and alert the phone.
-fn report_rollbacks(world: &mut World, proxies: Option<&[RelayId]>, epoch: Epoch, relay_count: u32) {
+fn announce_rollbacks(world: &mut World, proxies: Option<&[RelayId]>, epoch: Epoch, relay_count: u32) {
     let range = wire::RollbackRange { first_epoch: epoch.0, end_epoch: epoch.next().0, relay_count };
     let reporters = world.relays.test.list_relay_ids().filter(|id| proxies.is_none_or(|ids| ids.contains(id)));
     world.relays.rollback_ranges.extend(reporters.map(|proxy| (proxy, range)));
     let alert = wire::ProxyFrame { request_id: 0, body: Some(wire::proxy_frame::Body::Alert(wire::Alert {})) };
     world.relays.output.extend(world.relays.proxies.keys().map(|&connection_id| (connection_id, Some(alert.clone()))));
+}
+
+fn report_rollbacks(world: &mut World, proxies: Option<&[RelayId]>, epoch: Epoch, relay_count: u32) {
+    announce_rollbacks(world, proxies, epoch, relay_count);
     world.run_for(35 * SECOND);
 }
 
@@ -311,6 +315,39 @@ fn epoch_is_read_again_only_if_two_proxies_count_more_rollbacks() {
     assert!(!is_read_again(&mut world, None, 3));
     assert!(!is_read_again(&mut world, None, 4));
     assert!(world.take_texts().is_empty());
+}
+
+/// Returns a suspended phone that has reopened its finished epoch, and could not read it again.
+fn create_reopened_world() -> World {
+    let (mut world, epoch) = create_caught_up_world(5);
+    let read_count = count_reads(&world, epoch);
+    announce_rollbacks(&mut world, None, epoch, 2);
+    world.run_for(2 * SECOND);
+    world.core.suspend(world.time);
+    assert_eq!(count_reads(&world, epoch), read_count);
+    world
+}
+
+#[test]
+fn export_of_a_reopened_epoch_repeats_no_message() {
+    let mut world = create_reopened_world();
+    let mut imported_home = world.import_into_new_home();
+    world.swap_home(&mut imported_home);
+    assert_eq!(wait_until_caught_up(&mut world, 20 * SECOND), CatchUpResult::Confirmed);
+    assert!(world.take_texts().is_empty());
+}
+
+#[test]
+fn reopened_epoch_does_not_count_as_expired_unread() {
+    let count_expired = |mut world: World| {
+        world.core.suspend(world.time);
+        let time = world.time + 2 * world.relays.test.network.parameters().retention();
+        world.execute_sql(&format!("UPDATE device SET verified_time_ms = {}", time.0));
+        world.core.get_status(world.time).unwrap().expired_epoch_count
+    };
+    let mut control = create_caught_up_world(5).0;
+    control.run_for(2 * SECOND);
+    assert_eq!(count_expired(create_reopened_world()), count_expired(control));
 }
 
 #[test]
