@@ -295,11 +295,12 @@ async fn call_hook(client: &reqwest::Client, url: &Url, credential: &str) -> Res
         }
     }
     let body = String::from_utf8_lossy(&body);
-    let canonical = parse_canonical_credential(&body);
+    // Bytes that are not UTF-8 all become one character, which would make distinct credentials equal.
+    let canonical = parse_canonical_credential(&body).filter(|text| !text.contains(char::REPLACEMENT_CHARACTER));
     if canonical.is_none() && body.to_ascii_lowercase().contains("credential") {
         tracing::warn!(
-            "the hook's response is no JSON object with a string or number as \"credential\", so only the submitted \
-             spelling is spent"
+            "the hook's response is no JSON object with a UTF-8 string or a number as \"credential\", so only the \
+             submitted spelling is spent"
         );
     }
     Ok(canonical)

@@ -238,6 +238,21 @@ async fn only_a_string_or_number_in_an_object_is_a_canonical_credential() {
     }
 }
 
+#[tokio::test]
+async fn credentials_that_a_hook_returns_in_latin_1_do_not_collide() {
+    let encode_body = async |body: String| Vec::from_iter(body.chars().map(|character| character as u8));
+    let (listener, url) = bind_loopback().await;
+    tokio::spawn(axum::serve(listener, Router::new().route("/", axum::routing::post(encode_body))).into_future());
+    let client = start_issuer(Policy::Hook { url: url.parse().unwrap() }, &Arc::default()).await;
+    for (index, credential, status) in [(1, "Müller", 200), (2, "Möller", 200), (3, "Müller", 409)] {
+        assert_eq!(
+            get_status(client.request_voucher(&make_key(index), Some(credential)).await),
+            status,
+            "{credential}"
+        );
+    }
+}
+
 #[test]
 fn private_key_is_used_only_for_a_signature_that_the_caller_gets() {
     let disk = Arc::new(MemoryDisk::new());
