@@ -37,7 +37,7 @@ use crate::raft::{LogId, Membership, Vote, select_higher_vote};
 
 /// After this long, peers that are themselves recovering count if their disks are not empty.
 const FALLBACK_DELAY: Duration = Duration::from_secs(3);
-/// How often a replica that runs Raft before the first election compares its network file again.
+/// How often a replica that runs Raft before the first checkpoint compares its network file again.
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that a replica whose log is longer than all others' gets to win an election. Its claim may be a lie.
@@ -288,26 +288,27 @@ impl Node {
     fn can_start_from_file(&self, round: &Round) -> bool {
         let own_report = self.make_report();
         let has_same_file = |report: &Report| report.genesis_hash == own_report.genesis_hash;
-        let runs_on_other_file = |report: &Report| report.is_running && !has_state(report) && !has_same_file(report);
+        // A snapshot follows the first applied cut, which fixes a replica's directory.
+        let runs_on_other_file =
+            |report: &Report| report.is_running && report.snapshots.is_empty() && !has_same_file(report);
         let has_majority =
             self.is_majority(|id| id == round.own_id || round.reports.get(&id).is_some_and(has_same_file));
-        match has_state(&own_report) {
-            true => has_majority || round.reports.values().all(has_same_file) || self.recovery.is_forced(),
-            false => has_majority && !round.reports.values().any(runs_on_other_file),
-        }
+        has_majority && !round.reports.values().any(runs_on_other_file)
+            || has_state(&own_report) && (round.reports.values().all(has_same_file) || self.recovery.is_forced())
     }
 
-    /// Returns once a majority has restarted with other network files while this replica runs Raft without any state.
+    /// Returns once a majority has restarted with other network files while this replica runs Raft at height 0.
     pub async fn wait_for_file_mismatch(&self) {
-        while !has_state(&self.make_report()) {
+        let has_applied_cut = || self.read_registry(|registry| registry.get_height() > 0);
+        while !has_applied_cut() {
             sleep(FILE_CHECK_INTERVAL).await;
             let own_report = self.make_report();
-            if !own_report.is_running || has_state(&own_report) {
+            if !own_report.is_running || has_applied_cut() {
                 continue;
             }
             let reports = self.collect_reports(REPORT_TIMEOUT).await;
             let has_other_file = |id| reports.get(&id).is_some_and(|it| it.genesis_hash != own_report.genesis_hash);
-            if self.is_majority(has_other_file) && !has_state(&self.make_report()) {
+            if self.is_majority(has_other_file) && !has_applied_cut() {
                 return;
             }
         }
