@@ -18,6 +18,16 @@ state runs Raft on another file. Such a replica compares the files every 5 s, an
 elected nobody: the three adopted the votes of the two, and Raft initializes no log that has a vote. Those votes are now dropped.
 The first start can take 5 s longer. `running_replicas_follow_a_majority_that_restarts_with_a_corrected_file` covers it.
 
+**A partial restart after the first election.** Another model-run test killed three replicas between the leader's blank entry and the first cut, and restarted them
+with a corrected file. The blank entry counted as state, so the three did not wait, and the two that kept running applied their cut to the first file.
+A majority now waits for every replica that runs on another file without a snapshot, and such a replica compares the files until it has applied a cut.
+That covers a leader with an uncommitted cut, changes no format, and delays such a restart by about 5 s.
+`replicas_have_one_first_checkpoint_if_two_keep_running_during_the_edit` fails without the fix.
+
+**Still open.** A running replica that the three cannot reach when they start is not waited for. It forks if their entries reach it before its next comparison:
+`known_issue_replica_that_runs_cut_off_during_the_edit_has_the_same_first_checkpoint`. The exact fix is the directory's hash in the first cut's entry.
+That changes the log's format, and was not tried for lack of time.
+
 **Replicas that have forked already** need the operator, who deletes their `registry-*` files. Both cases were forked under 0.2.0, upgraded and repaired on
 real processes. With files split 3:2, the member and the message from before the upgrade were kept. With 2:2:1, no checkpoint had been signed, so there was nothing to lose.
 `replica_with_another_first_checkpoint_rejoins_without_its_registry_files` covers the first case.

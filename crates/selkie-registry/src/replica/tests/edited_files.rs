@@ -66,13 +66,17 @@ fn get_first_cut_hash(cluster: &Cluster, index: usize) -> Option<Hash> {
 
 #[tokio::test(start_paused = true)]
 async fn replicas_have_one_first_checkpoint_if_two_keep_running_during_the_edit() {
-    for (is_leader_restarted, delay_count) in [false, true].into_iter().flat_map(|it| (0..6).map(move |n| (it, n))) {
+    let mut has_covered_uncommitted_cut = false;
+    for (is_leader_restarted, delay_count) in [false, true].into_iter().flat_map(|it| (0..9).map(move |n| (it, n))) {
         let cluster = Cluster::new(None);
         start_relays(&cluster, &cluster.network, 0..9);
         let (leader, followers) = cluster.find_leader().await;
         sleep(LINK_DELAY * delay_count + LINK_DELAY / 2).await;
         let third_index = if is_leader_restarted { leader } else { followers[2] };
         restart_with_corrected_file(&cluster, &[followers[0], followers[1], third_index], None).await;
+        has_covered_uncommitted_cut |= !is_leader_restarted
+            && cluster.get_node(leader).log.read_log().count_cuts_after(None) > 0
+            && get_first_cut_hash(&cluster, leader).is_none();
         cluster.register_member(&TestMember::new(1)).await;
         sleep(Duration::from_secs(15)).await;
         assert_eq!(
@@ -83,6 +87,7 @@ async fn replicas_have_one_first_checkpoint_if_two_keep_running_during_the_edit(
         cluster.expect_member_count(0..5, 1).await;
         (0..9).for_each(|index| cluster.kill_relay(index));
     }
+    assert!(has_covered_uncommitted_cut);
 }
 
 #[tokio::test(start_paused = true)]
