@@ -25,7 +25,8 @@ That reports no period for a maker who was merely offline. `message_from_before_
 
 A model-run test of that change found that it skipped the invite of a home that had never been online, which has no `first_epoch`. Such a date falls back to the message's epoch.
 Falling back to 0 would report the network's whole past as expired for a new channel whose maker was two minutes fast.
-`message_from_before_the_date_of_an_unverified_invite_dates_the_channel` fails without this.
+`message_from_before_the_date_of_an_unverified_invite_dates_the_channel` fails without this. A further test showed the price: if that message is recent, the report still
+starts too late (`known_issue_recent_message_leaves_the_start_of_an_unverified_invite_hidden`).
 
 **Why the rest stays open.** If every message from before the date has expired, the joiner has only the invite, its own clock and the signed time. These are the same, byte for byte,
 for a maker whose clock was fast by a week and for one who was offline for a week, and the stores keep nothing of an expired epoch. Any rule that passes

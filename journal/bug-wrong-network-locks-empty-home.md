@@ -37,3 +37,10 @@ issuer's address counts as the issuer, and an error that does not say that the c
 | An issuer that was down behind its proxy bound the home | Status 502 counted as an answer | Statuses 502 to 504 count as unreachable |
 
 **Tests:** `retries_of_a_registration_use_one_request_of_a_rate_limit_each`, `home_takes_another_network_after_its_issuer_was_down_behind_a_proxy`.
+
+**A rate limit that answers 403.** Another model-run test found that the refusal released the credential, so every call repeated the check and failed. The home now records
+that it has reached the issuer, and checks only once. `registration_that_a_rate_limit_has_forbidden_is_repeated_without_a_check` fails without that.
+
+**Open.** Behind a limit without a burst, the first call can still fail: `known_issue_first_registration_uses_two_requests_of_a_rate_limit`. Undoing the check would bring back
+a lock that no repetition mends. A proxy that reports an outage by closing, by silence or with another status still binds the home:
+`known_issue_home_keeps_a_network_whose_proxy_reports_an_outage_with_another_status`. Counting those as unreachable was not tried, because a proxy that drops only the invalid check would then block every registration.

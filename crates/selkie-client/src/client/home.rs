@@ -252,8 +252,8 @@ mod tests {
         std::fs::write(path, Network::new(file).unwrap().to_toml()).unwrap();
     }
 
-    /// Registers through a reverse proxy that answers with `statuses`. Returns whether each request had the credential, and
-    /// whether the home then refuses another network.
+    /// Registers through a reverse proxy that answers with `statuses`, and calls again after a 403. Returns whether each
+    /// request had the credential, and whether the home then refuses another network.
     async fn register_through_proxy(statuses: &[u16]) -> (Vec<bool>, bool) {
         use tokio::io::{AsyncReadExt, AsyncWriteExt};
         let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
@@ -273,8 +273,14 @@ mod tests {
                 stream.write_all(response.as_bytes()).await.unwrap();
             }
         };
+        let register_while_forbidden = async {
+            loop {
+                let result = client.register(Some("code")).await;
+                assert!(format!("{result:?}").contains("status: 403"), "result = {result:?}");
+            }
+        };
         tokio::select! {
-            result = client.register(Some("code")) => panic!("result = {result:?}"),
+            () = register_while_forbidden => {}
             () = answer_requests => {}
         }
         (has_credential, matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork)))
@@ -283,6 +289,23 @@ mod tests {
     #[tokio::test]
     async fn retries_of_a_registration_use_one_request_of_a_rate_limit_each() {
         assert_eq!(register_through_proxy(&[400, 503, 503]).await, (vec![false, true, true], true));
+    }
+
+    #[tokio::test]
+    async fn registration_that_a_rate_limit_has_forbidden_is_repeated_without_a_check() {
+        assert_eq!(register_through_proxy(&[400, 403, 503]).await.0, [false, true, true]);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: the first request has no credential")]
+    async fn known_issue_first_registration_uses_two_requests_of_a_rate_limit() {
+        assert!(register_through_proxy(&[400]).await.0[0], "known issue: the first request has no credential");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: the home refuses another network")]
+    async fn known_issue_home_keeps_a_network_whose_proxy_reports_an_outage_with_another_status() {
+        assert!(!register_through_proxy(&[521, 521]).await.1, "known issue: the home refuses another network");
     }
 
     #[tokio::test]

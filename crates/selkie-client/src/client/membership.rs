@@ -186,8 +186,12 @@ impl Client {
         let (key, issuer) = (CacheKey::VoucherSignature, self.create_issuer_client()?);
         // A stored credential counts as spent, and so binds the home to its keys and its network.
         retry_request(|| async {
-            if credential.is_some() && !self.read_store(Store::may_hold_stake)? {
+            // A check in each call could take the only request that a proxy's rate limit allows.
+            let has_reached_issuer =
+                self.read_store(|store| store.load_cached(CacheKey::HasReachedIssuer))? == Some(true);
+            if credential.is_some() && !has_reached_issuer && !self.read_store(Store::may_hold_stake)? {
                 issuer.check_connection().await?;
+                self.update_store(|store| store.save_cached(CacheKey::HasReachedIssuer, &true))?;
             }
             Ok(())
         })

@@ -302,6 +302,21 @@ fn message_from_before_the_date_of_an_unverified_invite_dates_the_channel() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a recent message does not reveal the expired start")]
+fn known_issue_recent_message_leaves_the_start_of_an_unverified_invite_hidden() {
+    let invite_time = TIME + 2 * TestNetwork::new(5).network.parameters().retention();
+    let joiner = Store::open_in_memory(&NETWORK_ID).unwrap();
+    // The inviter's true time was `TIME`.
+    let date = crate::invite::InviteDate { first_epoch: Epoch(0), invite_epoch: invite_time.epoch() };
+    joiner.add_channel("friends", &Invite::from_bytes([2; 32]).with_date(date), invite_time).unwrap();
+    let epoch = (TIME + TestNetwork::new(5).network.parameters().retention()).epoch();
+    joiner
+        .insert_delivery(&create_delivery(&joiner.find_channel("friends").unwrap(), epoch, "hello"), invite_time)
+        .unwrap();
+    find_first_expired_epoch(&joiner).expect("known issue: a recent message does not reveal the expired start");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the date of a late-joined invite hides an expired epoch")]
 fn known_issue_invite_dated_over_half_the_retention_ahead_hides_an_expired_epoch() {
     let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
