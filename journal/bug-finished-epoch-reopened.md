@@ -25,6 +25,7 @@ An identity that is exported while a reopened epoch is incomplete repeats its me
 **Limits.** `known_issue_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening` shows a reopening that no two proxies report. That takes
 one late rollback beside three lost disks, or a proxy that hides the counts for as long as the phone keeps it. Signed notices in the view would let one proxy suffice, but
 a liar could then choose which epoch one phone reads. `known_issue_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch` shows the other limit.
+`known_issue_upgraded_home_is_not_told_of_the_reopening_of_an_earlier_epoch` shows it for an epoch that 0.2.0 has read.
 A view has the newest 128 ranges.
 
 **Tests.** `phone_that_has_finished_an_epoch_reports_its_loss_after_a_reopening`, `reopening_delivers_the_message_that_the_stores_have_repaired` and

@@ -18,6 +18,7 @@ registration is saved. In the first, all relays then crash, and the replicas and
 In the second, the network goes on, and the same relays later return on images from that moment. Disks, clocks and messages are equal. A
 higher threshold only moves the case, up to waiting for every volunteer. The expected failure is
 `known_issue_replicas_that_are_rolled_back_with_half_of_the_other_relays_start_no_second_chain`.
+`known_issue_wiped_relay_that_has_copied_an_older_chain_confirms_its_height` shows the wiped relay's confirmation.
 
 **Tests.** `rolled_back_replicas_count_no_wiped_or_leaving_relay_and_round_the_half_up` fails without the fix. The two tests of
 the stored formats ran beside relays without a chain; those relays now confirm a height. On real processes none of the three

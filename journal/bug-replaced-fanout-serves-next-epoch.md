@@ -12,6 +12,7 @@ per epoch also used up the side's relays.
 as all proxies do is replaced only while over three reachable relays are unused.
 
 **Cost.** With that few, the phone keeps such a fanout, and its messages can be minutes late if that is no partition.
+`known_issue_phone_that_reaches_few_relays_keeps_an_earlier_fanout_that_lacks_stores` shows that it stops before the fifth.
 
 **Limits.** A phone that has no unused reachable relay still takes a used one. A smaller roster has none to spare, so it keeps all four replacements.
 The memory ends with the process: `known_issue_restarted_phone_gives_a_fanout_a_neighboring_epoch`.

@@ -50,6 +50,7 @@ If two of a group are down then, the store completes none of those epochs for 60
 On nine real relays, `status` now counted the lost epoch in both runs. A run without the admission read all messages and counted none.
 
 **Open.** If fewer than two holders in the new group are reachable, its other stores still complete the epoch after the timeout. One holder cannot be told from a liar.
+`known_issue_store_that_reaches_one_holder_completes_an_epoch_whose_roster_has_changed` shows that.
 A second restore that brings the roster back ends the report, but a store can still omit the message, probably because it has indexed the epoch under the other ring:
 `known_issue_message_is_readable_once_a_second_restore_brings_its_roster_back`. `network status` shows no loss, and at most an epoch to repair. A revoked chain that runs for over a day after the restore's time is not covered.
 

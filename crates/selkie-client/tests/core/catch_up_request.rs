@@ -375,6 +375,25 @@ fn known_issue_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch()
     assert!(count_reads(&world, epoch) > read_count, "known issue: the phone does not read the epoch again");
 }
 
+#[test]
+#[should_panic(expected = "known issue: the upgraded phone does not read the epoch again")]
+fn known_issue_upgraded_home_is_not_told_of_the_reopening_of_an_earlier_epoch() {
+    let is_read_again = |is_upgraded: bool| {
+        let (mut world, epoch) = create_caught_up_world(5);
+        if is_upgraded {
+            // 0.2.0 stores its cursors without rollback counts.
+            world.execute_sql("DELETE FROM cache WHERE name = 'rollback_counts_v1'");
+        }
+        world.restart_phone();
+        wait_until_caught_up(&mut world, 20 * SECOND);
+        let read_count = count_reads(&world, epoch);
+        report_rollbacks(&mut world, None, epoch, 4);
+        count_reads(&world, epoch) > read_count
+    };
+    assert!(is_read_again(false), "a restart alone prevents the reopening");
+    assert!(is_read_again(true), "known issue: the upgraded phone does not read the epoch again");
+}
+
 /// No two proxies report the reopening: it rests on one relay's notice beside three lost disks, or a proxy hides it.
 #[test]
 #[should_panic(expected = "known issue: the phone reports no lost epoch")]

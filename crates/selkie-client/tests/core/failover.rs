@@ -231,6 +231,27 @@ fn known_issue_fifth_fanout_that_lacks_stores_is_kept() {
     assert_eq!(count_fanout_replacements(4, 5), 5, "known issue: the phone keeps the fifth fanout");
 }
 
+/// Counts the subscriptions of one epoch while a third of `relay_count` relays run, all of which lack stores.
+fn count_subscriptions_in_partition(relay_count: usize) -> usize {
+    let mut world = World::connect(relay_count, 1);
+    let (epoch, relays) = (world.time.epoch(), world.relays.test.roster().relays().to_vec());
+    let dead_relays = relays.iter().enumerate().filter(|(position, _)| position % 3 != 0);
+    dead_relays.for_each(|(_, relay)| world.kill_relay(relay.id));
+    world.restart_phone();
+    world.relays.subscribes.clear();
+    world.run_for(Duration::from_secs(30));
+    world.relays.subscribes.iter().filter(|seen| seen.content.epoch == epoch.0).count()
+}
+
+#[test]
+#[should_panic(expected = "known issue: the phone keeps a fanout before the fifth")]
+fn known_issue_phone_that_reaches_few_relays_keeps_an_earlier_fanout_that_lacks_stores() {
+    assert_eq!(count_subscriptions_in_partition(60), 5);
+    let subscription_count = count_subscriptions_in_partition(21);
+    assert!(subscription_count > 0);
+    assert!(subscription_count >= 5, "known issue: the phone keeps a fanout before the fifth ({subscription_count})");
+}
+
 #[test]
 fn fanout_that_lacks_stores_is_replaced_although_the_newest_view_lacks_them_too() {
     let mut world = World::connect(16, 1);

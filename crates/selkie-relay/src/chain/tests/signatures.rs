@@ -187,6 +187,31 @@ fn wiped_relay_confirms_no_restore_after_a_restart() {
     }
 }
 
+/// A replica counts each height above 0 toward the half that lets it resume on an older disk.
+#[test]
+#[should_panic(expected = "known issue: the wiped relay confirms the older chain")]
+fn known_issue_wiped_relay_that_has_copied_an_older_chain_confirms_its_height() {
+    let mut cluster = Cluster::start(9);
+    // Relay 7 keeps the older chain, as after a rollback.
+    cluster.partition(|index| index == 7);
+    cluster.add_member(1);
+    cluster.run_for(5 * SECOND);
+    assert_eq!([7, 8].map(|index| cluster.nodes[index].chain.get_height()), [1, 2]);
+
+    cluster.partition(|index| index >= 7);
+    cluster.disks[8] = MemoryDisk::new().into();
+    cluster.restart_node(8);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.nodes[8].chain.get_height(), 1);
+
+    // The replicas get its confirmation, and it gets no later checkpoint.
+    cluster.filter = Box::new(|_, _, body| matches!(body, Body::Registry(_)).then_some(body));
+    cluster.confirmed_heights.clear();
+    cluster.restart_node(8);
+    cluster.run_for(SECOND);
+    assert_ne!(cluster.confirmed_heights.get(&8), Some(&1), "known issue: the wiped relay confirms the older chain");
+}
+
 #[test]
 fn later_chain_that_was_unreadable_replaces_a_conditional_restore() {
     let mut cluster = Cluster::start(9);

@@ -88,6 +88,24 @@ fn store_without_a_message_reports_an_epoch_whose_roster_has_changed() {
     assert!(is_lost(&mut cluster, new_store), "a restart has ended the report");
 }
 
+#[test]
+#[should_panic(expected = "known issue: the store calls an unreadable epoch complete")]
+fn known_issue_store_that_reaches_one_holder_completes_an_epoch_whose_roster_has_changed() {
+    let mut cluster = Cluster::start();
+    let mut holders = cluster.list_stores();
+    let new_store = restore_with_new_store(&mut cluster);
+    let group = cluster.directory.get_roster(EPOCH).unwrap().get_stores(Tag::from(TAG).prefix());
+    holders.retain(|&holder| group.contains(holder));
+    let mut restart_without = |stopped_stores: &[RelayId]| {
+        stopped_stores.iter().chain([&new_store]).for_each(|&store| cluster.kill_relay(store));
+        cluster.start_relay(new_store);
+        cluster.run_for(REPORT_TIMEOUT + 10 * SECOND);
+        cluster.read_tag(new_store, EPOCH).is_complete
+    };
+    assert!(!restart_without(&holders[2..]), "the reports of two holders have no effect");
+    assert!(!restart_without(&holders[1..2]), "known issue: the store calls an unreadable epoch complete");
+}
+
 /// Restores a chain with the same rosters. Returns the stores of [`TAG`], and their message in [`EPOCH`].
 fn restore_same_rosters(cluster: &mut Cluster) -> (Vec<RelayId>, MessageId) {
     let stores = cluster.list_stores();
