@@ -221,3 +221,17 @@ a restarted phone's fanout, and a second hop after a failure.
 
 **Adapted scripts** kept their assertions. Kotlin's counts a message in the handler that `receive` now takes. That of a restore without network time passes `--allow-unconfirmed-chain`,
 as the documented steps do while no relay runs.
+
+## Changed from 43a23ca to 0410782
+
+A model that wrote none of them read the changes. Every existing test is as strict as before, and none was deleted or ignored.
+
+| Change | Verdict |
+|---|---|
+| `register_through_proxy` calls again after a 403 | As strict. Any other result still fails, and the two existing tests send no 403. |
+| `announce_rollbacks` was split from `report_rollbacks` | As strict, with the same steps and 35 s. |
+| `start_relays` takes the relays' indices | As strict. The existing test passes all nine. |
+| The new test of two running replicas has nine delays instead of six, and must cover an uncommitted cut | Stricter. |
+
+**Added** in `6a0adb9`: expected failures for a changed roster with one reachable holder, an epoch read before the upgrade, a wiped relay with an older chain,
+and a phone that reaches few relays.
