@@ -11,4 +11,7 @@ whose majority does not answer.
 
 **Cost.** In that period three agreeing clocks set the time. They are the clocks that bound a checkpoint's time anyway.
 
+**Rerun.** The finder's script passes with two steps that the procedure has gained since: `--allow-unconfirmed-chain`, because no relay runs, and `force-recovery`,
+because the three lost replicas cannot confirm the height. Without the second, the registry stays `recovering`.
+
 **Test.** `majority_of_restored_replicas_sets_the_time_until_they_are_all_in_the_roster`.
