@@ -13,3 +13,9 @@ unless they were found lost.
 **Cost.** One more statement for each saved cursor. A home that is exported before the second read does not make up for it, which is the known limit for epochs read before an import.
 
 **Tests.** `export_of_a_reopened_epoch_repeats_no_message` and `reopened_epoch_does_not_count_as_expired_unread` fail without the fix.
+
+**Its own regression.** A model-run test of this fix rolled seven relays back, and stopped listeners before their second read. After an export or the epoch's expiry, none was told of the lost message.
+From four rollbacks on, which can lose an accepted message, a reopened epoch therefore counts as unread again. `expiry_of_an_epoch_that_a_write_quorum_has_rolled_back_is_reported` fails without that.
+
+**Open.** Each side of that threshold keeps one fault: `known_issue_expiry_of_an_epoch_with_three_rollbacks_is_not_reported` and
+`known_issue_export_of_an_epoch_that_a_write_quorum_has_rolled_back_repeats_its_messages`. The second needs the messages' digests in the identity code, which was not tried.

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use selkie_protocol::wire::RollbackRange;
-use selkie_protocol::{CertifiedMessage, Epoch, MessageId, Timestamp};
+use selkie_protocol::{CertifiedMessage, Epoch, MessageId, Timestamp, WRITE_QUORUM};
 
 use super::context::Context;
 use crate::Result;
@@ -128,6 +128,15 @@ impl Mailbox {
                     channel.complete_epochs.remove(epochs.clone());
                     self.unsaved_cursors.insert(channel.id);
                     self.has_unconfirmed_epochs = true;
+                }
+                // So many rollbacks can have lost an accepted message, so the earlier read no longer counts.
+                if range.relay_count as usize >= WRITE_QUORUM {
+                    for channel in
+                        self.channels.values_mut().filter(|channel| channel.reopened_epochs.overlaps(&epochs))
+                    {
+                        channel.reopened_epochs.remove(epochs.clone());
+                        self.unsaved_cursors.insert(channel.id);
+                    }
                 }
             }
         }

@@ -38,7 +38,7 @@ pub(crate) struct Channel {
     pub complete_epochs: RangeSet<u64>,
     /// The incomplete epochs that two stores have reported as unrecoverable.
     pub lost_epochs: RangeSet<u64>,
-    /// The epochs that were complete, and that the phone has to read again because of a rollback.
+    /// The epochs that were complete, and that the phone has to read again because fewer relays than a write quorum were rolled back.
     pub reopened_epochs: RangeSet<u64>,
     /// See [`InviteDate::invite_epoch`].
     pub invite_epoch: Epoch,

@@ -318,10 +318,10 @@ fn epoch_is_read_again_only_if_two_proxies_count_more_rollbacks() {
 }
 
 /// Returns a suspended phone that has reopened its finished epoch, and could not read it again.
-fn create_reopened_world() -> World {
+fn create_reopened_world(relay_count: u32) -> World {
     let (mut world, epoch) = create_caught_up_world(5);
     let read_count = count_reads(&world, epoch);
-    announce_rollbacks(&mut world, None, epoch, 2);
+    announce_rollbacks(&mut world, None, epoch, relay_count);
     world.run_for(2 * SECOND);
     world.core.suspend(world.time);
     assert_eq!(count_reads(&world, epoch), read_count);
@@ -330,24 +330,55 @@ fn create_reopened_world() -> World {
 
 #[test]
 fn export_of_a_reopened_epoch_repeats_no_message() {
-    let mut world = create_reopened_world();
+    let mut world = create_reopened_world(2);
     let mut imported_home = world.import_into_new_home();
     world.swap_home(&mut imported_home);
     assert_eq!(wait_until_caught_up(&mut world, 20 * SECOND), CatchUpResult::Confirmed);
     assert!(world.take_texts().is_empty());
 }
 
+/// Returns the number of expired epochs after two retentions offline.
+fn count_expired(mut world: World) -> u64 {
+    world.core.suspend(world.time);
+    let time = world.time + 2 * world.relays.test.network.parameters().retention();
+    world.execute_sql(&format!("UPDATE device SET verified_time_ms = {}", time.0));
+    world.core.get_status(world.time).unwrap().expired_epoch_count
+}
+
 #[test]
 fn reopened_epoch_does_not_count_as_expired_unread() {
-    let count_expired = |mut world: World| {
-        world.core.suspend(world.time);
-        let time = world.time + 2 * world.relays.test.network.parameters().retention();
-        world.execute_sql(&format!("UPDATE device SET verified_time_ms = {}", time.0));
-        world.core.get_status(world.time).unwrap().expired_epoch_count
-    };
     let mut control = create_caught_up_world(5).0;
     control.run_for(2 * SECOND);
-    assert_eq!(count_expired(create_reopened_world()), count_expired(control));
+    assert_eq!(count_expired(create_reopened_world(2)), count_expired(control));
+}
+
+/// Returns whether a phone reports the expiry of an epoch that it has reopened for `relay_count` rollbacks and not read again.
+fn is_expiry_reported(relay_count: u32) -> bool {
+    let mut control = create_caught_up_world(5).0;
+    control.run_for(2 * SECOND);
+    count_expired(create_reopened_world(relay_count)) > count_expired(control)
+}
+
+#[test]
+fn expiry_of_an_epoch_that_a_write_quorum_has_rolled_back_is_reported() {
+    assert!(is_expiry_reported(4));
+}
+
+/// Three rollbacks and one wiped disk can lose a message.
+#[test]
+#[should_panic(expected = "known issue: the expiry is not reported")]
+fn known_issue_expiry_of_an_epoch_with_three_rollbacks_is_not_reported() {
+    assert!(is_expiry_reported(3), "known issue: the expiry is not reported");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the import repeats a message")]
+fn known_issue_export_of_an_epoch_that_a_write_quorum_has_rolled_back_repeats_its_messages() {
+    let mut world = create_reopened_world(4);
+    let mut imported_home = world.import_into_new_home();
+    world.swap_home(&mut imported_home);
+    wait_until_caught_up(&mut world, 20 * SECOND);
+    assert!(world.take_texts().is_empty(), "known issue: the import repeats a message");
 }
 
 #[test]
