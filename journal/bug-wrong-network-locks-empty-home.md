@@ -39,7 +39,11 @@ issuer's address counts as the issuer, and an error that does not say that the c
 **Tests:** `retries_of_a_registration_use_one_request_of_a_rate_limit_each`, `home_takes_another_network_after_its_issuer_was_down_behind_a_proxy`.
 
 **A rate limit that answers 403.** Another model-run test found that the refusal released the credential, so every call repeated the check and failed. The home now records
-that it has reached the issuer, and checks only once. `registration_that_a_rate_limit_has_forbidden_is_repeated_without_a_check` fails without that.
+a refusal that lacks the issuer's error body, and checks no more after one. `registration_that_a_rate_limit_has_forbidden_is_repeated_without_a_check` fails without that.
+
+The first form recorded any successful check. A further test showed that a refused code and a later outage then bound the home, without any proxy.
+`home_takes_another_network_after_its_issuer_has_refused_a_code_and_gone_down` covers that. After a proxy's refusal it stays open:
+`known_issue_home_keeps_a_network_whose_proxy_has_refused_a_code_and_gone_down`.
 
 **Open.** Behind a limit without a burst, the first call can still fail: `known_issue_first_registration_uses_two_requests_of_a_rate_limit`. Undoing the check would bring back
 a lock that no repetition mends. A proxy that reports an outage by closing, by silence or with another status still binds the home:

@@ -13,6 +13,7 @@ use crate::{
     BlindedVoucher, IssuerPublicKey, NetworkId, OwnerKey, Statement, Voucher, VoucherError, configure_http_client,
 };
 
+const MISSING_BODY_REASON: &str = "the response has no error body";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Shorter than [`REQUEST_TIMEOUT`], so that the error tells whether a connection was established.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(14);
@@ -39,6 +40,11 @@ impl IssuerError {
             Self::Refused { status, .. } => !status.is_client_error() || *status == StatusCode::TOO_MANY_REQUESTS,
             Self::Voucher(_) => false,
         }
+    }
+
+    /// Returns whether this is a refusal without the issuer's error body, as a reverse proxy sends.
+    pub fn is_from_proxy(&self) -> bool {
+        matches!(self, Self::Refused { reason, .. } if reason == MISSING_BODY_REASON)
     }
 
     /// Returns whether the issuer has said that it has not spent the credential on this voucher. Any other status 502
@@ -125,7 +131,7 @@ impl IssuerClient {
         let status = response.status();
         if !status.is_success() {
             let body = response.json::<ErrorResponse>().await;
-            let reason = body.map_or_else(|_| "the response has no error body".to_owned(), |body| body.error);
+            let reason = body.map_or_else(|_| MISSING_BODY_REASON.to_owned(), |body| body.error);
             return Err(IssuerError::Refused { status, reason });
         }
         Ok(blinded.finalize(&response.json::<IssueResponse>().await?.blind_signature)?)

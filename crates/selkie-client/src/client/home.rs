@@ -252,7 +252,7 @@ mod tests {
         std::fs::write(path, Network::new(file).unwrap().to_toml()).unwrap();
     }
 
-    /// Registers through a reverse proxy that answers with `statuses`, and calls again after a 403. Returns whether each
+    /// Registers through a reverse proxy that answers with `statuses`, and calls again after a 403 or 409. Returns whether each
     /// request had the credential, and whether the home then refuses another network.
     async fn register_through_proxy(statuses: &[u16]) -> (Vec<bool>, bool) {
         use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -269,14 +269,16 @@ mod tests {
                     assert!(request.starts_with(b"POST"), "a proxy need not pass another method");
                 }
                 has_credential.push(String::from_utf8_lossy(&request).contains("credential"));
-                let response = format!("HTTP/1.1 {status} Status\r\nconnection: close\r\n\r\n");
+                let body = if *status == 409 { r#"{"error":"the issuer's own refusal"}"# } else { "" };
+                let response = format!("HTTP/1.1 {status} Status\r\nconnection: close\r\n\r\n{body}");
                 stream.write_all(response.as_bytes()).await.unwrap();
             }
         };
         let register_while_forbidden = async {
             loop {
                 let result = client.register(Some("code")).await;
-                assert!(format!("{result:?}").contains("status: 403"), "result = {result:?}");
+                let text = format!("{result:?}");
+                assert!(text.contains("status: 403") || text.contains("status: 409"), "result = {text}");
             }
         };
         tokio::select! {
@@ -294,6 +296,18 @@ mod tests {
     #[tokio::test]
     async fn registration_that_a_rate_limit_has_forbidden_is_repeated_without_a_check() {
         assert_eq!(register_through_proxy(&[400, 403, 503]).await.0, [false, true, true]);
+    }
+
+    #[tokio::test]
+    async fn home_takes_another_network_after_its_issuer_has_refused_a_code_and_gone_down() {
+        assert_eq!(register_through_proxy(&[400, 409, 502, 502]).await, (vec![false, true, false, false], false));
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: the home refuses another network")]
+    async fn known_issue_home_keeps_a_network_whose_proxy_has_refused_a_code_and_gone_down() {
+        let is_refused = register_through_proxy(&[400, 403, 502, 502]).await.1;
+        assert!(!is_refused, "known issue: the home refuses another network");
     }
 
     #[tokio::test]

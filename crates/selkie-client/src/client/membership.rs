@@ -187,11 +187,10 @@ impl Client {
         // A stored credential counts as spent, and so binds the home to its keys and its network.
         retry_request(|| async {
             // A check in each call could take the only request that a proxy's rate limit allows.
-            let has_reached_issuer =
-                self.read_store(|store| store.load_cached(CacheKey::HasReachedIssuer))? == Some(true);
-            if credential.is_some() && !has_reached_issuer && !self.read_store(Store::may_hold_stake)? {
+            let has_proxy_refused =
+                self.read_store(|store| store.load_cached(CacheKey::HasProxyRefused))? == Some(true);
+            if credential.is_some() && !has_proxy_refused && !self.read_store(Store::may_hold_stake)? {
                 issuer.check_connection().await?;
-                self.update_store(|store| store.save_cached(CacheKey::HasReachedIssuer, &true))?;
             }
             Ok(())
         })
@@ -220,6 +219,9 @@ impl Client {
             let reserved = last_credential.into_inner();
             let is_unspent = matches!(&error, Error::Issuer(cause) if cause.is_credential_unspent());
             let Some(refused) = reserved.as_deref().filter(|_| is_unspent) else { return Err(error) };
+            if matches!(&error, Error::Issuer(cause) if cause.is_from_proxy()) {
+                self.update_store(|store| store.save_cached(CacheKey::HasProxyRefused, &true))?;
+            }
             self.update_store(|store| store.release_credential(refused))?;
             if credential.is_none_or(|offered| offered == refused) {
                 return Err(error);

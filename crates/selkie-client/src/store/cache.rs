@@ -32,8 +32,8 @@ pub(crate) enum CacheKey {
     SkippedEndEpoch,
     /// See [`Store::load_rollback_counts`].
     RollbackCounts,
-    /// Whether a connection to the issuer of the home's network has ever succeeded.
-    HasReachedIssuer,
+    /// Whether the issuer's reverse proxy has refused a request for a voucher.
+    HasProxyRefused,
 }
 
 impl CacheKey {
@@ -51,7 +51,7 @@ impl CacheKey {
             Self::BackupSequence => "backup_sequence",
             Self::SkippedEndEpoch => "skipped_end_epoch",
             Self::RollbackCounts => "rollback_counts_v1",
-            Self::HasReachedIssuer => "has_reached_issuer",
+            Self::HasProxyRefused => "has_proxy_refused",
         }
     }
 }
