@@ -19,3 +19,4 @@ From four rollbacks on, which can lose an accepted message, a reopened epoch the
 
 **Open.** Each side of that threshold keeps one fault: `known_issue_expiry_of_an_epoch_with_three_rollbacks_is_not_reported` and
 `known_issue_export_of_an_epoch_that_a_write_quorum_has_rolled_back_repeats_its_messages`. The second needs the messages' digests in the identity code, which was not tried.
+From four rollbacks on, the report of an expiry returns although nothing may be lost. One run in two on real processes showed it. The phone cannot tell the two cases apart without the second read.

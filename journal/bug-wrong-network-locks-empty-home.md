@@ -48,3 +48,6 @@ The first form recorded any successful check. A further test showed that a refus
 **Open.** Behind a limit without a burst, the first call can still fail: `known_issue_first_registration_uses_two_requests_of_a_rate_limit`. Undoing the check would bring back
 a lock that no repetition mends. A proxy that reports an outage by closing, by silence or with another status still binds the home:
 `known_issue_home_keeps_a_network_whose_proxy_reports_an_outage_with_another_status`. Counting those as unreachable was not tried, because a proxy that drops only the invalid check would then block every registration.
+
+A last model-run test found a proxy whose 403 has a JSON `error`. That passes for the issuer's refusal, so every call checks again and fails, which 0.2.0 did not:
+`known_issue_each_registration_uses_two_requests_of_a_rate_limit_that_answers_in_json`. An untried fix is to skip the check after any refusal, and to release a new credential if every attempt failed to connect.

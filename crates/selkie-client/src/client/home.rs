@@ -310,6 +310,13 @@ mod tests {
         assert!(!is_refused, "known issue: the home refuses another network");
     }
 
+    /// The refusal has the shape of the issuer's error body.
+    #[tokio::test]
+    #[should_panic(expected = "known issue: the repeated call checks again")]
+    async fn known_issue_each_registration_uses_two_requests_of_a_rate_limit_that_answers_in_json() {
+        assert!(register_through_proxy(&[400, 409, 400]).await.0[2], "known issue: the repeated call checks again");
+    }
+
     #[tokio::test]
     #[should_panic(expected = "known issue: the first request has no credential")]
     async fn known_issue_first_registration_uses_two_requests_of_a_rate_limit() {
