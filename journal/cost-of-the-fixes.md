@@ -43,7 +43,7 @@ The same command on the same kind of machine. The host took CPU time from the th
 | The worst second's delivery p99, s | 77, 81, 79 | 81, 81, 81 |
 
 Every run kept `send_resolved` and `delivered_to_all`, so the backlog drains. The second run of `0cb6927`
-[failed `no_personal_root`](bug-epoch-root-from-lagging-relays.md).
+[failed `no_personal_root`](bugs/epoch-root-from-lagging-relays.md).
 
 `starved-partition.toml` ran once at `bb29828` on a quiet machine. It accepted all 107,021 messages and kept every promise, with registrations within 4.4 s.
 Two earlier runs shared its cores with builds and tests. At a load average of 80, the relays accepted 490 messages per second instead of 900, and 237 sends were

@@ -55,7 +55,7 @@ model 0.14%. Among 20 relays the hubs gain nothing: 2.7% before and 3.2% after, 
 
 ## Fanouts that ignore the phone's region
 
-Two draws that do not depend on the phone were built. All three columns include [the reverted second hop](bug-coordinator-sees-proxy.md),
+Two draws that do not depend on the phone were built. All three columns include [the reverted second hop](bugs/coordinator-sees-proxy.md),
 and the draws were not run without it. Both miss the
 failover tests' 1,500 ms by themselves.
 
@@ -71,7 +71,7 @@ Guessing by the channel's size alone gives 0.78%, so every region does remove th
 took up to 1.15 s to notice a distant fanout's silence, and the replacement then crossed continents again for up to 0.7 s.
 
 **Every region is now the rule.** Only a replacement within the current epoch was drawn from the own region and hub, and now comes from
-[all three hubs](bug-replacement-fanout-shows-region.md). A change of the phone's network does not count as a failure. On real processes,
+[all three hubs](bugs/replacement-fanout-shows-region.md). A change of the phone's network does not count as a failure. On real processes,
 `privacy.toml` gave 0.49% singled out and 46% right two-way guesses. The simulation's fault-free p99 rose from about 390 to 490 ms. Two fanouts at
 once were not built. The capacity at the peak was not measured again.
 

@@ -45,5 +45,5 @@ before the last restore that it knows. Relays and phones know it from their dire
 Deltas name commitments but no owner keys. A member kept without its owner key could never withdraw, and its voucher would
 register a second member. So registrations since the backup are dropped, and their vouchers work again, even that of a
 member that has been slashed since. Publishing a hash of each voucher in the delta would close that, but changes the checkpoints that
-stored logs replay to. It was built later, as [version 2 of the checkpoints](bug-restore-drops-later-members.md). A refund beside a membership needs a backup that is older than the unbonding period, which is refused
+stored logs replay to. It was built later, as [version 2 of the checkpoints](bugs/restore-drops-later-members.md). A refund beside a membership needs a backup that is older than the unbonding period, which is refused
 by default.

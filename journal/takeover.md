@@ -51,7 +51,7 @@ The price is a quota of 10 for an hour after an import, and none if that home is
 
 ## What is left
 
-`bug-unguarded-copies.md` and `bug-third-import-same-leaf.md` have since dealt with the first two.
+`bugs/unguarded-copies.md` and `bugs/third-import-same-leaf.md` have since dealt with the first two.
 
 - A copy of a home that never exported has no such guard. Giving it to every home would halve each member's ids in a cut-off zone.
   A home does not know of exports that 0.1.0 made.

@@ -27,8 +27,8 @@ leaves". No fixture or workload changed, and no test became ignored.
 
 | Change | Verdict |
 |---|---|
-| The zone cut's oracle expects 10 ids of a cut-off sender, not 20 | **Weaker, by design:** it is [the guard's cost](bug-unguarded-copies.md). The minimum case counts stay. |
-| `false_orders_of_a_leader_…` forces its recovery; the format tests start nine relays | **Weaker, by design:** [replicas wait for the other relays](bug-second-registry.md). The first test covers an automatic recovery again. |
+| The zone cut's oracle expects 10 ids of a cut-off sender, not 20 | **Weaker, by design:** it is [the guard's cost](bugs/unguarded-copies.md). The minimum case counts stay. |
+| `false_orders_of_a_leader_…` forces its recovery; the format tests start nine relays | **Weaker, by design:** [replicas wait for the other relays](bugs/second-registry.md). The first test covers an automatic recovery again. |
 | A catch-up request asks five stores, not four; a root is kept for 49 h, not 25; an unknown relay key gets the public head | By design. Each is still asserted exactly, as is the 24 h of admissions. |
 | The restore tests expect later members to be active | Stricter. But no process test in the suite registers an `unlisted` member now; `tests/membership` does, on a model registry. |
 | The tests of a dead relay and of a refund advance their last hour in steps | As strict: a jump is now an outage. The deadlines stay. |
@@ -54,7 +54,7 @@ A second model, which wrote none of these changes, read them and ran nothing. No
 |---|---|
 | `relocation_skips_the_avoided_leaves` expected leaf 65, not 17 | **Was weaker,** since only the first avoided leaf was still a candidate. The candidates now come last, as the review asked. |
 | The test of 32 relocations expects leaf 65, not 33 | As strict. |
-| The format tests inject four relays' confirmations instead of running them | As strict for the formats, and narrower by design: [a relay without a chain no longer counts](bug-fork-guard-below-half.md). |
+| The format tests inject four relays' confirmations instead of running them | As strict for the formats, and narrower by design: [a relay without a chain no longer counts](bugs/fork-guard-below-half.md). |
 | A copy's takeover during a registration; the replacement by a dead relay; the Python exchange | Stricter. |
 | The first review's own changes: `e1b1bc3`, `f29fea8`, `15a2323`, `3c44cbf` | As strict, or stricter. |
 
@@ -71,7 +71,7 @@ removed an expected failure although part of its bug remains.
 | `relocation_skips_the_avoided_leaves`; the test of 32 relocations | As strict: all 16 avoided leaves are candidates again. |
 | The narrowed test of a shared leaf | As strict. Its second home is the same, and the fixed cases are asserted exactly. |
 | `is_leader_replaced` slows only the followers | As strict, since the leader is killed. Its 100 s say nothing about the deadline of 10 s, which now has its own tests. |
-| `isolate`'s expected failure moved from seed 37 to 10 | Stricter: seed 37 must now pass, and both limits stay. It passes [by chance](bug-failing-seeds.md). |
+| `isolate`'s expected failure moved from seed 37 to 10 | Stricter: seed 37 must now pass, and both limits stay. It passes [by chance](bugs/failing-seeds.md). |
 | `forged_pushes_…` tries up to four streams | Not a rerun until it passes: a displaced message or a late forgery in any run fails the test. Only the precondition that a forgery passes unchecked is tried again, and the old test was wrong to demand it of every stream. |
 | The core tests' world sends upload reports | It follows the relay, with one for each 8 KiB of an incomplete frame and none from a paused proxy. The relay's side has a separate test. |
 | The flood of long reads sets `is_low_priority` itself | As strict. It stands in for the proxy, whose marking has a separate test. |
@@ -120,15 +120,15 @@ ignored, and no seed was removed from an ordinary test.
 | The audit follows a message through its second hop | As strict on one machine. **Weaker in a split run,** where it takes a remote hop for the proxy. It reports matches by the hop, but fails for none. |
 | `known_issue_copy_without_an_older_channel_…` was deleted | The homes still share a leaf, and the README says so. **Restored.** |
 | `known_issue_snapshot_of_the_whole_machine_reuses_an_id` was deleted | The store still binds that id. The guard is now the reservation, and `snapshots.rs` tests it. |
-| The liar beside three dead stores gives `Unconfirmed` | **Weaker, by design:** the call still returns without the message, [and says so](bug-caught-up-early.md). It may take 30 s instead of 10, has four cases, and must deliver after the heal. |
-| Two restore tests force the recovery or start two more relays; a third leaves the revoked replicas running | **Weaker in availability, by design:** [the file waives no relay](bug-repeated-restore-file-forks.md). Their assertions stay. |
+| The liar beside three dead stores gives `Unconfirmed` | **Weaker, by design:** the call still returns without the message, [and says so](bugs/caught-up-early.md). It may take 30 s instead of 10, has four cases, and must deliver after the heal. |
+| Two restore tests force the recovery or start two more relays; a third leaves the revoked replicas running | **Weaker in availability, by design:** [the file waives no relay](bugs/repeated-restore-file-forks.md). Their assertions stay. |
 | The handover beside an absent store reports the epoch as handed over | By design. Stricter for the result, which must be complete without the leavers and after a restart. |
 | The second hop refuses a subscription instead of a publish; the unknown database version is 7 | As strict. |
 | The core tests' relays answer reservations, and accept a later known tree | As strict. Every share still passes the check for a second one. |
 | Other expected failures that became ordinary tests; reserved ports; SIGHUP under `nohup`; shared setups | As strict, or stricter. |
 
 **The simulation's seeds.** Every seed that left an expected failure must now pass the unchanged limit: pause 27, isolation 10, crash 22,
-liar 11 and bytes 3. The last two pass [without a fix](bug-failing-seeds.md).
+liar 11 and bytes 3. The last two pass [without a fix](bugs/failing-seeds.md).
 
 | Change | Verdict at 4f134d2 |
 |---|---|
@@ -145,7 +145,7 @@ replacement fanout's region, and a replica with another first checkpoint.
 
 | Change | Verdict |
 |---|---|
-| Two tests of slow uploads became expected failures | Their fixes were [undone](bug-upload-delays-failover.md). The steps and limits stay, and the README has the case. |
+| Two tests of slow uploads became expected failures | Their fixes were [undone](bugs/upload-delays-failover.md). The steps and limits stay, and the README has the case. |
 | The unit test of a restored log removes the backup itself | The store now does that later. **Restored** as an assertion on whole relays. |
 | Simulated phones that wake or have homes; recorded reservations | Additions. The existing scenarios keep their steps and seeds. |
 | The mock owner's result, the terminal's arguments, the conflicting import, the status after a forced recovery | As strict, or stricter. |
@@ -156,7 +156,7 @@ A model that wrote none of them read them, and ran the client's tests as of d2df
 
 | Change | Verdict |
 |---|---|
-| Two tests of slow uploads under packet loss became expected failures | **Weaker, because [their fixes were undone](bug-upload-delays-failover.md).** Their setups and limits stay, 5d33589 had neither, and the README names the case. Two new tests guard the failover. |
+| Two tests of slow uploads under packet loss became expected failures | **Weaker, because [their fixes were undone](bugs/upload-delays-failover.md).** Their setups and limits stay, 5d33589 had neither, and the README names the case. Two new tests guard the failover. |
 | The expected failures of a pause of all proxies and of a zone cut gained upper bounds | Stricter. |
 | The forced recovery also waits for the member count; restored backups must be deleted | Stricter. |
 | Helpers moved out of the tests of the mock owner, the terminal, snapshots and relocations | As strict. |
@@ -181,7 +181,7 @@ A model that wrote none of them read them, both as one diff and commit by commit
 | `restore_keeps_the_leased_rosters_*` cuts a checkpoint first | Outdated by the fix, but the restore's own directory was no longer checked. **Restored.** |
 | `known_issue_replacement_fanouts_*` was deleted | It asked for more than privacy needs. Its replacement requires each hub's share, and none in the phone's own region. |
 | The unthrottled proxy in `refusal_as_overload_*` passes 10 messages, not 1,000 | The old count was the bug. It still differs from the throttled proxy's 5. |
-| `expired_gaps_are_listed_*` counts 56 epochs, not 6 | **Weaker by design:** [a period can precede its channel](bug-fast-invite-hides-expiry.md). The periods are still exact, and another test bounds the excess. |
+| `expired_gaps_are_listed_*` counts 56 epochs, not 6 | **Weaker by design:** [a period can precede its channel](bugs/fast-invite-hides-expiry.md). The periods are still exact, and another test bounds the excess. |
 | The three tests of an import's order, and its expected failure | Outdated, since neither channel keeps the name. The new ones assert every name, in both orders and after a repeat. |
 | `log_of_a_process_killed_*` | The old test was wrong: its files were those of a plain crash, whose commit must be kept. The new ones cover that and three kinds of backup. |
 | `failing_owner_leaves_*` breaks a link to the stamp | A rename no longer fails. The assertions stay. |
@@ -194,7 +194,7 @@ A model that wrote none of them read them, both as one diff and commit by commit
 mark on a full disk, a kill during a binding, a reopened epoch, an undone refund, an unreachable issuer, a reverted handover, a successor's intermittent disk and a channel's cap.
 
 The changes up to `f5c0354` were read, but not run. The wiped validators must now report the other digest instead of refusing, which is stricter. A partition
-costs exactly four replacements of a fanout instead of none, [by design](bug-fanout-without-stores.md). The rest are as strict.
+costs exactly four replacements of a fanout instead of none, [by design](bugs/fanout-without-stores.md). The rest are as strict.
 
 ## Changed from f5c0354 to 4947b72
 
@@ -205,7 +205,7 @@ A model that wrote none of them read them, both as one diff and commit by commit
 | Zone-cut seeds 459 and 461 joined an expected failure whose four seeds now pass | **Weaker,** because those four could fail again unnoticed. **They must now pass,** and at most two messages of the new ones may be late. Before the division of second hops, 157, 411 and 459 failed, and now 459 and 461 do. The rate over many seeds was not compared. |
 | `backup_fails_only_if_the_home_cannot_mark_a_pending_message` was deleted | Its disk no longer fails a backup, but one that also refuses the marker file must. **Restored** with that disk. |
 | `reservation_that_wiped_validators_forget_has_no_quorum` replaced an expected failure | As strict. The old test demanded a digest that no reachable validator has. The new one keeps the schedule, requires five valid grants, and allows no quorum unless the second reservation finds the first. |
-| `vacuum_opens_no_temporary_file_outside_the_home` allows a file in the home | [By design](bug-erasure-writes-outside-home.md). It still fails for the bug's file, and for any large one of a database in memory. |
+| `vacuum_opens_no_temporary_file_outside_the_home` allows a file in the home | [By design](bugs/erasure-writes-outside-home.md). It still fails for the bug's file, and for any large one of a database in memory. |
 | `new_client_wakes_an_idle_owner_*` tries 20 openings instead of one | **Weaker:** it shows that the owner is woken, but no longer that the first opening succeeds. That has a timeout of 1 s on the wall clock, so the old form could fail on a busy machine. It was not restored. |
 | `epoch_is_lost_while_a_restore_has_changed_its_roster` lost its read after a second restore | That assertion is now an expected failure with a README line. Both were written with the fix. |
 | The model registry's certificates have handovers; `make_leased_snapshot` sets `replica_set_version` | As strict. Both follow the real registry, and change nothing before a restore or replacement. |

@@ -3,7 +3,7 @@
 //! The store's bindings cannot show what a snapshot, a clone or another home on the same leaf has sent. After an
 //! interruption, an attempt therefore first reserves its nullifier with the validators. Its proof is prepared before that,
 //! or the time between the two requests would show the phone's proving time.
-//! `journal/bug-undetected-copies.md` has the alternatives.
+//! `journal/bugs/undetected-copies.md` has the alternatives.
 
 use std::collections::BTreeSet;
 

@@ -1,11 +1,0 @@
-# Open: disk pressure lowers a channel's rate earlier than documented
-
-**Found by** a model, while it wrote a test for [the lowered rate](bug-channel-limit-understated.md).
-
-**Symptom.** At a pressure of 0.75, where the documents of 0.2.0 and [the design](disk-capacity.md#texts-on-one-tag) start the limit's fall, a channel gets only 9 messages per second, by calculation.
-
-**Cause.** `RATE_LIMITING_PRESSURES` has always started at `PRESSURE_LIMITS[3]`, which is 0.6. The value 0.75 is `PRESSURE_LIMITS[2]`.
-
-**No fix was tried.** The other index makes the fall almost three times as steep, and all measurements used the present one. The manual now gives 0.6.
-
-**Test.** `known_issue_rate_of_a_channel_is_limited_below_a_pressure_of_0_75`.
