@@ -25,7 +25,7 @@ The starting design said "five sealed stores, more if some restarted". It does n
 honest copies can be on two wiped stores and one that is down, so six answers with two restarts prove nothing. The rule
 became: five intact stores, or two complete ones, or all custodians.
 
-`crates/selkie-relay/src/store/tests/model.rs` checks the production rule exhaustively, with one liar, any number of
+`crates/selkie-relay/src/roles/store/tests/model.rs` checks the production rule exhaustively, with one liar, any number of
 restarts and two lost disks. It follows one message and runs one merge at a time.
 
 | Group size | States | A complete store lacks the message |

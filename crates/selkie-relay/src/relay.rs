@@ -13,19 +13,19 @@ use selkie_protocol::{
 use selkie_storage::{Storage, StorageError};
 
 use crate::chain::{Chain, Probe};
-use crate::clock::{ChainHead, ClockRecords, ClockSample, EpochFloor, MAX_DISAGREEMENT_MS, NetworkClock};
-use crate::context::Context;
-use crate::coordinator::{Coordinator, Priority};
-use crate::fanout::Fanout;
-use crate::flow::Subject;
-use crate::proxy::Proxy;
-use crate::role::Role;
-use crate::second_hop::SecondHop;
-use crate::store::Store;
-use crate::stream::{SealedRequest, StreamKey};
-use crate::task::RoleCompletion;
-use crate::timers::{TIMER_RESOLUTION, Timer, find_slot};
-use crate::validator::{Validator, ValidatorEvent};
+use crate::common::context::Context;
+use crate::common::stream::{SealedRequest, StreamKey};
+use crate::common::task::RoleCompletion;
+use crate::common::timers::{TIMER_RESOLUTION, Timer, find_slot};
+use crate::network::clock::{ChainHead, ClockRecords, ClockSample, EpochFloor, MAX_DISAGREEMENT_MS, NetworkClock};
+use crate::network::flow::Subject;
+use crate::roles::Role;
+use crate::roles::coordinator::{Coordinator, Priority};
+use crate::roles::fanout::Fanout;
+use crate::roles::proxy::Proxy;
+use crate::roles::second_hop::SecondHop;
+use crate::roles::store::Store;
+use crate::roles::validator::{Validator, ValidatorEvent};
 use crate::{Action, Counters, Event, Now};
 
 /// What a relay is made from.

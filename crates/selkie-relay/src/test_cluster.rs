@@ -15,8 +15,8 @@ use selkie_protocol::{
 use selkie_rln::Nullifier;
 use selkie_storage::{MemoryDisk, Storage};
 
+use crate::common::pacer::WRITE_SLOT;
 use crate::harness::{FirstByteVerifier, Harness, Model, Node, Packet, Route, create_setup};
-use crate::pacer::WRITE_SLOT;
 use crate::{Action, Event, Lane, Relay, Services, TIMER_RESOLUTION, scan_stored_messages};
 
 /// The relays start 20 s before this epoch, so they are intact for it.

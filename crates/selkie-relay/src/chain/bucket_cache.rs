@@ -22,7 +22,7 @@ use super::leaf_log::LeafLog;
 use super::ledger::Ledger;
 use super::stored_buckets::StoredBuckets;
 use crate::Lane;
-use crate::context::Context;
+use crate::common::context::Context;
 
 /// 32 MiB: every bucket of a million members.
 const MAX_CACHED_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();

@@ -9,7 +9,7 @@ use selkie_protocol::wire::{chain_message, registry_message, registry_request, r
 use selkie_protocol::{Directory, Rejection, RejectionCode, RelayId, RetryClass, require_field, wire};
 
 use super::{send_chain_message, send_registry_message};
-use crate::context::Context;
+use crate::common::context::Context;
 
 /// A call goes to the next target too after this long. A registration takes up to about 2 s to be signed.
 const HEDGE_DELAY: Duration = Duration::from_secs(3);

@@ -13,7 +13,7 @@ use selkie_protocol::{Checkpoint, Directory, Network, Rejection, RelayId, hash_b
 
 use super::ledger::Ledger;
 use super::send_registry_message;
-use crate::context::Context;
+use crate::common::context::Context;
 
 /// The conflicts since the start or the last restore.
 #[derive(Default)]

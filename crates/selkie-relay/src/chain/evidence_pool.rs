@@ -19,10 +19,10 @@ use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::blocklist::{Blocklist, OffenderId};
 use super::calls::{Calls, Outcome, list_replicas};
-use super::log_writer::{BackupRecords, LogWriter};
 use super::{Completion, send_chain_message};
-use crate::context::Context;
-use crate::timers::Timer;
+use crate::common::context::Context;
+use crate::common::log_writer::{BackupRecords, LogWriter};
+use crate::common::timers::Timer;
 
 const SEGMENT: PreservedSegment =
     PreservedSegment { segment: SegmentId { kind: "evidence", number: 0 }, backup_kind: "evidence-unreadable" };

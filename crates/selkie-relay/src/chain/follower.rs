@@ -14,13 +14,13 @@ use super::broadcast::list_recipients;
 use super::conflicts::{Conflicts, make_head};
 use super::damage::ChainDamage;
 use super::ledger::Ledger;
-use super::log_writer::{BackupRecords, LogWriter};
 use super::paging::take_page;
 use super::past_deltas::convert_past_deltas;
 use super::{Completion, send_chain_message, send_registry_message};
 use crate::Lane;
-use crate::context::Context;
-use crate::timers::Timer;
+use crate::common::context::Context;
+use crate::common::log_writer::{BackupRecords, LogWriter};
+use crate::common::timers::Timer;
 
 pub const SEGMENT: SegmentId = SegmentId { kind: "chain", number: 0 };
 pub const PRESERVED_SEGMENT: PreservedSegment = PreservedSegment { segment: SEGMENT, backup_kind: "chain-unreadable" };

@@ -11,8 +11,8 @@ use selkie_voucher::IssuerPublicKey;
 
 use super::calls::{Calls, Outcome, Target, list_replicas};
 use super::request_queue::RequestQueue;
-use crate::context::Context;
-use crate::stream::{Responder, SealedRequest};
+use crate::common::context::Context;
+use crate::common::stream::{Responder, SealedRequest};
 
 /// 960 requests per second that are refused here, or 190 that reach a replica.
 const CREDIT_PER_SECOND: f64 = 960.0;

@@ -13,7 +13,6 @@ mod history;
 mod kept_buckets;
 mod leaf_log;
 mod ledger;
-mod log_writer;
 mod paging;
 mod past_deltas;
 mod peer_budget;
@@ -42,7 +41,6 @@ use self::evidence_pool::EvidencePool;
 use self::follower::Follower;
 use self::gateway::Gateway;
 use self::ledger::Ledger;
-pub(crate) use self::log_writer::{BackupRecords, LogWriter};
 use self::peer_budget::PeerBudgets;
 pub(crate) use self::probe::Probe;
 pub use self::restore::{install_restore, restore_registry};
@@ -50,9 +48,10 @@ pub use self::scan::list_stored_checkpoints;
 use self::stored_buckets::StoredBuckets;
 use self::tree_service::TreeService;
 use crate::Lane;
-use crate::context::Context;
-use crate::stream::SealedRequest;
-use crate::timers::Timer;
+use crate::common::context::Context;
+use crate::common::log_writer::BackupRecords;
+use crate::common::stream::SealedRequest;
+use crate::common::timers::Timer;
 
 /// A relay that has caught up may trail its peers by this many checkpoints, which are normally on their way to it.
 /// Slashings make up to five in a second.

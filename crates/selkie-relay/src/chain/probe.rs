@@ -11,7 +11,7 @@ use selkie_protocol::{Checkpoint, Network, RelayId, Timestamp, hash_bytes};
 
 use super::Chain;
 use super::conflicts::{make_head, verify_handovers};
-use crate::context::Context;
+use crate::common::context::Context;
 
 /// A running registry signs a checkpoint in every epoch.
 const MIN_STALE_AGE: Duration = Duration::from_secs(120);

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, TokenBucket};
 
-use crate::context::Context;
-use crate::fair_queue::FairQueue;
-use crate::stream::SealedRequest;
-use crate::timers::Timer;
+use crate::common::context::Context;
+use crate::common::fair_queue::FairQueue;
+use crate::common::stream::SealedRequest;
+use crate::common::timers::Timer;
 
 const MAX_QUEUED_COUNT: usize = 512;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(900);

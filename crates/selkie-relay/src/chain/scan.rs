@@ -6,7 +6,7 @@ use selkie_storage::{Storage, StorageError};
 
 use super::damage::ChainDamage;
 use super::follower::PRESERVED_SEGMENT;
-use super::log_writer::LogWriter;
+use crate::common::log_writer::LogWriter;
 
 /// Returns the stored checkpoints in no particular order, without verifying their signatures.
 pub fn list_stored_checkpoints(storage: &Storage) -> Result<Vec<Checkpoint>, StorageError> {

@@ -14,8 +14,8 @@ use super::Completion;
 use super::bucket_cache::BucketLeaves;
 use super::kept_buckets::MAX_KEPT_COUNT;
 use super::ledger::Ledger;
-use super::log_writer::{BackupRecords, LogWriter};
-use crate::context::Context;
+use crate::common::context::Context;
+use crate::common::log_writer::{BackupRecords, LogWriter};
 
 const SEGMENT: PreservedSegment =
     PreservedSegment { segment: SegmentId { kind: "buckets-v1", number: 0 }, backup_kind: "buckets-v1-unreadable" };

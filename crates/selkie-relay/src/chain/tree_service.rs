@@ -12,8 +12,8 @@ use super::bucket_cache::BucketCache;
 use super::ledger::Ledger;
 use super::request_queue::RequestQueue;
 use super::{refuse_without_checkpoint, send_chain_message};
-use crate::context::Context;
-use crate::stream::{Responder, SealedRequest};
+use crate::common::context::Context;
+use crate::common::stream::{Responder, SealedRequest};
 
 /// Per second, 2,560 deltas or 280 whole buckets. The peak needs 50 deltas.
 const MEMBER_CREDIT_PER_SECOND: f64 = 2560.0;

@@ -14,7 +14,7 @@ struct Process {
     relay: Relay,
     services: Services,
     /// The next burst.
-    inbox: Vec<Event>,
+    input_queue: Vec<Event>,
     /// When each worker of each lane finishes its last task.
     worker_end_times: BTreeMap<Lane, Vec<Duration>>,
     /// In the order of their end times.
@@ -27,7 +27,7 @@ struct Process {
 
 impl Process {
     fn get_wake_time(&self, paces_reads: bool) -> Duration {
-        let read_time = (!self.inbox.is_empty()).then_some(self.sleep_end_time * u32::from(paces_reads));
+        let read_time = (!self.input_queue.is_empty()).then_some(self.sleep_end_time * u32::from(paces_reads));
         [read_time, self.tasks.front().map(|(time, ..)| *time)].into_iter().flatten().fold(self.timeout, Duration::min)
     }
 
@@ -67,7 +67,7 @@ impl<T> Harness<T> {
         self.hosts[index].process = Some(Process {
             relay,
             services,
-            inbox: Vec::new(),
+            input_queue: Vec::new(),
             worker_end_times: Lane::ALL.map(|lane| (lane, vec![Duration::ZERO; count_workers(lane)])).into(),
             tasks: VecDeque::new(),
             timeout: Duration::ZERO,
@@ -123,7 +123,7 @@ impl<T> Harness<T> {
     /// Adds `event` to the next burst of `relay`, if it is started.
     pub fn push_event(&mut self, relay: usize, event: Event) {
         if let Some(process) = &mut self.hosts[relay].process {
-            process.inbox.push(event);
+            process.input_queue.push(event);
             self.schedule_wake_up(relay);
         }
     }
@@ -164,7 +164,7 @@ pub(super) fn wake_relay(model: &mut impl Model, relay: usize) {
     while let Some((_, lane, task)) = model.get_harness().get_process(relay).tasks.pop_front_if(|task| task.0 <= now) {
         model.start_work(Work::Task(lane));
         run_work(model, relay, |process, _| {
-            process.inbox.push(Event::Completed(task(&process.services)));
+            process.input_queue.push(Event::Completed(task(&process.services)));
             process.sleep_end_time = now;
         });
     }
@@ -175,7 +175,7 @@ pub(super) fn wake_relay(model: &mut impl Model, relay: usize) {
 }
 
 fn run_burst(model: &mut impl Model, relay: usize) {
-    for event in std::mem::take(&mut model.get_harness().get_process(relay).inbox) {
+    for event in std::mem::take(&mut model.get_harness().get_process(relay).input_queue) {
         if let Some(event) = model.intercept_event(relay, event) {
             model.start_work(Work::Event(&event));
             run_work(model, relay, |process, now| process.relay.handle_event(now, event));

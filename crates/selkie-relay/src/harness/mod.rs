@@ -3,7 +3,7 @@
 //! A [`Harness`] has the mechanisms: hosts with an event loop, lanes and a CPU clock, and connections that behave like
 //! TCP. The test that owns it implements [`Model`], which decides delays, faults and lies, and plays the phones.
 //!
-//! It has the runtime's bursts, timeouts and paced reads, but lacks the inbox's priorities and limits.
+//! It has the runtime's bursts, timeouts and paced reads, but lacks the input queue's priorities and limits.
 
 mod connections;
 mod hosts;

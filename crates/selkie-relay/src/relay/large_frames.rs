@@ -1,4 +1,4 @@
-//! Connects [`crate::flow`] to the links and the roles.
+//! Connects [`crate::network::flow`] to the links and the roles.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use selkie_protocol::wire::{self, peer_frame::Body};
 use selkie_protocol::{Rejection, RelayId};
 
 use super::Relay;
-use crate::flow::{Subject, decode_notice};
+use crate::network::flow::{Subject, decode_notice};
 
 impl Relay {
     pub(super) fn handle_fragment(&mut self, peer: RelayId, fragment: &wire::Fragment) -> Result<(), Rejection> {

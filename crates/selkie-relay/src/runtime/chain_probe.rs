@@ -40,7 +40,7 @@ pub(super) async fn probe_chain(shared: &Shared, stream: BoxedStream, score: u32
 async fn run_probe(shared: &Shared, stream: BoxedStream) {
     let request_answer = async {
         let (sender, probe) = oneshot::channel();
-        shared.inboxes.control.send(Input::UnknownRelayConnected(sender)).await.ok()?;
+        shared.input_queues.control.send(Input::UnknownRelayConnected(sender)).await.ok()?;
         let Probe { message, accepts_snapshot } = probe.await.ok()?;
         let head_limits = FrameLimits { max_inbound_frame_bytes: MAX_HEAD_FRAME_BYTES, ..FrameLimits::PEER };
         let mut connection = Connection::new(stream, if accepts_snapshot { FrameLimits::PEER } else { head_limits });
@@ -54,7 +54,7 @@ async fn run_probe(shared: &Shared, stream: BoxedStream) {
         None
     };
     if let Ok(Some(answer)) = timeout(ANSWER_TIMEOUT, request_answer).await {
-        _ = shared.inboxes.control.send(Input::ChainProbeAnswer(answer)).await;
+        _ = shared.input_queues.control.send(Input::ChainProbeAnswer(answer)).await;
     }
     sleep(PROBE_HOLD_TIME).await;
 }
@@ -67,7 +67,7 @@ pub(super) async fn answer_probe(
     connection: &mut Connection<BoxedStream>,
 ) -> Result<(), TransportError> {
     let (sender, receiver) = oneshot::channel();
-    _ = shared.inboxes.control.send(Input::ChainProbe { relay_id, probe, answer: sender }).await;
+    _ = shared.input_queues.control.send(Input::ChainProbe { relay_id, probe, answer: sender }).await;
     if let Ok(Some(answer)) = receiver.await {
         connection.sender().send_frame(&PeerFrame { body: Some(Body::Chain(answer)) })?;
         // The other relay closes once it has the answer.
@@ -85,14 +85,15 @@ mod tests {
     use selkie_protocol::testing::TestNetwork;
     use tokio::io::{AsyncReadExt, duplex};
 
-    use super::super::{SystemEnvironment, inbox::create_inboxes};
+    use super::super::SystemEnvironment;
     use super::*;
+    use crate::runtime::input_queue::create_input_queues;
 
     #[tokio::test(start_paused = true)]
     async fn dialer_is_probed_although_silent_ones_hold_every_permit() {
         let (keys, bandwidth) = (&TestNetwork::new(5).relay_keys[0], Rate { per_second: 1e6, burst: 1e6 });
-        let (inboxes, mut receivers) = create_inboxes();
-        let shared = Shared::new(keys, Arc::new(SystemEnvironment), inboxes, bandwidth);
+        let (input_queues, mut receivers) = create_input_queues();
+        let shared = Shared::new(keys, Arc::new(SystemEnvironment), input_queues, bandwidth);
         let run_core = async {
             let mut buffer = Vec::new();
             loop {

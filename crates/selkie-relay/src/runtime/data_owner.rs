@@ -6,7 +6,7 @@ use selkie_protocol::{NetworkId, PublicKey};
 use selkie_storage::{SCRUB_INTERVAL, SegmentId, Storage, StorageError};
 use tracing::warn;
 
-use crate::validator::has_only_foreign_claims;
+use crate::roles::validator::has_only_foreign_claims;
 use crate::{Config, read_key_file};
 
 /// Its one record is the network's id, followed by the relay's public key.
@@ -80,7 +80,7 @@ mod tests {
 
     /// Returns the network, the key and the incarnation claims of a relay of version 0.1.0.
     fn load_fixture() -> (Network, PublicKey, Storage) {
-        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/store/tests/fixtures/relay-v1");
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/roles/store/tests/fixtures/relay-v1");
         let network = Network::load(&directory.join("network.toml")).unwrap();
         let entry: RelaySection = parse_toml(&std::fs::read_to_string(directory.join("entry.toml")).unwrap()).unwrap();
         let public_key = PublicKey::from_bytes(&entry.to_wire().unwrap().public_key).unwrap();

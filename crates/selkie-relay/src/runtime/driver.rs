@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::bandwidth_budget::BandwidthBudget;
 use super::event_loop::run_ready_tasks;
-use super::inbox::{Input, Receivers};
+use super::input_queue::{Input, Receivers};
 use super::lanes::Lanes;
 use super::member_credits::CREDIT_PERIOD;
 use super::mesh::{MAINTENANCE_INTERVAL, Mesh};
@@ -286,7 +286,9 @@ impl Driver {
         metrics.disk_used_bytes.set(self.storage.get_used_bytes());
         metrics.disk_budget_bytes.set(self.storage.get_budget_bytes());
         let heartbeat = self.relay.get_heartbeat();
-        metrics.disk_pressure_ratio.set(f64::from(heartbeat.disk_pressure) / f64::from(crate::store::MAX_PRESSURE));
+        metrics
+            .disk_pressure_ratio
+            .set(f64::from(heartbeat.disk_pressure) / f64::from(crate::roles::store::MAX_PRESSURE));
         metrics.disk_shortfall_bytes.set(heartbeat.disk_shortfall_mb * 1_000_000);
         metrics.clock_offset_seconds.set(clock_offset_ms / 1000.0);
     }

@@ -1,4 +1,4 @@
-//! Which frames between relays overtake message traffic, in send queues and in the inbox.
+//! Which frames between relays overtake message traffic, in send queues and in the input queue.
 
 use selkie_protocol::RequestKind;
 use selkie_protocol::wire::{PeerFrame, chain_message, peer_frame::Body, registry_message, registry_response};
@@ -18,7 +18,7 @@ pub(super) fn classify_frame(frame: &PeerFrame) -> FrameClass {
     if is_control { FrameClass::Control } else { FrameClass::Data }
 }
 
-/// A fragment that only asks for an acknowledgement follows its frames on the link, but overtakes them in the inbox.
+/// A fragment that only asks for an acknowledgement follows its frames on the link, but overtakes them on input.
 /// Otherwise a busy core would look like a slow link.
 pub(super) fn classify_received_frame(frame: &PeerFrame) -> FrameClass {
     match &frame.body {
@@ -56,7 +56,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_fragment_without_content_overtakes_and_only_in_the_inbox() {
+    fn only_a_fragment_without_content_overtakes_and_only_in_the_input_queue() {
         for (data, is_first, expected) in
             [("", false, FrameClass::Control), ("", true, FrameClass::Data), ("x", false, FrameClass::Data)]
         {

@@ -47,7 +47,7 @@ fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, service
             Lane::AdmissionProofs => meter_work(run_task, |cost| shared.public_tier.cpu_gate.charge(cost)),
             _ => run_task(),
         };
-        _ = shared.inboxes.local.send(result.map_or(Input::TaskPanicked(lane), Input::Completed));
+        _ = shared.input_queues.local.send(result.map_or(Input::TaskPanicked(lane), Input::Completed));
         if lane != Lane::Messages {
             event_loop.unpark();
         }

@@ -41,7 +41,7 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_d
         }
         Err(error) => debug!(relay = %relay.id, %error, "cannot dial the relay"),
     }
-    _ = shared.inboxes.control.send(Input::DialEnded(relay.id)).await;
+    _ = shared.input_queues.control.send(Input::DialEnded(relay.id)).await;
 }
 
 /// Starts no link unless `public_key` is in the directory.
@@ -65,7 +65,7 @@ async fn serve_link(shared: &Shared, relay_id: RelayId, stream: BoxedStream) {
     if let Err(error) = forward_frames(shared, relay_id, link_id, &mut connection).await {
         debug!(relay = %relay_id, %error, "the link failed");
     }
-    _ = shared.inboxes.control.send(Input::LinkClosed { relay_id, link_id }).await;
+    _ = shared.input_queues.control.send(Input::LinkClosed { relay_id, link_id }).await;
 }
 
 async fn forward_frames(
@@ -84,13 +84,17 @@ async fn forward_frames(
         }
         Some(_) => {}
     }
-    _ = shared.inboxes.control.send(Input::LinkOpened { relay_id, link_id, sender: connection.sender().clone() }).await;
+    _ = shared
+        .input_queues
+        .control
+        .send(Input::LinkOpened { relay_id, link_id, sender: connection.sender().clone() })
+        .await;
     while let Some(body) = connection.receive_body().await? {
         let (frame_bytes, frame) = (body.len(), PeerFrame::decode(body)?);
-        // A full inbox stops the reading, but not the writing.
+        // A full input queue stops the reading, but not the writing.
         tokio::select! {
             biased;
-            () = shared.inboxes.send_peer_frame(relay_id, link_id, frame, frame_bytes) => {}
+            () = shared.input_queues.send_peer_frame(relay_id, link_id, frame, frame_bytes) => {}
             result = connection.write_until_closed() => return result,
         }
     }

@@ -255,8 +255,9 @@ mod tests {
     use futures_util::FutureExt;
     use selkie_protocol::testing::TestNetwork;
 
-    use super::super::{SystemEnvironment, inbox::create_inboxes};
+    use super::super::SystemEnvironment;
     use super::*;
+    use crate::runtime::input_queue::create_input_queues;
 
     #[tokio::test]
     async fn handshakes_pause_while_the_backlog_of_the_core_is_full() {
@@ -281,7 +282,7 @@ mod tests {
     #[test]
     fn admitted_host_bypasses_the_public_tier_until_its_credits_are_spent() {
         let (keys, bandwidth) = (&TestNetwork::new(5).relay_keys[0], Rate { per_second: 1e6, burst: 1e6 });
-        let shared = Shared::new(keys, Arc::new(SystemEnvironment), create_inboxes().0, bandwidth);
+        let shared = Shared::new(keys, Arc::new(SystemEnvironment), create_input_queues().0, bandwidth);
         let derive_source = |address| shared.usage.lock().derive_source(address);
         let is_member =
             |address| std::ptr::eq(assign_tier(&shared, address, derive_source(address)), &*shared.member_tier);

@@ -16,7 +16,7 @@ mod event_loop;
 mod first_start;
 mod frame_class;
 mod gate;
-mod inbox;
+mod input_queue;
 mod known_relays;
 mod lanes;
 mod link;
@@ -47,13 +47,13 @@ use tracing::{info, warn};
 
 use self::driver::Driver;
 use self::first_start::FirstStartFile;
-use self::inbox::{Input, create_inboxes};
+use self::input_queue::{Input, create_input_queues};
 use self::lanes::Lanes;
 use self::listener::MAX_UNAUTHENTICATED_SOCKETS;
 use self::registry::RegistryHost;
 use self::shared::Shared;
 use crate::chain::install_restore;
-use crate::task::Groth16Verifiers;
+use crate::common::task::Groth16Verifiers;
 use crate::{Config, Relay, RelaySetup, Services, read_key_file};
 
 pub use self::environment::{Environment, RelayStatus, SystemEnvironment};
@@ -108,8 +108,8 @@ async fn run_event_loop(
 
     let per_second = f64::from(config.bandwidth_budget_mbit_s.get()) * 1e6 / 8.0;
     let bandwidth = Rate { per_second, burst: per_second * BANDWIDTH_BURST_SECONDS };
-    let (inboxes, receivers) = create_inboxes();
-    let shared = Arc::new(Shared::new(&setup.keys, environment, inboxes, bandwidth));
+    let (input_queues, receivers) = create_input_queues();
+    let shared = Arc::new(Shared::new(&setup.keys, environment, input_queues, bandwidth));
     let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
     let mut relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
     let replica_network = registry::check_network_file(&config, &network, shared.relay_id, &storage)?;

@@ -41,9 +41,9 @@ pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<TcpStream>
     let id = ConnectionId(slot.id);
     let mut connection = Connection::new(stream, FrameLimits::UNAUTHENTICATED);
     let (answer_sender, answers) = mpsc::unbounded_channel();
-    let mut inbox = &shared.inboxes.unauthenticated;
+    let mut input_queue = &shared.input_queues.unauthenticated;
     let backlog_entry = slot.tier.enter_backlog();
-    _ = inbox.send(Input::PhoneOpened { id, sender: connection.sender().clone(), answers: answer_sender }).await;
+    _ = input_queue.send(Input::PhoneOpened { id, sender: connection.sender().clone(), answers: answer_sender }).await;
     drop(backlog_entry);
 
     let tier = slot.tier.clone();
@@ -53,14 +53,14 @@ pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<TcpStream>
         _ = eviction => None,
     };
     if admission.is_some() {
-        inbox = &shared.inboxes.members;
+        input_queue = &shared.input_queues.members;
         connection.sender().set_limits(FrameLimits::MEMBER);
         while let Some(frame) = receive_with_reports(&mut connection).await {
-            _ = inbox.send(Input::PhoneFrame(id, frame)).await;
+            _ = input_queue.send(Input::PhoneFrame(id, frame)).await;
         }
     }
     drop(connection);
-    _ = inbox.send(Input::PhoneClosed(id)).await;
+    _ = input_queue.send(Input::PhoneClosed(id)).await;
 }
 
 /// Waits for a member's next frame, and reports its progress. The phone cannot otherwise tell a slow upload from a stalled one.
@@ -143,7 +143,7 @@ impl UnauthenticatedSession<'_> {
             }
             self.reserved_requests.push(frame.request_id);
         }
-        self.shared.inboxes.unauthenticated.send(Input::PhoneFrame(ConnectionId(self.slot.id), frame)).await.ok()
+        self.shared.input_queues.unauthenticated.send(Input::PhoneFrame(ConnectionId(self.slot.id), frame)).await.ok()
     }
 
     async fn wait_for_download_turn(&mut self) -> bool {

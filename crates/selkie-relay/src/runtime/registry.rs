@@ -55,8 +55,8 @@ impl RegistryHost {
             let (shared, start_time_ms) = (shared.clone(), start_time_ms.clone());
             Arc::new(move || Timestamp(start_time_ms.load(Ordering::Relaxed)) + shared.get_uptime())
         };
-        let inbox = shared.inboxes.local.clone();
-        let outbound = Arc::new(move |relay_id, frame| _ = inbox.send(Input::ReplicaFrame(relay_id, frame)));
+        let input_queue = shared.input_queues.local.clone();
+        let outbound = Arc::new(move |relay_id, frame| _ = input_queue.send(Input::ReplicaFrame(relay_id, frame)));
         let config = ReplicaConfig { network, keys, storage, clock, bulk_load_file, is_first_start };
         let replica = {
             let _guard = runtime.enter();

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use super::Environment;
 use super::chain_probe::{MAX_CONCURRENT_PROBES, MAX_WAITING_PROBES};
 use super::gate::Gate;
-use super::inbox::Inboxes;
+use super::input_queue::InputQueues;
 use super::known_relays::KnownRelays;
 use super::listener::Tier;
 use super::member_credits::MemberCredits;
@@ -41,7 +41,7 @@ pub(super) struct Shared {
     pub(super) relay_id: RelayId,
     pub(super) endpoint: Endpoint,
     pub(super) environment: Arc<dyn Environment>,
-    pub(super) inboxes: Inboxes,
+    pub(super) input_queues: InputQueues,
     pub(super) metrics: Metrics,
     pub(super) known_relays: RwLock<KnownRelays>,
     /// The relays whose wire version has been logged as incompatible.
@@ -64,13 +64,18 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub(super) fn new(keys: &RelayKeys, environment: Arc<dyn Environment>, inboxes: Inboxes, bandwidth: Rate) -> Self {
+    pub(super) fn new(
+        keys: &RelayKeys,
+        environment: Arc<dyn Environment>,
+        input_queues: InputQueues,
+        bandwidth: Rate,
+    ) -> Self {
         let per_second = bandwidth.per_second * UNAUTHENTICATED_BANDWIDTH_SHARE;
         Self {
             relay_id: keys.relay_id(),
             endpoint: Endpoint::new(keys.expose_seed()),
             environment,
-            inboxes,
+            input_queues,
             metrics: Metrics::new(),
             known_relays: RwLock::default(),
             incompatible_relays: Mutex::default(),

@@ -13,9 +13,9 @@ use selkie_storage::{MemoryDisk, Storage};
 
 use super::registry::TestRegistry;
 use crate::chain::Chain;
-use crate::context::Context;
-use crate::stream::{SealedRequest, StreamKey};
-use crate::task::RoleCompletion;
+use crate::common::context::Context;
+use crate::common::stream::{SealedRequest, StreamKey};
+use crate::common::task::RoleCompletion;
 use crate::{Action, Now, ProofVerifier, Services};
 
 /// The step of the simulated time.

@@ -8,7 +8,7 @@ use selkie_storage::MemoryDisk;
 
 use super::cluster::{Cluster, SECOND, START_EPOCH};
 use super::registry::make_secret;
-use crate::chain::log_writer::MAX_APPENDED_COUNT;
+use crate::common::log_writer::MAX_APPENDED_COUNT;
 
 const HOUR: Duration = Duration::from_secs(3600);
 const ACCEPTED: Result<(), RejectionCode> = Ok(());

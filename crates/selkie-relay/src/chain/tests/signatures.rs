@@ -11,8 +11,8 @@ use selkie_protocol::{RelayKeys, hash_bytes, sign_checkpoint, sign_restore};
 use selkie_storage::MemoryDisk;
 
 use super::cluster::{Cluster, SECOND, START_EPOCH};
-use crate::chain::log_writer::MAX_APPENDED_COUNT;
 use crate::chain::restore::describe_chain;
+use crate::common::log_writer::MAX_APPENDED_COUNT;
 
 #[test]
 fn surplus_data_in_an_update_is_neither_kept_nor_passed_on() {

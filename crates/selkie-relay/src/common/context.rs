@@ -1,0 +1,263 @@
+//! What all roles share: identity, time, randomness, peer health and the queue of actions.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
+
+use super::pauses::Pauses;
+use super::task::RoleCompletion;
+use super::timers::{Timer, Timers};
+use crate::network::flow::{Flow, Subject};
+use crate::network::peers::{Duty, Lateness, Liars, Peers};
+use crate::{Action, ClientAction, Completion, Lane, Now, Services};
+
+/// One item in this many is checked although something else vouches for it, which exposes a relay that lies.
+const SPOT_CHECK_INTERVAL: u32 = 32;
+
+/// Totals since the relay started. They hold nothing about a single member, phone or channel.
+#[derive(Clone, Debug, Default)]
+pub struct Counters {
+    /// Message and admission proofs verified, valid or not.
+    pub verified_proofs: u64,
+    /// Messages that this relay coordinated to acceptance.
+    pub accepted_messages: u64,
+    /// Messages written to this relay's store.
+    pub stored_messages: u64,
+    /// Messages sent to subscribers and readers.
+    pub deliveries: u64,
+    /// Phones' requests refused.
+    pub rejections: BTreeMap<RejectionCode, u64>,
+}
+
+impl Counters {
+    pub(crate) fn count_rejection(&mut self, code: RejectionCode) {
+        *self.rejections.entry(code).or_default() += 1;
+    }
+}
+
+pub(crate) struct Context {
+    pub id: RelayId,
+    pub keys: Arc<RelayKeys>,
+    pub network: Arc<Network>,
+    /// Network time, for epochs. It jumps when the clock is corrected.
+    pub now: Timestamp,
+    /// False until `now` rests on a majority of the roster's clocks. Freeze and delete nothing before that.
+    pub is_clock_checked: bool,
+    /// The last time to which `now` has jumped without the wall clock, or 0. The network can have stood still there.
+    pub resume_time: Timestamp,
+    /// Set once a peer has shown a start of this relay that its disk does not know of.
+    pub has_lost_disk: bool,
+    /// Asks the store's writer to probe the disk, because a repair has failed on it.
+    pub needs_disk_probe: bool,
+    /// Whether the last batch or probe of the store's writer has failed.
+    pub has_write_failed: bool,
+    /// The store's [`crate::Relay::get_repair_backlog`] at its last timeout.
+    pub repair_backlog_epochs: u64,
+    /// The store's [`crate::Relay::get_custody`].
+    pub custody: wire::CustodyReport,
+    /// As `View.rollback_ranges`.
+    pub rollback_ranges: Vec<wire::RollbackRange>,
+    /// The epochs of the repair backlog that wait only for one unreachable relay. The statistics leave them out.
+    pub blocked_epochs: u64,
+    /// The relay has left the roster, and still has shares to hand off. That adds one epoch to its repair backlog.
+    pub has_pending_handoffs: bool,
+    /// The height of a signed checkpoint that this relay's chain cannot have, as of the last flush.
+    pub conflict_height: Option<u64>,
+    /// Whether an unreadable file can hold a later checkpoint than the heartbeat's `chain_height`.
+    pub may_lack_chain_head: bool,
+    /// Whether an error or a conflict has stopped the relay's registry replica.
+    pub has_replica_failed: bool,
+    /// Monotonic time, for timeouts.
+    pub uptime: Duration,
+    pub pauses: Pauses,
+    pub rng: ChaCha12Rng,
+    pub peers: Peers,
+    pub flow: Flow,
+    pub checker: Arc<SignatureChecker>,
+    pub counters: Counters,
+    pub actions: VecDeque<Action>,
+    /// Frames from one role to another of the same relay.
+    pub loopback: VecDeque<Body>,
+    /// Each with its validator, until the coordinator's next flush.
+    pub reservation_answers: Vec<(RelayId, wire::ReservationAnswer)>,
+    /// For each peer, the frames that wait for another frame, and the uptime at which they leave without one.
+    deferred: BTreeMap<RelayId, (Vec<Body>, Duration)>,
+    pub timers: Timers,
+    pub liars: Liars,
+    lateness: Lateness,
+}
+
+impl Context {
+    pub fn new(network: Arc<Network>, keys: Arc<RelayKeys>, random_seed: [u8; 32], now: Now) -> Self {
+        let id = keys.relay_id();
+        Self {
+            id,
+            keys,
+            network,
+            now: now.wall_time,
+            is_clock_checked: false,
+            resume_time: Timestamp(0),
+            has_lost_disk: false,
+            needs_disk_probe: false,
+            has_write_failed: false,
+            repair_backlog_epochs: 1,
+            custody: wire::CustodyReport::default(),
+            rollback_ranges: Vec::new(),
+            blocked_epochs: 0,
+            has_pending_handoffs: false,
+            conflict_height: None,
+            may_lack_chain_head: false,
+            has_replica_failed: false,
+            uptime: now.uptime,
+            pauses: Pauses::default(),
+            rng: ChaCha12Rng::from_seed(random_seed),
+            peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),
+            flow: Flow::new(),
+            checker: Arc::new(SignatureChecker::with_tables()),
+            counters: Counters::default(),
+            actions: VecDeque::new(),
+            loopback: VecDeque::new(),
+            reservation_answers: Vec::new(),
+            deferred: BTreeMap::new(),
+            timers: Timers::new(),
+            liars: Liars::default(),
+            lateness: Lateness::default(),
+        }
+    }
+
+    /// The uptime without pauses, for a timeout whose expiry is a verdict about a peer.
+    pub fn get_run_time(&self) -> Duration {
+        self.pauses.get_run_time(self.uptime)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.peers.is_ready() && !self.has_replica_failed
+    }
+
+    /// Sends a frame to any relay, this one included. Without a link the frame is dropped.
+    pub fn send(&mut self, relay_id: RelayId, body: Body) {
+        let (deferred, _) = self.deferred.remove(&relay_id).unwrap_or_default();
+        deferred.into_iter().chain([body]).for_each(|body| self.queue_frame(relay_id, body));
+    }
+
+    /// Like [`Self::send`], for a frame that can hold a payload or must follow one of the same `subject`.
+    pub fn send_payload(&mut self, relay_id: RelayId, subject: Subject, body: Body) {
+        if let Some(body) = self.queue_large_frame(relay_id, subject, body) {
+            self.send(relay_id, body);
+        }
+    }
+
+    /// Passes `body` to flow control, which needs the link's round trip, or returns it.
+    pub fn queue_large_frame(&mut self, relay_id: RelayId, subject: Subject, body: Body) -> Option<Body> {
+        if self.peers.get_min_round_trip(relay_id).is_none() {
+            return Some(body);
+        }
+        self.flow.queue_frame(self.uptime, relay_id, subject, body)
+    }
+
+    /// Whether a frame of `subject` is on its way here over a slow link.
+    pub fn is_in_transit(&self, subject: Subject) -> bool {
+        self.peers.are_links_slow() && self.flow.notices.is_announced(self.uptime, subject)
+    }
+
+    /// Sends a frame in the packet of the next one to the same relay, or after `max_delay`.
+    pub fn defer(&mut self, relay_id: RelayId, body: Body, max_delay: Duration) {
+        let (frames, deadline) = self.deferred.entry(relay_id).or_insert((Vec::new(), Duration::MAX));
+        frames.push(body);
+        *deadline = (self.uptime + max_delay).min(*deadline);
+        self.set_timer(Timer::DeferredFrames, self.uptime + max_delay);
+    }
+
+    pub fn send_overdue_frames(&mut self) {
+        let overdue: Vec<_> = self.deferred.extract_if(.., |_, (_, deadline)| *deadline <= self.uptime).collect();
+        for (relay_id, (frames, _)) in overdue {
+            frames.into_iter().for_each(|body| self.queue_frame(relay_id, body));
+        }
+        let next_deadline = self.deferred.values().map(|&(_, deadline)| deadline).min();
+        self.set_timer(Timer::DeferredFrames, next_deadline.unwrap_or(Duration::MAX));
+    }
+
+    fn queue_frame(&mut self, relay_id: RelayId, body: Body) {
+        if relay_id == self.id && !matches!(body, Body::Registry(_)) {
+            self.loopback.push_back(body);
+        } else if relay_id == self.id || self.peers.record_send(relay_id, &body, self.uptime) {
+            self.actions.push_back(Action::Send(relay_id, wire::PeerFrame { body: Some(body) }));
+        }
+    }
+
+    /// Has `timer` expire by the uptime `deadline`.
+    pub fn set_timer(&mut self, timer: Timer, deadline: Duration) {
+        self.timers.set_deadline(timer, deadline);
+    }
+
+    /// Has `timer` expire at the next opportunity, for an event that may have given its handler work.
+    pub fn trigger_timer(&mut self, timer: Timer) {
+        self.set_timer(timer, self.uptime);
+    }
+
+    /// Returns whether `timer` has expired, and if so clears it for its handler.
+    pub fn take_timer(&mut self, timer: Timer) -> bool {
+        let has_expired = self.timers.has_expired(timer, self.uptime, self.now);
+        if has_expired {
+            self.timers.activate(timer);
+        }
+        has_expired
+    }
+
+    /// Whether the uptime has reached `time`. If not, the calling `handle_timeout` or `flush` runs again then.
+    pub fn is_due(&mut self, time: Duration) -> bool {
+        if self.uptime < time {
+            self.set_timer(self.timers.active, time);
+        }
+        self.uptime >= time
+    }
+
+    /// Like [`Self::is_due`], for a network time.
+    pub fn has_reached(&mut self, time: Timestamp) -> bool {
+        self.now >= time || self.is_due(self.uptime + time.duration_since(self.now))
+    }
+
+    /// Whether to check an item from `sender` that another relay or a phone checks too.
+    pub fn needs_spot_check(&mut self, sender: RelayId) -> bool {
+        sender != self.id && (self.has_lied(sender) || self.rng.random_ratio(1, SPOT_CHECK_INTERVAL))
+    }
+
+    fn has_lied(&self, relay_id: RelayId) -> bool {
+        self.liars.is_caught(relay_id) || self.liars.is_confirmed(self.uptime, relay_id)
+    }
+
+    /// Has everything from `relay_id` checked from now on, and tells the other relays.
+    pub fn record_lie(&mut self, relay_id: RelayId) {
+        if relay_id != self.id && self.liars.record_lie(self.uptime, relay_id) {
+            let report = wire::FailureReport { relay_ids: Vec::new(), liar_id: Some(relay_id.0) };
+            for peer in Vec::from_iter(self.peers.list_reachable().chain([self.id])) {
+                self.send(peer, Body::FailureReport(report.clone()));
+            }
+        }
+    }
+
+    /// Notes that a message has waited for `relay_id`, and has then succeeded without its part.
+    pub fn record_lateness(&mut self, relay_id: RelayId, duty: Duty) {
+        self.lateness.record_failure(self.uptime, relay_id, duty);
+    }
+
+    /// Whether `relay_id` is the last choice for `duty`, because it has lied or is often late.
+    pub fn is_demoted(&self, relay_id: RelayId, duty: Duty) -> bool {
+        self.has_lied(relay_id) || self.lateness.is_late(self.uptime, relay_id, duty)
+    }
+
+    /// Acts on a phone's connection.
+    pub fn act_on_client(&mut self, action: ClientAction) {
+        self.actions.push_back(Action::Client(action));
+    }
+
+    /// Runs `task` on `lane`. Its result comes back to the `handle_completion` of the role whose type it has.
+    pub fn spawn<C: Into<RoleCompletion>>(&mut self, lane: Lane, task: impl FnOnce(&Services) -> C + Send + 'static) {
+        self.actions.push_back(Action::Spawn(lane, Box::new(|services| Completion(task(services).into()))));
+    }
+}

@@ -1,0 +1,61 @@
+//! Trades a loaded relay's latency for CPU time.
+//!
+//! Whatever its size, a batch of proofs or writes costs a wake-up, an fsync or a final exponentiation, and a packet on
+//! each link. So each kind of batch starts at most once in each slot of network time. Work that finds its slot unused
+//! starts at once, and an idle relay delays nothing. Under load, batches start at the slots' boundaries on all relays
+//! together, so that the frames of a cell's coordinators share their voters' commits. `journal/message-path.md` has the
+//! measurements.
+
+use std::time::Duration;
+
+use super::context::Context;
+use super::timers::find_slot;
+
+/// A delivery waits for two batches of proofs.
+pub(crate) const PROOF_SLOT: Duration = Duration::from_millis(20);
+/// A delivery waits for one commit of a validator.
+pub(crate) const VOTE_SLOT: Duration = Duration::from_millis(10);
+/// Only the sender's receipts wait for a store's commit.
+pub(crate) const WRITE_SLOT: Duration = Duration::from_millis(100);
+
+pub(crate) struct Pacer {
+    slot: Duration,
+    /// The uptime at which the slot of the last batch ends.
+    slot_end_time: Duration,
+}
+
+impl Pacer {
+    pub fn new(slot: Duration) -> Self {
+        Self { slot, slot_end_time: Duration::ZERO }
+    }
+
+    /// Uses up the current slot, and returns whether it was unused. Call it in each flush while work waits.
+    pub fn take_slot(&mut self, context: &mut Context) -> bool {
+        let is_unused = context.is_due(self.slot_end_time);
+        if is_unused {
+            self.slot_end_time = find_slot(context.uptime, context.now, self.slot).1;
+        }
+        is_unused
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::Timestamp;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::Now;
+
+    #[test]
+    fn first_batch_starts_at_once_and_later_ones_at_boundaries_of_network_time() {
+        let (network, now) = (TestNetwork::new(5), Now { uptime: Duration::ZERO, wall_time: Timestamp(1007) });
+        let mut context = Context::new(network.network.clone(), network.relay_keys[0].clone().into(), [0; 32], now);
+        let mut pacer = Pacer::new(Duration::from_millis(20));
+        let start_times = (1007..1050).chain(1093..1110).filter(|&time_ms| {
+            (context.now, context.uptime) = (Timestamp(time_ms), Duration::from_millis(time_ms - 1007));
+            pacer.take_slot(&mut context)
+        });
+        assert_eq!(Vec::from_iter(start_times), [1007, 1020, 1040, 1093, 1100]);
+    }
+}

@@ -1,0 +1,104 @@
+//! Work that blocks or takes long: disk access and proof verification.
+
+use selkie_rln::{Proof, PublicInputs, RlnVerifier, VerifyingKey};
+use selkie_storage::Storage;
+
+use crate::chain;
+use crate::network::clock;
+use crate::roles::{proxy, store, validator};
+
+/// Decides which proofs are valid.
+pub trait ProofVerifier: Send + Sync {
+    /// Returns one verdict for each proof, in order.
+    fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool>;
+
+    /// The same for admission proofs, which anyone can send.
+    fn verify_admissions(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
+        self.verify_proofs(batch)
+    }
+}
+
+/// A verifier stops batching when it sees many invalid proofs, so forged admissions get one of their own.
+pub(crate) struct Groth16Verifiers {
+    messages: RlnVerifier,
+    admissions: RlnVerifier,
+}
+
+impl Groth16Verifiers {
+    pub(crate) fn new(key: &VerifyingKey) -> Self {
+        let messages = RlnVerifier::new(key);
+        Self { admissions: messages.fork(), messages }
+    }
+}
+
+impl ProofVerifier for Groth16Verifiers {
+    fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
+        self.messages.verify_batch(batch).iter().map(Result::is_ok).collect()
+    }
+
+    fn verify_admissions(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
+        self.admissions.verify_batch(batch).iter().map(Result::is_ok).collect()
+    }
+}
+
+/// What tasks can use.
+pub struct Services {
+    /// The relay's data directory.
+    pub storage: Storage,
+    /// The verifier for the network's key.
+    pub verifier: Box<dyn ProofVerifier>,
+}
+
+/// A queue of tasks. Lanes never wait for each other, and each but `MessageProofs` runs one task at a time, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Verifies members' messages, on up to [`crate::RelaySetup::verifier_threads`] threads.
+    MessageProofs,
+    /// Verifies admission proofs, which anyone can send.
+    AdmissionProofs,
+    /// The validator's writes.
+    Records,
+    /// The store's writes.
+    Messages,
+    /// The store's indexing, repair and expiry of frozen epochs.
+    Archive,
+    /// The chain's writes and hashing.
+    Chain,
+    /// Reads of old segments.
+    Reads,
+}
+
+impl Lane {
+    /// Every lane.
+    pub const ALL: [Self; 7] = [
+        Self::MessageProofs,
+        Self::AdmissionProofs,
+        Self::Records,
+        Self::Messages,
+        Self::Archive,
+        Self::Chain,
+        Self::Reads,
+    ];
+}
+
+/// A closure that owns its input.
+pub type Task = Box<dyn FnOnce(&Services) -> Completion + Send>;
+
+/// The result of a [`Task`], which only the role that spawned it can read.
+pub struct Completion(pub(crate) RoleCompletion);
+
+macro_rules! define_role_completion {
+    ($($variant:ident($module:ident)),*) => {
+        pub(crate) enum RoleCompletion {
+            $($variant($module::Completion)),*
+        }
+
+        $(impl From<$module::Completion> for RoleCompletion {
+            fn from(completion: $module::Completion) -> Self {
+                Self::$variant(completion)
+            }
+        })*
+    };
+}
+
+define_role_completion!(Chain(chain), Clock(clock), Proxy(proxy), Store(store), Validator(validator));

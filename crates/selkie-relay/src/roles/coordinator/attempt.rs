@@ -1,0 +1,226 @@
+//! One attempt to get a message certified and stored.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::wire::reply;
+use selkie_protocol::{Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, WRITE_QUORUM, wire};
+
+use super::store_order::order_stores;
+use super::voting::Voting;
+use super::window::Priority;
+use super::writing::Writing;
+use crate::common::context::Context;
+use crate::common::stream::Responder;
+use crate::network::flow::{MAX_TRANSFER_TIME, MIN_LARGE_BYTES};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How an attempt ends: with receipts, which are a quorum only in an `Accepted`, or without any.
+pub type Outcome = Result<reply::Body, Rejection>;
+
+pub enum Phase {
+    /// This relay's validator has the proof. Nothing leaves the relay before its verdict.
+    Verifying,
+    /// The votes or all stores are out of reach. The refusal waits until the share is on disk, where it can still expose
+    /// an offender.
+    Refusing,
+    Voting {
+        voting: Box<Voting>,
+        stores: Vec<RelayId>,
+    },
+    Writing {
+        voting: Box<Voting>,
+        writing: Box<Writing>,
+    },
+    Finished(Outcome),
+}
+
+pub struct Attempt {
+    pub envelope: Envelope,
+    pub priority: Priority,
+    /// The phone's first request and its retries.
+    pub responders: Vec<Responder>,
+    /// Whether the share is new to this relay, and has not yet counted toward its channel's rate.
+    pub has_uncounted_share: bool,
+    /// The share of the limit on a channel's rate that the disks of the stores allow.
+    pub rate_share: f64,
+    pub phase: Phase,
+    /// The validators that were asked, once receipts show that the certificate is valid.
+    pub settled_voters: Vec<RelayId>,
+    pub start_time: Duration,
+    roster: Arc<Roster>,
+    deadline: Duration,
+}
+
+/// While links are slow, the votes, the write and one hedge each take longer.
+pub(crate) fn compute_attempt_timeout(context: &Context) -> Duration {
+    ATTEMPT_TIMEOUT + 3 * context.peers.get_timeout_slack()
+}
+
+/// The code says that the message may still be stored.
+pub fn reject_timeout() -> Rejection {
+    Rejection::new(RejectionCode::Timeout, format!("the attempt ended without {WRITE_QUORUM} receipts"))
+}
+
+impl Attempt {
+    pub fn new(
+        context: &Context,
+        roster: Arc<Roster>,
+        envelope: Envelope,
+        priority: Priority,
+        rate_share: f64,
+    ) -> Self {
+        let deadline = context.uptime + ATTEMPT_TIMEOUT;
+        Self {
+            envelope,
+            priority,
+            responders: Vec::new(),
+            has_uncounted_share: false,
+            rate_share,
+            phase: Phase::Verifying,
+            settled_voters: Vec::new(),
+            start_time: context.uptime,
+            roster,
+            deadline,
+        }
+    }
+
+    pub fn is_verifying(&self) -> bool {
+        matches!(self.phase, Phase::Verifying)
+    }
+
+    /// The payload's size if its frames are large, and otherwise 0.
+    pub fn count_large_bytes(&self) -> usize {
+        Some(self.envelope.payload().len()).filter(|&byte_count| byte_count >= MIN_LARGE_BYTES).unwrap_or(0)
+    }
+
+    /// Keeps waiting for a copy that is queued on its way to `store` or from there, and tells the phone.
+    pub fn handle_delay(&mut self, context: &mut Context, store: RelayId) {
+        if self.count_large_bytes() > 0
+            && context.uptime < self.start_time + MAX_TRANSFER_TIME
+            && let Phase::Writing { writing, .. } = &mut self.phase
+            && writing.is_awaiting(store)
+        {
+            writing.postpone_hedge(context.uptime);
+            self.deadline = context.uptime + compute_attempt_timeout(context);
+            self.responders.iter().for_each(|responder| responder.key.report_delay(context));
+        }
+    }
+
+    /// The uptime at which [`Self::advance`] has something to do without an event.
+    pub fn get_timeout(&self) -> Duration {
+        let hedge_time = match &self.phase {
+            Phase::Voting { voting, .. } => voting.hedge_time,
+            Phase::Writing { writing, .. } => writing.get_timeout(),
+            _ => None,
+        };
+        hedge_time.map_or(self.deadline, |time| time.min(self.deadline))
+    }
+
+    /// Starts the vote. `proof` may be that of an earlier attempt for the same message.
+    pub fn handle_proof_verified(
+        &mut self,
+        context: &mut Context,
+        proof: MembershipProof,
+        has_own_vote: bool,
+        attempt_count: usize,
+    ) {
+        if self.is_verifying() {
+            let voting = Voting::new(context, &self.roster, *self.envelope.ballot(), proof, has_own_vote);
+            let stores = order_stores(context, &self.roster, self.envelope.tag().prefix(), attempt_count);
+            self.phase = match voting.filter(|_| !stores.is_empty()) {
+                Some(voting) => Phase::Voting { voting: voting.into(), stores },
+                None => Phase::Refusing,
+            };
+        }
+    }
+
+    /// Takes a validator's vote or refusal. For a vote, returns how long after its request it came.
+    pub fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        voter: RelayId,
+        answer: Result<wire::Vote, Rejection>,
+    ) -> Option<Duration> {
+        let rejection = match (&mut self.phase, answer) {
+            (Phase::Voting { voting, .. }, answer) => return voting.handle_answer(context, voter, answer),
+            (Phase::Verifying, Err(rejection)) if voter == context.id => rejection,
+            (Phase::Refusing, _) if voter == context.id => {
+                Rejection::new(RejectionCode::NoQuorum, "too few validators or stores are reachable")
+            }
+            _ => return None,
+        };
+        self.phase = Phase::Finished(Err(rejection));
+        None
+    }
+
+    pub fn handle_write_result(&mut self, context: &mut Context, store: RelayId, result: wire::write_result::Body) {
+        let Phase::Writing { voting, writing } = &mut self.phase else { return };
+        if !writing.is_awaiting(store) {
+            return;
+        }
+        writing.release_attester_write(context);
+        match result {
+            wire::write_result::Body::Accepted(accepted) => {
+                // The phone checks the receipts, and repeats its request if they are invalid.
+                let is_first_request = self.priority == Priority::First && self.responders.len() == 1;
+                let is_trusted = is_first_request && accepted.is_well_formed() && !context.needs_spot_check(store);
+                if !is_trusted && accepted.verify_receipts(&self.envelope, &self.roster, &context.checker).is_err() {
+                    context.record_lie(store);
+                    return writing.record_refusal(store);
+                }
+                writing.record_late_stores(context, store);
+                self.settled_voters = voting.list_asked_voters();
+                self.phase = Phase::Finished(Ok(reply::Body::Accepted(accepted)));
+            }
+            wire::write_result::Body::PartlyStored(partial) if writing.is_final_result(context, &partial) => {
+                // A single receipt can be the liar's, and then says nothing about the certificate.
+                let has_one_signer = partial.receipts.len() < wire::PartlyStored::SUFFICIENT_RECEIPTS;
+                if partial.verify_receipts(&self.envelope, &self.roster, &context.checker).is_err()
+                    || (has_one_signer && voting.expose_invalid_votes(context))
+                {
+                    context.record_lie(store);
+                    return writing.record_refusal(store);
+                }
+                self.settled_voters = voting.list_asked_voters();
+                self.phase = Phase::Finished(Ok(reply::Body::PartlyStored(partial)));
+            }
+            wire::write_result::Body::Refusal(refusal)
+                if refusal.code() == RejectionCode::BadCertificate && voting.expose_invalid_votes(context) =>
+            {
+                self.phase = Phase::Finished(Err(reject_timeout()));
+            }
+            _ => writing.record_refusal(store),
+        }
+    }
+
+    /// Sends whatever is due, and returns the outcome once there is one. A hedge waits for a round trip plus `hedge_slack`.
+    pub fn advance(&mut self, context: &mut Context, hedge_slack: Duration) -> Option<Outcome> {
+        let slack = context.peers.get_timeout_slack();
+        self.deadline = self.deadline.max(self.start_time + compute_attempt_timeout(context));
+        let hedge_slack = hedge_slack + slack;
+        let write_slack = hedge_slack + self.envelope.estimate_transfer_time();
+        if let Phase::Voting { voting, .. } = &self.phase
+            && let Some(certificate) = voting.votes.build_certificate()
+            && let Phase::Voting { voting, mut stores } = std::mem::replace(&mut self.phase, Phase::Verifying)
+        {
+            voting.record_late_validators(context, hedge_slack);
+            stores.sort_by_key(|&store| voting.is_awaiting(store));
+            let message = wire::CertifiedEnvelope::new(&self.envelope, certificate);
+            self.phase = Phase::Writing {
+                voting,
+                writing: Writing::start(context, self.envelope.id(), message, stores, write_slack).into(),
+            };
+        }
+        let is_overdue = context.uptime >= self.deadline;
+        let outcome = match &mut self.phase {
+            Phase::Verifying | Phase::Refusing => None,
+            Phase::Voting { voting, .. } if is_overdue => Some(Err(voting.describe_failure())),
+            Phase::Voting { voting, .. } => voting.ask_voters(context, hedge_slack).err().map(Err),
+            Phase::Writing { writing, .. } => writing.advance(context, write_slack),
+            Phase::Finished(outcome) => Some(outcome.clone()),
+        };
+        outcome.or_else(|| is_overdue.then(|| Err(reject_timeout())))
+    }
+}

@@ -1,0 +1,155 @@
+//! Takes a phone's reservation to its cell, and returns the grants of a vote quorum.
+//!
+//! Two quorums share an honest validator, so of two reservations of one nullifier at least one learns of the other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use selkie_protocol::wire::reply;
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{Rejection, RejectionCode, RelayId, Reservation, Roster, ShareDigest, SignatureChecker, wire};
+
+use super::{compute_attempt_timeout, reject_overload};
+use crate::chain::Chain;
+use crate::common::context::Context;
+use crate::common::stream::Responder;
+use crate::roles::validator::{find_shared_group, send_validation};
+
+const MAX_OPEN_ROUNDS: usize = 1024;
+/// Added to the round trip for the fsync, before the remaining validators are asked.
+const HEDGE_MARGIN: Duration = Duration::from_millis(50);
+
+struct Round {
+    responder: Responder,
+    reservation: Reservation,
+    roster: Arc<Roster>,
+    /// Nearest first.
+    unasked_ids: Vec<RelayId>,
+    hedge_time: Duration,
+    /// The validators that were asked and have not answered.
+    awaited_ids: Vec<RelayId>,
+    grants: Vec<wire::ReservationGrant>,
+    /// Whether `grants` are a consistent quorum.
+    has_quorum: bool,
+    other_digests: BTreeSet<ShareDigest>,
+    deadline: Duration,
+}
+
+impl Round {
+    /// At least 1: if a quorum's number of grants do not suffice, one of them is outdated.
+    fn count_missing_grants(&self) -> usize {
+        self.roster.get_validators(&self.reservation.nullifier).vote_quorum().saturating_sub(self.grants.len()).max(1)
+    }
+
+    /// Asks the next `count` validators.
+    fn ask_validators(&mut self, context: &mut Context, request_id: u64, count: usize) {
+        let request = wire::ReservationRequest { request_id, reservation: Some(self.reservation.to_wire()) };
+        for relay_id in self.unasked_ids.drain(..count.min(self.unasked_ids.len())) {
+            send_validation(context, relay_id, Validation::ReservationRequest(request.clone()));
+            self.hedge_time = context.uptime + context.peers.get_round_trip(relay_id) + HEDGE_MARGIN;
+            self.awaited_ids.push(relay_id);
+        }
+    }
+
+    /// Whether the awaited answers can complete the quorum.
+    fn can_reach_quorum(&self, context: &Context) -> bool {
+        self.awaited_ids.iter().filter(|&&id| context.peers.is_reachable(id)).count() >= self.count_missing_grants()
+    }
+
+    fn handle_answer(
+        &mut self,
+        checker: &SignatureChecker,
+        validator: RelayId,
+        answer: wire::ReservationAnswer,
+    ) -> Option<()> {
+        self.awaited_ids.extract_if(.., |relay_id| *relay_id == validator).next()?;
+        self.other_digests
+            .extend(ShareDigest::decode_list(&answer.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
+        let signer_index = self.roster.get_validators(&self.reservation.nullifier).get_index(validator)? as u32;
+        let wire::ReservationAnswer { other_digests, signature, incarnations, .. } = answer;
+        let grants = [wire::ReservationGrant { signer_index, other_digests, signature, incarnations }];
+        if !self.has_quorum && self.reservation.are_grants_valid(&grants, &self.roster, checker) {
+            self.grants.extend(grants);
+            (self.grants, self.has_quorum) = (self.reservation.select_quorum(&self.grants, &self.roster)?, true);
+        }
+        Some(())
+    }
+}
+
+/// The open rounds, by a random request id, so that no answer from before a restart counts.
+#[derive(Default)]
+pub struct ReservationRounds(BTreeMap<u64, Round>);
+
+impl ReservationRounds {
+    pub fn start_round(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        reservation: &wire::Reservation,
+        responder: Responder,
+    ) {
+        let checked = Reservation::from_wire(reservation).and_then(|reservation| {
+            if self.0.len() >= MAX_OPEN_ROUNDS {
+                return Err(reject_overload());
+            }
+            if context.is_clock_checked {
+                reservation.epoch.check_within(&context.now.open_epochs())?;
+            }
+            let group = find_shared_group(context, chain, context.id, reservation.epoch, &reservation.nullifier)?;
+            Ok((reservation, group, chain.get_roster(reservation.epoch)?.clone()))
+        });
+        let (reservation, group, roster) = match checked {
+            Ok(checked) => checked,
+            Err(rejection) => return responder.refuse(context, rejection),
+        };
+        let mut unasked_ids = Vec::from_iter(group.ids().filter(|&relay_id| context.peers.is_reachable(relay_id)));
+        unasked_ids.sort_by_key(|&relay_id| (relay_id != context.id, context.peers.get_round_trip(relay_id)));
+        let (hedge_time, awaited_ids, grants, other_digests) = Default::default();
+        let (request_id, deadline) = (context.rng.next_u64(), context.uptime + compute_attempt_timeout(context));
+        let mut round = Round {
+            responder,
+            reservation,
+            roster,
+            unasked_ids,
+            hedge_time,
+            awaited_ids,
+            grants,
+            has_quorum: false,
+            other_digests,
+            deadline,
+        };
+        round.ask_validators(context, request_id, group.vote_quorum());
+        self.0.insert(request_id, round);
+    }
+
+    /// Answers the phones whose rounds have a quorum, or can no longer get one.
+    pub fn finish_rounds(&mut self, context: &mut Context) {
+        for (validator, answer) in context.reservation_answers.drain(..) {
+            if let Some(round) = self.0.get_mut(&answer.request_id) {
+                round.handle_answer(&context.checker, validator, answer);
+            }
+        }
+        let is_finished = |&request_id: &u64, round: &mut Round| {
+            if round.has_quorum {
+                return true;
+            }
+            if !round.can_reach_quorum(context) || context.is_due(round.hedge_time) {
+                round.ask_validators(context, request_id, usize::MAX);
+            }
+            !round.can_reach_quorum(context) || context.is_due(round.deadline)
+        };
+        for (_, round) in Vec::from_iter(self.0.extract_if(.., is_finished)) {
+            // A digest can show a conflict without any grant.
+            if round.has_quorum || !round.other_digests.is_empty() {
+                let (other_digests, grants) = (ShareDigest::encode_list(round.other_digests), round.grants);
+                round.responder.finish(context, reply::Body::Reserved(wire::Reserved::new(other_digests, grants)));
+            } else {
+                let rejection =
+                    Rejection::new(RejectionCode::NoQuorum, "too few validators have taken the reservation");
+                round.responder.refuse(context, rejection);
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Which stores a coordinator gives the work of an entry store and an attester.
+//!
+//! The nearest stores are in the coordinators' own regions, where most relays are coordinators too. Their cores run out
+//! first, so the work moves away from them as the load rises.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use selkie_protocol::{RelayId, Roster, TagPrefix};
+
+use crate::common::context::Context;
+use crate::network::peers::Duty;
+
+/// Stores whose round trips differ by less than this share the load at random.
+const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
+/// A coordinator at the network's peak has fewer attempts under way.
+const MAX_UNLOADED_ATTEMPTS: usize = 64;
+/// For each further attempt here, a store that is a coordinator counts as this much farther away.
+const DISTANCE_PER_ATTEMPT: Duration = Duration::from_micros(700);
+/// A store counts as this much farther away for each large frame that it reports as delayed.
+const DISTANCE_PER_DELAYED_FRAME: Duration = Duration::from_millis(500);
+
+/// The stores of `prefix` that say they write: the entry store, the attester, and then their replacements.
+/// `attempt_count` is the number of attempts that this relay has under way.
+pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, attempt_count: usize) -> Vec<RelayId> {
+    let (peers, penalty) =
+        (&context.peers, DISTANCE_PER_ATTEMPT * attempt_count.saturating_sub(MAX_UNLOADED_ATTEMPTS) as u32);
+    let mut stores: Vec<_> = roster.get_stores(prefix).ids().filter(|&id| peers.is_storing(id)).collect();
+    stores.sort_by_cached_key(|&id| {
+        let load_distance = (ROUND_TRIP_TOLERANCE + penalty) * u32::from(roster.is_coordinator(id));
+        let frame_count = match id == context.id && peers.are_links_slow() {
+            true => context.flow.get_mean_queue_length(),
+            false => context.flow.notices.count_announced(context.uptime, id),
+        };
+        let backlog_distance = peers.get_standing_delay(id) + DISTANCE_PER_DELAYED_FRAME * frame_count as u32;
+        peers.get_round_trip(id) + load_distance + backlog_distance + ROUND_TRIP_TOLERANCE.mul_f32(context.rng.random())
+    });
+    stores.sort_by_key(|&id| context.is_demoted(id, Duty::EntryStore));
+    // No delivery waits for the attester.
+    if let [_, others @ ..] = &mut stores[..] {
+        others.sort_by_key(|&id| (context.is_demoted(id, Duty::EntryStore), roster.is_coordinator(id)));
+    }
+    stores
+}

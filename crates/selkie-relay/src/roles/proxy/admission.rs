@@ -1,0 +1,230 @@
+//! Turns an unauthenticated connection into a member's, and bans members.
+
+use std::time::Duration;
+
+use prost::Message;
+use rand::RngExt;
+use selkie_protocol::wire::proxy_frame::Body;
+use selkie_protocol::{Hash, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, hash_bytes, wire};
+use selkie_rln::{Nullifier, Proof, PublicInputs};
+
+use super::forwarding::Path;
+use super::limits::{
+    ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, BAN_ACCUSER_COUNT, MAX_ADMISSION_BATCH, MAX_ADMISSION_BATCH_DELAY,
+    MAX_MEMBER_RECORDS, MAX_QUEUED_ADMISSIONS, MIN_FORGED_ADMISSION_BATCH, Quotas, create_quota_rejection,
+};
+use super::{ConnectionId, Proxy};
+use crate::Lane;
+use crate::chain::Chain;
+use crate::common::context::Context;
+
+/// What the proxy remembers about one admission nullifier.
+pub(super) struct Member {
+    pub(super) quotas: Quotas,
+    pub(super) connection: Option<ConnectionId>,
+    is_banned: bool,
+    /// The path of each report of an invalid proof. They are disjoint, and get no further message of this admission.
+    accusers: Vec<Path>,
+    hour: u64,
+    /// Hash of the last Admit that verified. The same bytes are admitted again without a verification.
+    admit_hash: Hash,
+}
+
+impl Member {
+    /// Returns a relay of `path` that can have written a report of an invalid proof.
+    pub(super) fn find_accuser(&self, path: Path) -> Option<RelayId> {
+        path.into_iter().find(|relay_id| self.accusers.as_flattened().contains(relay_id))
+    }
+
+    pub(super) fn is_expired(&self, now: Timestamp) -> bool {
+        self.connection.is_none() && self.hour < (now - ADMISSION_HOUR_SLACK).hour()
+    }
+}
+
+/// One Admit frame.
+struct Claim {
+    id: ConnectionId,
+    request_id: u64,
+    nullifier: Nullifier,
+    hour: u64,
+    admit_hash: Hash,
+}
+
+pub(super) struct PendingAdmission {
+    claim: Claim,
+    statement: (PublicInputs, Proof),
+    arrival_time: Duration,
+}
+
+/// A verified batch of claims, each with whether its proof is valid.
+pub(crate) struct Completion(Vec<(Claim, bool)>);
+
+impl Proxy {
+    /// Makes every check that is cheaper than the proof's, and then queues the proof.
+    pub(super) fn start_admission(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        id: ConnectionId,
+        request_id: u64,
+        admit: &wire::Admit,
+    ) -> Result<(), Rejection> {
+        if self.get_member_mut(id).is_some() {
+            return Err(Rejection::new(RejectionCode::Conflict, "the connection is admitted already"));
+        }
+        check_hour(admit.hour, context.now)?;
+        let nullifier = Nullifier::from_bytes(&admit.nullifier)?;
+        let claim =
+            Claim { id, request_id, nullifier, hour: admit.hour, admit_hash: hash_bytes(&admit.encode_to_vec()) };
+        self.check_eligibility(chain, &nullifier)?;
+        if self.members.get(&nullifier).is_some_and(|member| member.admit_hash == claim.admit_hash) {
+            return self.admit_member(context, &claim);
+        }
+        let proof = MembershipProof::from_wire(admit.proof.as_ref())?;
+        chain.check_admission_root(context.now, &proof.root)?;
+        if self.admission_queue.len() >= MAX_QUEUED_ADMISSIONS {
+            return Err(create_overload(MAX_QUEUED_ADMISSIONS, "admission proofs that wait for verification"));
+        }
+        let scope = context.network.id.derive_admission_scope(context.id, admit.hour);
+        let statement = proof.to_admission_statement(&scope, nullifier);
+        self.admission_queue.push_back(PendingAdmission { claim, statement, arrival_time: context.uptime });
+        self.connections.entry(id).and_modify(|connection| connection.backlog = Some(Vec::new()));
+        Ok(())
+    }
+
+    pub(super) fn verify_queued_admissions(&mut self, context: &mut Context) {
+        if self.is_verifying || self.is_filling_batch(context) {
+            return;
+        }
+        let queued = std::iter::from_fn(|| self.admission_queue.pop_front());
+        let connected = queued.filter(|pending| self.connections.contains_key(&pending.claim.id));
+        let (claims, statements): (Vec<_>, Vec<_>) =
+            connected.take(MAX_ADMISSION_BATCH).map(|pending| (pending.claim, pending.statement)).unzip();
+        if claims.is_empty() {
+            return;
+        }
+        self.is_verifying = true;
+        context.spawn(Lane::AdmissionProofs, move |services| {
+            Completion(claims.into_iter().zip(services.verifier.verify_admissions(&statements)).collect())
+        });
+    }
+
+    /// Forged proofs are checked in SIMD lanes, and an empty lane costs as much as a full one.
+    fn is_filling_batch(&self, context: &mut Context) -> bool {
+        self.has_forged_admissions
+            && self.admission_queue.len() < MIN_FORGED_ADMISSION_BATCH
+            && self
+                .admission_queue
+                .front()
+                .is_some_and(|oldest| !context.is_due(oldest.arrival_time + MAX_ADMISSION_BATCH_DELAY))
+    }
+
+    pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, Completion(verdicts): Completion) {
+        self.is_verifying = false;
+        self.has_forged_admissions = verdicts.iter().any(|(_, is_valid)| !is_valid);
+        context.counters.verified_proofs += verdicts.len() as u64;
+        for (claim, is_valid) in verdicts {
+            let Some(connection) = self.connections.get_mut(&claim.id) else { continue };
+            let backlog = connection.backlog.take().unwrap_or_default();
+            let result = if is_valid {
+                self.check_eligibility(chain, &claim.nullifier).and_then(|()| self.admit_member(context, &claim))
+            } else {
+                Err(Rejection::new(RejectionCode::BadProof, "the admission proof does not verify"))
+            };
+            if let Err(rejection) = result {
+                self.refuse_request(context, claim.id, claim.request_id, rejection);
+            }
+            for frame in backlog {
+                self.dispatch_frame(context, chain, claim.id, frame);
+            }
+        }
+    }
+
+    pub fn handle_slashed_admission(&mut self, context: &mut Context, nullifier: Nullifier) {
+        self.ban_member(context, nullifier);
+    }
+
+    /// Notes that a relay of `path` has reported an invalid proof. Only this relay's own report is certain.
+    pub(super) fn record_accusation(&mut self, context: &mut Context, nullifier: Nullifier, path: Path) {
+        let Some(member) = self.members.get_mut(&nullifier) else { return };
+        if member.find_accuser(path).is_none() {
+            member.accusers.push(path);
+        }
+        if path == [context.id; 2] || member.accusers.len() >= BAN_ACCUSER_COUNT {
+            self.ban_member(context, nullifier);
+        }
+    }
+
+    /// Closes the nullifier's connection, and refuses the nullifier for as long as its hour is accepted.
+    fn ban_member(&mut self, context: &mut Context, nullifier: Nullifier) {
+        let Some(member) = self.members.get_mut(&nullifier) else { return };
+        member.is_banned = true;
+        if let Some(id) = member.connection {
+            self.close_connection(context, id);
+        }
+    }
+
+    pub(super) fn get_member_mut(&mut self, id: ConnectionId) -> Option<&mut Member> {
+        self.members.get_mut(self.connections.get(&id)?.member.as_ref()?)
+    }
+
+    fn check_eligibility(&self, chain: &Chain, nullifier: &Nullifier) -> Result<(), Rejection> {
+        let member = self.members.get(nullifier);
+        if chain.is_admission_blocked(nullifier) {
+            return Err(Rejection::new(RejectionCode::Slashed, "the member is slashed"));
+        }
+        if member.is_some_and(|member| member.is_banned) {
+            return Err(Rejection::new(RejectionCode::Banned, "the admission is banned for the rest of its hour"));
+        }
+        if member.is_none() && self.members.len() >= MAX_MEMBER_RECORDS {
+            return Err(create_overload(MAX_MEMBER_RECORDS, "admissions in one hour"));
+        }
+        let replaces_connection = member.is_some_and(|member| member.connection.is_some());
+        if !replaces_connection && self.member_connection_count >= self.max_member_connections {
+            return Err(create_overload(self.max_member_connections, "member connections"));
+        }
+        Ok(())
+    }
+
+    /// Binds the verified claim's nullifier to its connection, and closes the connection that had it.
+    fn admit_member(&mut self, context: &mut Context, claim: &Claim) -> Result<(), Rejection> {
+        let &Claim { id, request_id, nullifier, hour, admit_hash } = claim;
+        let create_member = || Member {
+            quotas: Quotas::new(),
+            connection: None,
+            is_banned: false,
+            accusers: Vec::new(),
+            hour,
+            admit_hash,
+        };
+        let member = self.members.entry(nullifier).or_insert_with(create_member);
+        member.admit_hash = admit_hash;
+        if !member.quotas.admissions.try_take(context.uptime, 1.0) {
+            return Err(create_quota_rejection("the member reconnects too often".into()));
+        }
+        if let Some(previous_id) = member.connection {
+            self.close_connection(context, previous_id);
+        }
+        self.members.entry(nullifier).and_modify(|member| member.connection = Some(id));
+        self.connections.entry(id).and_modify(|connection| {
+            connection.member = Some(nullifier);
+            connection.admission_end_time =
+                Timestamp::from_hour(hour + 2) - ADMISSION_EXPIRY_SPREAD.mul_f64(context.rng.random());
+        });
+        self.member_connection_count += 1;
+        self.send_frame(context, id, request_id, Body::Admitted(wire::Admitted {}));
+        Ok(())
+    }
+}
+
+fn check_hour(hour: u64, now: Timestamp) -> Result<(), Rejection> {
+    let accepted_hours = (now - ADMISSION_HOUR_SLACK).hour()..=(now + ADMISSION_HOUR_SLACK).hour();
+    if accepted_hours.contains(&hour) {
+        return Ok(());
+    }
+    Err(Rejection::new(RejectionCode::BadEpoch, format!("hour {hour} is outside accepted_hours {accepted_hours:?}")))
+}
+
+fn create_overload(maximum: usize, subject: &str) -> Rejection {
+    Rejection::new(RejectionCode::Overloaded, format!("the relay is at its maximum of {maximum} {subject}"))
+}

@@ -1,0 +1,100 @@
+//! The proxy's state for one phone connection.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use prost::Message;
+use selkie_protocol::wire::proxy_frame::Body;
+use selkie_protocol::{Rejection, RelayId, RequestKind, Timestamp, wire};
+use selkie_rln::Nullifier;
+
+use super::limits::{MAX_DEFERRED_BYTES, MAX_UNAUTHENTICATED_AGE, MEMBER_IDLE_TIMEOUT, UNAUTHENTICATED_IDLE_TIMEOUT};
+use super::{ClientAction, ConnectionId};
+use crate::common::context::Context;
+
+/// Where an open request is.
+#[derive(Clone, Copy)]
+pub(super) enum Route {
+    Held { release_time: Timestamp },
+    Forwarded { target: RelayId, stream_id: u64 },
+}
+
+pub(super) struct OpenRequest {
+    pub(super) kind: RequestKind,
+    pub(super) route: Route,
+}
+
+pub(super) struct Connection {
+    id: ConnectionId,
+    /// The admission nullifier, once it is verified.
+    pub(super) member: Option<Nullifier>,
+    /// When a member's connection ends.
+    pub(super) admission_end_time: Timestamp,
+    /// While an admission proof is being verified, the frames that arrived behind it.
+    pub(super) backlog: Option<Vec<wire::ClientFrame>>,
+    /// By request id.
+    pub(super) requests: BTreeMap<u64, OpenRequest>,
+    pub(super) watch: wire::Watch,
+    pub(super) frame_count: usize,
+    pub(super) last_activity_time: Duration,
+    /// From this uptime on, the proxy may warn of a liar again.
+    pub(super) next_warning_time: Duration,
+    open_time: Duration,
+    deferred_frames: Vec<wire::ProxyFrame>,
+    deferred_bytes: usize,
+}
+
+impl Connection {
+    pub(super) fn new(id: ConnectionId, uptime: Duration) -> Self {
+        Self {
+            id,
+            member: None,
+            admission_end_time: Timestamp(0),
+            backlog: None,
+            requests: BTreeMap::new(),
+            watch: wire::Watch::default(),
+            frame_count: 0,
+            last_activity_time: uptime,
+            next_warning_time: uptime,
+            open_time: uptime,
+            deferred_frames: Vec::new(),
+            deferred_bytes: 0,
+        }
+    }
+
+    pub(super) fn is_expired(&self, &Context { uptime, now, .. }: &Context) -> bool {
+        let (age, idle_duration) = (uptime - self.open_time, uptime - self.last_activity_time);
+        match self.member {
+            Some(_) => now >= self.admission_end_time || idle_duration > MEMBER_IDLE_TIMEOUT,
+            None if self.requests.is_empty() && idle_duration > UNAUTHENTICATED_IDLE_TIMEOUT => true,
+            None => age > MAX_UNAUTHENTICATED_AGE,
+        }
+    }
+
+    /// Sends a frame, behind every deferred one: the phone's radio wakes anyway.
+    pub(super) fn send_frame(&mut self, context: &mut Context, request_id: u64, body: Body) {
+        self.send_deferred_frames(context);
+        context.act_on_client(ClientAction::Send(self.id, wire::ProxyFrame { request_id, body: Some(body) }));
+    }
+
+    pub(super) fn send_refusal(&mut self, context: &mut Context, request_id: u64, rejection: Rejection) {
+        context.counters.count_rejection(rejection.code);
+        self.send_frame(context, request_id, Body::Refusal(rejection.into()));
+    }
+
+    pub(super) fn defer_frame(&mut self, context: &mut Context, request_id: u64, body: Body) {
+        let frame = wire::ProxyFrame { request_id, body: Some(body) };
+        self.deferred_bytes += frame.encoded_len();
+        self.deferred_frames.push(frame);
+        if self.deferred_bytes > MAX_DEFERRED_BYTES {
+            self.send_deferred_frames(context);
+        }
+    }
+
+    pub(super) fn send_deferred_frames(&mut self, context: &mut Context) {
+        self.deferred_bytes = 0;
+        for frame in std::mem::take(&mut self.deferred_frames) {
+            context.act_on_client(ClientAction::Send(self.id, frame));
+        }
+    }
+}

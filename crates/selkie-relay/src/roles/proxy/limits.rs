@@ -1,0 +1,164 @@
+//! What one connection and one member may ask of a proxy. `docs/limits.md` lists these values.
+
+use std::time::Duration;
+
+use selkie_protocol::{
+    MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rate, Rejection, RejectionCode, RequestKind, TagPrefix, TokenBucket,
+};
+use selkie_transport::FrameLimits;
+
+use crate::common::stream::MAX_REGULAR_REQUEST_BYTES;
+
+const KIB: usize = 1024;
+const MIB: usize = 1024 * KIB;
+
+/// The largest Read fits in a member's frame.
+const _: () = assert!(
+    MAX_READ_PREFIXES * TagPrefix::BYTES + MAX_KNOWN_IDS * MessageId::BYTES
+        < FrameLimits::MEMBER.max_inbound_frame_bytes
+);
+
+/// Frames on a connection before its admission.
+pub(super) const MAX_UNAUTHENTICATED_FRAMES: usize = 64;
+/// Forwarded requests that are open at once on a connection before its admission.
+pub(super) const MAX_UNAUTHENTICATED_REQUESTS: usize = 8;
+pub(super) const UNAUTHENTICATED_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const MAX_UNAUTHENTICATED_AGE: Duration = Duration::from_secs(120);
+pub(super) const MEMBER_IDLE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// A member's connection ends before the end of the hour after its admission's, beyond which a slashing would miss it.
+/// It ends up to this long before, at random, so that the phones do not all reconnect at once.
+pub(super) const ADMISSION_EXPIRY_SPREAD: Duration = Duration::from_secs(30 * 60);
+
+/// An admission proof is accepted from this long before its hour until this long after it.
+pub(super) const ADMISSION_HOUR_SLACK: Duration = Duration::from_secs(5 * 60);
+pub(super) const MAX_QUEUED_ADMISSIONS: usize = 512;
+pub(super) const MAX_ADMISSION_BATCH: usize = 32;
+/// After a batch with a forged proof, the next one waits for this many proofs, or for `MAX_ADMISSION_BATCH_DELAY`.
+pub(super) const MIN_FORGED_ADMISSION_BATCH: usize = 8;
+pub(super) const MAX_ADMISSION_BATCH_DELAY: Duration = Duration::from_millis(50);
+/// Admission nullifiers whose quotas and bans are remembered.
+pub(super) const MAX_MEMBER_RECORDS: usize = 65_536;
+
+/// An admission is banned once this many disjoint paths have reported an invalid message proof. The proxy cannot check a
+/// report, so fewer could be liars.
+pub(super) const BAN_ACCUSER_COUNT: usize = 3;
+
+/// How far ahead a subscription's release time may be.
+pub(super) const MAX_HOLD_DURATION: Duration = Duration::from_secs(3600);
+pub(super) const MAX_HELD_REQUEST_BYTES: usize = 64 * KIB;
+/// Held subscriptions of all connections together.
+pub(super) const MAX_HELD_BYTES: usize = 32 * MIB;
+/// A connection's deferred replies are sent once they exceed this size.
+pub(super) const MAX_DEFERRED_BYTES: usize = 8 * KIB;
+
+/// Relays in one `Watch`.
+pub(super) const MAX_WATCHED_RELAYS: usize = 128;
+
+/// A reply counts as at least this size, which bounds the number of replies.
+pub(crate) const MIN_COUNTED_REPLY_BYTES: usize = 256;
+
+const FRAME_RATE: Rate = Rate { per_second: 200.0, burst: 4000.0 };
+const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 30.0 };
+/// Requests, and the replies to everything but subscriptions.
+const BYTE_RATE: Rate = Rate { per_second: MIB as f64, burst: 128.0 * MIB as f64 };
+
+/// The first [`MAX_CHARGED_DELIVERY_BYTES`] of each subscription's replies.
+const DELIVERY_RATE: Rate = Rate { per_second: MIB as f64, burst: 32.0 * MIB as f64 };
+/// More than one member can send in an epoch. The rest is free, so the quota stops a member that subscribes to the same
+/// messages many times, and not one whose channels are busy.
+pub(super) const MAX_CHARGED_DELIVERY_BYTES: usize = 3 * MIB / 2;
+
+/// The limits for one kind of forwarded request.
+pub(crate) struct RequestLimits {
+    /// Open at once on a member's connection, held ones included.
+    pub(super) max_open: usize,
+    /// From the moment that the request is forwarded.
+    pub(crate) timeout: Duration,
+    pub(super) needs_admission: bool,
+    /// Of all the replies together.
+    pub(crate) max_reply_bytes: usize,
+    rate: Rate,
+}
+
+pub(super) const KIND_COUNT: usize = RequestKind::Registry as usize + 1;
+
+pub(crate) fn get_request_limits(kind: RequestKind) -> RequestLimits {
+    let (max_open, timeout_s, per_second, burst, needs_admission) = match kind {
+        RequestKind::Publish => (64, 30, 4.0, 200.0, true),
+        RequestKind::Subscribe => (64, 600, 1.0, 128.0, true),
+        RequestKind::Read => (64, 60, 20.0, 2000.0, true),
+        RequestKind::Tree => (32, 30, 2.0, 120.0, false),
+        RequestKind::Registry => (8, 60, 2.0, 60.0, false),
+        RequestKind::Unspecified => (0, 0, 0.0, 0.0, true),
+    };
+    RequestLimits {
+        max_open,
+        timeout: Duration::from_secs(timeout_s),
+        needs_admission,
+        max_reply_bytes: if kind == RequestKind::Subscribe { usize::MAX } else { MIB },
+        rate: Rate { per_second, burst },
+    }
+}
+
+/// The rate limits of one admission nullifier. They outlive its connections.
+pub(super) struct Quotas {
+    pub(super) frames: TokenBucket,
+    pub(super) admissions: TokenBucket,
+    pub(super) bytes: TokenBucket,
+    pub(super) deliveries: TokenBucket,
+    requests: [TokenBucket; KIND_COUNT],
+}
+
+impl Quotas {
+    pub(super) fn new() -> Self {
+        let get_rate = |index| get_request_limits(RequestKind::try_from(index as i32).unwrap_or_default()).rate;
+        Self {
+            frames: TokenBucket::new(FRAME_RATE),
+            admissions: TokenBucket::new(ADMISSION_RATE),
+            bytes: TokenBucket::new(BYTE_RATE),
+            deliveries: TokenBucket::new(DELIVERY_RATE),
+            requests: std::array::from_fn(|index| TokenBucket::new(get_rate(index))),
+        }
+    }
+
+    pub(super) fn take_bytes(&mut self, now: Duration, byte_count: usize) -> Result<(), Rejection> {
+        if self.bytes.try_take(now, byte_count as f64) {
+            return Ok(());
+        }
+        Err(create_quota_rejection(format!("the member exceeds {} bytes per second", BYTE_RATE.per_second)))
+    }
+
+    pub(super) fn check_deliveries(&self, now: Duration) -> Result<(), Rejection> {
+        if self.deliveries.get_refill_delay(now).is_none() {
+            return Ok(());
+        }
+        let per_second = DELIVERY_RATE.per_second;
+        Err(create_quota_rejection(format!("the member's new subscriptions exceed {per_second} bytes per second")))
+    }
+
+    pub(super) fn take_request(
+        &mut self,
+        now: Duration,
+        kind: RequestKind,
+        sealed_bytes: usize,
+    ) -> Result<(), Rejection> {
+        if !self.requests[kind as usize].try_take(now, 1.0) {
+            let per_second = get_request_limits(kind).rate.per_second;
+            return Err(create_quota_rejection(format!(
+                "the member exceeds {per_second} {kind:?} requests per second"
+            )));
+        }
+        if kind == RequestKind::Subscribe {
+            self.check_deliveries(now)?;
+        }
+        // Members can still publish and subscribe while their history downloads are over quota.
+        if kind == RequestKind::Read || kind == RequestKind::Tree || sealed_bytes > MAX_REGULAR_REQUEST_BYTES {
+            self.take_bytes(now, sealed_bytes)?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn create_quota_rejection(detail: String) -> Rejection {
+    Rejection::new(RejectionCode::QuotaExceeded, detail)
+}

@@ -1,0 +1,228 @@
+//! Admits phones and forwards their sealed requests.
+//!
+//! The proxy knows a phone's connection and admission nullifier, and cannot read what it forwards. The relay that opens
+//! a request learns only which proxy sent it, under a random stream id that is used once.
+
+mod admission;
+mod connection;
+mod forwarding;
+mod hop_timeouts;
+mod limits;
+mod statistics;
+#[cfg(test)]
+mod tests;
+mod view;
+mod watch;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use selkie_protocol::wire::{client_frame, proxy_frame};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, wire};
+use selkie_rln::Nullifier;
+
+use self::admission::{Member, PendingAdmission};
+use self::connection::Connection;
+use self::forwarding::{HeldRequests, Stream};
+pub(crate) use self::forwarding::{cancel_stream, check_backlog};
+use self::hop_timeouts::HopTimeouts;
+use self::limits::{MAX_UNAUTHENTICATED_FRAMES, create_quota_rejection};
+pub(crate) use self::limits::{MIN_COUNTED_REPLY_BYTES, get_request_limits};
+use self::statistics::EpochTotals;
+use self::watch::Alerts;
+use crate::RelaySetup;
+use crate::chain::Chain;
+use crate::common::context::Context;
+use crate::roles::Role;
+
+pub(crate) use self::admission::Completion;
+
+/// How often expired connections, streams and member records are removed.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Names a phone's connection. The driver never reuses one. It links a phone's requests, so it cannot be printed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Something that happened on a phone's connection.
+#[allow(clippy::large_enum_variant)]
+pub enum ClientEvent {
+    /// The handshake has finished.
+    Connected(ConnectionId),
+    /// A frame has arrived. Frames of a closed connection are ignored.
+    Frame(ConnectionId, wire::ClientFrame),
+    /// The connection is gone. It need not be reported after [`ClientAction::Close`].
+    Disconnected(ConnectionId),
+}
+
+/// Something that the driver must do on a phone's connection.
+#[allow(clippy::large_enum_variant)]
+pub enum ClientAction {
+    /// Sends the frame, or closes the connection if it cannot.
+    Send(ConnectionId, wire::ProxyFrame),
+    /// Closes the connection after the frames that were sent before.
+    Close(ConnectionId),
+}
+
+#[derive(Default)]
+pub(crate) struct Proxy {
+    max_member_connections: usize,
+    member_connection_count: usize,
+    connections: BTreeMap<ConnectionId, Connection>,
+    /// By admission nullifier. A record exists only once its proof has verified.
+    members: BTreeMap<Nullifier, Member>,
+    admission_queue: VecDeque<PendingAdmission>,
+    is_verifying: bool,
+    /// Whether the last batch of admission proofs had a forged one.
+    has_forged_admissions: bool,
+    /// By target and stream id.
+    streams: BTreeMap<(RelayId, u64), Stream>,
+    held_requests: HeldRequests,
+    hop_timeouts: HopTimeouts,
+    quorum_alerts: view::QuorumAlerts,
+    /// The context's `rollback_ranges` at the last sweep.
+    alerted_ranges: Vec<wire::RollbackRange>,
+    /// The part of a view that is the same for every phone. Dropped at each timeout.
+    cached_view: Option<wire::View>,
+    alerts: Alerts,
+    totals: EpochTotals,
+    next_sweep_time: Duration,
+}
+
+impl Proxy {
+    pub fn new(setup: &RelaySetup) -> Self {
+        Self { max_member_connections: setup.max_member_connections, ..Self::default() }
+    }
+
+    pub fn handle_client_event(&mut self, context: &mut Context, chain: &Chain, event: ClientEvent) {
+        match event {
+            ClientEvent::Connected(id) => _ = self.connections.insert(id, Connection::new(id, context.uptime)),
+            ClientEvent::Frame(id, frame) => match self.count_frame(context, id) {
+                Ok(()) => self.dispatch_frame(context, chain, id, frame),
+                Err(rejection) => {
+                    self.refuse_request(context, id, frame.request_id, rejection);
+                    self.close_connection(context, id);
+                }
+            },
+            ClientEvent::Disconnected(id) => self.remove_connection(context, id),
+        }
+    }
+
+    fn count_frame(&mut self, context: &Context, id: ConnectionId) -> Result<(), Rejection> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        connection.last_activity_time = context.uptime;
+        connection.frame_count += 1;
+        match connection.member.and_then(|nullifier| self.members.get_mut(&nullifier)) {
+            Some(member) => (member.quotas.frames.try_take(context.uptime, 1.0).then_some(()))
+                .ok_or_else(|| create_quota_rejection("the member sends frames too fast".into())),
+            None if connection.frame_count > MAX_UNAUTHENTICATED_FRAMES => Err(create_quota_rejection(format!(
+                "a connection carries at most {MAX_UNAUTHENTICATED_FRAMES} frames before its admission"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn dispatch_frame(&mut self, context: &mut Context, chain: &Chain, id: ConnectionId, frame: wire::ClientFrame) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if let Some(backlog) = &mut connection.backlog {
+            return backlog.push(frame);
+        }
+        connection.send_deferred_frames(context);
+        let request_id = frame.request_id;
+        let result = match frame.body {
+            Some(client_frame::Body::Cancel(_)) => return self.cancel_request(context, id, request_id),
+            Some(client_frame::Body::Keepalive(keepalive)) => {
+                return connection.send_frame(context, request_id, proxy_frame::Body::Keepalive(keepalive));
+            }
+            // A refusal would seem to end the open request with this id.
+            _ if connection.requests.contains_key(&request_id) => return self.close_connection(context, id),
+            Some(client_frame::Body::GetView(request)) => self.send_view(context, chain, id, request_id, &request),
+            Some(client_frame::Body::GetStatistics(_)) => {
+                let statistics = self.totals.build_statistics(context, chain);
+                return connection.send_frame(context, request_id, proxy_frame::Body::Statistics(statistics));
+            }
+            Some(client_frame::Body::Admit(admit)) => self.start_admission(context, chain, id, request_id, &admit),
+            Some(client_frame::Body::Forward(forward)) => self.accept_forward(context, id, request_id, forward),
+            Some(client_frame::Body::Watch(watch)) => self.set_watch(id, watch),
+            None => Err(Rejection::malformed("the frame's body is missing or unknown")),
+        };
+        if let Err(rejection) = result {
+            self.refuse_request(context, id, request_id, rejection);
+        }
+    }
+
+    fn send_frame(&mut self, context: &mut Context, id: ConnectionId, request_id: u64, body: proxy_frame::Body) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.send_frame(context, request_id, body);
+        }
+    }
+
+    /// Ends a request with `rejection`. A bad proof also ends the connection, so each costs its sender a handshake.
+    fn refuse_request(&mut self, context: &mut Context, id: ConnectionId, request_id: u64, rejection: Rejection) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let is_bad_proof = rejection.code == RejectionCode::BadProof;
+        connection.requests.remove(&request_id);
+        connection.send_refusal(context, request_id, rejection);
+        if is_bad_proof {
+            self.close_connection(context, id);
+        }
+    }
+
+    fn close_connection(&mut self, context: &mut Context, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.send_deferred_frames(context);
+            self.remove_connection(context, id);
+            context.act_on_client(ClientAction::Close(id));
+        }
+    }
+
+    fn remove_connection(&mut self, context: &mut Context, id: ConnectionId) {
+        let Some(connection) = self.connections.remove(&id) else { return };
+        if let Some(member) = connection.member.and_then(|nullifier| self.members.get_mut(&nullifier)) {
+            member.connection = None;
+            self.member_connection_count -= 1;
+        }
+        for (request_id, request) in connection.requests {
+            self.abandon_request(context, id, request_id, &request);
+        }
+    }
+
+    fn remove_expired_state(&mut self, context: &mut Context) {
+        let expired = self.connections.iter().filter(|(_, connection)| connection.is_expired(context));
+        for id in expired.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.close_connection(context, id);
+        }
+        self.end_expired_streams(context);
+        self.members.retain(|_, member| !member.is_expired(context.now));
+    }
+}
+
+impl Role for Proxy {
+    fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
+        self.cached_view = None;
+        self.totals.advance_epoch(context.now.epoch(), &context.counters, &context.peers.own_heartbeat);
+        if context.is_due(self.next_sweep_time) {
+            self.next_sweep_time = context.uptime + SWEEP_INTERVAL;
+            self.remove_expired_state(context);
+            self.send_reachability_alerts(context, chain);
+            self.send_rollback_alerts(context);
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context, chain: &Chain) {
+        self.send_quorum_alerts(context, chain);
+        self.release_held_requests(context);
+        self.refuse_unconfirmed_messages(context);
+        self.verify_queued_admissions(context);
+        self.send_alerts(context);
+    }
+
+    fn handle_unreachable(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
+        self.cached_view = None;
+        // A congested fanout still delivers, and its subscriptions' replays would add to the congestion.
+        if !context.peers.is_congested(peer) {
+            self.end_streams_to(context, peer);
+            self.queue_alert(context, peer);
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! Finds the messages of a list of prefixes, a slice at a time, so that a long request delays no other.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::wire::{self, Coverage};
+use selkie_protocol::{
+    Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RelayId, Roster, TagPrefix,
+    mark_prefix_complete,
+};
+use selkie_storage::{Location, Storage, StorageError};
+
+use crate::common::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
+use crate::roles::store::index::read_index;
+use crate::roles::store::log::read_message;
+use crate::roles::store::markers::Marker;
+use crate::roles::store::open_index::OpenIndexes;
+use crate::roles::store::provenance::RollbackNotices;
+use crate::roles::store::repair::invalidated_epochs::{PeerReports, RosterState, find_changed_roster, is_certified};
+use crate::roles::store::repair::reconciler::{UnindexedEpochs, UnrecoverableEpochs};
+
+/// The index headers and prefixes that one slice looks up.
+const SLICE_STEPS: usize = 256;
+/// The most prefixes in one `ListPrefixes`.
+pub(crate) const MAX_LIST_PREFIXES: usize = 4096;
+
+/// Identifies this store's logs. It changes whenever they may have lost records, which invalidates all cursors.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LogGeneration(pub [u8; 8]);
+
+impl LogGeneration {
+    pub fn encode_cursor(self, location: Location) -> Bytes {
+        [self.0, location.0.to_le_bytes()].concat().into()
+    }
+
+    /// Returns `None` for an empty cursor, or one of another generation.
+    pub fn decode_cursor(self, cursor: &[u8]) -> Option<Location> {
+        Some(Location(u64::from_le_bytes(cursor.strip_prefix(&self.0)?.try_into().ok()?)))
+    }
+}
+
+/// What a read task needs from the store besides its disk.
+pub(crate) struct StoreView {
+    pub directory: Arc<Directory>,
+    pub open_indexes: OpenIndexes,
+    pub unindexed_epochs: UnindexedEpochs,
+    pub unrecoverable_epochs: UnrecoverableEpochs,
+    pub lost_end_epoch: Epoch,
+    pub store_id: RelayId,
+    pub notices: RollbackNotices,
+    pub roster_reports: PeerReports,
+    /// The store has indexed its epochs before this one.
+    pub indexed_end_epoch: Epoch,
+    /// The epochs whose logs have lost records. An index on disk overrides this with its coverage.
+    pub damaged_epochs: BTreeSet<Epoch>,
+}
+
+/// Whether a store has every accepted message of a prefix.
+#[derive(Clone, Copy)]
+enum Completeness {
+    Incomplete,
+    Unrecoverable,
+    Complete,
+}
+
+/// A `Read` or `ListPrefixes` in progress.
+pub(crate) struct Lookup {
+    queries: Vec<(Epoch, TagPrefix)>,
+    /// The ids whose messages are not sent, or `None` if none is.
+    known_ids: Option<HashSet<MessageId>>,
+    generation: LogGeneration,
+    next_index: usize,
+    next_location: Location,
+    is_truncated: bool,
+    complete: Vec<u8>,
+    /// Empty until a bit is set.
+    unrecoverable: Vec<u8>,
+    lost_end_epoch: Epoch,
+    entries: Vec<Entry>,
+    prefix_indices: Vec<u32>,
+    messages: Vec<Bytes>,
+    message_bytes: usize,
+}
+
+impl Lookup {
+    /// Validates a phone's request.
+    pub fn from_read(read: wire::Read, generation: LogGeneration) -> Result<Self, Rejection> {
+        let prefix_count = read.queries.iter().map(|query| query.prefixes.len() / TagPrefix::BYTES).sum();
+        check_count("prefixes", prefix_count, MAX_READ_PREFIXES)?;
+        check_count("known_ids", read.known_ids.len() / MessageId::BYTES, MAX_KNOWN_IDS)?;
+        let mut queries = Vec::with_capacity(prefix_count);
+        for query in read.queries {
+            let prefixes = TagPrefix::decode_list(&query.prefixes)?;
+            queries.extend(prefixes.into_iter().map(|prefix| (Epoch(query.epoch), prefix)));
+        }
+        let known_ids = MessageId::decode_list(&read.known_ids)?;
+        Ok(Self {
+            known_ids: (!read.ids_only).then(|| known_ids.into_iter().collect()),
+            generation,
+            next_index: 0,
+            next_location: generation.decode_cursor(&read.cursor).unwrap_or(Location::FIRST),
+            is_truncated: false,
+            complete: vec![0; queries.len().div_ceil(8)],
+            unrecoverable: Vec::new(),
+            lost_end_epoch: Epoch(0),
+            entries: Vec::new(),
+            prefix_indices: Vec::new(),
+            messages: Vec::new(),
+            message_bytes: 0,
+            queries,
+        })
+    }
+
+    /// Validates a fanout's request.
+    pub fn from_list(epoch: Epoch, list: wire::ListPrefixes, generation: LogGeneration) -> Result<Self, Rejection> {
+        check_count("prefixes", list.prefixes.len() / TagPrefix::BYTES, MAX_LIST_PREFIXES)?;
+        let queries = vec![wire::EpochQuery { epoch: epoch.0, prefixes: list.prefixes }];
+        let read = wire::Read { queries, ids_only: true, known_ids: Bytes::new(), cursor: list.cursor };
+        Self::from_read(read, generation)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_truncated || self.next_index == self.queries.len()
+    }
+
+    /// Runs one slice. A prefix that cannot be read stays incomplete and counts as lost; the error and its epoch are returned.
+    pub fn run_slice(&mut self, storage: &Storage, view: &StoreView) -> Result<(), (Epoch, StorageError)> {
+        self.lost_end_epoch = self.lost_end_epoch.max(view.lost_end_epoch);
+        let mut remaining_steps = SLICE_STEPS;
+        while !self.is_finished() && remaining_steps > 0 {
+            let epoch = self.queries[self.next_index].0;
+            let queries = self.queries[self.next_index..].iter().take(remaining_steps);
+            let prefix_count = queries.take_while(|query| query.0 == epoch).count();
+            remaining_steps = remaining_steps.saturating_sub(1 + prefix_count);
+            let end_index = self.next_index + prefix_count;
+            let changed_roster = find_changed_roster(storage, &view.directory, epoch);
+            let result = self.search_epoch(storage, view, epoch, end_index, changed_roster);
+            if !self.is_truncated {
+                (self.next_index, self.next_location) = (end_index, Location::FIRST);
+            }
+            if !matches!(result, Ok(false)) || changed_roster.is_some() {
+                self.lost_end_epoch = self.lost_end_epoch.max(epoch.next());
+            }
+            if let Err(error) = result {
+                return Err((epoch, error));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the store may have lost messages of the searched prefixes.
+    fn search_epoch(
+        &mut self,
+        storage: &Storage,
+        view: &StoreView,
+        epoch: Epoch,
+        end_index: usize,
+        changed_roster: Option<&Roster>,
+    ) -> Result<bool, StorageError> {
+        // The marker covers a repair that has removed the index since `view` was taken.
+        let is_damaged = || view.damaged_epochs.contains(&epoch) || Marker::DAMAGED.is_set(storage, epoch);
+        if let Some(index) = view.open_indexes.get(&epoch) {
+            let list_entries = |first, max_count| Ok((index.list_entries(first, max_count), Completeness::Incomplete));
+            return self.search_prefixes(storage, end_index, changed_roster, list_entries).map(|()| is_damaged());
+        }
+        let Some(roster) = view.directory.get_roster(epoch) else { return Ok(false) };
+        let unrecoverable = view.unrecoverable_epochs.get(&epoch);
+        let mut is_lost = false;
+        let result = read_index(storage, epoch, |index| {
+            self.search_prefixes(storage, end_index, changed_roster, |first, max_count| {
+                let group = roster.get_stores(first.prefix);
+                let position = group.position() as u32;
+                let entries = index.list_entries(position, first, max_count, |entry| entry.prefix == first.prefix)?;
+                let coverage = index.header.groups.get(&position).map(|header| {
+                    view.notices.remove_void_sources(epoch, group, view.store_id, header.get_provenance()).coverage
+                });
+                let roster_state = view.roster_reports.get_state(&view.directory, epoch, group, view.store_id);
+                is_lost |= coverage == Some(Coverage::Lost) || roster_state == RosterState::Changed;
+                let completeness = if roster_state == RosterState::Changed {
+                    Completeness::Unrecoverable
+                } else if coverage == Some(Coverage::Complete) && roster_state == RosterState::Unchanged {
+                    Completeness::Complete
+                } else if unrecoverable.is_some_and(|groups| groups.positions.contains(&position)) {
+                    Completeness::Unrecoverable
+                } else {
+                    Completeness::Incomplete
+                };
+                Ok((entries, completeness))
+            })
+        });
+        let was_indexed = epoch < view.indexed_end_epoch && roster.get_position(view.store_id).is_some();
+        Ok(if result?.is_some() { is_lost } else { was_indexed || is_damaged() })
+    }
+
+    /// `list_entries` returns a prefix's entries from the given one on, and whether the store is complete for it.
+    fn search_prefixes(
+        &mut self,
+        storage: &Storage,
+        end_index: usize,
+        changed_roster: Option<&Roster>,
+        mut list_entries: impl FnMut(Entry, usize) -> Result<(Vec<Entry>, Completeness), StorageError>,
+    ) -> Result<(), StorageError> {
+        while self.next_index < end_index {
+            let (epoch, prefix) = self.queries[self.next_index];
+            let first = Entry::make_lower_bound(prefix, self.next_location);
+            let max_count = MAX_PAGE_ENTRIES - self.entries.len();
+            let (entries, completeness) = list_entries(first, max_count + 1)?;
+            for (index, entry) in entries.into_iter().enumerate() {
+                if index == max_count || self.message_bytes >= MAX_PAGE_BYTES {
+                    (self.is_truncated, self.next_location) = (true, entry.location);
+                    return Ok(());
+                }
+                // A reader discards an answer that has an invalid certificate, and with it the report of the loss.
+                if let Some(roster) = changed_roster {
+                    let message = read_message(storage, epoch, &entry)?;
+                    if !is_certified(&message, roster) {
+                        self.message_bytes += message.len();
+                        continue;
+                    }
+                }
+                if self.known_ids.as_ref().is_some_and(|known_ids| !known_ids.contains(&entry.id)) {
+                    let message = read_message(storage, epoch, &entry)?;
+                    self.message_bytes += message.len();
+                    self.messages.push(message);
+                }
+                self.entries.push(entry);
+                self.prefix_indices.push(self.next_index as u32);
+            }
+            match changed_roster.map_or(completeness, |_| Completeness::Unrecoverable) {
+                Completeness::Complete => mark_prefix_complete(&mut self.complete, self.next_index),
+                Completeness::Unrecoverable => {
+                    self.unrecoverable.resize(self.complete.len(), 0);
+                    mark_prefix_complete(&mut self.unrecoverable, self.next_index);
+                }
+                Completeness::Incomplete => {}
+            }
+            (self.next_index, self.next_location) = (self.next_index + 1, Location::FIRST);
+        }
+        Ok(())
+    }
+
+    /// Takes the messages that the slices so far have read.
+    pub fn take_messages(&mut self) -> impl Iterator<Item = wire::CertifiedEnvelope> {
+        self.messages.drain(..).filter_map(|message| wire::CertifiedEnvelope::decode(message).ok())
+    }
+
+    fn get_cursor(&self) -> Bytes {
+        if self.is_truncated { self.generation.encode_cursor(self.next_location) } else { Bytes::new() }
+    }
+
+    pub fn into_listing(self) -> wire::Listing {
+        wire::Listing {
+            cursor: self.get_cursor(),
+            ids: MessageId::encode_list(self.entries.iter().map(|entry| entry.id)),
+            prefix_indices: self.prefix_indices,
+            unrecoverable: self.unrecoverable.into(),
+            complete: self.complete.into(),
+            truncated: self.is_truncated,
+            next_prefix_index: self.next_index as u32,
+            lost_end_epoch: self.lost_end_epoch.0,
+        }
+    }
+
+    pub fn into_prefix_page(self) -> wire::PrefixPage {
+        wire::PrefixPage {
+            cursor: self.get_cursor(),
+            entries: Entry::encode_list(&self.entries),
+            complete: self.complete.into(),
+            truncated: self.is_truncated,
+            next_prefix_index: self.next_index as u32,
+        }
+    }
+}

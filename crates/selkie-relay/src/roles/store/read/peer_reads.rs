@@ -1,0 +1,305 @@
+//! Serves the requests of fanouts and other stores, fairly among relays.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, fanout_message, store_message, store_request, store_response};
+use selkie_protocol::{Epoch, Hash, Rejection, RejectionCode, RelayId, Roster, STORE_GROUP_SIZE};
+use selkie_storage::{Location, Storage, StorageError};
+
+use super::lookup::{LogGeneration, Lookup, StoreView};
+use crate::Lane;
+use crate::chain::Chain;
+use crate::common::context::Context;
+use crate::common::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES};
+use crate::common::fair_queue::FairQueue;
+use crate::network::flow::Subject;
+use crate::roles::store::index::{IndexReader, read_index};
+use crate::roles::store::provenance::Provenance;
+use crate::roles::store::write::notifier::wrap_fanout_message;
+use crate::roles::store::{Completion, log, wrap_store_message};
+
+/// An honest relay has at most 64 requests outstanding as a store, and one as a fanout.
+const MAX_QUEUED_REQUESTS: usize = 1024;
+/// A `ListLog` leaves out younger messages, whose writes may still be on the way to the requester.
+const MIN_LISTED_AGE: Duration = Duration::from_secs(2);
+
+/// The role that sent a request, and to which the response goes.
+#[derive(Clone, Copy)]
+pub(crate) enum RequesterRole {
+    Fanout,
+    Store,
+}
+
+pub(crate) struct PeerRead {
+    requester: Requester,
+    epoch: Epoch,
+    max_bytes: usize,
+    operation: Operation,
+}
+
+#[derive(Clone, Copy)]
+struct Requester {
+    relay_id: RelayId,
+    role: RequesterRole,
+    request_id: u64,
+}
+
+enum Operation {
+    ListGroup {
+        position: u32,
+        first: Entry,
+        digest: Option<Hash>,
+    },
+    ListPrefixes(Box<Lookup>),
+    ListLog(LogListing),
+    Fetch(Vec<Entry>),
+    /// The disk is damaged, or the requester has named a false location.
+    RefuseFetch,
+    Respond(store_response::Body),
+}
+
+/// A validated `ListLog`.
+struct LogListing {
+    requester: RelayId,
+    roster: Arc<Roster>,
+    generation: LogGeneration,
+    /// The last record of the previous page.
+    previous: Option<Location>,
+    end_time: Duration,
+    needs_entries: bool,
+}
+
+pub(crate) struct PeerReads {
+    queue: FairQueue<RelayId, PeerRead>,
+    is_running: bool,
+}
+
+impl PeerRead {
+    /// Returns the requester, unless it asks as a fanout.
+    pub fn get_requesting_store(&self) -> Option<RelayId> {
+        matches!(self.requester.role, RequesterRole::Store).then_some(self.requester.relay_id)
+    }
+}
+
+impl Requester {
+    fn respond(self, context: &mut Context, body: store_response::Body) {
+        let response = wire::StoreResponse { request_id: self.request_id, body: Some(body) };
+        let body = match self.role {
+            RequesterRole::Fanout => wrap_fanout_message(fanout_message::Body::Response(response)),
+            RequesterRole::Store => wrap_store_message(store_message::Body::Response(response)),
+        };
+        context.send_payload(self.relay_id, Subject::Response(self.request_id), body);
+    }
+}
+
+fn make_refusal(code: RejectionCode, detail: String) -> store_response::Body {
+    store_response::Body::Refusal(Rejection::new(code, detail).into())
+}
+
+impl PeerReads {
+    pub fn new() -> Self {
+        Self { queue: FairQueue::new(MAX_QUEUED_REQUESTS), is_running: false }
+    }
+
+    pub fn queue_request(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        (relay_id, role): (RelayId, RequesterRole),
+        request: wire::StoreRequest,
+        generation: LogGeneration,
+    ) {
+        let requester = Requester { relay_id, role, request_id: request.request_id };
+        let epoch = Epoch(request.epoch);
+        let max_bytes =
+            request.max_bytes.map_or(MAX_PAGE_BYTES, |bytes| (bytes as usize).clamp(Entry::BYTES, MAX_PAGE_BYTES));
+        match validate_request(context, chain, relay_id, request, generation) {
+            Ok(operation) => self.queue_read(context, PeerRead { requester, epoch, max_bytes, operation }),
+            Err(rejection) => requester.respond(context, store_response::Body::Refusal(rejection.into())),
+        }
+    }
+
+    fn queue_read(&mut self, context: &mut Context, read: PeerRead) {
+        if let Some(shed) = self.queue.push(read.requester.relay_id, read) {
+            let detail = format!("{MAX_QUEUED_REQUESTS} store requests are queued");
+            shed.requester.respond(context, make_refusal(RejectionCode::Overloaded, detail));
+        }
+    }
+
+    /// Starts the next slice unless one is running.
+    pub fn start_slice(&mut self, context: &mut Context, get_view: impl FnOnce() -> StoreView) {
+        if !self.is_running
+            && let Some(read) = self.queue.pop()
+        {
+            self.is_running = true;
+            let view = get_view();
+            context.spawn(Lane::Reads, move |services| {
+                let (operation, error) = read.operation.run_slice(&services.storage, &view, read.epoch, read.max_bytes);
+                Completion::PeerSliceRead(PeerRead { operation, ..read }, error.map(|error| (read.epoch, error)))
+            });
+        }
+    }
+
+    /// Returns the epoch of a fetch that has failed.
+    pub fn finish_slice(&mut self, context: &mut Context, read: PeerRead) -> Option<Epoch> {
+        self.is_running = false;
+        match read.operation {
+            Operation::Respond(body) => read.requester.respond(context, body),
+            Operation::RefuseFetch => {
+                let detail = format!("epoch {} lacks a requested entry", read.epoch);
+                read.requester.respond(context, make_refusal(RejectionCode::DiskFailure, detail));
+                return Some(read.epoch);
+            }
+            _ => self.queue_read(context, read),
+        }
+        None
+    }
+
+    pub fn remove_peer(&mut self, peer: RelayId) {
+        self.queue.remove_source(peer);
+    }
+}
+
+fn validate_request(
+    context: &Context,
+    chain: &Chain,
+    requester: RelayId,
+    request: wire::StoreRequest,
+    generation: LogGeneration,
+) -> Result<Operation, Rejection> {
+    let epoch = Epoch(request.epoch);
+    Ok(match selkie_protocol::require_field("body", request.body)? {
+        store_request::Body::ListGroup(wire::ListGroup { position, first_entry, digest }) => {
+            let group = chain.get_roster(epoch)?.get_group(position as usize, STORE_GROUP_SIZE);
+            if !chain.get_directory().list_group_holders(epoch, group).iter().any(|relay| relay.id == requester) {
+                let detail = format!("relay {requester} is no custodian of group {position} in epoch {epoch}");
+                return Err(Rejection::new(RejectionCode::WrongRelay, detail));
+            }
+            let first = Entry::decode_list(&first_entry, 1)?.pop().unwrap_or(Entry::decode(&[0; Entry::BYTES]));
+            Operation::ListGroup { position, first, digest: digest[..].try_into().ok() }
+        }
+        store_request::Body::ListPrefixes(list) => {
+            Operation::ListPrefixes(Box::new(Lookup::from_list(epoch, list, generation)?))
+        }
+        store_request::Body::ListLog(wire::ListLog { cursor, needs_entries }) => Operation::ListLog(LogListing {
+            requester,
+            roster: chain.get_roster(epoch)?.clone(),
+            generation,
+            previous: generation.decode_cursor(&cursor),
+            end_time: context.uptime.saturating_sub(MIN_LISTED_AGE + context.peers.get_timeout_slack()),
+            needs_entries,
+        }),
+        store_request::Body::Fetch(fetch) => Operation::Fetch(Entry::decode_list(&fetch.entries, MAX_FETCH_ENTRIES)?),
+    })
+}
+
+impl Operation {
+    /// Returns what remains of the operation, and any error that shows a fault of this store's disk.
+    fn run_slice(
+        self,
+        storage: &Storage,
+        view: &StoreView,
+        epoch: Epoch,
+        max_bytes: usize,
+    ) -> (Self, Option<StorageError>) {
+        let refuse = |code, problem| Self::Respond(make_refusal(code, format!("epoch {epoch} {problem}")));
+        match self {
+            Self::ListGroup { position, first, digest } => {
+                // A backup is removed after its records are indexed, so this check precedes the read.
+                let has_unread_backup = log::find_backup(storage, epoch).is_some();
+                let page = read_index(storage, epoch, |index| list_group(index, position, first, digest, max_bytes));
+                let page = page
+                    .map(|page| page.unwrap_or_else(|| list_unindexed_group(view, epoch, position, first, max_bytes)));
+                match page.map(|page| page.zip(view.directory.get_roster(epoch))) {
+                    Ok(Some(((provenance, page), roster))) => {
+                        let group = roster.get_group(position as usize, STORE_GROUP_SIZE);
+                        let Provenance { coverage, sources } =
+                            view.notices.remove_void_sources(epoch, group, view.store_id, provenance);
+                        let page = wire::GroupPage { coverage: coverage.into(), sources, has_unread_backup, ..page };
+                        (Self::Respond(store_response::Body::GroupPage(page)), None)
+                    }
+                    Ok(None) => (refuse(RejectionCode::NotReady, "is not frozen"), None),
+                    Err(error) => (refuse(RejectionCode::DiskFailure, "is unreadable"), Some(error)),
+                }
+            }
+            Self::ListPrefixes(mut lookup) => {
+                let error = lookup.run_slice(storage, view).err().map(|(_, error)| error);
+                if lookup.is_finished() {
+                    (Self::Respond(store_response::Body::PrefixPage(lookup.into_prefix_page())), error)
+                } else {
+                    (Self::ListPrefixes(lookup), error)
+                }
+            }
+            Self::ListLog(listing) => {
+                (Self::Respond(store_response::Body::LogPage(listing.list_page(view, epoch, max_bytes))), None)
+            }
+            Self::Fetch(entries) => match log::read_page(storage, epoch, &entries, max_bytes) {
+                Ok(messages) => (Self::Respond(store_response::Body::Messages(wire::Push { messages })), None),
+                Err(_) => (Self::RefuseFetch, None),
+            },
+            Self::Respond(_) | Self::RefuseFetch => (self, None),
+        }
+    }
+}
+
+impl LogListing {
+    fn list_page(&self, view: &StoreView, epoch: Epoch, max_bytes: usize) -> wire::LogPage {
+        let item_bytes = if self.needs_entries { Entry::BYTES } else { size_of::<u64>() };
+        let max_count = (max_bytes / item_bytes).min(MAX_PAGE_ENTRIES);
+        let index = view.open_indexes.get(&epoch);
+        let entries = index.map_or_else(Vec::new, |index| index.list_log(self.previous, self.end_time, max_count));
+        let last_location = entries.last().map(|entry| entry.location).or(self.previous);
+        let mut page = wire::LogPage {
+            cursor: last_location.map(|location| self.generation.encode_cursor(location)).unwrap_or_default(),
+            is_truncated: entries.len() == max_count,
+            ..Default::default()
+        };
+        let shared = entries.iter().filter(|entry| self.roster.get_stores(entry.prefix).contains(self.requester));
+        if self.needs_entries {
+            page.entries = Entry::encode_list(shared);
+        } else {
+            page.short_ids = shared.map(Entry::get_short_id).collect();
+        }
+        page
+    }
+}
+
+/// Returns `None` if the index lacks the group.
+fn list_group(
+    index: &mut IndexReader,
+    position: u32,
+    first: Entry,
+    digest: Option<Hash>,
+    max_bytes: usize,
+) -> Result<Option<(Provenance, wire::GroupPage)>, StorageError> {
+    let Some(group) = index.header.groups.get(&position) else { return Ok(None) };
+    let (provenance, max_count) = (group.get_provenance(), max_bytes / Entry::BYTES);
+    let entries = if digest.is_some_and(|digest| group.digest == digest[..]) {
+        Vec::new()
+    } else {
+        index.list_entries(position, first, max_count + 1, |_| true)?
+    };
+    Ok(Some((provenance, make_group_page(&entries, max_count))))
+}
+
+/// Returns `None` unless the epoch is frozen and the disk has refused its index.
+fn list_unindexed_group(
+    view: &StoreView,
+    epoch: Epoch,
+    position: u32,
+    first: Entry,
+    max_bytes: usize,
+) -> Option<(Provenance, wire::GroupPage)> {
+    let (provenance, roster) = (view.unindexed_epochs.get(&epoch)?, view.directory.get_roster(epoch)?);
+    let is_included =
+        |entry: &Entry| *entry >= first && roster.get_stores(entry.prefix).position() == position as usize;
+    let entries = view.open_indexes.get(&epoch).map_or_else(Vec::new, |index| index.list_sorted(is_included));
+    Some((provenance.clone(), make_group_page(&entries, max_bytes / Entry::BYTES)))
+}
+
+fn make_group_page(entries: &[Entry], max_count: usize) -> wire::GroupPage {
+    let (page, rest) = entries.split_at(entries.len().min(max_count));
+    let next_entry = Entry::encode_list(rest.first());
+    wire::GroupPage { entries: Entry::encode_list(page), next_entry, ..Default::default() }
+}

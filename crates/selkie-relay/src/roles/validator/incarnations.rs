@@ -1,0 +1,131 @@
+//! The newest start of each neighbor that this validator knows of (its crash vector).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use prost::Message;
+use rand::Rng;
+use selkie_protocol::{Directory, Hash, NetworkId, PublicKey, RelayId, hash_parts, wire};
+use selkie_storage::{Integrity, SCRUB_INTERVAL, SegmentId, Storage, StorageError};
+
+use crate::common::context::Context;
+
+const SEGMENT: SegmentId = SegmentId { kind: "incarnations-v1", number: 0 };
+
+fn hash_claim(network_id: &NetworkId, claim: &wire::Incarnation) -> Hash {
+    let numbers = [claim.relay_id.into(), claim.number, claim.boot_nonce].map(u64::to_le_bytes);
+    hash_parts("selkie incarnation v1", &[&network_id.0, numbers.as_flattened()])
+}
+
+/// Whether `storage` has intact claims, of which none shows a start of `public_key` in the network `network_id`.
+pub(crate) fn has_only_foreign_claims(storage: &Storage, network_id: &NetworkId, public_key: &PublicKey) -> bool {
+    let is_own = |claim: wire::Incarnation| public_key.has_signed(&hash_claim(network_id, &claim), &claim.signature);
+    // The file is replaced atomically, so a torn end is damage, which can have taken the claim.
+    let is_intact = matches!(storage.check_segment(SEGMENT), Ok(0));
+    let records = storage.scan(SEGMENT).ok().filter(|_| is_intact).unwrap_or_default();
+    !records.is_empty() && !records.into_iter().any(|(_, bytes)| wire::Incarnation::decode(bytes).is_ok_and(is_own))
+}
+
+/// What [`Incarnations::merge_claim`] did to this relay's own number.
+#[derive(PartialEq, Eq)]
+pub enum ClaimOutcome {
+    NumberKept,
+    /// An earlier start of this relay used its current number or a higher one. It has taken a new number.
+    Renumbered,
+}
+
+pub struct Incarnations {
+    claims: BTreeMap<RelayId, wire::Incarnation>,
+    /// Set while `claims` differs from what is on disk or being written.
+    pub is_dirty: bool,
+    /// Whether this start's claim is on disk. If a peer knew it earlier, the next start would take that for a rollback.
+    pub is_stored: bool,
+    rewrite_time: Duration,
+    /// Whether a read error at the start explains a missing claim. Only the store's progress marks then show a rollback.
+    was_unreadable: bool,
+}
+
+impl Incarnations {
+    /// Loads the known claims, and claims the number after this relay's last. The disk may be old: peers correct that.
+    pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
+        let was_unreadable = storage.inspect_segment(SEGMENT, |_, _| {})? == Integrity::Unreadable;
+        let stored =
+            storage.scan_intact(SEGMENT)?.into_iter().filter_map(|(_, bytes)| wire::Incarnation::decode(bytes).ok());
+        let mut incarnations = Self {
+            claims: stored.map(|claim| (RelayId(claim.relay_id), claim)).collect(),
+            is_dirty: true,
+            is_stored: false,
+            was_unreadable,
+            rewrite_time: context.uptime + SCRUB_INTERVAL,
+        };
+        incarnations.claim_number(context, incarnations.get_number(context.id) + 1);
+        Ok(incarnations)
+    }
+
+    /// Has the claims written again at intervals, because the next start would take damage to them for a lost disk.
+    pub fn schedule_rewrite(&mut self, uptime: Duration) {
+        if uptime >= self.rewrite_time {
+            (self.is_dirty, self.rewrite_time) = (true, uptime + SCRUB_INTERVAL);
+        }
+    }
+
+    pub fn store(storage: &Storage, claims: &[wire::Incarnation]) -> Result<(), StorageError> {
+        storage.replace(SEGMENT, claims.iter().map(Message::encode_to_vec)).map(drop)
+    }
+
+    fn claim_number(&mut self, context: &mut Context, number: u64) {
+        let mut claim = wire::Incarnation {
+            relay_id: context.id.0,
+            number,
+            boot_nonce: context.rng.next_u64(),
+            ..Default::default()
+        };
+        claim.signature = context.keys.sign_digest(&hash_claim(&context.network.id, &claim));
+        self.claims.insert(context.id, claim);
+        self.is_dirty = true;
+    }
+
+    /// The newest known incarnation of `relay_id`, or 0.
+    pub fn get_number(&self, relay_id: RelayId) -> u64 {
+        self.claims.get(&relay_id).map_or(0, |claim| claim.number)
+    }
+
+    pub fn get_claim(&self, relay_id: RelayId) -> Option<&wire::Incarnation> {
+        self.claims.get(&relay_id)
+    }
+
+    pub fn list_claims(&self) -> Vec<wire::Incarnation> {
+        self.claims.values().cloned().collect()
+    }
+
+    /// Adopts `claim` if it is newer than the known one and signed by the relay that it is about.
+    pub fn merge_claim(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        claim: &wire::Incarnation,
+    ) -> ClaimOutcome {
+        let relay_id = RelayId(claim.relay_id);
+        let is_own = relay_id == context.id;
+        let is_newer = self.claims.get(&relay_id).is_none_or(|known| {
+            claim.number > known.number
+                || (is_own && claim.number == known.number && claim.boot_nonce != known.boot_nonce)
+        });
+        let is_signed = || {
+            let digest = hash_claim(&context.network.id, claim);
+            directory.get_relay(relay_id).is_some_and(|relay| relay.public_key.has_signed(&digest, &claim.signature))
+        };
+        if !is_newer || !is_signed() {
+            return ClaimOutcome::NumberKept;
+        }
+        if is_own {
+            context.has_lost_disk |= !self.was_unreadable;
+            self.claim_number(context, claim.number + 1);
+            return ClaimOutcome::Renumbered;
+        }
+        // The copy frees the receive buffer that the signature points into.
+        self.claims.insert(relay_id, wire::Incarnation { signature: claim.signature.to_vec().into(), ..*claim });
+        self.is_dirty = true;
+        ClaimOutcome::NumberKept
+    }
+}

@@ -1,0 +1,385 @@
+//! The validator: makes sure that a proof is valid, durably records its share, and votes for the first signal of each nullifier.
+
+mod epoch_records;
+mod handoff;
+mod idle_peers;
+mod incarnations;
+mod intake;
+mod ledger;
+mod matching;
+mod peer_messages;
+mod records;
+mod recovery;
+mod repair;
+mod request;
+mod reservations;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use selkie_protocol::{
+    Ballot, Epoch, Evidence, Group, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, sign_vote, wire,
+};
+use selkie_rln::{Nullifier, Share};
+use selkie_storage::{Storage, StorageError};
+
+use self::epoch_records::{Insertion, Origin};
+use self::handoff::{BacklogId, BacklogWrite, Handoff};
+use self::idle_peers::IdlePeers;
+use self::incarnations::Incarnations;
+pub(crate) use self::incarnations::has_only_foreign_claims;
+use self::intake::{Intake, Verdicts, VerifiedRequest};
+use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
+use self::matching::{MatchedHandoff, Matching};
+use self::records::{HandoffProgress, Record};
+use self::recovery::Recovery;
+use self::repair::Repair;
+pub(crate) use self::request::{VoteRequest, find_shared_group, send_validation};
+use crate::Lane;
+use crate::chain::Chain;
+use crate::common::context::Context;
+use crate::common::timers::Timer;
+use crate::roles::Role;
+
+pub(crate) enum Completion {
+    Loaded(Timestamp, Result<StoredState, StorageError>),
+    Verified(Verdicts),
+    Committed(Commit, Result<(), StorageError>),
+    /// The records that could be read, their stored progress, and whether those are all.
+    UncertifiedLoaded(BacklogId, Vec<Record>, Option<HandoffProgress>, Result<bool, StorageError>),
+    ProgressWritten(BacklogId, Result<(), StorageError>),
+    EpochMarked(Epoch, Result<(), StorageError>),
+    UncertifiedWritten(BacklogWrite, Result<(), StorageError>),
+    IdlePeersWritten(Result<BTreeSet<RelayId>, StorageError>),
+    /// A peer's handoff has been matched against a closed epoch's segment.
+    Matched(RelayId, Result<MatchedHandoff, StorageError>),
+    RepairPageRead(RelayId, Result<wire::ShareRepairPage, StorageError>),
+    Repaired(Epoch, Result<(), StorageError>),
+    /// A deletion or marker that nothing waits for.
+    Maintained(Result<(), StorageError>),
+}
+
+/// A proof from this relay's coordinator that is valid, and whose share exposes no offense.
+pub(crate) struct ValidProof {
+    pub ballot: Ballot,
+    pub proof: MembershipProof,
+    /// Whether this relay's vote is likely to follow, and not its refusal.
+    pub will_vote: bool,
+}
+
+/// What the validator tells the relay's other roles.
+#[allow(clippy::large_enum_variant)]
+pub(crate) enum ValidatorEvent {
+    ProofVerified(ValidProof),
+    Offense(Evidence),
+}
+
+pub(crate) struct Validator {
+    intake: Intake,
+    /// `None` until the clock is checked and the open epochs are read.
+    ledger: Option<Ledger>,
+    is_loading: bool,
+    /// The merge requests that wait for `ledger`. After a restart of a whole cell, nobody votes before all have answered.
+    early_merge_requests: Vec<(RelayId, wire::MergeRequest)>,
+    recovery: Recovery,
+    handoff: Handoff,
+    /// The relays that share a group with this one in an open epoch or the next, sorted by id.
+    neighbors: Vec<RelayId>,
+    /// The chain height and epoch for which `neighbors` was computed.
+    neighbors_version: (u64, Epoch),
+    matching: Matching,
+    repair: Repair,
+    events: Vec<ValidatorEvent>,
+}
+
+fn reject_not_ready(detail: &'static str) -> Rejection {
+    Rejection::new(RejectionCode::NotReady, detail)
+}
+
+fn reject_disk_failure() -> Rejection {
+    Rejection::new(RejectionCode::DiskFailure, "the validator cannot write its records")
+}
+
+fn log_failure<T>(result: Result<T, StorageError>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "validator storage failed")).ok()
+}
+
+impl Validator {
+    pub fn load(context: &mut Context, storage: &Storage, verifier_threads: usize) -> Result<Self, StorageError> {
+        Ok(Self {
+            intake: Intake::new(verifier_threads),
+            ledger: None,
+            is_loading: false,
+            early_merge_requests: Vec::new(),
+            recovery: Recovery::new(Incarnations::load(context, storage)?),
+            handoff: Handoff::default(),
+            neighbors: Vec::new(),
+            neighbors_version: Default::default(),
+            matching: Matching::default(),
+            repair: Repair::default(),
+            events: Vec::new(),
+        })
+    }
+
+    pub fn get_neighbors(&self) -> &[RelayId] {
+        &self.neighbors
+    }
+
+    pub fn get_spare_capacity(&self) -> usize {
+        self.intake.get_spare_capacity()
+    }
+
+    pub fn has_unloaded_shares(&self) -> bool {
+        self.ledger.is_none()
+    }
+
+    pub fn take_events(&mut self) -> Vec<ValidatorEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Whether any request in the current epoch could get a vote. A relay without a seat refuses none.
+    pub fn is_voting(&self, context: &Context, chain: &Chain) -> bool {
+        let epoch = context.now.epoch();
+        chain.is_caught_up()
+            && self.ledger.as_ref().is_some_and(|ledger| !ledger.is_disk_failing())
+            && chain.get_roster(epoch).is_ok_and(|roster| {
+                let mut cells = roster.list_cells_of(context.id).peekable();
+                roster.get_position(context.id).is_some()
+                    && (cells.peek().is_none() || cells.any(|cell| self.recovery.may_vote(epoch, cell)))
+            })
+    }
+
+    /// Refuses a vote on `nullifier` for reasons that lie with this validator.
+    fn check_ready(&self, chain: &Chain, epoch: Epoch, nullifier: &Nullifier) -> Result<(), Rejection> {
+        if !self.recovery.may_vote(epoch, chain.get_roster(epoch)?.get_validators(nullifier)) {
+            return Err(reject_not_ready("the validator is recovering its records"));
+        }
+        if !chain.is_caught_up() {
+            return Err(reject_not_ready("the validator lags the checkpoint chain"));
+        }
+        if self.ledger.as_ref().is_none_or(Ledger::is_disk_failing) { Err(reject_disk_failure()) } else { Ok(()) }
+    }
+
+    /// The number of different shares that the nullifier of `ballot` has here.
+    pub fn count_shares(&self, ballot: &Ballot) -> usize {
+        let records = self.ledger.as_ref().and_then(|ledger| ledger.epochs.get(&ballot.epoch));
+        records.map_or(0, |records| records.count_shares(&ballot.nullifier))
+    }
+
+    /// Verifies a proof. This relay's own coordinator gets a [`ValidatorEvent::ProofVerified`] even if no vote can follow.
+    pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) {
+        match self.check_request(context, chain, &request) {
+            Ok(()) => self.intake.submit(context, chain, request),
+            Err(rejection) => request.refuse(context, rejection),
+        }
+    }
+
+    fn check_request(&self, context: &Context, chain: &Chain, request: &VoteRequest) -> Result<(), Rejection> {
+        if self.ledger.is_none() {
+            return Err(reject_not_ready("the validator is starting"));
+        }
+        request.ballot.epoch.check_within(&context.now.open_epochs())?;
+        if request.coordinator == context.id {
+            Ok(())
+        } else {
+            self.check_ready(chain, request.ballot.epoch, &request.ballot.nullifier)
+        }
+    }
+
+    pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
+        match completion {
+            Completion::Loaded(load_time, stored) => {
+                self.is_loading = false;
+                if let Some(stored) = log_failure(stored) {
+                    self.start(context, stored, load_time);
+                    context.trigger_timer(Timer::Validator);
+                }
+            }
+            Completion::Verified(verdicts) => {
+                for request in self.intake.finish_batch(context, verdicts) {
+                    self.handle_verified(context, chain, request);
+                }
+            }
+            Completion::Committed(commit, result) => {
+                if !self.recovery.incarnations.is_stored {
+                    context.trigger_timer(Timer::Validator);
+                }
+                self.finish_commit(context, chain, commit, log_failure(result).is_some())
+            }
+            Completion::UncertifiedLoaded(backlog_id, records, progress, result) => {
+                self.handoff.handle_backlog(
+                    context,
+                    chain,
+                    backlog_id,
+                    records,
+                    progress,
+                    log_failure(result) == Some(true),
+                );
+                context.trigger_timer(Timer::Validator);
+            }
+            Completion::ProgressWritten(backlog_id, result) => {
+                if log_failure(result).is_none() {
+                    self.handoff.schedule_progress_retry(context, backlog_id);
+                }
+            }
+            Completion::EpochMarked(epoch, result) => {
+                let is_damaged = matches!(result, Err(StorageError::Corrupt { .. }));
+                if log_failure(result).is_none() && !is_damaged {
+                    self.handoff.schedule_mark_retry(context, epoch);
+                }
+            }
+            Completion::UncertifiedWritten(write, result) => {
+                self.handoff.finish_write(context, write, log_failure(result).is_some())
+            }
+            Completion::IdlePeersWritten(result) => self.handoff.idle_peers.finish_write(context, log_failure(result)),
+            Completion::Matched(peer, result) => {
+                self.matching.finish_task(context, peer);
+                if let Some(matched) = log_failure(result) {
+                    self.finish_handoff(context, chain, peer, matched);
+                }
+            }
+            Completion::RepairPageRead(peer, page) => self.repair.send_page(context, peer, log_failure(page)),
+            Completion::Repaired(epoch, result) => {
+                self.repair.finish_epoch(context, epoch, log_failure(result).is_some());
+                context.trigger_timer(Timer::Validator);
+            }
+            Completion::Maintained(result) => drop(log_failure(result)),
+        }
+    }
+
+    fn start(&mut self, context: &Context, mut stored: StoredState, load_time: Timestamp) {
+        self.recovery.start(context);
+        self.repair.is_resumed = stored.has_unfinished_repair;
+        self.handoff.resume(std::mem::take(&mut stored.backlog_ids));
+        self.handoff.idle_peers = IdlePeers::new(std::mem::take(&mut stored.idle_peer_ids));
+        for (epoch, record) in stored.undecided.drain(..) {
+            self.handoff.track_record(context, epoch, record);
+        }
+        self.ledger = Some(Ledger::new(stored, load_time));
+    }
+
+    fn handle_verified(&mut self, context: &mut Context, chain: &Chain, request: VerifiedRequest) {
+        if let Err(rejection) = self.record_share(context, &request).and_then(|()| request.check(context, chain)) {
+            return request.refuse(context, rejection);
+        }
+        if request.coordinator == context.id {
+            let (ballot, proof) = (request.ballot, (*request.proof).clone());
+            let will_vote = self.check_ready(chain, ballot.epoch, &ballot.nullifier).is_ok();
+            self.events.push(ValidatorEvent::ProofVerified(ValidProof { ballot, proof, will_vote }));
+        }
+        match self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
+            Some(ledger) => ledger.waiters.votes.push(request),
+            None => request.refuse(context, reject_disk_failure()),
+        }
+    }
+
+    /// Records a share, and refuses it if the member has used its nullifier twice.
+    fn record_share(&mut self, context: &Context, request: &VerifiedRequest) -> Result<(), Rejection> {
+        let Ballot { epoch, nullifier, x } = request.ballot;
+        let records = self.ledger.as_mut().and_then(|ledger| ledger.get_records(context.now, epoch));
+        let records =
+            records.ok_or_else(|| Rejection::new(RejectionCode::BadEpoch, format!("epoch {epoch} is closed")))?;
+        let record = Record { nullifier, share: Share { x, y: request.proof.y } };
+        match records.insert(record, Origin::Request(request.coordinator)) {
+            Insertion::New => self.handoff.track_record(context, epoch, record),
+            Insertion::Known => {}
+            Insertion::Offense(evidence) => {
+                self.events.extend(evidence.map(ValidatorEvent::Offense));
+                return Err(Rejection::new(RejectionCode::NullifierUsed, "the nullifier is bound to another signal"));
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_commit(&mut self, context: &mut Context, chain: &Chain, commit: Commit, is_durable: bool) {
+        let Some(ledger) = &mut self.ledger else { return };
+        match ledger.finish_commit(context, &mut self.recovery.incarnations, commit, is_durable) {
+            Ok(waiters) => {
+                for (peer, request) in &waiters.page_requests {
+                    self.send_pages(context, chain, *peer, request.clone());
+                }
+                for answer in &waiters.merge_answers {
+                    self.recovery.count_answer(context.id, chain, answer.clone());
+                }
+                self.cast_votes(context, chain, &waiters);
+                waiters.reservations.iter().for_each(|request| self.grant_reservation(context, chain, request));
+            }
+            // A merge asks again.
+            Err(waiters) => {
+                waiters.votes.iter().for_each(|request| request.refuse(context, reject_disk_failure()));
+                for request in &waiters.reservations {
+                    self.refuse_reservation(context, request, reject_disk_failure());
+                }
+            }
+        }
+    }
+
+    fn cast_votes(&mut self, context: &mut Context, chain: &Chain, waiters: &Durable<Waiters>) {
+        for request in &waiters.votes {
+            match self.sign_vote(context, chain, &request.ballot) {
+                Ok(vote) => request.send_vote(context, vote),
+                Err(rejection) => request.refuse(context, rejection),
+            }
+        }
+    }
+
+    fn sign_vote(&self, context: &Context, chain: &Chain, ballot: &Ballot) -> Result<wire::Vote, Rejection> {
+        self.check_ready(chain, ballot.epoch, &ballot.nullifier)?;
+        // An earlier start may have voted for the other share, or a peer may have made it up.
+        if self.count_shares(ballot) != 1 {
+            return Err(reject_not_ready("a merge has reported another share of the nullifier"));
+        }
+        let get_incarnation = |relay_id| self.recovery.incarnations.get_number(relay_id);
+        let vote = sign_vote(&context.keys, chain.get_roster(ballot.epoch)?, ballot, get_incarnation);
+        vote.ok_or_else(|| reject_not_ready("the roster has changed"))
+    }
+
+    fn update_neighbors(&mut self, context: &Context, chain: &Chain) {
+        let epoch = context.now.epoch();
+        if std::mem::replace(&mut self.neighbors_version, (chain.get_height(), epoch)) != (chain.get_height(), epoch) {
+            let rosters = epoch.previous().through(epoch.next()).filter_map(|epoch| chain.get_roster(epoch).ok());
+            let neighbors: BTreeSet<_> =
+                rosters.flat_map(|roster| roster.list_cells_of(context.id)).flat_map(Group::ids).collect();
+            self.neighbors = neighbors.into_iter().filter(|&id| id != context.id).collect();
+        }
+    }
+}
+
+impl Role for Validator {
+    fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
+        self.update_neighbors(context, chain);
+        self.intake.handle_timeout(context, chain);
+        if let Some(ledger) = &mut self.ledger {
+            ledger.expire_epochs(context);
+            self.handoff.handle_timeout(context, chain, &ledger.epochs);
+            context.has_pending_handoffs = self.handoff.is_pending_after_departure(context, chain);
+            self.handoff.store_progress(context, chain);
+            self.repair.handle_timeout(context, chain, ledger);
+            self.recovery.send_requests(context, chain, &self.neighbors);
+        } else if context.is_clock_checked
+            && chain.get_roster(context.now.epoch()).is_ok()
+            && !std::mem::replace(&mut self.is_loading, true)
+        {
+            let now = context.now;
+            context.spawn(Lane::Records, move |services| {
+                Completion::Loaded(now, StoredState::load(&services.storage, now))
+            });
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context, chain: &Chain) {
+        self.intake.start_batches(context, chain);
+        for request in self.intake.take_attested() {
+            self.handle_verified(context, chain, request);
+        }
+        self.handle_early_merge_requests(context, chain);
+        if let Some(ledger) = &mut self.ledger {
+            ledger.start_commit(context, &mut self.recovery.incarnations);
+        }
+    }
+
+    fn handle_link_up(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
+        self.recovery.handle_link_up(peer);
+    }
+}

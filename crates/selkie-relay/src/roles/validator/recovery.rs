@@ -1,0 +1,262 @@
+//! When a validator may vote after a start. It cannot tell an old disk from a current one, so it abstains in the
+//! epochs that were open at its start until it has merged its peers' records and reservations.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{Epoch, Group, RelayId, Reservation, Roster, wire};
+
+use super::incarnations::{ClaimOutcome, Incarnations};
+use super::records::{MAX_PAGE_RECORDS, Record};
+use super::send_validation;
+use crate::chain::Chain;
+use crate::common::context::Context;
+
+/// How soon a peer is asked again while its answer does not complete a quorum.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// It doubles twice, because a slow link would otherwise fill with copies of one page.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// An earlier start may have voted by a clock that was this far ahead.
+const CLOCK_MARGIN: Duration = Duration::from_secs(5);
+/// Bounds the records that one peer can make this validator hold for one epoch. It is above what a core can vote on.
+pub const MAX_MERGE_PAGES: usize = 256;
+/// Bounds the work for one page, which leaves out the records of the cells that the requester is not in.
+const MAX_SCANNED_RECORDS: usize = 4 * MAX_PAGE_RECORDS;
+/// The most pages that answer one request. A cell has twelve in an epoch at the peak.
+pub const PAGES_PER_REQUEST: usize = 4;
+/// The cursor of a request that only announces an incarnation.
+const END_CURSOR: u64 = u64::MAX;
+
+/// A peer's state when it sent its last page.
+#[derive(Clone)]
+pub struct Answer {
+    peer: RelayId,
+    epoch: Epoch,
+    own_number: u64,
+    peer_number: u64,
+    recovered_groups: Vec<u32>,
+}
+
+/// The progress with one peer for one epoch.
+#[derive(Default)]
+struct Merge {
+    cursor: u64,
+    reservation_cursor: u64,
+    /// The peer's incarnation that the cursors belong to.
+    peer_number: u64,
+    full_page_count: usize,
+    /// The requests since the last page.
+    unanswered_count: u32,
+    next_request_time: Duration,
+    answer: Option<Answer>,
+}
+
+/// Returns up to `max_count` shared `items` from `cursor` on, the next cursor, and whether no item follows that.
+fn select_page<T>(items: &[T], cursor: u64, max_count: usize, is_shared: impl Fn(&T) -> bool) -> (Vec<&T>, u64, bool) {
+    let unread = usize::try_from(cursor).ok().and_then(|cursor| items.get(cursor..)).unwrap_or_default();
+    let mut scanned_count = 0;
+    let scanned = unread.iter().take(MAX_SCANNED_RECORDS).inspect(|_| scanned_count += 1);
+    let page = scanned.filter(|item| is_shared(item)).take(max_count).collect();
+    (page, cursor.saturating_add(scanned_count as u64), scanned_count == unread.len())
+}
+
+pub struct Recovery {
+    pub incarnations: Incarnations,
+    /// The last epoch in which an earlier start can have voted. `None` until the clock is checked.
+    last_merge_epoch: Option<Epoch>,
+    merges: BTreeMap<(Epoch, RelayId), Merge>,
+    /// Epochs up to `last_merge_epoch` and positions of the groups whose records are complete.
+    recovered: BTreeSet<(Epoch, usize)>,
+    /// The peers that have recorded this incarnation.
+    informed_peers: BTreeSet<RelayId>,
+}
+
+impl Recovery {
+    pub fn new(incarnations: Incarnations) -> Self {
+        Self {
+            incarnations,
+            last_merge_epoch: None,
+            merges: BTreeMap::new(),
+            recovered: BTreeSet::new(),
+            informed_peers: BTreeSet::new(),
+        }
+    }
+
+    /// Fixes the epochs that need a merge. Call it once, with a checked clock.
+    pub fn start(&mut self, context: &Context) {
+        self.last_merge_epoch = Some(*(context.now + CLOCK_MARGIN).open_epochs().end());
+    }
+
+    /// Whether an earlier start can have voted in `epoch`.
+    pub fn was_open_at_start(&self, epoch: Epoch) -> bool {
+        self.last_merge_epoch.is_none_or(|last_merge_epoch| epoch <= last_merge_epoch)
+    }
+
+    /// Whether the records of `group` need no further merge.
+    pub fn is_recovered(&self, epoch: Epoch, group: Group<'_>) -> bool {
+        !self.was_open_at_start(epoch) || self.recovered.contains(&(epoch, group.position()))
+    }
+
+    /// Even in an epoch that needs no merge, enough peers must know this incarnation that the next start's merge quorum
+    /// reports it. Otherwise that start could take the same number, and the votes of this one would stay valid.
+    pub fn may_vote(&self, epoch: Epoch, group: Group<'_>) -> bool {
+        self.is_recovered(epoch, group)
+            && group.ids().filter(|relay_id| self.informed_peers.contains(relay_id)).count() + 1 >= group.vote_quorum()
+    }
+
+    /// Asks every reachable neighbor whose records or acknowledgement is still needed.
+    pub fn send_requests(&mut self, context: &mut Context, chain: &Chain, neighbors: &[RelayId]) {
+        let Some(last_merge_epoch) = self.last_merge_epoch.filter(|_| self.incarnations.is_stored) else { return };
+        let first_open = *context.now.open_epochs().start();
+        self.merges.retain(|&(epoch, _), _| epoch >= first_open);
+        for epoch in first_open.through(last_merge_epoch) {
+            let Ok(roster) = chain.get_roster(epoch) else { continue };
+            let groups = roster.list_cells_of(context.id);
+            let peers: BTreeSet<_> =
+                groups.filter(|&group| !self.is_recovered(epoch, group)).flat_map(Group::ids).collect();
+            for peer in peers {
+                self.send_request(context, peer, epoch);
+            }
+        }
+        for &peer in neighbors {
+            if !self.informed_peers.contains(&peer) {
+                self.send_request(context, peer, context.now.epoch().max(last_merge_epoch.next()));
+            }
+        }
+    }
+
+    fn send_request(&mut self, context: &mut Context, peer: RelayId, epoch: Epoch) {
+        if peer == context.id || !context.peers.is_reachable(peer) {
+            return;
+        }
+        let merge = self.merges.entry((epoch, peer)).or_default();
+        if context.is_due(merge.next_request_time) && merge.full_page_count < MAX_MERGE_PAGES {
+            merge.next_request_time = context.uptime + REQUEST_TIMEOUT * (1 << merge.unanswered_count.min(2));
+            merge.unanswered_count += 1;
+            let cursor = if Some(epoch) > self.last_merge_epoch { END_CURSOR } else { merge.cursor };
+            let incarnation = self.incarnations.get_claim(context.id).cloned();
+            let reservation_cursor = (cursor != END_CURSOR).then_some(merge.reservation_cursor);
+            let request = wire::MergeRequest { incarnation, epoch: epoch.0, cursor, reservation_cursor };
+            send_validation(context, peer, Validation::MergeRequest(request));
+        }
+    }
+
+    /// A request on the old link may be lost.
+    pub fn handle_link_up(&mut self, peer: RelayId) {
+        for (_, merge) in self.merges.iter_mut().filter(|((_, relay_id), _)| *relay_id == peer) {
+            merge.next_request_time = Duration::ZERO;
+        }
+    }
+
+    /// Answers `peer` from the requested epoch's `records` and `reservations`. The requester's incarnation must be on
+    /// disk by now: every later vote names it, and every earlier one has its record in this or an earlier page.
+    pub fn make_page(
+        &self,
+        own_id: RelayId,
+        peer: RelayId,
+        request: wire::MergeRequest,
+        roster: &Roster,
+        records: &[Record],
+        reservations: &[Reservation],
+    ) -> wire::MergePage {
+        let is_shared = |nullifier: &_| roster.get_validators(nullifier).contains(peer);
+        let (records, next_cursor, has_last_record) =
+            select_page(records, request.cursor, MAX_PAGE_RECORDS, |record| is_shared(&record.nullifier));
+        let (cursor, max_count) = (request.reservation_cursor.unwrap_or(END_CURSOR), MAX_PAGE_RECORDS - records.len());
+        let (reservations, next_reservation_cursor, has_last_reservation) =
+            select_page(reservations, cursor, max_count, |reservation| is_shared(&reservation.nullifier));
+        let groups = roster.list_cells_of(own_id);
+        let recovered_groups = groups.filter(|&group| self.is_recovered(Epoch(request.epoch), group));
+        wire::MergePage {
+            records: Record::encode_list(records),
+            next_cursor,
+            reservations: reservations.into_iter().map(Reservation::to_wire).collect(),
+            next_reservation_cursor,
+            is_last: has_last_record && has_last_reservation,
+            is_continued: false,
+            incarnations: self.incarnations.list_claims(),
+            recovered_groups: recovered_groups.map(|group| group.position() as u32).collect(),
+            request: Some(request),
+        }
+    }
+
+    /// Takes in a page, whose records the caller merges if this returns `Some`. The answer of a last page counts once
+    /// they are on disk.
+    pub fn handle_page(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        neighbors: &[RelayId],
+        peer: RelayId,
+        page: &wire::MergePage,
+    ) -> Option<Option<Answer>> {
+        let request = page.request.as_ref()?;
+        let epoch = Epoch(request.epoch);
+        self.merges.get(&(epoch, peer)).filter(|merge| merge.unanswered_count > 0)?;
+        let find_claim = |relay_id: RelayId| page.incarnations.iter().find(|claim| claim.relay_id == relay_id.0);
+        for claim in neighbors.iter().copied().chain([context.id]).filter_map(find_claim) {
+            if self.incarnations.merge_claim(context, chain.get_directory(), claim) == ClaimOutcome::Renumbered {
+                self.merges.clear();
+                self.informed_peers.clear();
+                return None;
+            }
+        }
+        let own_claim = self.incarnations.get_claim(context.id)?;
+        if request.incarnation.as_ref() != Some(own_claim) || find_claim(context.id) != Some(own_claim) {
+            return None;
+        }
+        self.informed_peers.insert(peer);
+
+        let peer_number = find_claim(peer)?.number;
+        let merge = self.merges.get_mut(&(epoch, peer)).filter(|merge| {
+            // Earlier releases echo no `reservation_cursor`.
+            merge.cursor == request.cursor
+                && request.reservation_cursor.is_none_or(|cursor| cursor == merge.reservation_cursor)
+        })?;
+        let has_progress = merge.cursor != 0 || merge.reservation_cursor != 0;
+        if std::mem::replace(&mut merge.peer_number, peer_number) != peer_number && has_progress {
+            *merge = Merge { full_page_count: merge.full_page_count, ..Merge::default() };
+            return None;
+        }
+        (merge.unanswered_count, merge.cursor) = (0, page.next_cursor);
+        merge.reservation_cursor = page.next_reservation_cursor;
+        if !page.is_last {
+            merge.full_page_count += 1;
+            if page.is_continued && merge.full_page_count < MAX_MERGE_PAGES {
+                // On a slow link, an earlier request would repeat the pages that are under way.
+                (merge.unanswered_count, merge.next_request_time) = (1, context.uptime + 4 * REQUEST_TIMEOUT);
+            } else {
+                merge.next_request_time = Duration::ZERO;
+                self.send_request(context, peer, epoch);
+            }
+            return Some(None);
+        }
+        merge.next_request_time = context.uptime + POLL_INTERVAL;
+        let recovered_groups =
+            page.recovered_groups.iter().copied().take(chain.get_directory().relays().count()).collect();
+        Some(Some(Answer { peer, epoch, own_number: own_claim.number, peer_number, recovered_groups }))
+    }
+
+    /// Counts an answer whose records are on disk, and marks the groups that it completes.
+    pub fn count_answer(&mut self, own_id: RelayId, chain: &Chain, answer: Answer) {
+        let epoch = answer.epoch;
+        let (Some(merge), Ok(roster)) = (self.merges.get_mut(&(epoch, answer.peer)), chain.get_roster(epoch)) else {
+            return;
+        };
+        merge.answer = Some(answer);
+        for group in roster.list_cells_of(own_id) {
+            let answers: Vec<&Answer> = (group.ids())
+                .filter_map(|peer| self.merges.get(&(epoch, peer))?.answer.as_ref())
+                .filter(|answer| answer.own_number == self.incarnations.get_number(own_id))
+                .filter(|answer| answer.peer_number == self.incarnations.get_number(answer.peer))
+                .collect();
+            let recovered_peers =
+                answers.iter().filter(|answer| answer.recovered_groups.contains(&(group.position() as u32)));
+            if recovered_peers.count() >= group.merge_quorum() || answers.len() >= group.get_unrecovered_merge_quorum()
+            {
+                self.recovered.insert((epoch, group.position()));
+            }
+        }
+    }
+}

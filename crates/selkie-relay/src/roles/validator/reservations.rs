@@ -1,0 +1,271 @@
+//! The shares that phones have announced. They only inform a member's other copies, and affect no vote.
+//!
+//! A share can be in transit for as long as its epoch is open. So a validator never drops a granted reservation before
+//! that, and after a start grants none until the merge has brought back those of its peers.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use prost::Message;
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, Reservation, ShareDigest, require_field, wire};
+use selkie_rln::Nullifier;
+use selkie_storage::{SegmentId, Storage, StorageError};
+use smallvec::SmallVec;
+
+use super::request::find_shared_group;
+use super::{Validator, log_failure, reject_disk_failure, reject_not_ready, send_validation};
+use crate::chain::Chain;
+use crate::common::context::Context;
+
+/// For each coordinator and epoch: four times a whole cell's peak. A reservation needs no proof.
+const MAX_RESERVATIONS: usize = 100_000;
+/// One segment for each epoch. A record is the coordinator's id, as 4 little-endian bytes, and a `wire::Reservation`.
+const SEGMENT_KIND: &str = "reservations-v1";
+
+/// A reservation that has no answer yet.
+#[derive(Clone, Copy)]
+pub struct ReservationRequest {
+    coordinator: RelayId,
+    request_id: u64,
+    reservation: Reservation,
+}
+
+/// Nullifiers that share it only add digests that their phones find not to be authentic.
+type NullifierPrefix = [u8; 8];
+
+fn get_prefix(nullifier: &Nullifier) -> NullifierPrefix {
+    std::array::from_fn(|index| nullifier.as_bytes()[index])
+}
+
+/// No coordinator can use up another's capacity.
+#[derive(Default)]
+struct CoordinatorTable {
+    /// The entry that the coordinator has sent first for each nullifier.
+    indices: HashMap<NullifierPrefix, u32>,
+    /// Repeated requests count too, because each is written.
+    request_count: usize,
+}
+
+#[derive(Default)]
+struct EpochReservations {
+    /// It only grows, so an index is a stable cursor.
+    entries: Vec<Reservation>,
+    indices: HashMap<NullifierPrefix, SmallVec<[u32; 2]>>,
+    coordinators: BTreeMap<RelayId, CoordinatorTable>,
+}
+
+impl EpochReservations {
+    /// Returns the entry's index, or `None` if the nullifier has too many digests for any grant.
+    fn insert_entry(&mut self, reservation: Reservation) -> Option<u32> {
+        let indices = self.indices.entry(get_prefix(&reservation.nullifier)).or_default();
+        let known = indices.iter().copied().find(|&index| self.entries[index as usize].digest == reservation.digest);
+        if known.is_some() || indices.len() > Reservation::MAX_OTHER_DIGESTS + 1 {
+            return known;
+        }
+        indices.push(self.entries.len() as u32);
+        self.entries.push(reservation);
+        indices.last().copied()
+    }
+}
+
+#[derive(Default)]
+pub struct Reservations {
+    tables: BTreeMap<Epoch, EpochReservations>,
+}
+
+impl Reservations {
+    pub fn load(storage: &Storage, first_epoch: Epoch) -> Result<Self, StorageError> {
+        let mut reservations = Self::default();
+        for number in storage.list(SEGMENT_KIND)?.into_iter().filter(|&number| number >= first_epoch.0) {
+            let result = storage.scan_with(SegmentId { kind: SEGMENT_KIND, number }, |_, bytes| {
+                if let Some((coordinator, encoded)) = bytes.split_first_chunk()
+                    && let Ok(reservation) = wire::Reservation::decode(encoded)
+                    && let Ok(reservation) = Reservation::from_wire(&reservation)
+                {
+                    _ = reservations.insert(RelayId(u32::from_le_bytes(*coordinator)), reservation);
+                }
+            });
+            // The merge replaces what is unreadable.
+            log_failure(result);
+        }
+        Ok(reservations)
+    }
+
+    pub fn store_requests(storage: &Storage, requests: &[ReservationRequest]) -> Result<(), StorageError> {
+        let mut records = BTreeMap::<u64, Vec<_>>::new();
+        for ReservationRequest { coordinator, reservation, .. } in requests {
+            let record = [&coordinator.0.to_le_bytes()[..], &reservation.to_wire().encode_to_vec()].concat();
+            records.entry(reservation.epoch.0).or_default().push(record);
+        }
+        let append_records = |(number, records): (u64, Vec<Vec<u8>>)| {
+            let segment = SegmentId { kind: SEGMENT_KIND, number };
+            match storage.append(segment, &records) {
+                Err(StorageError::Corrupt { .. }) => {
+                    storage.discard_damage(segment).and_then(|()| storage.append(segment, &records))
+                }
+                result => result,
+            }
+            .map(drop)
+        };
+        records.into_iter().try_for_each(append_records)
+    }
+
+    pub fn remove_segments_before(storage: &Storage, first_epoch: Epoch) -> Result<(), StorageError> {
+        let mut numbers = storage.list(SEGMENT_KIND)?.into_iter().filter(|&number| number < first_epoch.0);
+        numbers.try_for_each(|number| storage.remove(SegmentId { kind: SEGMENT_KIND, number }))
+    }
+
+    fn insert(&mut self, coordinator: RelayId, reservation: Reservation) -> Result<(), Rejection> {
+        let (Reservation { epoch, digest, .. }, prefix) = (reservation, get_prefix(&reservation.nullifier));
+        let known = self.tables.entry(epoch).or_default();
+        let table = known.coordinators.entry(coordinator).or_default();
+        if table.request_count >= MAX_RESERVATIONS {
+            let detail = format!("the coordinator has its {MAX_RESERVATIONS} reservations of epoch {epoch}");
+            return Err(Rejection::new(RejectionCode::Overloaded, detail));
+        }
+        if table.indices.get(&prefix).is_some_and(|&index| known.entries[index as usize].digest != digest) {
+            return Err(Rejection::new(RejectionCode::Conflict, "the coordinator has reserved another share_digest"));
+        }
+        let index = known.insert_entry(reservation).ok_or_else(reject_excess_digests)?;
+        let table = known.coordinators.entry(coordinator).or_default();
+        table.indices.insert(prefix, index);
+        table.request_count += 1;
+        Ok(())
+    }
+
+    /// Keeps a peer's reservation in memory only, because the next start merges again.
+    pub fn insert_merged(&mut self, reservation: Reservation) {
+        self.tables.entry(reservation.epoch).or_default().insert_entry(reservation);
+    }
+
+    pub fn get_entries(&self, epoch: Epoch) -> &[Reservation] {
+        self.tables.get(&epoch).map_or(&[], |known| &known.entries)
+    }
+
+    fn list_digests(&self, epoch: Epoch, nullifier: Nullifier) -> impl Iterator<Item = ShareDigest> {
+        let indices = self.tables.get(&epoch).and_then(|known| known.indices.get(&get_prefix(&nullifier)));
+        indices.into_iter().flatten().map(move |&index| self.get_entries(epoch)[index as usize].digest)
+    }
+
+    pub fn remove_before(&mut self, first_epoch: Epoch) {
+        self.tables = self.tables.split_off(&first_epoch);
+    }
+}
+
+fn reject_excess_digests() -> Rejection {
+    Rejection::new(RejectionCode::Conflict, "the nullifier has more other_digests than a grant can list")
+}
+
+impl Validator {
+    pub(super) fn handle_reservation(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        coordinator: RelayId,
+        request: wire::ReservationRequest,
+    ) -> Result<(), Rejection> {
+        let reservation = Reservation::from_wire(&require_field("reservation", request.reservation)?)?;
+        let request = ReservationRequest { coordinator, request_id: request.request_id, reservation };
+        if let Err(rejection) = self.queue_reservation(context, chain, request) {
+            self.refuse_reservation(context, &request, rejection);
+        }
+        Ok(())
+    }
+
+    /// Has the next group commit write the reservation.
+    fn queue_reservation(
+        &mut self,
+        context: &Context,
+        chain: &Chain,
+        request: ReservationRequest,
+    ) -> Result<(), Rejection> {
+        self.check_reservation(context, chain, &request)?;
+        let ledger = self.ledger.as_mut().ok_or_else(reject_disk_failure)?;
+        ledger.reservations.insert(request.coordinator, request.reservation)?;
+        ledger.waiters.reservations.push(request);
+        Ok(())
+    }
+
+    fn check_reservation(
+        &self,
+        context: &Context,
+        chain: &Chain,
+        request: &ReservationRequest,
+    ) -> Result<(), Rejection> {
+        let Reservation { epoch, ref nullifier, .. } = request.reservation;
+        epoch.check_within(&context.now.open_epochs())?;
+        find_shared_group(context, chain, request.coordinator, epoch, nullifier)?;
+        self.check_ready(chain, epoch, nullifier)?;
+        // The clock can have gone back.
+        let has_closed = self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch));
+        if has_closed {
+            Err(reject_not_ready("the validator has dropped the reservations of the epoch"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Answers a request whose reservation is on disk.
+    pub(super) fn grant_reservation(&self, context: &mut Context, chain: &Chain, request: &ReservationRequest) {
+        let checked = self.check_reservation(context, chain, request);
+        let roster = match checked.and_then(|()| chain.get_roster(request.reservation.epoch)) {
+            Ok(roster) => roster,
+            Err(rejection) => return self.refuse_reservation(context, request, rejection),
+        };
+        let (mut answer, is_complete) = self.build_reservation_answer(request);
+        if !is_complete {
+            return self.refuse_reservation(context, request, reject_excess_digests());
+        }
+        let validators = roster.get_validators(&request.reservation.nullifier).ids();
+        answer.incarnations = validators.map(|relay_id| self.recovery.incarnations.get_number(relay_id)).collect();
+        let statement = request.reservation.hash_grant(roster, &answer.other_digests, &answer.incarnations);
+        answer.signature = context.keys.sign_digest(&statement);
+        send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
+    }
+
+    pub(super) fn refuse_reservation(&self, context: &mut Context, request: &ReservationRequest, rejection: Rejection) {
+        let answer =
+            wire::ReservationAnswer { refusal: Some(rejection.into()), ..self.build_reservation_answer(request).0 };
+        send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
+    }
+
+    /// Returns an answer with only the digests of the nullifier's other shares, and whether it has them all.
+    fn build_reservation_answer(&self, request: &ReservationRequest) -> (wire::ReservationAnswer, bool) {
+        let Reservation { epoch, nullifier, digest } = request.reservation;
+        let mut digests = BTreeSet::from_iter(self.ledger.iter().flat_map(|ledger| {
+            let recorded = ledger.epochs.get(&epoch).into_iter().flat_map(|records| records.list_shares(&nullifier));
+            ledger.reservations.list_digests(epoch, nullifier).chain(recorded.map(ShareDigest::new))
+        }));
+        digests.remove(&digest);
+        let is_complete = digests.len() <= Reservation::MAX_OTHER_DIGESTS;
+        let other_digests = ShareDigest::encode_list(digests.into_iter().take(Reservation::MAX_OTHER_DIGESTS));
+        (wire::ReservationAnswer { request_id: request.request_id, other_digests, ..Default::default() }, is_complete)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_rln::Signal;
+
+    use super::*;
+
+    fn create_reservation(index: usize) -> Reservation {
+        let nullifier = Signal::derive("test", &[&index.to_le_bytes()]).as_bytes().to_vec().into();
+        Reservation::from_wire(&wire::Reservation { epoch: 1, nullifier, share_digest: vec![0; 48].into() }).unwrap()
+    }
+
+    #[test]
+    fn flood_displaces_no_reservation_and_blocks_only_its_coordinator() {
+        let mut reservations = Reservations::default();
+        let results = (0..=MAX_RESERVATIONS).map(|index| reservations.insert(RelayId(2), create_reservation(index)));
+        assert_eq!(results.filter(Result::is_ok).count(), MAX_RESERVATIONS);
+        let digest = ShareDigest::decode_list(&[1; 48], 1).unwrap()[0];
+        assert!(reservations.insert(RelayId(1), Reservation { digest, ..create_reservation(1) }).is_ok());
+        let count_digests = |index| reservations.list_digests(Epoch(1), create_reservation(index).nullifier).count();
+        assert_eq!([0, 1, MAX_RESERVATIONS].map(count_digests), [1, 2, 0]);
+        reservations.remove_before(Epoch(1));
+        assert_eq!(reservations.tables.len(), 1);
+        reservations.remove_before(Epoch(2));
+        assert!(reservations.tables.is_empty());
+    }
+}

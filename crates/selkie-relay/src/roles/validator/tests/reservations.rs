@@ -1,0 +1,245 @@
+//! Reservations on whole relays.
+
+use std::cell::RefCell;
+
+use selkie_protocol::{Reservation, ShareDigest};
+use selkie_rln::Nullifier;
+use selkie_storage::Disk as _;
+
+use super::attestations::send_validation;
+use super::*;
+use crate::roles::validator::records::MAX_PAGE_RECORDS;
+use crate::roles::validator::recovery::PAGES_PER_REQUEST;
+
+fn get_digest(message: &Message) -> ShareDigest {
+    ShareDigest::new(Share { x: message.envelope.ballot().x, y: message.proof.y })
+}
+
+fn build_reservation(message: &Message) -> Reservation {
+    let ballot = message.envelope.ballot();
+    Reservation { epoch: ballot.epoch, nullifier: ballot.nullifier, digest: get_digest(message) }
+}
+
+/// Reserves all `messages` at once, each through the validator at its index. Returns the number of other digests.
+fn reserve_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Result<usize, RejectionCode>> {
+    let build_request = |message: &Message| wire::Publish {
+        reservation: Some(build_reservation(message).to_wire()),
+        ..Default::default()
+    };
+    let count_digests = |body| match body {
+        reply::Body::Reserved(reserved) => ShareDigest::decode_list(&reserved.other_digests, usize::MAX).unwrap().len(),
+        _ => panic!("a reservation has no other reply"),
+    };
+    let replies = send_requests(cluster, messages, PUBLISH_TIME, build_request);
+    replies.into_iter().map(|reply| reply.map(count_digests)).collect()
+}
+
+#[test]
+fn at_most_one_of_two_simultaneous_reservations_finds_no_other() {
+    let mut cluster = Cluster::start();
+    for index in 0..8 {
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, index as u16, text));
+        let counts = reserve_all(&mut cluster, &[(&first, 0), (&second, index)]);
+        assert!(counts.iter().all(Result::is_ok) && counts.contains(&Ok(1)), "coordinator {index}: {counts:?}");
+    }
+    assert_eq!(count_records(&cluster), 0);
+}
+
+#[test]
+fn reservation_is_idempotent_and_blocks_no_vote() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    assert_eq!(reserve_all(&mut cluster, &[(&first, 0), (&first, 0), (&first, 1)]), [Ok(0); 3]);
+    assert_eq!(publish(&mut cluster, &second, 0), Ok(()));
+    assert_eq!(reserve_all(&mut cluster, &[(&first, 7)]), [Ok(1)]);
+}
+
+#[test]
+fn reservation_needs_a_vote_quorum() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    let validators = list_validators(&cluster, &message);
+    for (index, expected) in [(7, Ok(0)), (6, Ok(0)), (5, Ok(0)), (4, Err(RejectionCode::NoQuorum))] {
+        cluster.kill_relay(validators[index]);
+        assert_eq!(reserve_all(&mut cluster, &[(&message, 0)]), [expected], "{index} validators");
+    }
+}
+
+#[test]
+fn validators_that_have_lost_reservations_merge_them_before_they_grant_another() {
+    for (is_wiped, restart_count) in [(true, 1), (true, 0), (false, 0)] {
+        let mut cluster = Cluster::start();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        let validators = list_validators(&cluster, &first);
+        cluster.set_partition(&validators[5..]);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(reserve_all(&mut cluster, &[(&first, 0)]), [Ok(0)]);
+        cluster.set_partition(&[]);
+        // The two quorums have only these in common.
+        for &relay_id in &validators[3..5] {
+            if is_wiped {
+                cluster.replace_disk(relay_id, selkie_storage::MemoryDisk::new());
+            } else {
+                cluster.kill_relay(relay_id);
+                cluster.disks[&relay_id].mark_bad_sector(&format!("reservations-v1-{EPOCH}.seg"), 0);
+                cluster.start_relay(relay_id);
+            }
+            for _ in 0..restart_count {
+                cluster.run_for(Duration::from_secs(2));
+                cluster.kill_relay(relay_id);
+                cluster.start_relay(relay_id);
+            }
+        }
+        cluster.run_for(Duration::from_secs(5));
+        cluster.set_partition(&validators[..3]);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(
+            reserve_all(&mut cluster, &[(&second, 7)]),
+            [Ok(1)],
+            "is_wiped = {is_wiped}, restart_count = {restart_count}"
+        );
+        assert_eq!(publish(&mut cluster, &second, 7), Ok(()));
+    }
+}
+
+/// Collects the answers to reservations with their senders, instead of delivering them.
+fn withhold_answers(cluster: &mut Cluster) -> Rc<RefCell<Vec<(RelayId, wire::ReservationAnswer)>>> {
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let sink = answers.clone();
+    cluster.filter = Box::new(move |from, _, body| match body {
+        Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) => {
+            sink.borrow_mut().push((from, answer.clone()));
+            false
+        }
+        _ => true,
+    });
+    answers
+}
+
+/// The coordinator of the first reservation lies: it paces its requests, and passes on all grants.
+#[test]
+fn reservation_that_wiped_validators_forget_has_no_quorum() {
+    for is_wiped in [true, false] {
+        let mut cluster = Cluster::start();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        let (validators, roster) = (list_validators(&cluster, &first), cluster.network.roster().clone());
+        let (reservation, answers) = (build_reservation(&first), withhold_answers(&mut cluster));
+        let request = wire::ReservationRequest { request_id: 0, reservation: Some(reservation.to_wire()) };
+        let deliver_request = |cluster: &mut Cluster, recipients: &[_]| {
+            let body = Validation::ReservationRequest(request.clone());
+            recipients.iter().for_each(|&to| send_validation(cluster, validators[7], to, body.clone()));
+            cluster.run_for(Duration::from_secs(1));
+        };
+        // The two quorums have only validators 3 and 4 in common.
+        deliver_request(&mut cluster, &validators[3..5]);
+        for &relay_id in validators[3..5].iter().filter(|_| is_wiped) {
+            cluster.replace_disk(relay_id, selkie_storage::MemoryDisk::new());
+        }
+        cluster.run_for(Duration::from_secs(3));
+        deliver_request(&mut cluster, &validators[..3]);
+        let mut grants = Vec::from_iter(answers.take().into_iter().map(|(signer, answer)| wire::ReservationGrant {
+            signer_index: validators.iter().position(|&relay_id| relay_id == signer).unwrap() as u32,
+            other_digests: answer.other_digests,
+            signature: answer.signature,
+            incarnations: answer.incarnations,
+        }));
+        let checker = SignatureChecker::default();
+        assert!(grants.len() == 5 && reservation.are_grants_valid(&grants, &roster, &checker));
+        let has_quorum = reservation.select_quorum(&grants, &roster).is_some();
+
+        cluster.filter = Box::new(|_, _, _| true);
+        cluster.set_partition(&validators[..3]);
+        cluster.run_for(Duration::from_secs(2));
+        let digest_count = reserve_all(&mut cluster, &[(&second, 7)])[0].unwrap();
+        assert_eq!((has_quorum, digest_count), if is_wiped { (false, 0) } else { (true, 1) });
+
+        for incarnations in [vec![], vec![u64::MAX; 8]] {
+            grants[0].incarnations = incarnations;
+            assert!(!reservation.are_grants_valid(&grants, &roster, &checker));
+        }
+    }
+}
+
+/// An empty vector is a grant of version 1, and the full one claims to outdate all others.
+#[test]
+fn coordinator_accepts_a_grant_without_incarnations_and_replaces_an_inconsistent_one() {
+    for (incarnations, absent_count) in [(vec![], 3), (vec![u64::MAX; 8], 2)] {
+        let mut cluster = Cluster::start();
+        let message = make_message(&cluster, EPOCH, 0, b"a");
+        let (validators, roster) = (list_validators(&cluster, &message), cluster.network.roster().clone());
+        let (reservation, signer) = (build_reservation(&message), validators[1]);
+        validators[8 - absent_count..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+        let statement = reservation.hash_grant(&roster, &[], &incarnations);
+        let signature = cluster.network.get_keys(signer).sign_digest(&statement);
+        cluster.filter = Box::new(move |from, _, body| {
+            if let Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) =
+                body
+                && from == signer
+            {
+                (answer.signature, answer.incarnations) = (signature.clone(), incarnations.clone());
+            }
+            true
+        });
+        let request = wire::Publish { reservation: Some(reservation.to_wire()), ..Default::default() };
+        let reply = send_requests(&mut cluster, &[(&message, 0)], PUBLISH_TIME, |_| request.clone()).remove(0);
+        let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
+        let grants = reserved.list_grants();
+        assert!(reservation.select_quorum(&grants, &roster) == Some(grants.clone()));
+        assert!(reservation.are_grants_valid(&grants, &roster, &SignatureChecker::default()));
+    }
+}
+
+#[test]
+fn wiped_validator_grants_reservations_as_soon_as_it_votes() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    let validators = list_validators(&cluster, &message);
+    cluster.replace_disk(validators[4], selkie_storage::MemoryDisk::new());
+    cluster.run_for(Duration::from_secs(3));
+    assert!(cluster.get_relay(validators[4]).get_heartbeat().is_voting);
+    validators[5..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    assert_eq!(reserve_all(&mut cluster, &[(&message, 0)]), [Ok(0)]);
+}
+
+#[test]
+fn merge_brings_back_a_reservation_behind_several_pages_of_others() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    let validators = list_validators(&cluster, &first);
+    let roster = cluster.network.roster().clone();
+    let create_nullifier = |index: u32| {
+        let mut bytes = selkie_protocol::hash_parts("test", &[&index.to_le_bytes()]);
+        bytes[31] = 0;
+        Nullifier::from_bytes(&bytes).unwrap()
+    };
+    let is_in_cell = |nullifier: &Nullifier| roster.get_validators(nullifier).ids().eq(validators.iter().copied());
+    for nullifier in (0..).map(create_nullifier).filter(is_in_cell).take(PAGES_PER_REQUEST * MAX_PAGE_RECORDS + 1) {
+        let reservation = Some(Reservation { epoch: EPOCH, nullifier, digest: get_digest(&first) }.to_wire());
+        let request = Validation::ReservationRequest(wire::ReservationRequest { request_id: 0, reservation });
+        validators[1..5].iter().for_each(|&to| send_validation(&mut cluster, validators[7], to, request.clone()));
+    }
+    cluster.run_for(Duration::from_secs(2));
+    cluster.set_partition(&validators[5..]);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(reserve_all(&mut cluster, &[(&first, 0)]), [Ok(0)]);
+    cluster.set_partition(&validators[..1]);
+    validators[3..5].iter().for_each(|&relay_id| cluster.replace_disk(relay_id, selkie_storage::MemoryDisk::new()));
+    cluster.run_for(Duration::from_secs(5));
+    cluster.set_partition(&validators[..3]);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(reserve_all(&mut cluster, &[(&second, 7)]), [Ok(1)]);
+}
+
+#[test]
+fn reservations_are_deleted_after_their_epoch() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    assert_eq!(reserve_all(&mut cluster, &[(&message, 0)]), [Ok(0)]);
+    let count_files = |cluster: &Cluster| {
+        let files = cluster.disks.values().flat_map(|disk| disk.list_files().unwrap());
+        files.filter(|(name, _)| name.starts_with("reservations")).count()
+    };
+    assert!(count_files(&cluster) >= 5);
+    cluster.run_until(EPOCH.close_time() + Duration::from_secs(10));
+    assert_eq!(count_files(&cluster), 0);
+}
