@@ -58,12 +58,13 @@ use crate::view::ClockOffset;
 use crate::{Error, Result};
 
 /// Element `n` takes the schema from version `n + 1` to the next.
-const MIGRATIONS: [&str; 5] = [
+const MIGRATIONS: [&str; 6] = [
     include_str!("schema-v2.sql"),
     include_str!("schema-v3.sql"),
     include_str!("schema-v4.sql"),
     include_str!("schema-v5.sql"),
     include_str!("schema-v6.sql"),
+    include_str!("schema-v7.sql"),
 ];
 const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
 /// The first version that has `counter_name`.
@@ -219,6 +220,11 @@ impl Store {
     }
 
     fn migrate_schema(&self, version: u32) -> Result<()> {
+        // The checksum's triggers name every column, which prevents `DROP COLUMN`. The commit installs them again.
+        let sql = "SELECT name FROM temp.sqlite_schema WHERE type = 'trigger'";
+        for name in self.query_rows(sql, [], |row| row.get::<_, String>(0))? {
+            self.connection.execute_batch(&format!("DROP TRIGGER temp.[{name}]"))?;
+        }
         MIGRATIONS[version as usize - 1..].iter().try_for_each(|sql| self.connection.execute_batch(sql))?;
         Ok(self.connection.connect()?.pragma_update(None, "user_version", SCHEMA_VERSION)?)
     }
