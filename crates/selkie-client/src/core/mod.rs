@@ -13,16 +13,19 @@
 //! - Repeats of partly stored messages leave eight ids to new messages until the epoch's last seconds.
 
 mod catch_up;
+mod connections;
 mod context;
 mod failover;
 mod mailbox;
 mod online;
 mod operations;
-mod proxies;
+mod requests;
 mod roots;
 mod second_hops;
 mod sender;
 mod subscriber;
+mod upload_backoff;
+mod view;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -190,7 +193,7 @@ impl ClientCore {
         let result = online.handle_event(&mut self.context, roots, event);
         // A corrected clock moves the epochs to subscribe to, and can move the channels' first epochs.
         if self.context.clock_offset.get_distance(clock_offset) > MAX_UNNOTICED_CORRECTION {
-            online.subscriber.reset(&mut self.context, &mut online.proxies, &mut self.mailbox);
+            online.subscriber.reset(&mut self.context, &mut online.requests, &mut self.mailbox);
             roots.handle_clock_correction(self.context.get_network_time());
         }
         self.needs_reload |= self.context.clock_offset != clock_offset;
@@ -246,7 +249,9 @@ impl ClientCore {
 
     /// Returns how the driver carries out an [`Action::Connect`] at a flooded relay.
     pub(crate) fn get_redial_policy(&self) -> RedialPolicy {
-        self.online.as_ref().map_or(RedialPolicy::NONE, |online| online.proxies.get_redial_policy(self.context.now))
+        self.online
+            .as_ref()
+            .map_or(RedialPolicy::NONE, |online| online.requests.connections.get_redial_policy(self.context.now))
     }
 
     /// Closes all connections until [`Self::resume`]. Messages can still be queued and read.
@@ -277,7 +282,7 @@ impl ClientCore {
     pub fn handle_network_change(&mut self, now: Timestamp) {
         self.set_time(now);
         if let Some(online) = &mut self.online {
-            online.proxies.close_all(&mut self.context);
+            online.requests.close_all(&mut self.context);
         }
         self.connectivity = Connectivity::default();
     }
@@ -350,11 +355,13 @@ impl ClientCore {
                 online.sender.handle_prepare(self.context.now);
             }
             online.advance(&mut self.context, roots, &mut self.mailbox)?;
-            self.directory = online.proxies.directory().clone();
+            self.directory = online.requests.view().directory().clone();
         }
         // Without an admission, which a slashed member loses at once, an attempt can get no answer.
-        let has_attempt =
-            self.online.as_ref().is_some_and(|online| online.sender.has_attempt() && online.proxies.is_admitted());
+        let has_attempt = self
+            .online
+            .as_ref()
+            .is_some_and(|online| online.sender.has_attempt() && online.requests.connections.is_admitted());
         if (roots.is_removed || !member.membership.can_send()) && !has_attempt {
             self.stop_removed_member()?;
         }
@@ -389,7 +396,7 @@ impl ClientCore {
         }
         self.mailbox.is_stale = true;
         if let Some(online) = &mut self.online {
-            online.sender.drop_deleted_messages(&mut self.context, &mut online.proxies)?;
+            online.sender.drop_deleted_messages(&mut self.context, &mut online.requests)?;
             online.sender.is_outbox_changed = true;
         }
         Ok(())
@@ -413,7 +420,9 @@ impl ClientCore {
 
     /// It needs a checkpoint's time, and sets no timer.
     fn prune_store(&mut self) -> Result<()> {
-        let Some(view) = self.online.as_ref().and_then(|online| online.proxies.get_view()) else { return Ok(()) };
+        let Some(view) = self.online.as_ref().and_then(|online| online.requests.connections.get_view()) else {
+            return Ok(());
+        };
         let (store, retention) = (&self.context.store, self.context.environment.network.parameters().retention());
         let is_first_call = !std::mem::replace(&mut self.has_checked_retention, true);
         if self.context.now >= self.prune_time
@@ -427,7 +436,7 @@ impl ClientCore {
 
     fn go_offline(&mut self) {
         if let Some(mut online) = self.online.take() {
-            online.proxies.close_all(&mut self.context);
+            online.requests.close_all(&mut self.context);
         }
         if let Some((_, roots)) = &mut self.member {
             roots.handle_offline();

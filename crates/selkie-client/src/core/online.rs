@@ -7,12 +7,14 @@ use selkie_protocol::{Directory, Rate, RequestKind, Timestamp, TokenBucket};
 use selkie_rln::IdentitySecret;
 
 use super::catch_up::CatchUp;
+use super::connections::Connections;
 use super::context::Context;
 use super::mailbox::Mailbox;
-use super::proxies::Proxies;
+use super::requests::Requests;
 use super::roots::Roots;
 use super::sender::Sender;
 use super::subscriber::Subscriber;
+use super::view::ViewTracker;
 use super::{Connectivity, Event};
 use crate::Result;
 use crate::store::CacheKey;
@@ -22,7 +24,7 @@ use crate::store::CacheKey;
 const CHANNEL_CHANGE_RATE: Rate = Rate { per_second: 0.2, burst: 12.0 };
 
 pub struct Online {
-    pub proxies: Proxies,
+    pub requests: Requests,
     pub sender: Sender,
     pub subscriber: Subscriber,
     pub catch_up: CatchUp,
@@ -37,14 +39,14 @@ impl Online {
         let last_region =
             admitting_ids.iter().find_map(|&relay_id| directory.get_relay(relay_id)).map(|relay| &relay.region);
         let home_region = context.environment.region.as_ref().or(last_region).cloned();
-        let mut proxies = Proxies::new(context.now, directory, home_region);
+        let mut requests = Requests::new(Connections::new(context.now, ViewTracker::new(directory, home_region)));
         // An identity that goes online as it is adopted has had no time without a connection.
         if context.store.load_cached(CacheKey::AdoptionTime)? == Some(context.now.0) {
-            proxies.connected_time = Some(Timestamp(0));
+            requests.connections.connected_time = Some(Timestamp(0));
             context.store.remove_cached(CacheKey::AdoptionTime)?;
         }
         Ok(Self {
-            proxies,
+            requests,
             sender: Sender::new(secret.clone()),
             subscriber: Subscriber::default(),
             catch_up: CatchUp::default(),
@@ -54,7 +56,7 @@ impl Online {
     }
 
     pub fn get_connectivity(&self, context: &Context, mailbox: &Mailbox) -> Connectivity {
-        let is_connected = self.proxies.is_admitted();
+        let is_connected = self.requests.connections.is_admitted();
         let is_subscribed =
             is_connected && !mailbox.is_stale && self.subscriber.is_subscribed(context.get_network_time());
         let is_caught_up = is_subscribed && self.catch_up.has_finished_round && !context.is_catch_up_requested;
@@ -63,40 +65,41 @@ impl Online {
 
     pub fn handle_event(&mut self, context: &mut Context, roots: &mut Roots, event: Event) -> Result<()> {
         match event {
-            Event::Connected(connection_id) => self.proxies.handle_connected(context, connection_id)?,
-            Event::Frame(connection_id, frame) => self.proxies.handle_frame(context, roots, connection_id, frame)?,
-            Event::Disconnected(connection_id) => self.proxies.fail_proxy(context, connection_id),
+            Event::Connected(connection_id) => self.requests.connections.handle_connected(context, connection_id)?,
+            Event::Frame(connection_id, frame) => self.requests.handle_frame(context, roots, connection_id, frame)?,
+            Event::Disconnected(connection_id) => self.requests.connections.fail_proxy(context, connection_id),
             Event::ProofPrepared(proof_id, result) => {
-                let mut jobs = self.sender.list_proof_jobs().chain(self.proxies.list_proof_jobs());
+                let mut jobs = self.sender.list_proof_jobs().chain(self.requests.connections.list_proof_jobs());
                 if let Some(job) = jobs.find(|job| job.id == proof_id) {
                     job.prepared = Some(result?);
                 }
             }
-            Event::Progress(connection_id) => self.proxies.handle_progress(context.now, connection_id),
-            Event::Woken => self.proxies.handle_wake(context),
+            Event::Progress(connection_id) => self.requests.connections.handle_progress(context.now, connection_id),
+            Event::Woken => self.requests.connections.handle_wake(context),
             Event::Timeout => {}
         }
+        self.requests.fail_orphaned_requests();
         Ok(())
     }
 
     /// Runs each part once. A part looks at the whole state, does what is due, and notes its next deadline.
     pub fn advance(&mut self, context: &mut Context, roots: &mut Roots, mailbox: &mut Mailbox) -> Result<()> {
-        if let Some(view) = self.proxies.get_view() {
+        if let Some(view) = self.requests.connections.get_view() {
             mailbox.record_verified_time(view.checkpoint.time);
         }
-        roots.follow_restore(context, &mut self.proxies)?;
+        roots.follow_restore(context, &mut self.requests)?;
         self.reload_channels(context, mailbox)?;
         loop {
-            self.proxies.update_busy_period(context);
+            self.requests.start_pass(context);
             self.dispatch_replies(context, roots, mailbox)?;
-            self.proxies.advance_admissions(context, roots, &self.secret)?;
-            self.sender.advance(context, &mut self.proxies, roots)?;
-            roots.advance(context, &mut self.proxies);
-            self.subscriber.advance(context, &mut self.proxies, mailbox);
-            self.catch_up.advance(context, &mut self.proxies, mailbox, &self.subscriber)?;
-            self.proxies.advance_connections(context)?;
-            // A closed connection has failed its requests.
-            if !self.proxies.has_replies() {
+            self.requests.connections.advance_admissions(context, roots, &self.secret)?;
+            self.sender.advance(context, &mut self.requests, roots)?;
+            roots.advance(context, &mut self.requests);
+            self.subscriber.advance(context, &mut self.requests, mailbox);
+            self.catch_up.advance(context, &mut self.requests, mailbox, &self.subscriber)?;
+            self.requests.connections.advance(context)?;
+            self.requests.fail_orphaned_requests();
+            if !self.requests.has_replies() {
                 return mailbox.save(context);
             }
         }
@@ -105,9 +108,13 @@ impl Online {
     fn reload_channels(&mut self, context: &mut Context, mailbox: &mut Mailbox) -> Result<()> {
         let now = Duration::from_millis(context.now.0);
         let quota_time = context.now + self.channel_change_quota.get_refill_delay(now).unwrap_or_default();
-        if mailbox.is_stale && self.proxies.is_admitted() && context.is_due(quota_time) && mailbox.reload(context)? {
+        if mailbox.is_stale
+            && self.requests.connections.is_admitted()
+            && context.is_due(quota_time)
+            && mailbox.reload(context)?
+        {
             self.channel_change_quota.charge(now, 1.0);
-            self.subscriber.handle_channel_change(context, &mut self.proxies, mailbox);
+            self.subscriber.handle_channel_change(context, &mut self.requests, mailbox);
             self.catch_up.has_finished_round = false;
             context.last_activity_time = context.now;
         }
@@ -115,13 +122,13 @@ impl Online {
     }
 
     fn dispatch_replies(&mut self, context: &mut Context, roots: &mut Roots, mailbox: &mut Mailbox) -> Result<()> {
-        let proxies = &mut self.proxies;
-        while let Some(reply) = proxies.poll_reply() {
+        let requests = &mut self.requests;
+        while let Some(reply) = requests.poll_reply() {
             match reply.kind {
-                RequestKind::Publish => self.sender.handle_reply(context, proxies, roots, reply)?,
-                RequestKind::Tree => roots.handle_reply(context, proxies, reply)?,
-                RequestKind::Subscribe => self.subscriber.handle_reply(context, proxies, mailbox, reply),
-                RequestKind::Read => self.catch_up.handle_reply(context, proxies, mailbox, reply),
+                RequestKind::Publish => self.sender.handle_reply(context, requests, roots, reply)?,
+                RequestKind::Tree => roots.handle_reply(context, requests, reply)?,
+                RequestKind::Subscribe => self.subscriber.handle_reply(context, requests, mailbox, reply),
+                RequestKind::Read => self.catch_up.handle_reply(context, requests, mailbox, reply),
                 RequestKind::Registry | RequestKind::Unspecified => unreachable!("the core sends no such request"),
             }
         }

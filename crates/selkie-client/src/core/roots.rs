@@ -18,7 +18,7 @@ use selkie_rln::TreeNode;
 
 use super::RequestId;
 use super::context::Context;
-use super::proxies::{Proxies, Reply, Schedule};
+use super::requests::{Reply, Requests, Schedule};
 use crate::error::reject_unexpected_reply;
 use crate::shared_ids::list_own_ids;
 use crate::store::{CacheKey, Member};
@@ -137,13 +137,13 @@ impl Roots {
     }
 
     /// Forgets the checkpoints of a chain that a restore has replaced, because their heights mean nothing in the new one.
-    pub fn follow_restore(&mut self, context: &mut Context, proxies: &mut Proxies) -> Result<()> {
-        let restore_time = proxies.directory().replicas().restore_time();
+    pub fn follow_restore(&mut self, context: &mut Context, requests: &mut Requests) -> Result<()> {
+        let restore_time = requests.view().directory().replicas().restore_time();
         if std::mem::replace(&mut self.restore_time, restore_time) == restore_time {
             return Ok(());
         }
         for request_id in self.fetch.take().into_iter().flat_map(|fetch| fetch.request_ids) {
-            proxies.cancel_request(context, request_id);
+            requests.cancel_request(context, request_id);
         }
         (self.version, self.confirmation, self.newest_period) = (None, None, None);
         self.discard_paths();
@@ -197,12 +197,12 @@ impl Roots {
     }
 
     /// Polls the view while the newest root would link two epochs, and discards that root once `head` would not.
-    fn check_late_root(&mut self, context: &mut Context, proxies: &mut Proxies, head: &Checkpoint, epoch: Epoch) {
+    fn check_late_root(&mut self, context: &mut Context, requests: &mut Requests, head: &Checkpoint, epoch: Epoch) {
         let is_linking = self.latest.as_ref().is_some_and(|(path, _)| self.links_epochs(&path.checkpoint, epoch));
         if is_linking && !self.is_settled(epoch) {
             match head.time > self.late_root_time {
                 true => self.newest_period = None,
-                false => proxies.poll_view(context, CONFIRMATION_VIEW_INTERVAL),
+                false => requests.connections.poll_view(context, CONFIRMATION_VIEW_INTERVAL),
             }
         }
     }
@@ -211,12 +211,12 @@ impl Roots {
     pub fn require_ids(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         head: &Arc<Checkpoint>,
         epoch: Epoch,
     ) -> Range<u16> {
-        self.check_provisional_root(context, proxies, head, epoch);
-        self.check_late_root(context, proxies, head, epoch);
+        self.check_provisional_root(context, requests, head, epoch);
+        self.check_late_root(context, requests, head, epoch);
         if self.confirmation.as_ref().is_some_and(|held| held.root == head.root) {
             self.record_confirmation(head);
         }
@@ -224,7 +224,7 @@ impl Roots {
         // Unless the registry is nearly idle, the root of the epoch's proofs is recent enough.
         if ids.end < MESSAGE_LIMIT && self.require_message_path(context, epoch).is_some() {
             match self.confirmation.as_ref().is_some_and(|held| held.height >= head.height) {
-                true => proxies.poll_view(context, CONFIRMATION_VIEW_INTERVAL),
+                true => requests.connections.poll_view(context, CONFIRMATION_VIEW_INTERVAL),
                 false => _ = self.missing.get_or_insert(None),
             }
         }
@@ -235,7 +235,7 @@ impl Roots {
     fn check_provisional_root(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         head: &Checkpoint,
         epoch: Epoch,
     ) {
@@ -248,8 +248,8 @@ impl Roots {
         } else if head.precedes_epoch(epoch) {
             // Every connected relay has the epoch's root by the epoch's start.
             let start_time = context.clock_offset.to_local_time(epoch.start_time());
-            self.unchecked_epoch = (!proxies.require_recent_view(context, start_time)).then_some(epoch);
-            proxies.poll_view(context, PROVISIONAL_VIEW_INTERVAL);
+            self.unchecked_epoch = (!requests.connections.require_recent_view(context, start_time)).then_some(epoch);
+            requests.connections.poll_view(context, PROVISIONAL_VIEW_INTERVAL);
         }
     }
 
@@ -274,9 +274,9 @@ impl Roots {
     }
 
     /// Requests the missing path, and asks another relay when the answer is late.
-    pub fn advance(&mut self, context: &mut Context, proxies: &mut Proxies) {
+    pub fn advance(&mut self, context: &mut Context, requests: &mut Requests) {
         let missing = self.missing.take().filter(|_| !self.is_removed);
-        let Some(view) = proxies.get_view() else { return };
+        let Some(view) = requests.connections.get_view() else { return };
         let network_time = context.get_network_time();
         self.first_settled_epoch.get_or_insert(get_first_settled_epoch(network_time));
         self.epoch_paths.retain(|epoch, _| network_time < epoch.close_time());
@@ -286,31 +286,31 @@ impl Roots {
         }
         let Some(fetch) = &mut self.fetch else { return };
         let late_id = fetch.request_ids.last().copied();
-        if !proxies.is_request_due(context, late_id, fetch.hedge_time) {
+        if !requests.is_request_due(context, late_id, fetch.hedge_time) {
             return;
         }
         let late_proxy =
-            late_id.and_then(|request_id| proxies.find_request_proxy(request_id)).map(|proxy| proxy.relay.id);
-        let Some(proxy) = proxies.choose_proxy(context.now, |proxy| {
+            late_id.and_then(|request_id| requests.find_request_proxy(request_id)).map(|proxy| proxy.relay.id);
+        let Some(proxy) = requests.connections.choose_proxy(context.now, |proxy| {
             (!proxy.is_overdue(context.now)).then_some(Some(proxy.relay.id) == late_proxy)
         }) else {
             return;
         };
-        let is_late = |relay_id| proxies.has_open_request(RequestKind::Tree, relay_id);
+        let is_late = |relay_id| requests.has_open_request(RequestKind::Tree, relay_id);
         // All recent senders fetch the next epoch's root within the same few seconds.
         let is_urgent = fetch.target <= Some(network_time.epoch());
-        let Some(route) = proxies.draw_route(context, proxy, is_urgent, is_late) else { return };
+        let Some(route) = requests.draw_route(context, proxy, is_urgent, is_late) else { return };
         let mut delay = proxy.round_trip.get_mean() + view.get_round_trip(&route.target.region) + HEDGE_MARGIN;
         if self.version.is_none() {
             delay += 2 * view.get_longest_round_trip();
         }
         // The proxy's checkpoint exposes an outdated root, which would hide that another home has taken over.
-        proxies.refresh_view(context, route.connection_id);
+        requests.connections.refresh_view(context, route.connection_id);
         if late_id.is_some() {
-            proxies.probe_all(context);
+            requests.connections.probe_all(context);
         }
         if fetch.request_ids.len() >= MAX_HEDGED_REQUESTS {
-            proxies.expire_request(context, fetch.request_ids.remove(0));
+            requests.expire_request(context, fetch.request_ids.remove(0));
             self.failure_count += 1;
         }
         let base = self.version.as_ref().filter(|_| self.invalid_answer_count < MAX_INVALID_ANSWERS);
@@ -318,21 +318,27 @@ impl Roots {
         if let Some(version) = base.filter(|_| self.invalid_answer_count == 0) {
             version.add_prefixes(&mut request, &view.checkpoint);
         }
-        fetch.request_ids.push(proxies.send_request(context, &route, RequestKind::Tree, &request, Schedule::Immediate));
+        fetch.request_ids.push(requests.send_request(
+            context,
+            &route,
+            RequestKind::Tree,
+            &request,
+            Schedule::Immediate,
+        ));
         // With a tenth of the relays down two silent ones are common, so only a third suggests congestion.
         let backoff_factor = (fetch.request_ids.len() as u32 - 1).max(1) + self.failure_count.min(16);
         fetch.hedge_time = context.now + delay.max(context.get_min_hedge_delay()) * backoff_factor;
         context.wake_at(fetch.hedge_time);
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, reply: Reply) -> Result<()> {
+    pub fn handle_reply(&mut self, context: &mut Context, requests: &mut Requests, reply: Reply) -> Result<()> {
         let Some(mut fetch) = self.fetch.take_if(|fetch| fetch.request_ids.contains(&reply.request_id)) else {
             return Ok(());
         };
         let reply_bytes = reply.body.as_ref().map_or(0, |body| body.encoded_len() as u64);
         self.received_bytes += reply_bytes;
         let result = reply.body.and_then(|body| {
-            let result = self.verify_tree(context, proxies, fetch.target, body);
+            let result = self.verify_tree(context, requests, fetch.target, body);
             self.invalid_answer_count = if result.is_err() { self.invalid_answer_count + 1 } else { 0 };
             result
         });
@@ -340,14 +346,14 @@ impl Roots {
             Ok((version, tree)) => {
                 self.received_bytes += reply_bytes * (fetch.request_ids.len() as u64 - 1);
                 for request_id in fetch.request_ids {
-                    proxies.cancel_request(context, request_id);
+                    requests.cancel_request(context, request_id);
                 }
-                return self.adopt_version(context, proxies, fetch.target, version, tree);
+                return self.adopt_version(context, requests, fetch.target, version, tree);
             }
             Err(rejection) => {
                 tracing::debug!(%rejection, "tree request failed");
-                proxies.avoid_relay(context.now, reply.target);
-                proxies.invalidate_view();
+                requests.connections.avoid_relay(context.now, reply.target);
+                requests.view_mut().invalidate();
             }
         }
         self.record_failure(context, fetch.target);
@@ -359,11 +365,11 @@ impl Roots {
     fn verify_tree(
         &self,
         context: &Context,
-        proxies: &Proxies,
+        requests: &Requests,
         target: Target,
         body: reply::Body,
     ) -> Result<(BucketVersion, wire::Tree), Rejection> {
-        let (reply::Body::Tree(tree), Some(view)) = (body, proxies.get_view()) else {
+        let (reply::Body::Tree(tree), Some(view)) = (body, requests.connections.get_view()) else {
             return Err(reject_unexpected_reply());
         };
         let version = BucketVersion::verify(
@@ -383,7 +389,7 @@ impl Roots {
     fn adopt_version(
         &mut self,
         context: &mut Context,
-        proxies: &Proxies,
+        requests: &Requests,
         target: Target,
         version: BucketVersion,
         tree: wire::Tree,
@@ -411,7 +417,7 @@ impl Roots {
         // Within such a period only the next epoch's root is fetched. It is as recent, and then serves instead.
         if target.is_none() {
             let period = self.newest_period.insert(get_period(context));
-            if proxies.has_opened(context.now, context.get_network_time().epoch()) {
+            if requests.view().has_opened(context.now, context.get_network_time().epoch()) {
                 context.store.save_cached(CacheKey::NewestRootPeriod, period)?;
             }
         }

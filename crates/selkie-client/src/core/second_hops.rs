@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use selkie_protocol::{Directory, Epoch, RelayId};
 
-use super::proxies::MIN_SEPARATING_ROSTER;
+use super::connections::MIN_SEPARATING_ROSTER;
 
 /// Returns every second relay of each region, the same for all phones. The halves swap with each epoch.
 /// A roster that is too small for second hops has none.

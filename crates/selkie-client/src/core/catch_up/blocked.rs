@@ -12,7 +12,7 @@ use selkie_protocol::{Epoch, RelayId, Timestamp};
 use super::hole::Hole;
 use crate::NetworkView;
 use crate::core::context::Context;
-use crate::core::proxies::Proxies;
+use crate::core::requests::Requests;
 use crate::store::ChannelId;
 
 /// How often an active phone with blocked holes fetches the view.
@@ -60,14 +60,14 @@ impl BlockedHoles {
         }
     }
 
-    pub fn watch_view(&mut self, context: &mut Context, proxies: &mut Proxies, view: &NetworkView) {
+    pub fn watch_view(&mut self, context: &mut Context, requests: &mut Requests, view: &NetworkView) {
         if self.unreachable_relays != view.unreachable_relays {
             self.has_relay_returned |= self.unreachable_relays.iter().any(|&relay_id| view.is_reachable(relay_id));
             self.unreachable_relays.clone_from(&view.unreachable_relays);
         }
-        proxies.awaits_returning_relay = !self.is_empty();
+        requests.connections.awaits_returning_relay = !self.is_empty();
         if !self.is_empty() && !context.is_idle() {
-            proxies.poll_view(context, VIEW_INTERVAL);
+            requests.connections.poll_view(context, VIEW_INTERVAL);
         }
     }
 

@@ -15,7 +15,7 @@ use self::blocked::BlockedHoles;
 use self::round::Round;
 use super::context::Context;
 use super::mailbox::Mailbox;
-use super::proxies::{Proxies, Reply};
+use super::requests::{Reply, Requests};
 use super::subscriber::Subscriber;
 use crate::Result;
 use crate::store::get_oldest_retained_epoch;
@@ -71,25 +71,27 @@ impl CatchUp {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         mailbox: &mut Mailbox,
         subscriber: &Subscriber,
     ) -> Result<()> {
-        let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return Ok(()) };
+        let Some(view) = requests.connections.get_view().filter(|_| requests.connections.is_admitted()) else {
+            return Ok(());
+        };
         let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
-        self.blocked.watch_view(context, proxies, &view);
+        self.blocked.watch_view(context, requests, &view);
         // Past the lease the registry may have changed the stores, so no answer shows that the phone has every message.
         let has_lease = context.get_network_time().epoch() < view.checkpoint.lease_end_epoch;
         if context.is_catch_up_requested && !has_lease {
-            proxies.poll_view(context, LEASE_VIEW_INTERVAL);
+            requests.connections.poll_view(context, LEASE_VIEW_INTERVAL);
         }
         let deadline = self.second_report_deadline.unwrap_or(context.now + SECOND_REPORT_TIMEOUT);
-        self.second_report_deadline = proxies.lacks_second_rollback_report().then_some(deadline);
+        self.second_report_deadline = requests.connections.lacks_second_rollback_report().then_some(deadline);
         let awaits_report = self.second_report_deadline.is_some_and(|time| !context.is_due(time));
         loop {
             if self.round.is_none() {
                 // Only between rounds, because a running one can hold answers from before the reopening.
-                mailbox.reopen_epochs(proxies.list_rollback_ranges(), &epochs);
+                mailbox.reopen_epochs(requests.connections.list_rollback_ranges(), &epochs);
                 if std::mem::take(&mut mailbox.has_unconfirmed_epochs) {
                     self.retry_time.get_or_insert(context.now + context.draw_duration(CONFIRMATION_DELAYS));
                 }
@@ -128,7 +130,7 @@ impl CatchUp {
                     return Ok(());
                 }
             }
-            let Some(round) = self.round.take_if(|round| !round.advance(context, proxies, mailbox, &view)) else {
+            let Some(round) = self.round.take_if(|round| !round.advance(context, requests, mailbox, &view)) else {
                 return Ok(());
             };
             round.record_end(context)?;
@@ -141,7 +143,7 @@ impl CatchUp {
                 self.failure_count += 1;
                 let delays = if context.is_idle() { IDLE_RETRY_DELAYS } else { RETRY_DELAYS };
                 self.retry_time = Some(context.get_retry_time(self.failure_count + 1, delays));
-                proxies.invalidate_view();
+                requests.view_mut().invalidate();
             } else if self.retry_time.is_none() {
                 self.failure_count = 0;
             }
@@ -153,9 +155,15 @@ impl CatchUp {
         }
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        mailbox: &mut Mailbox,
+        reply: Reply,
+    ) {
         if let Some(round) = &mut self.round {
-            round.handle_reply(context, proxies, mailbox, reply);
+            round.handle_reply(context, requests, mailbox, reply);
         }
     }
 }

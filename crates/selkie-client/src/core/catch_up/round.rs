@@ -25,9 +25,10 @@ use super::blocked::BlockedHoles;
 use super::hole::{Hole, Quorum};
 use super::preview::Preview;
 use crate::core::RequestId;
+use crate::core::connections::Proxy;
 use crate::core::context::Context;
 use crate::core::mailbox::{MAX_IDS_PER_REQUEST, Mailbox};
-use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
+use crate::core::requests::{Reply, Requests, Route, Schedule};
 use crate::core::subscriber::Subscriber;
 use crate::error::reject_unexpected_reply;
 use crate::store::Channel;
@@ -217,44 +218,44 @@ impl Round {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         mailbox: &Mailbox,
         view: &NetworkView,
     ) -> bool {
         self.open.retain(|&request_id, batch| {
             let is_expired = context.is_timed_out(batch.progress_time + READ_TIMEOUT);
             if is_expired {
-                proxies.expire_request(context, request_id);
+                requests.expire_request(context, request_id);
             }
             !is_expired
         });
         self.paused.retain(|batch| batch.is_needed(&self.holes));
         self.unrouted
             .retain(|batch| batch.is_needed(&self.holes) && !context.is_timed_out(batch.progress_time + READ_TIMEOUT));
-        self.queued.extend(self.unrouted.extract_if(.., |batch| batch.choose_proxy(context.now, proxies).is_some()));
+        self.queued.extend(self.unrouted.extract_if(.., |batch| batch.choose_proxy(context.now, requests).is_some()));
         self.resume_deferred(context, mailbox, view);
         while self.queued.is_empty() && self.has_further_reads() {
             if let Some(&late_id) = self.open.keys().next() {
                 if !context.is_timed_out(self.wave_deadline + 2 * view.get_longest_round_trip()) {
                     return true;
                 }
-                proxies.probe_request_proxy(context, late_id);
+                requests.probe_request_proxy(context, late_id);
             }
             match self.paused.pop_front() {
                 Some(batch) => self.queued.push_back(Batch { progress_time: context.now, ..batch }),
-                None => self.plan_wave(context, proxies, view),
+                None => self.plan_wave(context, requests, view),
             }
         }
-        self.replace_silent_hops(context, proxies, view);
+        self.replace_silent_hops(context, requests, view);
         while self.open.len() < MAX_OPEN_READS
             && !self.queued.is_empty()
-            && proxies.has_read_capacity(context.now)
+            && requests.connections.has_read_capacity(context.now)
             && context.is_due(self.resume_time)
         {
             let batch = self.queued.pop_front().expect("the queue is not empty");
             match self.find_active_download(context, view, &batch) {
                 Some(request_id) => self.deferred.push((request_id, batch)),
-                None => self.send_batch(context, proxies, mailbox, batch),
+                None => self.send_batch(context, requests, mailbox, batch),
             }
             context.wake_at(self.wave_deadline);
         }
@@ -263,7 +264,7 @@ impl Round {
         let is_waiting = self.open.values().chain(&self.unrouted).chain(deferred).any(is_needed);
         if self.queued.is_empty() && !self.has_further_reads() && !is_waiting {
             for &request_id in self.open.keys() {
-                proxies.cancel_request(context, request_id);
+                requests.cancel_request(context, request_id);
             }
             return false;
         }
@@ -307,7 +308,7 @@ impl Round {
     }
 
     /// Once no other store is left to ask, a silent second hop would make the round fail, and only after [`READ_TIMEOUT`].
-    fn replace_silent_hops(&mut self, context: &mut Context, proxies: &mut Proxies, view: &NetworkView) {
+    fn replace_silent_hops(&mut self, context: &mut Context, requests: &mut Requests, view: &NetworkView) {
         if self.has_further_reads() {
             return;
         }
@@ -320,7 +321,7 @@ impl Round {
                 && context.is_timed_out(deadline)
         };
         for (request_id, batch) in Vec::from_iter(self.open.extract_if(.., is_silent)) {
-            proxies.cancel_request(context, request_id);
+            requests.cancel_request(context, request_id);
             self.queued.push_back(batch);
         }
     }
@@ -346,14 +347,20 @@ impl Round {
         self.holes.iter().filter(|hole| hole.is_blocked())
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        mailbox: &mut Mailbox,
+        reply: Reply,
+    ) {
         let Some(mut batch) = self.open.remove(&reply.request_id) else { return };
         let result = match reply.body {
             Ok(reply::Body::Delivery(message)) if !reply.is_last => {
-                self.handle_delivery(context, proxies, mailbox, &mut batch, message)
+                self.handle_delivery(context, requests, mailbox, &mut batch, message)
             }
             Ok(reply::Body::Listing(listing)) => {
-                proxies.cancel_request(context, reply.request_id);
+                requests.cancel_request(context, reply.request_id);
                 return self.handle_listing(context, mailbox, batch, &listing);
             }
             Ok(_) => Err(reject_unexpected_reply()),
@@ -364,7 +371,7 @@ impl Round {
             return;
         };
         tracing::debug!(%rejection, "read failed");
-        proxies.cancel_request(context, reply.request_id);
+        requests.cancel_request(context, reply.request_id);
         if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded)
             && batch.refusal_count < MAX_BATCH_REFUSALS
         {
@@ -375,7 +382,7 @@ impl Round {
     }
 
     /// Assigns each open hole to its next stores. All holes rank the stores alike, which makes the batches few.
-    fn plan_wave(&mut self, context: &mut Context, proxies: &Proxies, view: &NetworkView) {
+    fn plan_wave(&mut self, context: &mut Context, requests: &Requests, view: &NetworkView) {
         self.wave_count += 1;
         let mut ranks = BTreeMap::new();
         let unfrozen_epoch = context.get_network_time().first_unfrozen_epoch();
@@ -409,8 +416,8 @@ impl Round {
                     let rank = *ranks.entry(store.id).or_insert_with(|| {
                         let distance = view.get_round_trip(&store.region).as_millis() / DISTANCE_STEP_MS;
                         (
-                            proxies.is_avoided(context.now, store.id),
-                            proxies.is_proxy(store.id),
+                            requests.connections.is_avoided(context.now, store.id),
+                            requests.connections.is_proxy(store.id),
                             distance,
                             context.rng.random::<u32>(),
                         )
@@ -433,12 +440,12 @@ impl Round {
         }
     }
 
-    fn send_batch(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox, mut batch: Batch) {
-        let Some(proxy) = batch.choose_proxy(context.now, proxies) else {
+    fn send_batch(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &Mailbox, mut batch: Batch) {
+        let Some(proxy) = batch.choose_proxy(context.now, requests) else {
             context.wake_at(batch.progress_time + READ_TIMEOUT);
             return self.unrouted.push(batch);
         };
-        let Some(schedule) = self.draw_schedule(context, proxies, proxy.relay.id, &batch) else { return };
+        let Some(schedule) = self.draw_schedule(context, requests, proxy.relay.id, &batch) else { return };
         if let Schedule::Via(relay_id) = schedule
             && batch.second_hop_ids.len() < MAX_SECOND_HOPS
         {
@@ -465,7 +472,7 @@ impl Round {
         }
         self.wave_deadline = self.wave_deadline.max(batch.progress_time + proxy.round_trip.get_mean() + WAVE_MARGIN);
         context.wake_at(batch.progress_time + READ_TIMEOUT);
-        self.open.insert(proxies.send_request(context, &route, RequestKind::Read, &request, schedule), batch);
+        self.open.insert(requests.send_request(context, &route, RequestKind::Read, &request, schedule), batch);
     }
 
     /// Gives a read of an open epoch a second hop, because the phone may yet send under its tags. A hop in the store's
@@ -473,7 +480,7 @@ impl Round {
     fn draw_schedule(
         &self,
         context: &mut Context,
-        proxies: &Proxies,
+        requests: &Requests,
         proxy_id: RelayId,
         batch: &Batch,
     ) -> Option<Schedule> {
@@ -481,9 +488,9 @@ impl Round {
         if batch.entries.iter().all(|entry| entry.epoch.0 < network_time.first_unfrozen_epoch()) {
             return Some(Schedule::Immediate);
         }
-        let second_hop = draw_relay(proxies.directory(), network_time.epoch(), &mut context.rng, |relay| {
+        let second_hop = draw_relay(requests.view().directory(), network_time.epoch(), &mut context.rng, |relay| {
             let rank = (
-                proxies.is_avoided(now, relay.id),
+                requests.connections.is_avoided(now, relay.id),
                 self.open_epoch_stores.contains(&relay.id),
                 batch.second_hop_ids.contains(&relay.id) && batch.cursor.is_empty() && batch.preview.is_none(),
                 relay.region != store.region,
@@ -521,12 +528,12 @@ impl Round {
     fn handle_delivery(
         &mut self,
         context: &Context,
-        proxies: &Proxies,
+        requests: &Requests,
         mailbox: &mut Mailbox,
         batch: &mut Batch,
         message: wire::CertifiedEnvelope,
     ) -> Result<(), Rejection> {
-        let message = verify_message(&context.environment, proxies.directory(), message)?;
+        let message = verify_message(&context.environment, requests.view().directory(), message)?;
         let key = (Reverse(message.envelope().epoch()), message.envelope().tag().prefix());
         let entry = batch
             .entries
@@ -585,8 +592,10 @@ impl Round {
 }
 
 impl Batch {
-    fn choose_proxy<'a>(&self, now: Timestamp, proxies: &'a Proxies) -> Option<&'a Proxy> {
-        proxies.choose_proxy(now, |proxy| (proxy.is_admitted() && proxy.relay.id != self.store.id).then_some(()))
+    fn choose_proxy<'a>(&self, now: Timestamp, requests: &'a Requests) -> Option<&'a Proxy> {
+        requests
+            .connections
+            .choose_proxy(now, |proxy| (proxy.is_admitted() && proxy.relay.id != self.store.id).then_some(()))
     }
 
     fn list_hole_indices(&self) -> impl Iterator<Item = usize> {

@@ -16,8 +16,9 @@ use super::backlog::{Backlog, Turn};
 use super::disclosure::{Disclosure, ReservationOutcome};
 use super::sending::BLOCKED_VIEW_INTERVAL;
 use crate::core::RequestId;
+use crate::core::connections::{MIN_SEPARATING_ROSTER, Proxy};
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
-use crate::core::proxies::{MIN_SEPARATING_ROSTER, Priority, Proxies, Proxy, Reply, Route, Schedule};
+use crate::core::requests::{Priority, Reply, Requests, Route, Schedule};
 use crate::core::second_hops::list_second_hops;
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::view::draw_relay;
@@ -162,8 +163,8 @@ impl Attempt {
     }
 
     /// Whether the last request's proxy is silent or cut off.
-    pub fn is_stalled(&self, now: Timestamp, proxies: &Proxies) -> bool {
-        self.requests.last().is_some_and(|request| proxies.is_stalled(now, request.id))
+    pub fn is_stalled(&self, now: Timestamp, requests: &Requests) -> bool {
+        self.requests.last().is_some_and(|request| requests.is_stalled(now, request.id))
     }
 
     /// Removes and returns the request `request_id`, if this attempt has it open.
@@ -175,7 +176,7 @@ impl Attempt {
     pub fn get_due_turn(
         &self,
         context: &mut Context,
-        proxies: &Proxies,
+        requests: &Requests,
         backlog: &Backlog,
         is_in_backlog: bool,
     ) -> Option<Turn> {
@@ -183,18 +184,18 @@ impl Attempt {
         let turn = match (self.planned_turn, open_id) {
             _ if is_in_backlog || backlog.is_paced(self.request_count) => Turn::Paced,
             (Some(turn), _) => turn,
-            (None, _) if self.is_stalled(context.now, proxies) => Turn::Replacement,
+            (None, _) if self.is_stalled(context.now, requests) => Turn::Replacement,
             (None, Some(_)) => Turn::Hedge,
             (None, None) => Turn::Retry,
         };
-        let is_due = proxies.is_request_due(context, open_id, self.next_send_time)
-            && proxies.has_upload_capacity(context.now, self.envelope.payload().len());
+        let is_due = requests.is_request_due(context, open_id, self.next_send_time)
+            && requests.has_upload_capacity(context.now, self.envelope.payload().len());
         (is_due && (turn != Turn::Paced || backlog.is_send_due(context))).then_some(turn)
     }
 
-    pub fn cancel_requests(&mut self, context: &mut Context, proxies: &mut Proxies) {
+    pub fn cancel_requests(&mut self, context: &mut Context, requests: &mut Requests) {
         for request in self.requests.drain(..) {
-            proxies.cancel_request(context, request.id);
+            requests.cancel_request(context, request.id);
         }
     }
 
@@ -203,14 +204,15 @@ impl Attempt {
     pub fn send_next(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         view: &NetworkView,
         turn: Turn,
         usual_latency: Duration,
     ) -> Result<bool> {
         let coordinators: Vec<_> = self.roster.list_coordinators(&self.envelope.ballot().nullifier).cloned().collect();
         let get_coordinator = |index: usize| &coordinators[index % coordinators.len()];
-        let Some(proxy) = self.choose_proxy(context, proxies, view, get_coordinator(self.coordinator_index).id)? else {
+        let Some(proxy) = self.choose_proxy(context, requests, view, get_coordinator(self.coordinator_index).id)?
+        else {
             return Ok(false);
         };
         let (proxy_id, connection_id, proxy_round_trip) =
@@ -218,15 +220,19 @@ impl Attempt {
         let index = (self.coordinator_index..self.coordinator_index + coordinators.len())
             .min_by_key(|&index| {
                 let relay_id = get_coordinator(index).id;
-                (relay_id == proxy_id, !view.is_reachable(relay_id), proxies.is_avoided(context.now, relay_id))
+                (
+                    relay_id == proxy_id,
+                    !view.is_reachable(relay_id),
+                    requests.connections.is_avoided(context.now, relay_id),
+                )
             })
             .expect("a group is not empty");
         let route = Route { connection_id, target: get_coordinator(index).clone() };
         self.coordinator_index = index + 1;
         let previous = self.unanswered.filter(|&(relay_id, _)| relay_id == proxy_id);
         self.unanswered = Some((proxy_id, previous.map_or(1, |(_, count)| count + 1)));
-        let second_hop = self.draw_second_hop(context, proxies, &route.target);
-        self.open_request(context, proxies, &route, second_hop.as_ref().map(|relay| relay.id), turn);
+        let second_hop = self.draw_second_hop(context, requests, &route.target);
+        self.open_request(context, requests, &route, second_hop.as_ref().map(|relay| relay.id), turn);
 
         // The votes and the write take up to three more one-way trips. The payload crosses two links before it is copied.
         let second_hop_time = second_hop.map_or(Duration::ZERO, |relay| {
@@ -256,24 +262,26 @@ impl Attempt {
     fn draw_second_hop(
         &mut self,
         context: &mut Context,
-        proxies: &Proxies,
+        requests: &Requests,
         coordinator: &RelayInfo,
     ) -> Option<Arc<RelayInfo>> {
         let reservation_hop = self.reservation_hop.take();
         let (Groups { validators, stores, .. }, now) =
             (Some(self.get_groups()).filter(|groups| groups.is_strict)?, context.now);
-        let hop_ids = list_second_hops(proxies.directory(), self.envelope.epoch());
+        let hop_ids = list_second_hops(requests.view().directory(), self.envelope.epoch());
         let is_retry = self.has_failed_request();
-        let second_hop = draw_relay(proxies.directory(), self.envelope.epoch(), &mut context.rng, |relay| {
+        let second_hop = draw_relay(requests.view().directory(), self.envelope.epoch(), &mut context.rng, |relay| {
             let is_outside_cell_regions = validators.members().all(|member| member.region != relay.region);
             let distance = (relay.region != coordinator.region, is_outside_cell_regions);
-            let health = (proxies.is_avoided(now, relay.id), self.second_hop_counts.get(&relay.id));
+            let health = (requests.connections.is_avoided(now, relay.id), self.second_hop_counts.get(&relay.id));
             // A retry can follow a cut, which the cell's regions are the likeliest to share with the coordinator.
             let role = (is_retry && is_outside_cell_regions, !hop_ids.contains(&relay.id));
             let rank =
                 (reservation_hop != Some(relay.id), health, role, distance, self.roster.is_coordinator(relay.id));
-            (proxies.is_undisputed(relay.id) && !validators.contains(relay.id) && !stores.contains(relay.id))
-                .then_some(rank)
+            (requests.connections.is_undisputed(relay.id)
+                && !validators.contains(relay.id)
+                && !stores.contains(relay.id))
+            .then_some(rank)
         })?;
         *self.second_hop_counts.entry(second_hop.id).or_default() += 1;
         Some(second_hop)
@@ -283,7 +291,7 @@ impl Attempt {
     fn choose_proxy<'a>(
         &self,
         context: &mut Context,
-        proxies: &'a mut Proxies,
+        requests: &'a mut Requests,
         view: &NetworkView,
         coordinator_id: RelayId,
     ) -> Result<Option<&'a Proxy>> {
@@ -291,20 +299,28 @@ impl Attempt {
         let withholder = self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id);
         // An isolated proxy answers probes. One other proxy's word against it counts only after an unanswered request.
         let (now, last_proxy) = (context.now, self.unanswered.map(|(id, _)| id));
-        let isolated = proxies.list_proxies().filter(|proxy| {
+        let isolated = requests.connections.list_proxies().filter(|proxy| {
             let has_failed = last_proxy == Some(proxy.relay.id) || proxy.get_recent_failure(now).is_some();
             let lost_count = proxy.view.as_ref().map_or(0, |own_view| own_view.unreachable_member_count);
             let reaches_fewer = lost_count > view.unreachable_member_count + self.roster.relays().len() / 4;
-            proxies.is_cut_off(now, proxy) || (has_failed && (reaches_fewer || !view.is_reachable(proxy.relay.id)))
+            requests.connections.is_cut_off(now, proxy)
+                || (has_failed && (reaches_fewer || !view.is_reachable(proxy.relay.id)))
         });
         let isolated_ids = Vec::from_iter(isolated.map(|proxy| proxy.relay.id));
         let is_isolated = |proxy: &Proxy| isolated_ids.contains(&proxy.relay.id);
         let needs_replacement = |proxy: &Proxy| withholder == Some(proxy.relay.id) || is_isolated(proxy);
         let needs_outside_proxy = groups.is_strict
-            && proxies.require_proxy_outside(context, [groups.validators, groups.stores], needs_replacement)?;
-        let late_proxy =
-            self.requests.last().and_then(|request| proxies.find_request_proxy(request.id)).map(|proxy| proxy.relay.id);
-        let connection_id = proxies.choose_epoch_proxy(context, self.envelope.epoch(), |proxy| {
+            && requests.connections.require_proxy_outside(
+                context,
+                [groups.validators, groups.stores],
+                needs_replacement,
+            )?;
+        let late_proxy = self
+            .requests
+            .last()
+            .and_then(|request| requests.find_request_proxy(request.id))
+            .map(|proxy| proxy.relay.id);
+        let connection_id = requests.connections.choose_epoch_proxy(context, self.envelope.epoch(), |proxy| {
             let overlap_count = groups.count_overlaps(proxy);
             let is_suspect = [late_proxy, withholder].contains(&Some(proxy.relay.id));
             // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
@@ -312,22 +328,22 @@ impl Attempt {
             let is_excluded = needs_outside_proxy && (overlap_count > 0 || is_isolated(proxy));
             (proxy.is_admitted() && !proxy.is_overdue(now) && !is_excluded).then_some(rank)
         });
-        Ok(connection_id.and_then(|connection_id| proxies.find_proxy(connection_id)))
+        Ok(connection_id.and_then(|connection_id| requests.connections.find_proxy(connection_id)))
     }
 
     fn open_request(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         route: &Route,
         second_hop: Option<RelayId>,
         turn: Turn,
     ) {
         if !self.requests.is_empty() {
-            proxies.probe_all(context);
+            requests.connections.probe_all(context);
         }
         if self.requests.len() >= MAX_HEDGED_REQUESTS {
-            proxies.cancel_request(context, self.requests.remove(0).id);
+            requests.cancel_request(context, self.requests.remove(0).id);
         }
         self.planned_turn = None;
         let priority = match turn {
@@ -338,10 +354,10 @@ impl Attempt {
         };
         let schedule = Schedule::Publish(priority, second_hop);
         let publish = self.disclosure.build_request(&self.envelope);
-        let id = proxies.send_request(context, route, RequestKind::Publish, &publish, schedule);
+        let id = requests.send_request(context, route, RequestKind::Publish, &publish, schedule);
         // The probe shares the request's packet, and exposes a silent proxy long before an acceptance is late.
         if turn != Turn::Paced && !context.is_overloaded() {
-            proxies.probe_request_proxy(context, id);
+            requests.probe_request_proxy(context, id);
         }
         self.requests.push(Request { id, sent_time: context.now, turn, second_hop });
         self.request_count += 1;
@@ -351,7 +367,7 @@ impl Attempt {
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         backlog: &mut Backlog,
         Request { sent_time, turn, second_hop, .. }: Request,
         mut reply: Reply,
@@ -360,7 +376,7 @@ impl Attempt {
         let checker = &context.environment.cache.signatures;
         match self.disclosure.decide_reservation(&self.envelope, &self.roster, checker, &reply) {
             Some(ReservationOutcome::Granted) => {
-                self.restart_requests(context, proxies, reply.target);
+                self.restart_requests(context, requests, reply.target);
                 self.reservation_hop = second_hop;
                 backlog.record_reservation(turn);
                 return Outcome::Undecided;
@@ -380,15 +396,15 @@ impl Attempt {
         let rejection = match reply.body {
             Ok(body) => match (self.verify_receipts(context, &body), body) {
                 (Ok(()), reply::Body::PartlyStored(partial)) => {
-                    return self.handle_partial_result(context, proxies, backlog, turn, &partial);
+                    return self.handle_partial_result(context, requests, backlog, turn, &partial);
                 }
                 (Ok(()), _) => {
                     backlog.record_progress(context, turn);
                     return Outcome::Accepted(context.now.duration_since(sent_time));
                 }
                 (Err(rejection), _) => {
-                    proxies.cancel_request(context, reply.request_id);
-                    proxies.avoid_relay(context.now, reply.target);
+                    requests.cancel_request(context, reply.request_id);
+                    requests.connections.avoid_relay(context.now, reply.target);
                     make_retryable(rejection)
                 }
             },
@@ -419,10 +435,10 @@ impl Attempt {
             RejectionCode::QuotaExceeded => return Outcome::ChannelLimited,
             RejectionCode::NoQuorum => {
                 self.no_quorum_count += 1;
-                proxies.invalidate_view();
+                requests.view_mut().invalidate();
             }
             RejectionCode::Unreachable => self.planned_turn = Some(Turn::Replacement),
-            RejectionCode::WrongRelay | RejectionCode::NotReady => proxies.invalidate_view(),
+            RejectionCode::WrongRelay | RejectionCode::NotReady => requests.view_mut().invalidate(),
             code if code == RejectionCode::NullifierUsed || code.retry_class() == RetryClass::Never => {
                 let forwarders = [reply.forwarder, reply.forwarder.and(second_hop)];
                 let author_ids: Vec<_> = forwarders.into_iter().flatten().chain([reply.target]).collect();
@@ -436,8 +452,8 @@ impl Attempt {
     }
 
     /// Makes the next request a first one, to `coordinator_id`, which has granted the reservation.
-    fn restart_requests(&mut self, context: &mut Context, proxies: &mut Proxies, coordinator_id: RelayId) {
-        self.cancel_requests(context, proxies);
+    fn restart_requests(&mut self, context: &mut Context, requests: &mut Requests, coordinator_id: RelayId) {
+        self.cancel_requests(context, requests);
         let mut coordinators = self.roster.list_coordinators(&self.envelope.ballot().nullifier);
         self.coordinator_index = coordinators.position(|relay| relay.id == coordinator_id).unwrap_or(0);
         if !self.disclosure.has_sent_share() {
@@ -451,18 +467,18 @@ impl Attempt {
     fn handle_partial_result(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         backlog: &mut Backlog,
         turn: Turn,
         partial: &wire::PartlyStored,
     ) -> Outcome {
         let stores = self.get_groups().stores;
-        let store_count = proxies.get_view().map_or(stores.size(), |view| view.count_reachable(stores));
+        let store_count = requests.connections.get_view().map_or(stores.size(), |view| view.count_reachable(stores));
         let is_sufficient = partial.is_sufficient(store_count);
         if is_sufficient && store_count < WRITE_QUORUM {
             backlog.record_progress(context, turn);
         } else {
-            proxies.invalidate_view();
+            requests.view_mut().invalidate();
         }
         self.failure_count += 1;
         // If subscribers have the message, its next request can wait for the new view.

@@ -15,7 +15,7 @@ use selkie_protocol::{
 use selkie_rln::IdentitySecret;
 
 use crate::core::context::ProofJob;
-use crate::core::proxies::Reply;
+use crate::core::requests::Reply;
 use crate::proof::Claim;
 
 /// What a reply means for a reservation.

@@ -23,7 +23,7 @@ use self::backlog::Backlog;
 use self::sending::{BLOCKED_VIEW_INTERVAL, Pass, Sending};
 use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
-use super::proxies::{Proxies, Reply};
+use super::requests::{Reply, Requests};
 use super::roots::Roots;
 use crate::timing::DelayEstimator;
 use crate::{Membership, NetworkView, Result};
@@ -93,17 +93,17 @@ impl Sender {
         tables.flat_map(|table| &mut table.slots).filter_map(|slot| slot.job.as_mut())
     }
 
-    pub fn advance(&mut self, context: &mut Context, proxies: &mut Proxies, roots: &mut Roots) -> Result<()> {
+    pub fn advance(&mut self, context: &mut Context, requests: &mut Requests, roots: &mut Roots) -> Result<()> {
         self.load_outbox(context)?;
         self.prepare_expiry_times.retain(|&time| context.now < time);
-        let Some(view) = proxies.get_view() else { return Ok(()) };
-        if proxies.is_admitted() {
-            proxies.connected_time.get_or_insert(context.now);
+        let Some(view) = requests.connections.get_view() else { return Ok(()) };
+        if requests.connections.is_admitted() {
+            requests.connections.connected_time.get_or_insert(context.now);
         }
         if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
             self.rotate_tables(context)?;
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
-            current.own_ids = roots.require_ids(context, proxies, &view.checkpoint, current.epoch);
+            current.own_ids = roots.require_ids(context, requests, &view.checkpoint, current.epoch);
             let (repeats, others): (Vec<_>, Vec<_>) =
                 self.queue.iter_mut().partition(|sending| sending.outgoing.has_receipt);
             let unbound = others.iter().filter(|sending| sending.attempt.is_none() && !sending.has_id(current));
@@ -111,7 +111,7 @@ impl Sender {
             let (backlog, secret) = (&mut self.backlog, &self.secret);
             let pass = &mut Pass {
                 context,
-                proxies,
+                requests,
                 roots,
                 backlog,
                 view: &view,
@@ -141,14 +141,14 @@ impl Sender {
             (0..spare_count).try_for_each(|_| pass.prepare_spare_proof(current, suspect_cell))?;
             current.release_slots();
         }
-        self.prefetch_root(context, proxies, roots, &view);
+        self.prefetch_root(context, requests, roots, &view);
         Ok(())
     }
 
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         roots: &mut Roots,
         reply: Reply,
     ) -> Result<()> {
@@ -159,10 +159,10 @@ impl Sender {
             return Ok(());
         };
         let (epoch, message_id, root) = (attempt.envelope.epoch(), attempt.message_id, attempt.get_root());
-        let outcome = attempt.handle_reply(context, proxies, &mut self.backlog, request, reply);
+        let outcome = attempt.handle_reply(context, requests, &mut self.backlog, request, reply);
         let sending = &mut self.queue[index];
         if matches!(outcome, Outcome::Accepted(_) | Outcome::StaleRoot | Outcome::Conflict | Outcome::Refused(_)) {
-            sending.end_attempt(context, proxies);
+            sending.end_attempt(context, requests);
         }
         match outcome {
             Outcome::Undecided => {}
@@ -195,7 +195,7 @@ impl Sender {
                 // After a partition the whole backlog has this root, and each refusal would discard the new paths again.
                 let is_stale = |attempt: &Attempt| attempt.get_root() == root;
                 let stale = self.queue.iter_mut().filter(|other| other.attempt.as_ref().is_some_and(is_stale));
-                stale.for_each(|other| other.end_attempt(context, proxies));
+                stale.for_each(|other| other.end_attempt(context, requests));
                 self.current.iter_mut().filter(|table| table.epoch == epoch).for_each(SlotTable::release_slots);
             }
             Outcome::Conflict => {
@@ -226,11 +226,11 @@ impl Sender {
     }
 
     /// Stops sending the messages that are no longer in the outbox, because their channel was left.
-    pub fn drop_deleted_messages(&mut self, context: &mut Context, proxies: &mut Proxies) -> Result<()> {
+    pub fn drop_deleted_messages(&mut self, context: &mut Context, requests: &mut Requests) -> Result<()> {
         for index in (0..self.queue.len()).rev() {
             match context.store.get_send_state(self.queue[index].outgoing.uid) {
                 Err(crate::Error::UnknownMessage) => {
-                    self.queue[index].end_attempt(context, proxies);
+                    self.queue[index].end_attempt(context, requests);
                     self.remove_message(context, index);
                 }
                 result => drop(result?),
@@ -296,7 +296,7 @@ impl Sender {
     }
 
     /// Fetches the next epoch's root and roster ahead of time, if the member has sent within an epoch's length.
-    fn prefetch_root(&mut self, context: &mut Context, proxies: &mut Proxies, roots: &mut Roots, view: &NetworkView) {
+    fn prefetch_root(&mut self, context: &mut Context, requests: &mut Requests, roots: &mut Roots, view: &NetworkView) {
         let is_recent = self.last_use_time.is_some_and(|time| context.now < time + EPOCH_DURATION);
         let next_epoch = context.get_network_time().epoch().next();
         if (is_recent || !self.queue.is_empty())
@@ -306,7 +306,7 @@ impl Sender {
                 roots.require_message_path(context, next_epoch);
             }
             if view.get_roster(next_epoch).is_err() {
-                proxies.poll_view(context, BLOCKED_VIEW_INTERVAL);
+                requests.connections.poll_view(context, BLOCKED_VIEW_INTERVAL);
             }
         }
     }

@@ -12,7 +12,7 @@ use super::backlog::{Backlog, Turn};
 use super::disclosure::Disclosure;
 use super::slots::{Slot, SlotTable};
 use crate::core::context::Context;
-use crate::core::proxies::Proxies;
+use crate::core::requests::Requests;
 use crate::core::roots::Roots;
 use crate::store::Outgoing;
 use crate::{NetworkView, Result};
@@ -58,7 +58,7 @@ struct Draft {
 /// What the steps of one pass share.
 pub struct Pass<'a> {
     pub context: &'a mut Context,
-    pub proxies: &'a mut Proxies,
+    pub requests: &'a mut Requests,
     pub roots: &'a mut Roots,
     pub backlog: &'a mut Backlog,
     pub view: &'a NetworkView,
@@ -121,7 +121,7 @@ impl Sending {
         previous: Option<&mut SlotTable>,
     ) -> Result<()> {
         if self.attempt.as_ref().is_some_and(|attempt| pass.should_abandon(attempt, &self.outgoing)) {
-            self.end_attempt(pass.context, pass.proxies);
+            self.end_attempt(pass.context, pass.requests);
         }
         self.try_spare_id(pass, current);
         if self.attempt.is_none() && self.class_index >= pass.full_class_index {
@@ -153,7 +153,7 @@ impl Sending {
             && pass.spare_id_count > usize::from(MESSAGE_LIMIT / 2)
         {
             self.abandoned = Some((attempt.envelope.epoch(), attempt.message_id));
-            self.end_attempt(pass.context, pass.proxies);
+            self.end_attempt(pass.context, pass.requests);
         }
     }
 
@@ -190,16 +190,20 @@ impl Sending {
         if !is_prepared_only {
             table.reserve_slot(pass.context, pass.roots, pass.secret, index)?;
         }
-        if !pass.proxies.has_opened(pass.context.now, table.epoch) {
-            pass.proxies.request_missing_times(pass.context);
+        if !pass.requests.view().has_opened(pass.context.now, table.epoch) {
+            pass.requests.connections.request_missing_times(pass.context);
             pass.wait_for_view(&self.outgoing);
-        } else if pass.proxies.is_admitted() {
+        } else if pass.requests.connections.is_admitted() {
             let validators = roster.get_validators(&table.slots[index].nullifier);
             let groups = Groups::new(roster, validators, roster.get_stores(draft.tag.prefix()));
             self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
             if self.attempt.is_none() && groups.is_strict && !self.is_in_backlog(pass.context.now) {
                 // A missing proxy is dialed while the message's proof is being prepared.
-                pass.proxies.require_proxy_outside(pass.context, [groups.validators, groups.stores], |_| false)?;
+                pass.requests.connections.require_proxy_outside(
+                    pass.context,
+                    [groups.validators, groups.stores],
+                    |_| false,
+                )?;
             }
         }
         Ok(())
@@ -215,9 +219,9 @@ impl Sending {
         Ok(self.draft.insert(Draft { epoch, tag, ciphertext, x }).clone())
     }
 
-    pub fn end_attempt(&mut self, context: &mut Context, proxies: &mut Proxies) {
+    pub fn end_attempt(&mut self, context: &mut Context, requests: &mut Requests) {
         if let Some(mut attempt) = self.attempt.take() {
-            attempt.cancel_requests(context, proxies);
+            attempt.cancel_requests(context, requests);
             self.outgoing.was_attempted |= attempt.unresolved_count > 0;
             context.revision += 1;
         }
@@ -232,12 +236,12 @@ impl Pass<'_> {
         if self.needs_reservation(attempt.envelope.epoch()) {
             attempt.disclosure.require_reservation();
         }
-        let Some(turn) = attempt.get_due_turn(self.context, self.proxies, self.backlog, is_in_backlog) else {
+        let Some(turn) = attempt.get_due_turn(self.context, self.requests, self.backlog, is_in_backlog) else {
             return Ok(());
         };
         if !self.has_stores(attempt.get_groups().stores, &sending.outgoing) {
             self.wait_for_view(&sending.outgoing);
-        } else if attempt.send_next(self.context, self.proxies, self.view, turn, usual_latency)? && turn == Turn::Paced
+        } else if attempt.send_next(self.context, self.requests, self.view, turn, usual_latency)? && turn == Turn::Paced
         {
             self.backlog.record_paced_request(self.context);
         }
@@ -247,12 +251,12 @@ impl Pass<'_> {
     /// A home that has taken over always reserves. If the registry loses that takeover, a later one can draw the same leaf.
     fn needs_reservation(&self, epoch: Epoch) -> bool {
         let has_taken_over = self.roots.first_exclusive_epoch > Epoch(0);
-        has_taken_over || self.proxies.needs_reservation(self.context, epoch)
+        has_taken_over || self.requests.connections.needs_reservation(self.context, epoch)
     }
 
     fn wait_for_view(&mut self, outgoing: &Outgoing) {
         let interval = if outgoing.has_receipt { REPEAT_VIEW_INTERVAL } else { BLOCKED_VIEW_INTERVAL };
-        self.proxies.poll_view(self.context, interval);
+        self.requests.connections.poll_view(self.context, interval);
     }
 
     /// Whether a request can achieve anything. One store delivers a message, and a repeat serves only its acceptance.
@@ -269,7 +273,7 @@ impl Pass<'_> {
         let usable_count = free_slots.clone().filter(has_quorum).count();
         let is_cut_off = usable_count < free_slots.count();
         if is_cut_off {
-            self.proxies.poll_view(self.context, REPEAT_VIEW_INTERVAL);
+            self.requests.connections.poll_view(self.context, REPEAT_VIEW_INTERVAL);
         }
         let needs_reserve = (is_cut_off || repeat_count > usable_count)
             && !self.context.is_network_time_due(table.epoch.end_time() - release_lead);
@@ -286,7 +290,7 @@ impl Pass<'_> {
         // Until then an open request can still succeed, with votes from before the fault.
         let has_failed = self.context.now >= attempt.next_send_time
             || attempt.no_quorum_count > 0
-            || attempt.is_stalled(self.context.now, self.proxies);
+            || attempt.is_stalled(self.context.now, self.requests);
         let end_time = self.context.clock_offset.to_local_time(epoch.close_time() - CLOSE_MARGIN);
         // An open request's acceptance can be waiting behind a download.
         (self.context.is_due(end_time) && (!attempt.has_open_request() || self.context.is_timed_out(end_time)))

@@ -14,7 +14,7 @@ use self::subscription::Subscription;
 use self::targets::UsedRelays;
 use super::context::Context;
 use super::mailbox::Mailbox;
-use super::proxies::{Proxies, Reply};
+use super::requests::{Reply, Requests};
 use crate::NetworkView;
 use crate::store::{Channel, ChannelId};
 
@@ -58,27 +58,27 @@ impl Subscriber {
     }
 
     /// Cancels every subscription, so that the next pass plans them again.
-    pub fn reset(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox) {
-        self.plan_again(context, proxies, |_| true);
+    pub fn reset(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &mut Mailbox) {
+        self.plan_again(context, requests, |_| true);
         mailbox.has_new_holes = true;
     }
 
     /// Makes the next pass subscribe to the new channels. It cancels only the subscriptions that have a channel that was
     /// left, and those that an idle phone has planned far ahead.
-    pub fn handle_channel_change(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox) {
+    pub fn handle_channel_change(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &Mailbox) {
         let next_epoch = context.get_network_time().epoch().next();
-        self.plan_again(context, proxies, |Subscription { epoch, channels, .. }| {
+        self.plan_again(context, requests, |Subscription { epoch, channels, .. }| {
             *epoch > next_epoch || channels.values().any(|channel_id| !mailbox.channels.contains_key(channel_id))
         });
     }
 
-    pub fn advance(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox) {
-        let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return };
-        self.plan_epochs(context, proxies, mailbox, &view);
+    pub fn advance(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &mut Mailbox) {
+        let Some(view) = requests.connections.get_view().filter(|_| requests.connections.is_admitted()) else { return };
+        self.plan_epochs(context, requests, mailbox, &view);
         self.subscriptions.retain_mut(|subscription| {
-            let is_live = subscription.check_timeouts(context, proxies);
+            let is_live = subscription.check_timeouts(context, requests);
             if !is_live {
-                subscription.cancel_requests(context, proxies);
+                subscription.cancel_requests(context, requests);
                 self.recent_relays.extend(subscription.list_relays());
                 let is_urgent = !subscription.was_served_until_close || context.is_idle();
                 mailbox.has_new_holes |= is_urgent;
@@ -90,7 +90,7 @@ impl Subscriber {
             while let Some(role) = self.subscriptions[index].find_due_role(context) {
                 let used_relays = self.list_used_relays(self.subscriptions[index].epoch);
                 let subscription = &mut self.subscriptions[index];
-                if subscription.send_request(role, context, proxies, mailbox, &view, &used_relays).is_none() {
+                if subscription.send_request(role, context, requests, mailbox, &view, &used_relays).is_none() {
                     break;
                 }
                 self.requested_relays.extend(subscription.list_relays());
@@ -109,13 +109,19 @@ impl Subscriber {
         }
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        mailbox: &mut Mailbox,
+        reply: Reply,
+    ) {
         let mut subscriptions = self.subscriptions.iter().enumerate();
         let found = subscriptions.find_map(|(index, other)| Some((index, other.find_role(reply.request_id)?)));
         let Some((index, role)) = found else { return };
         let (epoch, is_delivery) = (self.subscriptions[index].epoch, matches!(reply.body, Ok(Body::Delivery(_))));
         let used_relays = if is_delivery { UsedRelays::default() } else { self.list_used_relays(epoch) };
-        self.subscriptions[index].handle_reply(role, context, proxies, mailbox, &used_relays, reply);
+        self.subscriptions[index].handle_reply(role, context, requests, mailbox, &used_relays, reply);
         if self.subscriptions[index].is_answered() {
             self.recent_relays.extend(self.subscriptions[index].list_relays());
             self.subscriptions.remove(index).finish(mailbox);
@@ -125,15 +131,21 @@ impl Subscriber {
     fn plan_again(
         &mut self,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         is_outdated: impl Fn(&Subscription) -> bool,
     ) {
         let outdated = self.subscriptions.extract_if(.., |subscription| is_outdated(subscription));
-        outdated.for_each(|subscription| subscription.cancel_requests(context, proxies));
+        outdated.for_each(|subscription| subscription.cancel_requests(context, requests));
         self.next_plan = None;
     }
 
-    fn plan_epochs(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, view: &NetworkView) {
+    fn plan_epochs(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        mailbox: &mut Mailbox,
+        view: &NetworkView,
+    ) {
         loop {
             let unfrozen_epoch = context.get_network_time().first_unfrozen_epoch();
             let (planned_epoch, plan_time) = self.next_plan.unwrap_or_default();
@@ -148,19 +160,19 @@ impl Subscriber {
             for epoch in
                 first_epoch.through(end_epoch.previous()).filter(|&epoch| view.directory.get_roster(epoch).is_some())
             {
-                self.add_subscriptions(context, proxies, mailbox, epoch);
+                self.add_subscriptions(context, requests, mailbox, epoch);
             }
             self.next_plan = Some((end_epoch, end_epoch.start_time() - context.draw_duration(PLAN_LEAD)));
             if view.checkpoint.lease_end_epoch < end_epoch {
-                proxies.invalidate_view();
+                requests.view_mut().invalidate();
             } else if context.is_idle() {
-                proxies.probe_all(context);
+                requests.connections.probe_all(context);
             }
         }
     }
 
     /// Subscribes to the channels that need `epoch` and have no subscription in it.
-    fn add_subscriptions(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox, epoch: Epoch) {
+    fn add_subscriptions(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &Mailbox, epoch: Epoch) {
         let existing = self.subscriptions.iter().filter(|other| other.epoch == epoch);
         let covered_ids: BTreeSet<_> = existing.flat_map(|other| other.channels.values()).collect();
         let channels = mailbox
@@ -173,7 +185,7 @@ impl Subscriber {
             let is_merged = |other: &Subscription| other.epoch == epoch && other.channels.len() <= max_count;
             let Some(index) = self.subscriptions.iter().position(is_merged) else { break };
             let merged = self.subscriptions.remove(index);
-            merged.cancel_requests(context, proxies);
+            merged.cancel_requests(context, requests);
             tags.extend(merged.channels);
         }
         let chunks = tags.chunks(MAX_SUBSCRIBE_TAGS);

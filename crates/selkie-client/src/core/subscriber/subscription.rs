@@ -16,9 +16,10 @@ use selkie_protocol::{
 use super::targets::{Exclusions, UsedRelays, draw_fanout, draw_witness, has_spare_fanout};
 use crate::NetworkView;
 use crate::core::RequestId;
+use crate::core::connections::Proxy;
 use crate::core::context::Context;
 use crate::core::mailbox::Mailbox;
-use crate::core::proxies::{Proxies, Proxy, Reply, Schedule};
+use crate::core::requests::{Reply, Requests, Schedule};
 use crate::core::second_hops::list_second_hops;
 use crate::error::reject_unexpected_reply;
 use crate::store::ChannelId;
@@ -161,54 +162,54 @@ impl Subscription {
         is_due.then_some(Role::Witness)
     }
 
-    pub fn cancel_requests(&self, context: &mut Context, proxies: &mut Proxies) {
-        self.fanout.id.into_iter().chain(self.witness.id).for_each(|id| proxies.cancel_request(context, id));
+    pub fn cancel_requests(&self, context: &mut Context, requests: &mut Requests) {
+        self.fanout.id.into_iter().chain(self.witness.id).for_each(|id| requests.cancel_request(context, id));
     }
 
     /// Leaves a proxy that does not answer, or a fanout that does not confirm. Returns false once the epoch is left to catch-up.
-    pub fn check_timeouts(&mut self, context: &mut Context, proxies: &mut Proxies) -> bool {
-        let completion_deadline = self.update_completion_deadline(context, proxies);
+    pub fn check_timeouts(&mut self, context: &mut Context, requests: &mut Requests) -> bool {
+        let completion_deadline = self.update_completion_deadline(context, requests);
         for role in ROLES {
             let Some(request_id) = self.get_request(role).id else { continue };
-            if has_missed(context, proxies, request_id, completion_deadline) {
-                proxies.expire_request(context, request_id);
+            if has_missed(context, requests, request_id, completion_deadline) {
+                requests.expire_request(context, request_id);
                 return false;
             }
-            if proxies.is_stalled(context.now, request_id) && context.try_failover() {
-                self.fail_request(role, context, proxies);
+            if requests.is_stalled(context.now, request_id) && context.try_failover() {
+                self.fail_request(role, context, requests);
             }
         }
         if let Some(request_id) = self.fanout.id.filter(|_| self.witness.completion.is_some()) {
             // Releases the fanout's completion, which the proxy would hold back until the next routine probe.
             let listing_end_time = context.clock_offset.to_local_time(self.epoch.freeze_time() + USUAL_COMPLETION_TIME);
-            has_missed(context, proxies, request_id, listing_end_time);
+            has_missed(context, requests, request_id, listing_end_time);
         }
         if let Some((request_id, fanout)) = self.fanout.id.zip(self.fanout.target)
             && (self.confirmation_deadline.is_some_and(|time| context.is_timed_out(time))
-                || self.held_deadline.is_some_and(|deadline| has_missed(context, proxies, request_id, deadline)))
+                || self.held_deadline.is_some_and(|deadline| has_missed(context, requests, request_id, deadline)))
             && context.try_failover()
         {
-            proxies.probe_request_proxy(context, request_id);
-            proxies.avoid_relay(context.now, fanout);
-            proxies.expire_request(context, request_id);
+            requests.probe_request_proxy(context, request_id);
+            requests.connections.avoid_relay(context.now, fanout);
+            requests.expire_request(context, request_id);
             self.timeout_count += 1;
-            self.fail_request(Role::Fanout, context, proxies);
+            self.fail_request(Role::Fanout, context, requests);
         }
         !((self.fanout.is_unsent() || self.witness.is_unsent())
             && context.is_network_time_due(self.epoch.freeze_time()))
     }
 
     /// Ends the request of `role`, and plans its replacement.
-    fn fail_request(&mut self, role: Role, context: &mut Context, proxies: &mut Proxies) {
+    fn fail_request(&mut self, role: Role, context: &mut Context, requests: &mut Requests) {
         self.was_served_until_close |= role == Role::Fanout
             && self.has_fanout()
             && !self.has_fanout_lacked_stores
             && context.get_network_time() >= self.epoch.close_time()
-            && !proxies.get_view().is_some_and(|view| self.lacks_stores(&view));
+            && !requests.connections.get_view().is_some_and(|view| self.lacks_stores(&view));
         let spread = WITNESS_RETRY_SPREAD.min(self.epoch.freeze_time().duration_since(context.get_network_time()) / 2);
         let request = self.get_request(role);
         if let Some(request_id) = request.id.take() {
-            proxies.cancel_request(context, request_id);
+            requests.cancel_request(context, request_id);
         }
         let is_repeated = context.now < request.retry_time + FAILURE_MEMORY;
         request.failure_count = if is_repeated { request.failure_count + 1 } else { 1 };
@@ -235,11 +236,11 @@ impl Subscription {
     }
 
     /// Returns the local time at which the epoch is left to catch-up.
-    fn update_completion_deadline(&mut self, context: &mut Context, proxies: &Proxies) -> Timestamp {
+    fn update_completion_deadline(&mut self, context: &mut Context, requests: &Requests) -> Timestamp {
         let deadline = context.clock_offset.to_local_time(self.epoch.freeze_time() + COMPLETION_TIMEOUT);
         if self.completion_extension.is_none()
             && context.now >= deadline
-            && let Some(view) = proxies.get_view()
+            && let Some(view) = requests.connections.get_view()
         {
             self.completion_extension = Some(if self.lacks_stores(&view) {
                 context.draw_duration(COMPLETION_EXTENSION)
@@ -255,7 +256,7 @@ impl Subscription {
         &mut self,
         role: Role,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         mailbox: &Mailbox,
         view: &NetworkView,
         used_relays: &UsedRelays,
@@ -263,20 +264,22 @@ impl Subscription {
         // An idle phone's requests last for minutes, so they take the connection that expires last.
         let (now, is_idle) = (context.now, context.is_idle());
         let rank = |proxy: &Proxy| is_idle.then(|| (proxy.get_recent_failure(now), Reverse(proxy.admission.hour)));
-        let connection_id =
-            proxies.choose_epoch_proxy(context, self.epoch, |proxy| proxy.is_admitted().then(|| rank(proxy)))?;
-        let proxy = proxies.find_proxy(connection_id)?;
+        let connection_id = requests
+            .connections
+            .choose_epoch_proxy(context, self.epoch, |proxy| proxy.is_admitted().then(|| rank(proxy)))?;
+        let proxy = requests.connections.find_proxy(connection_id)?;
         // The proxy holds back the routine replies only of a request with a release time, so an idle phone always sets one.
         let (network_time, release_time) = (context.get_network_time(), self.get_request(role).release_time);
         let release_time = (release_time > network_time || context.is_idle()).then_some(release_time.max(network_time));
         let mut plaintext = wire::Subscribe { epoch: self.epoch.0, ..Default::default() };
-        let second_hop_ids = list_second_hops(proxies.directory(), self.epoch);
+        let second_hop_ids = list_second_hops(requests.view().directory(), self.epoch);
         let route = match role {
             Role::Fanout => {
                 let exclusions = Exclusions { counterpart: self.witness.target, used_relays, second_hop_ids };
                 // A change of the phone's network is no failure, and can happen in every epoch.
-                let is_urgent = self.fanout_request_time > proxies.arrival_time && self.epoch == network_time.epoch();
-                let route = draw_fanout(context, proxies, proxy, exclusions, &self.degraded_fanouts, is_urgent)?;
+                let is_urgent =
+                    self.fanout_request_time > requests.connections.arrival_time && self.epoch == network_time.epoch();
+                let route = draw_fanout(context, requests, proxy, exclusions, &self.degraded_fanouts, is_urgent)?;
                 self.fanout_request_time = now;
                 let round_trip = proxy.round_trip.get_mean()
                     + view.get_round_trip(&route.target.region)
@@ -293,11 +296,11 @@ impl Subscription {
             Role::Witness => {
                 plaintext.witness_prefixes = TagPrefix::encode_list(self.padded_tags.iter().map(|tag| tag.prefix()));
                 let exclusions = Exclusions { counterpart: self.fanout.target, used_relays, second_hop_ids };
-                draw_witness(context, proxies, proxy, self.epoch, exclusions)?
+                draw_witness(context, requests, proxy, self.epoch, exclusions)?
             }
         };
         let (request, schedule) = (self.get_request(role), release_time.map_or(Schedule::Immediate, Schedule::Held));
-        request.id = Some(proxies.send_request(context, &route, RequestKind::Subscribe, &plaintext, schedule));
+        request.id = Some(requests.send_request(context, &route, RequestKind::Subscribe, &plaintext, schedule));
         request.target = Some(route.target.id);
         Some(())
     }
@@ -306,7 +309,7 @@ impl Subscription {
         &mut self,
         role: Role,
         context: &mut Context,
-        proxies: &mut Proxies,
+        requests: &mut Requests,
         mailbox: &mut Mailbox,
         used_relays: &UsedRelays,
         reply: Reply,
@@ -314,14 +317,15 @@ impl Subscription {
         let result = match reply.body {
             // A fanout that completed an epoch before its end would stop the live deliveries.
             Ok(reply::Body::EpochComplete(completion)) if context.get_network_time() >= self.epoch.end_time() => {
-                proxies.cancel_request(context, reply.request_id);
+                requests.cancel_request(context, reply.request_id);
                 let request = self.get_request(role);
                 (request.id, request.completion) = (None, Some(completion));
                 Ok(())
             }
             Ok(_) if reply.is_last || role == Role::Witness => Err(reject_unexpected_reply()),
             Ok(reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }))
-                if proxies
+                if requests
+                    .connections
                     .list_proxies()
                     .flat_map(|proxy| &proxy.view)
                     .any(|view| self.reaches_write_quorums(view)) =>
@@ -338,26 +342,26 @@ impl Subscription {
                 if lacks_stores
                     && self.degraded_fanouts.len() < MAX_DEGRADED_FANOUTS
                     && !self.degraded_fanouts.contains(&reply.target)
-                    && has_spare_fanout(context.now, proxies, self.epoch, used_relays, &self.degraded_fanouts)
+                    && has_spare_fanout(context.now, requests, self.epoch, used_relays, &self.degraded_fanouts)
                 {
                     self.degraded_fanouts.push(reply.target);
-                    self.fail_request(role, context, proxies);
+                    self.fail_request(role, context, requests);
                     // The count bounds these requests, and a backoff would delay the deliveries within a partition.
                     (self.fanout.failure_count, self.fanout.retry_time) = (0, context.now);
                 }
                 Ok(())
             }
-            Ok(reply::Body::Delivery(message)) => self.handle_delivery(context, proxies, mailbox, message),
+            Ok(reply::Body::Delivery(message)) => self.handle_delivery(context, requests, mailbox, message),
             Ok(_) => Err(reject_unexpected_reply()),
             Err(rejection) => Err(rejection),
         };
         if let Err(rejection) = result {
             tracing::debug!(%rejection, "subscription failed");
             if rejection.code != RejectionCode::Unreachable {
-                proxies.avoid_relay(context.now, reply.target);
-                proxies.invalidate_view();
+                requests.connections.avoid_relay(context.now, reply.target);
+                requests.view_mut().invalidate();
             }
-            self.fail_request(role, context, proxies);
+            self.fail_request(role, context, requests);
             self.was_served_until_close &= !reply.is_corrupt;
         }
     }
@@ -367,7 +371,7 @@ impl Subscription {
     fn handle_delivery(
         &mut self,
         context: &Context,
-        proxies: &Proxies,
+        requests: &Requests,
         mailbox: &mut Mailbox,
         message: wire::CertifiedEnvelope,
     ) -> Result<(), Rejection> {
@@ -375,7 +379,7 @@ impl Subscription {
         let envelope = message.envelope.as_ref().filter(|envelope| envelope.epoch == self.epoch.0);
         let channel_id =
             envelope.and_then(|envelope| self.channels.get(&Tag::from_bytes(&envelope.tag).ok()?)).copied();
-        match verify_message(&context.environment, proxies.directory(), message) {
+        match verify_message(&context.environment, requests.view().directory(), message) {
             Ok(message) => _ = channel_id.map(|channel_id| mailbox.accept_message(channel_id, &message)),
             Err(rejection) => {
                 mailbox.disputes.extend(channel_id.map(|channel_id| (self.epoch, channel_id)));
@@ -416,11 +420,11 @@ impl Subscription {
 
 /// Whether a reply that the proxy may hold back was not sent by `deadline`. Once that has passed, a probe releases the
 /// held replies, and its answer decides. An idle phone does not wake for this.
-fn has_missed(context: &mut Context, proxies: &mut Proxies, request_id: RequestId, deadline: Timestamp) -> bool {
-    let is_flushed = proxies.find_request_proxy(request_id).is_some_and(|proxy| proxy.flush_time >= deadline);
+fn has_missed(context: &mut Context, requests: &mut Requests, request_id: RequestId, deadline: Timestamp) -> bool {
+    let is_flushed = requests.find_request_proxy(request_id).is_some_and(|proxy| proxy.flush_time >= deadline);
     let has_passed = if context.is_idle() { context.now >= deadline } else { context.is_due(deadline) };
     if has_passed && !is_flushed {
-        proxies.probe_request_proxy(context, request_id);
+        requests.probe_request_proxy(context, request_id);
     }
     is_flushed
 }

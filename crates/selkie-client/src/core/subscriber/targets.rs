@@ -12,8 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::RngExt;
 use selkie_protocol::{COORDINATOR_SEATS, Epoch, RelayId, RelayInfo, Roster, Timestamp};
 
+use crate::core::connections::{MIN_SEPARATING_ROSTER, Proxy};
 use crate::core::context::Context;
-use crate::core::proxies::{MIN_SEPARATING_ROSTER, Proxies, Proxy, Route};
+use crate::core::requests::{Requests, Route};
 use crate::view::draw_relay;
 
 const MAX_HUB_COUNT: usize = 3;
@@ -51,14 +52,14 @@ impl UsedRelays {
 /// to spare any, and promises no separation.
 pub fn has_spare_fanout(
     now: Timestamp,
-    proxies: &Proxies,
+    requests: &Requests,
     epoch: Epoch,
     used_relays: &UsedRelays,
     degraded_fanouts: &[RelayId],
 ) -> bool {
-    let relays = proxies.directory().get_roster(epoch).map_or(&[][..], |roster| roster.relays());
+    let relays = requests.view().directory().get_roster(epoch).map_or(&[][..], |roster| roster.relays());
     let unused = relays.iter().filter(|relay| {
-        !proxies.is_avoided(now, relay.id)
+        !requests.connections.is_avoided(now, relay.id)
             && !degraded_fanouts.contains(&relay.id)
             && used_relays.rank_relay(relay.id) == (false, false)
     });
@@ -84,18 +85,18 @@ fn list_hubs<'a>(coordinators: impl Iterator<Item = &'a RelayInfo>) -> Vec<&'a s
 /// Draws among the relays of all regions or, if `is_urgent`, of the hubs. `degraded_fanouts` are a last resort.
 pub fn draw_fanout(
     context: &mut Context,
-    proxies: &Proxies,
+    requests: &Requests,
     proxy: &Proxy,
     exclusions: Exclusions,
     degraded_fanouts: &[RelayId],
     is_urgent: bool,
 ) -> Option<Route> {
     let (now, epoch) = (context.now, context.get_network_time().epoch());
-    let roster = proxies.directory().get_roster(epoch);
+    let roster = requests.view().directory().get_roster(epoch);
     let mut coordinators = roster.map(|roster| list_coordinators(roster)).unwrap_or_default();
     let hubs = list_hubs(coordinators.values().copied());
     coordinators.retain(|_, _| !context.rng.random_bool(COORDINATOR_WEIGHT));
-    let target = draw_relay(proxies.directory(), epoch, &mut context.rng, |relay| {
+    let target = draw_relay(requests.view().directory(), epoch, &mut context.rng, |relay| {
         let is_excluded = (
             exclusions.counterpart == Some(relay.id),
             degraded_fanouts.contains(&relay.id),
@@ -104,11 +105,11 @@ pub fn draw_fanout(
         let is_detour = is_urgent && !hubs.contains(&relay.region.as_str());
         let is_skipped = coordinators.contains_key(&relay.id);
         let rank = (
-            proxies.is_avoided(now, relay.id),
+            requests.connections.is_avoided(now, relay.id),
             is_excluded,
             exclusions.second_hop_ids.contains(&relay.id),
             is_detour,
-            proxies.is_proxy(relay.id),
+            requests.connections.is_proxy(relay.id),
             is_skipped,
         );
         (relay.id != proxy.relay.id).then_some(rank)
@@ -119,19 +120,19 @@ pub fn draw_fanout(
 /// Draws among the relays of all regions, except the fanout.
 pub fn draw_witness(
     context: &mut Context,
-    proxies: &Proxies,
+    requests: &Requests,
     proxy: &Proxy,
     epoch: Epoch,
     exclusions: Exclusions,
 ) -> Option<Route> {
     let now = context.now;
-    let target = draw_relay(proxies.directory(), epoch.next(), &mut context.rng, |relay| {
+    let target = draw_relay(requests.view().directory(), epoch.next(), &mut context.rng, |relay| {
         let is_exposed = (
             exclusions.used_relays.rank_relay(relay.id),
             exclusions.second_hop_ids.contains(&relay.id),
-            proxies.is_proxy(relay.id),
+            requests.connections.is_proxy(relay.id),
         );
-        let rank = (proxies.is_avoided(now, relay.id), is_exposed);
+        let rank = (requests.connections.is_avoided(now, relay.id), is_exposed);
         (relay.id != proxy.relay.id && Some(relay.id) != exclusions.counterpart).then_some(rank)
     })?;
     Some(Route { connection_id: proxy.connection_id, target })

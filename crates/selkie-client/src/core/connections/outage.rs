@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use selkie_protocol::Timestamp;
 
-use super::Proxies;
+use super::Connections;
 use crate::core::context::Context;
 use crate::timing::compute_backoff;
 
@@ -51,7 +51,7 @@ impl Outage {
     }
 }
 
-impl Proxies {
+impl Connections {
     /// Starts or ends the outage.
     pub(super) fn update_outage(&mut self, context: &mut Context) {
         if !self.proxies.iter().any(|proxy| proxy.is_admitted() && !proxy.is_overdue(context.now)) {
@@ -90,7 +90,7 @@ impl Proxies {
 
     /// Whether several relays of the phone's own region are unreachable or have just failed.
     pub(super) fn has_home_region_failed(&self, now: Timestamp) -> bool {
-        self.directory.relays().filter(|relay| self.rank_relay(now, relay) == (true, None)).count()
+        self.view.directory().relays().filter(|relay| self.rank_relay(now, relay) == (true, None)).count()
             >= REGION_FAILURE_COUNT
     }
 
@@ -98,7 +98,7 @@ impl Proxies {
     pub(super) fn list_skipped_regions(&self, now: Timestamp) -> Vec<&str> {
         let mut failure_counts = BTreeMap::<&str, usize>::new();
         if self.outage.as_ref().is_some_and(Outage::is_within_pair) {
-            for relay in self.directory.relays().filter(|relay| self.has_failed(now, relay.id)) {
+            for relay in self.view.directory().relays().filter(|relay| self.has_failed(now, relay.id)) {
                 *failure_counts.entry(&relay.region).or_default() += 1;
             }
         }

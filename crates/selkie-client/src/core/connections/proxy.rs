@@ -1,12 +1,13 @@
 //! One connection to a proxy: its view, its admission and whether it still answers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Directory, RelayInfo, Timestamp};
+use selkie_protocol::{Directory, RelayInfo, RequestKind, Timestamp};
 
 use super::admission::Admission;
 use super::transfers::Transfers;
@@ -43,6 +44,8 @@ pub struct Proxy {
     /// For the handshake, and again for the first view, unless the round trip is long.
     connect_timeout: Duration,
     pub transfers: Transfers,
+    /// The open requests that it has been asked to forward.
+    pub forwards: BTreeMap<RequestId, RequestKind>,
     /// A copy of the context's.
     pub busy_period: BusyPeriod,
     /// Before the first frame, when the dial started or its handshake ended.
@@ -95,6 +98,7 @@ impl Proxy {
             round_trip: DelayEstimator::new(round_trip),
             connect_timeout,
             transfers: Transfers::default(),
+            forwards: BTreeMap::new(),
             busy_period: context.busy_period,
             last_frame_time: context.now,
             flush_time: context.now,
@@ -192,6 +196,10 @@ impl Proxy {
     /// at fault, so retries alternate between proxies, and none can withhold a reply for good.
     pub fn get_recent_failure(&self, now: Timestamp) -> Option<Timestamp> {
         self.request_failure_time.filter(|&time| now < time + REQUEST_FAILURE_PERIOD)
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.is_admitted() && self.forwards.is_empty()
     }
 
     /// Returns since when the proxy has owed an answer.

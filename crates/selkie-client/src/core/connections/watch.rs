@@ -6,35 +6,15 @@
 use std::collections::BTreeSet;
 
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Directory, RelayId, RelayInfo, Timestamp};
+use selkie_protocol::{Directory, RelayId, RelayInfo};
 
-use super::{MAX_VIEW_AGE, Proxies, VIEW_INTERVAL};
+use super::Connections;
 use crate::core::context::Context;
 
 /// A block has this many relays or up to twice as many, unless the whole region has fewer.
 const MIN_BLOCK_SIZE: usize = 8;
 
-impl Proxies {
-    /// Returns whether a view has arrived since `min_time` and within [`MAX_VIEW_AGE`], and asks every proxy if not.
-    pub fn require_recent_view(&mut self, context: &mut Context, min_time: Timestamp) -> bool {
-        let has_view = self.proxies.iter().any(|proxy| proxy.view_time >= min_time.max(context.now - MAX_VIEW_AGE));
-        for proxy in self.proxies.iter_mut().filter(|proxy| !has_view && proxy.view.is_some()) {
-            if context.is_due(proxy.view_request_time + VIEW_INTERVAL) {
-                proxy.send_probe(context, Some(self.directory.clone()));
-            }
-        }
-        has_view
-    }
-
-    /// A round of views skips a proxy that has just been probed. If that one has sent the alert, only its view has the news.
-    pub(super) fn request_alerted_views(&mut self, context: &mut Context) {
-        for proxy in self.proxies.iter_mut().filter(|proxy| proxy.has_alerted && proxy.view.is_some()) {
-            if !self.is_view_stale && context.is_due(proxy.view_request_time + VIEW_INTERVAL) {
-                proxy.send_probe(context, Some(self.directory.clone()));
-            }
-        }
-    }
-
+impl Connections {
     /// Renews the watch of each proxy that does not cover all the others, or has an outdated `unreachable_count`.
     pub(super) fn advance_watches(&mut self, context: &mut Context) {
         for index in 0..self.proxies.len() {
@@ -48,9 +28,13 @@ impl Proxies {
                 continue;
             }
             // Without a watch, the phone has missed any alert about this epoch's checkpoint.
-            self.is_view_stale |= watcher.watch.relay_ids.is_empty()
-                && context.clock_offset.to_network_time(watcher.view_time).epoch() < context.get_network_time().epoch();
-            let watched_ids = BTreeSet::from_iter(others.flat_map(|other| list_block(&self.directory, &other.relay)));
+            if watcher.watch.relay_ids.is_empty()
+                && context.clock_offset.to_network_time(watcher.view_time).epoch() < context.get_network_time().epoch()
+            {
+                self.view.invalidate();
+            }
+            let watched_ids =
+                BTreeSet::from_iter(others.flat_map(|other| list_block(self.view.directory(), &other.relay)));
             let watch = wire::Watch { relay_ids: watched_ids.iter().map(|id| id.0).collect(), unreachable_count };
             self.proxies[index].start_request(context, client_frame::Body::Watch(watch.clone()));
             self.proxies[index].watch = watch;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use selkie_protocol::Timestamp;
 
 use super::dialing::{CONNECT_TIMEOUTS, MAX_PROXIES, TARGET_PROXY_COUNT};
-use super::{Proxies, Proxy};
+use super::{Connections, Proxy};
 use crate::NetworkView;
 use crate::core::context::Context;
 use crate::core::{Action, ConnectionId};
@@ -26,7 +26,7 @@ pub(super) struct MajoritySearch {
     next_dial_time: Timestamp,
 }
 
-impl Proxies {
+impl Connections {
     pub(super) fn advance_majority_search(&mut self, context: &mut Context) {
         self.close_minority_proxies(context);
         let now = context.now;
@@ -49,11 +49,12 @@ impl Proxies {
             context.actions.push_back(Action::Close(dial.connection_id));
         }
         if search.dial.is_none() && context.is_due(search.next_dial_time) {
-            let relay = draw_relay(&self.directory, context.get_network_time().epoch(), &mut context.rng, |relay| {
-                // The nearest of the lost relays may really be down.
-                let distance = self.get_distance(relay).filter(|_| search.dial_count.is_multiple_of(2));
-                (!view.is_reachable(relay.id) && !self.is_proxy(relay.id)).then_some(distance)
-            });
+            let relay =
+                draw_relay(self.view.directory(), context.get_network_time().epoch(), &mut context.rng, |relay| {
+                    // The nearest of the lost relays may really be down.
+                    let distance = self.view.get_distance(relay).filter(|_| search.dial_count.is_multiple_of(2));
+                    (!view.is_reachable(relay.id) && !self.is_proxy(relay.id)).then_some(distance)
+                });
             search.dial = relay.map(|relay| Proxy::dial(context, relay, Duration::ZERO, CONNECT_TIMEOUTS.start));
             search.dial_count += 1;
             let delays = if context.is_idle() { IDLE_DIAL_DELAYS } else { DIAL_DELAYS };

@@ -10,13 +10,13 @@ use std::time::Duration;
 use selkie_protocol::wire::{self, client_frame};
 use selkie_protocol::{RequestKind, Timestamp, UPLOAD_REPORT_BYTES};
 
-use super::{Proxies, Proxy};
+use super::{Connections, Proxy};
 use crate::core::context::{BusyPeriod, Context};
 use crate::core::{ConnectionId, RequestId};
 use crate::timing::MAX_PACKET_INTERVAL;
 
 /// A request of this size is an upload.
-const MIN_UPLOAD_BYTES: usize = 4096;
+pub const MIN_UPLOAD_BYTES: usize = 4096;
 /// An upload without progress is given the time that it takes at this rate.
 const MIN_UPLINK_BYTES_PER_MS: usize = 2;
 /// An upload has stalled if the proxy's next report takes longer than at that rate, plus a second.
@@ -73,14 +73,15 @@ struct Upload {
 
 impl Transfers {
     /// Postpones the timeouts until `time`.
-    pub(super) fn expect_answers(&mut self, time: Timestamp) {
+    pub fn expect_answers(&mut self, time: Timestamp) {
         self.drain_time = self.drain_time.max(time);
     }
 }
 
 impl Proxy {
-    pub(super) fn send_forward(&mut self, context: &mut Context, request_id: RequestId, forward: wire::Forward) {
+    pub fn send_forward(&mut self, context: &mut Context, request_id: RequestId, forward: wire::Forward) {
         let (kind, byte_count, body) = (forward.kind(), forward.sealed.len(), client_frame::Body::Forward(forward));
+        self.forwards.insert(request_id, kind);
         if byte_count < MIN_UPLOAD_BYTES {
             return self.send_frame(context, request_id, body);
         }
@@ -155,7 +156,7 @@ impl Proxy {
     }
 }
 
-impl Proxies {
+impl Connections {
     /// Notes that a part of a frame has arrived.
     pub fn handle_progress(&mut self, now: Timestamp, connection_id: ConnectionId) {
         if let Some(proxy) = self.find_proxy_mut(connection_id) {
@@ -163,11 +164,9 @@ impl Proxies {
         }
     }
 
-    /// Whether a message of `byte_count` bytes may leave now.
-    pub fn has_upload_capacity(&self, now: Timestamp, byte_count: usize) -> bool {
-        byte_count < MIN_UPLOAD_BYTES
-            || (now >= self.upload_backoff.resume_time
-                && self.list_active_uploads(now).map(|upload| upload.byte_count).sum::<usize>() < UPLOAD_WINDOW_BYTES)
+    /// Whether the uploads under way leave room for another.
+    pub fn has_upload_window(&self, now: Timestamp) -> bool {
+        self.list_active_uploads(now).map(|upload| upload.byte_count).sum::<usize>() < UPLOAD_WINDOW_BYTES
     }
 
     /// Whether another read may leave now.
@@ -198,7 +197,6 @@ impl Proxies {
 
     /// Runs before a pass checks any timeout.
     pub fn update_busy_period(&mut self, context: &mut Context) {
-        context.is_due(self.upload_backoff.resume_time);
         // The connections share the link, so an upload can wait for those of the others.
         let uploading = self.proxies.iter().filter(|proxy| proxy.is_uploading());
         let upload_bytes: usize = uploading.clone().map(Proxy::count_upload_bytes).sum();

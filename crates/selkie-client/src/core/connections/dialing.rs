@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use selkie_protocol::{Group, RelayId, RelayInfo, STORE_GROUP_SIZE, Timestamp};
 
-use super::{Proxies, Proxy};
+use super::{Connections, Proxy};
 use crate::Result;
 use crate::core::context::Context;
 use crate::redial::RedialPolicy;
@@ -33,7 +33,7 @@ const CUT_VIEW_INTERVAL: Duration = Duration::from_millis(500);
 const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
 const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
-impl Proxies {
+impl Connections {
     /// Dials until one proxy has admitted the phone, then until a second has, and whenever none answers.
     pub(super) fn advance_dialing(&mut self, context: &mut Context) -> Result<()> {
         self.update_outage(context);
@@ -53,7 +53,7 @@ impl Proxies {
         if self.outage.is_some() && self.is_admitted() && !context.try_failover() {
             return Ok(());
         }
-        if self.proxies.is_empty() && self.home_region.is_none() {
+        if self.proxies.is_empty() && !self.view.has_home_region() {
             return self.dial_each_region(context);
         }
         self.dial_relay(context, |_| true)?;
@@ -66,8 +66,8 @@ impl Proxies {
     fn needs_home_proxy(&self, context: &Context) -> bool {
         let (now, epoch) = (context.now, context.get_network_time().epoch());
         self.proxies.iter().any(|proxy| proxy.is_overdue(now))
-            && self.proxies.iter().all(|proxy| proxy.view.is_some() && self.get_distance(&proxy.relay).is_some())
-            && self.directory.relays().any(|relay| {
+            && self.proxies.iter().all(|proxy| proxy.view.is_some() && self.view.get_distance(&proxy.relay).is_some())
+            && self.view.directory().relays().any(|relay| {
                 relay.is_active(epoch)
                     && self.rank_relay(now, relay) == (false, None)
                     && !self.refusals.is_refusal_likely(relay)
@@ -94,7 +94,7 @@ impl Proxies {
             // The view of a cut is incomplete at first, and the last candidates may be beyond it too.
             for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()) {
                 if context.is_due(proxy.view_request_time + CUT_VIEW_INTERVAL) {
-                    proxy.send_probe(context, Some(self.directory.clone()));
+                    proxy.send_probe(context, Some(self.view.directory().clone()));
                 }
             }
         }
@@ -105,7 +105,7 @@ impl Proxies {
         let is_candidate =
             |relay: &Arc<RelayInfo>| relay.is_active(epoch) && is_outside(relay.id) && self.is_undisputed(relay.id);
         let candidate_ids =
-            Vec::from_iter(self.directory.relays().filter(|relay| is_candidate(relay)).map(|relay| relay.id));
+            Vec::from_iter(self.view.directory().relays().filter(|relay| is_candidate(relay)).map(|relay| relay.id));
         if candidate_ids.is_empty() {
             return Ok(false);
         }
@@ -128,7 +128,7 @@ impl Proxies {
     pub(super) fn delay_redial(&mut self, context: &mut Context) {
         self.failed_dial_count += 1;
         let delays = if context.is_idle() { IDLE_REDIAL_DELAYS } else { REDIAL_DELAYS };
-        self.redial_time = match self.outage.as_ref().filter(|_| self.home_region.is_some()) {
+        self.redial_time = match self.outage.as_ref().filter(|_| self.view.has_home_region()) {
             Some(outage) => outage.get_redial_time(context, delays.end),
             None => context.get_retry_time(self.failed_dial_count, delays),
         };
@@ -144,12 +144,12 @@ impl Proxies {
 
     /// Returns the round trip to the region of `relay`, or zero if that is the phone's own or no view has arrived.
     pub(super) fn estimate_round_trip(&self, relay: &RelayInfo) -> Duration {
-        self.view.as_ref().and_then(|_| self.get_distance(relay)).unwrap_or_default()
+        self.view.merged().and_then(|_| self.view.get_distance(relay)).unwrap_or_default()
     }
 
     fn dial_each_region(&mut self, context: &mut Context) -> Result<()> {
         let mut relay_counts = BTreeMap::<String, usize>::new();
-        for relay in self.directory.relays() {
+        for relay in self.view.directory().relays() {
             *relay_counts.entry(relay.region.clone()).or_default() += 1;
         }
         let mut regions: Vec<_> = relay_counts.into_iter().collect();
@@ -161,7 +161,7 @@ impl Proxies {
     pub(super) fn dial_relay(&mut self, context: &mut Context, is_allowed: impl Fn(&RelayInfo) -> bool) -> Result<()> {
         let (now, network_time) = (context.now, context.get_network_time());
         let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
-        let roster = self.directory.get_roster(network_time.epoch());
+        let roster = self.view.directory().get_roster(network_time.epoch());
         // Two proxies in one store group would both be unusable for that group's tags.
         let shares_stores = |relay_id: RelayId| {
             let mut groups = roster.into_iter().flat_map(|roster| roster.list_groups_of(relay_id, STORE_GROUP_SIZE));
@@ -184,7 +184,7 @@ impl Proxies {
                 )
             })
         };
-        if let Some(relay) = draw_relay(&self.directory, network_time.epoch(), &mut context.rng, rank) {
+        if let Some(relay) = draw_relay(self.view.directory(), network_time.epoch(), &mut context.rng, rank) {
             let connected = self.proxies.iter().filter(|proxy| proxy.view.is_some());
             let link_round_trip = connected.map(|proxy| proxy.round_trip.get_mean()).min();
             let round_trip = self.estimate_round_trip(&relay).max(link_round_trip.unwrap_or_default());

@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 
 use super::cover::{BlockedPairs, Candidate};
 use super::dialing::{MAX_PROXIES, TARGET_PROXY_COUNT};
-use super::{Proxies, Proxy};
+use super::{Connections, Proxy};
 use crate::Result;
 use crate::core::context::Context;
 
@@ -18,7 +18,7 @@ const MIN_ACTIVE_PROXIES: usize = 3;
 /// After this many failed dials in a row, further proxies are opened only for messages that need them.
 pub(super) const MAX_SPREAD_FAILURES: u32 = 4;
 
-impl Proxies {
+impl Connections {
     /// Dials more proxies if the phone is active and too many messages would find none. An idle phone keeps only its
     /// standby.
     pub(super) fn advance_spread(&mut self, context: &mut Context) -> Result<()> {
@@ -53,7 +53,7 @@ impl Proxies {
     /// Returns `None` for a roster that is too small.
     fn plan_proxies(&self, context: &mut Context) -> Result<Option<Vec<Candidate>>> {
         let network_time = context.get_network_time();
-        let roster = self.directory.get_roster(network_time.epoch());
+        let roster = self.view.directory().get_roster(network_time.epoch());
         let Some(roster) = roster.filter(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER) else {
             return Ok(None);
         };
@@ -79,7 +79,7 @@ impl Proxies {
 
     /// Returns whether there is room for another proxy, after closing an unused one outside `plan` if necessary.
     fn make_room(&mut self, context: &mut Context, plan: &[Candidate]) -> bool {
-        let is_surplus = |proxy: &&Proxy| self.is_unused(proxy) && plan.iter().all(|kept| kept.id != proxy.relay.id);
+        let is_surplus = |proxy: &&Proxy| proxy.is_unused() && plan.iter().all(|kept| kept.id != proxy.relay.id);
         if self.proxies.len() >= MAX_PROXIES
             && let Some(surplus) = self.proxies.iter().skip(TARGET_PROXY_COUNT).find(is_surplus)
         {
@@ -91,13 +91,9 @@ impl Proxies {
     /// Closes the newest proxies that carry no request, until `kept_count` are left. The oldest always stays.
     pub(super) fn close_unused_proxies(&mut self, context: &mut Context, kept_count: usize) {
         while self.proxies.len() > kept_count
-            && let Some(unused) = self.proxies.iter().skip(1).rfind(|proxy| self.is_unused(proxy))
+            && let Some(unused) = self.proxies.iter().skip(1).rfind(|proxy| proxy.is_unused())
         {
             self.close_proxy(context, unused.connection_id);
         }
-    }
-
-    fn is_unused(&self, proxy: &Proxy) -> bool {
-        proxy.is_admitted() && self.requests.values().all(|request| request.connection_id != proxy.connection_id)
     }
 }

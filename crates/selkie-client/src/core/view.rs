@@ -1,0 +1,191 @@
+//! What the phone believes about the network, combined from its proxies' views: the directory, distances and the time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::{Directory, Epoch, MAX_CHECKPOINT_LAG, Rate, RelayInfo, Timestamp, TokenBucket, wire};
+
+use super::ConnectionId;
+use super::context::Context;
+use crate::shared_ids::is_outdated;
+use crate::store::CacheKey;
+use crate::view::ClockOffset;
+use crate::{NetworkView, Result};
+
+/// Failures make every phone ask for views, so after a burst a phone asks only this often.
+const VIEW_RATE: Rate = Rate { per_second: 0.5, burst: 12.0 };
+/// A new measurement replaces the clock offset if it differs by this much, plus its own uncertainty.
+const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
+/// How late the next checkpoint is at least, and how often the quota then needs a new view.
+const CHECKPOINT_POLL_INTERVALS: [(Duration, Duration); 2] =
+    [(MAX_CHECKPOINT_LAG, Duration::from_secs(8)), (Duration::ZERO, Duration::from_secs(2))];
+
+pub struct ViewTracker {
+    /// One proxy's measurements, with the newest checkpoint that any proxy has shown.
+    merged: Option<NetworkView>,
+    /// That of `merged`, or before the first view the last one known.
+    directory: Arc<Directory>,
+    home_region: Option<String>,
+    /// By region, as the proxies of `home_region` have measured them. A distant or isolated proxy's view cannot tell.
+    home_round_trips: BTreeMap<String, Duration>,
+    /// The proxy that gave the network time.
+    time_source: Option<ConnectionId>,
+    /// The last clock offset that no single proxy can have advanced.
+    confirmed_offset: Option<ClockOffset>,
+    is_stale: bool,
+    /// Set if the last view lacked a checkpoint that was due.
+    checkpoint_poll_interval: Option<Duration>,
+    quota: TokenBucket,
+}
+
+impl ViewTracker {
+    pub fn new(directory: Arc<Directory>, home_region: Option<String>) -> Self {
+        Self {
+            merged: None,
+            directory,
+            home_region,
+            home_round_trips: BTreeMap::new(),
+            time_source: None,
+            confirmed_offset: None,
+            is_stale: false,
+            checkpoint_poll_interval: None,
+            quota: TokenBucket::new(VIEW_RATE),
+        }
+    }
+
+    pub fn merged(&self) -> Option<&NetworkView> {
+        self.merged.as_ref()
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    pub fn has_home_region(&self) -> bool {
+        self.home_region.is_some()
+    }
+
+    pub fn checkpoint_poll_interval(&self) -> Option<Duration> {
+        self.checkpoint_poll_interval
+    }
+
+    /// Asks for a new view, for example because a reply has contradicted this one.
+    pub fn invalidate(&mut self) {
+        self.is_stale = true;
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.is_stale
+    }
+
+    /// Whether the view is stale and the quota allows a new one.
+    pub fn is_refresh_due(&mut self, context: &mut Context) -> bool {
+        let delay = self.quota.get_refill_delay(Duration::from_millis(context.now.0)).unwrap_or_default();
+        self.is_stale && context.is_due(context.now + delay)
+    }
+
+    /// Notes that the proxies have been asked.
+    pub fn record_refresh(&mut self, now: Timestamp) {
+        self.is_stale = false;
+        self.quota.charge(Duration::from_millis(now.0), 1.0);
+    }
+
+    /// Whether a signed checkpoint or two proxies show that `epoch` has opened. A share for a later epoch would outlive
+    /// its binding if the identity moved to another home before then.
+    pub fn has_opened(&self, now: Timestamp, epoch: Epoch) -> bool {
+        let signed_time = self.merged.as_ref().map(|view| view.checkpoint.time);
+        signed_time.max(self.confirmed_offset.map(|offset| offset.to_network_time(now))) >= Some(epoch.open_time())
+    }
+
+    /// Returns the round trip to the region of `relay`. `None` is the phone's own region.
+    pub fn get_distance(&self, relay: &RelayInfo) -> Option<Duration> {
+        let home_region = self.home_region.as_deref().unwrap_or_default();
+        (relay.region != home_region).then(|| match (self.home_round_trips.get(&relay.region), &self.merged) {
+            (Some(&round_trip), _) => round_trip,
+            (None, Some(view)) => view.get_round_trip(&relay.region),
+            (None, None) => Duration::MAX,
+        })
+    }
+
+    /// Combines the newest checkpoint with the recent view that reaches the most relays, so that one proxy's false
+    /// report of failures blocks no message.
+    pub fn adopt_view<'a>(
+        &mut self,
+        context: &mut Context,
+        view: NetworkView,
+        answer: wire::View,
+        recent_views: impl Iterator<Item = (&'a RelayInfo, &'a NetworkView)>,
+    ) -> Result<()> {
+        let head = self.merged.take().filter(|held| held.is_ahead_of(&view)).unwrap_or(view);
+        if head.directory.hash() != self.directory.hash() && context.store.is_persistent() {
+            let directory = head.directory.encoded().clone();
+            context.store.save_cached(CacheKey::View, &wire::View { directory, ..answer })?;
+        }
+        context.revision += u64::from(context.store.record_head(&head.checkpoint, context.get_network_time())?);
+        self.checkpoint_poll_interval = (CHECKPOINT_POLL_INTERVALS.into_iter()).find_map(|(lag, interval)| {
+            is_outdated(&head.checkpoint, context.get_network_time(), lag).then_some(interval)
+        });
+        self.directory = head.directory.clone();
+        let views = recent_views.map(|(relay, view)| (view, self.get_distance(relay)));
+        let best = views.min_by_key(|&(view, distance)| (view.unreachable_member_count, distance));
+        let mut merged = best.map_or(&head, |(view, _)| view).clone();
+        (merged.checkpoint, merged.directory) = (head.checkpoint, head.directory);
+        self.merged = Some(merged);
+        Ok(())
+    }
+
+    /// Takes in the round trips in the `view` of a proxy in `region`. The first proxy to answer sets the home region.
+    pub fn record_round_trips(&mut self, region: &str, view: &NetworkView) {
+        if self.home_region.get_or_insert_with(|| region.to_owned()) == region {
+            let regions = BTreeSet::from_iter(view.directory.relays().map(|relay| &relay.region));
+            self.home_round_trips.extend(view.round_trips.iter().filter(|(name, _)| regions.contains(name)).cloned());
+        }
+    }
+
+    /// Forgets the distances, because the phone's network path has changed.
+    pub fn reset_distances(&mut self, home_region: Option<String>) {
+        self.home_region = home_region;
+        self.home_round_trips.clear();
+    }
+
+    /// Updates the clock offset after a view that was requested at `sent_time`. `offsets` are those of all proxies, in
+    /// ascending order, and `source` is set if the view is the best proxy's.
+    pub fn adopt_time(
+        &mut self,
+        context: &mut Context,
+        offsets: &[ClockOffset],
+        source: Option<(ConnectionId, ClockOffset)>,
+        sent_time: Timestamp,
+    ) -> Result<()> {
+        if offsets.len() >= 2 && !is_time_disputed(offsets) {
+            self.confirmed_offset = Some(offsets[(offsets.len() - 1) / 2]);
+        }
+        let mut adopted = context.clock_offset;
+        if let Some((connection_id, offset)) = source {
+            (self.time_source, adopted) = (Some(connection_id), offset);
+        }
+        let adopted = self.confirmed_offset.filter(|confirmed| !confirmed.agrees_with(adopted)).unwrap_or(adopted);
+        let uncertainty = context.now.duration_since(sent_time) / 2;
+        if adopted.get_distance(context.clock_offset) > CLOCK_TOLERANCE + uncertainty {
+            context.store.save_clock_offset(adopted, context.now)?;
+            context.clock_offset = adopted;
+        }
+        Ok(())
+    }
+
+    /// Returns the proxy that gave the network time, unless a second has confirmed it.
+    pub fn get_unconfirmed_time_source(&self) -> Option<ConnectionId> {
+        self.time_source.filter(|_| self.confirmed_offset.is_none())
+    }
+
+    /// Forgets the confirmed time, because the phone's clock has jumped.
+    pub fn handle_wake(&mut self) {
+        self.confirmed_offset = None;
+    }
+}
+
+/// Whether there are two `offsets` and they disagree, so that a third proxy has to decide.
+pub fn is_time_disputed(offsets: &[ClockOffset]) -> bool {
+    matches!(*offsets, [earlier, later] if !earlier.agrees_with(later))
+}
