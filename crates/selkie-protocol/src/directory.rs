@@ -8,7 +8,7 @@ use prost::Message;
 
 use crate::{
     Checkpoint, Epoch, Hash, NetworkId, PublicKey, Rejection, RejectionCode, RelayId, ReplicaSet, Roster, SealingKey,
-    hash_bytes, wire,
+    VersionSchedule, hash_bytes, wire,
 };
 
 /// The longest name, address or region of a relay.
@@ -107,6 +107,7 @@ pub struct Directory {
     /// By version; never empty.
     replica_sets: Vec<ReplicaSet>,
     cell_layouts: BTreeMap<Epoch, wire::CellLayout>,
+    versions: VersionSchedule,
     /// The roster from each epoch at which it changes, laid out on first use.
     rosters: BTreeMap<Epoch, OnceLock<Option<Arc<Roster>>>>,
 }
@@ -140,11 +141,12 @@ impl Directory {
             directory.cell_layouts.into_iter().map(|layout| (Epoch(layout.first_epoch), layout)).collect();
         let changes = relays.values().flat_map(|relay| [Some(relay.first_epoch), relay.end_epoch]).flatten();
         let toggle_epochs = relays.values().flat_map(|relay| &relay.coordination_toggle_epochs);
-        let seat_changes = cell_layouts.keys().chain(toggle_epochs).copied();
+        let versions = VersionSchedule::new(directory.version_activations)?;
+        let seat_changes = cell_layouts.keys().chain(toggle_epochs).copied().chain(versions.list_first_epochs());
         let rosters = changes.chain(seat_changes).map(|epoch| (epoch, OnceLock::new())).collect();
         let departure_epochs = relays.values().filter_map(|relay| relay.end_epoch).collect();
         let hash = hash_bytes(&encoded);
-        Ok(Self { network_id, hash, encoded, relays, departure_epochs, replica_sets, cell_layouts, rosters })
+        Ok(Self { network_id, hash, encoded, relays, departure_epochs, replica_sets, cell_layouts, versions, rosters })
     }
 
     /// The bytes that [`Directory::hash`] covers.
@@ -202,16 +204,28 @@ impl Directory {
         self.cell_layouts.values().next_back()
     }
 
-    /// The roster of `epoch`. It is final only below the `lease_end_epoch` of a checkpoint that names this directory.
+    /// Which protocol version applies in which epoch.
+    pub fn versions(&self) -> &VersionSchedule {
+        &self.versions
+    }
+
+    /// The roster of `epoch`, unless this program lacks that epoch's version. It is final only below the
+    /// `lease_end_epoch` of a checkpoint that names this directory.
     pub fn get_roster(&self, epoch: Epoch) -> Option<&Arc<Roster>> {
+        self.versions.check_supported(epoch).ok()?;
         let (_, roster) = self.rosters.range(..=epoch).next_back()?;
         let active_relays = self.relays().filter(|relay| relay.is_active(epoch)).cloned();
         let create_roster = || Roster::new(&self.network_id, epoch, active_relays, self.get_cell_layout(epoch));
-        roster.get_or_init(|| create_roster().map(Arc::new)).as_ref()
+        roster
+            .get_or_init(|| {
+                create_roster().map(|roster| Arc::new(roster.bind_version(self.versions.get_version(epoch))))
+            })
+            .as_ref()
     }
 
     /// The roster of `epoch`, if `head`, a checkpoint that names this directory, has fixed it.
     pub fn get_leased_roster(&self, head: &Checkpoint, epoch: Epoch) -> Result<&Arc<Roster>, Rejection> {
+        self.versions.check_supported(epoch)?;
         self.get_roster(epoch).filter(|_| epoch < head.lease_end_epoch).ok_or_else(|| {
             let detail = format!("epoch {epoch} has no roster; lease_end_epoch is {}", head.lease_end_epoch);
             Rejection::new(RejectionCode::NotReady, detail)

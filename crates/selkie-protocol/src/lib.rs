@@ -35,6 +35,7 @@ mod time;
 mod token_bucket;
 mod toml_file;
 mod tree_changes;
+mod version;
 mod vote;
 
 /// The types generated from `proto/`. They are unvalidated, and those that can hold a private value have no `Debug`.
@@ -88,5 +89,8 @@ pub use time::{EPOCH_DURATION, Epoch, Timestamp};
 pub use token_bucket::{Rate, TokenBucket};
 pub use toml_file::parse_toml;
 pub use tree_changes::{encode_leaf_prefixes, encode_sibling_prefixes};
+pub use version::{FIRST_VERSION, UpgradeRequired, VersionSchedule, get_supported_versions};
+#[cfg(feature = "testing")]
+pub use version::{TEST_VERSION, enable_test_version};
 pub use vote::{VoteSet, sign_vote};
 pub use wire::{RejectionCode, RequestKind};

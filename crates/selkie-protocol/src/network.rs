@@ -264,7 +264,7 @@ impl Network {
             ],
         ));
         let layout = file.cells.as_ref().map(|cells| cells.to_wire(Epoch(file.first_epoch), &relays)).transpose()?;
-        let encoded = wire::Directory { relays, handovers: Vec::new(), cell_layouts: Vec::from_iter(layout) }
+        let encoded = wire::Directory { relays, cell_layouts: Vec::from_iter(layout), ..Default::default() }
             .encode_to_vec()
             .into();
         let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, operator_key, replica_keys)?, encoded)?;

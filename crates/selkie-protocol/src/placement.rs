@@ -7,7 +7,7 @@ use selkie_rln::Nullifier;
 
 use crate::cells::COORDINATOR_SEATS;
 use crate::hash::take_prefix;
-use crate::{Epoch, Hash, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts, wire};
+use crate::{Epoch, FIRST_VERSION, Hash, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts, wire};
 
 /// The fewest relays that a roster has.
 pub const MIN_RELAY_COUNT: usize = 5;
@@ -62,6 +62,14 @@ impl Roster {
         let coordinator_ids = coordinators.map(|relay| relay.id).collect();
         let positions = ring.iter().enumerate().map(|(position, relay)| (relay.id, position)).collect();
         (ring.len() >= MIN_RELAY_COUNT).then_some(Self { ring, seats, coordinator_ids, positions, hash })
+    }
+
+    /// Makes the hash cover `version`, so that a vote or receipt of one version is invalid in any other.
+    pub(crate) fn bind_version(mut self, version: u32) -> Self {
+        if version > FIRST_VERSION {
+            self.hash = hash_parts("selkie roster version v1", &[&self.hash, &version.to_le_bytes()]);
+        }
+        self
     }
 
     /// Identifies the network, the ring and the cells. Votes and receipts sign it.

@@ -326,7 +326,7 @@ fn a_checkpoint_needs_a_majority_of_the_replica_set_that_the_handovers_install()
         let relays = network.genesis.relays().map(|relay| relay.to_wire()).collect();
         Directory::decode(
             network,
-            wire::Directory { relays, handovers: vec![handover], cell_layouts: Vec::new() }.encode_to_vec().into(),
+            wire::Directory { relays, handovers: vec![handover], ..Default::default() }.encode_to_vec().into(),
         )
     };
     assert!(make_directory(2).is_err());

@@ -157,7 +157,7 @@ impl Cluster {
         });
         let cell_layouts = wire::Directory::decode(network.network.genesis.encoded().clone()).unwrap().cell_layouts;
         let directory =
-            wire::Directory { relays: relays.collect(), handovers: Vec::new(), cell_layouts }.encode_to_vec();
+            wire::Directory { relays: relays.collect(), cell_layouts, ..Default::default() }.encode_to_vec();
         let start_time = EPOCH.start_time() - Duration::from_secs(20);
         let mut harness = Harness::new(network.list_relay_ids().chain([TESTER]), start_time);
         harness.paces_reads = false;

@@ -8,12 +8,12 @@ pub enum TransportError {
     /// The byte stream failed, or TLS did.
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("the remote offered no supported ALPN protocol; it runs an incompatible version")]
+    #[error("the remote supports no Selkie protocol version of this program")]
     UnsupportedProtocol,
-    #[error("the relay speaks wire version 1: its operator must upgrade it")]
+    #[error("the relay's protocol version is too old: its operator must upgrade it")]
     OutdatedRelay,
-    #[error("the relay has refused this wire version: upgrade the older of the two programs")]
-    VersionRefused,
+    #[error("upgrade this program: its protocol version is too old for the relay")]
+    OutdatedProgram,
     #[error("frame length {length} exceeds the maximum of {maximum} bytes")]
     FrameTooLarge { length: usize, maximum: usize },
     #[error("the stream ended inside a frame")]
@@ -28,8 +28,8 @@ pub enum TransportError {
 }
 
 impl TransportError {
-    /// Whether a dial has failed because the relay speaks another wire version.
+    /// Whether a dial has failed because the two programs share no protocol version.
     pub fn is_version_mismatch(&self) -> bool {
-        matches!(self, Self::OutdatedRelay | Self::VersionRefused)
+        matches!(self, Self::OutdatedRelay | Self::OutdatedProgram)
     }
 }

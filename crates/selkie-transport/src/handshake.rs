@@ -3,11 +3,12 @@
 use std::{
     io,
     net::Ipv4Addr,
+    ops::RangeInclusive,
     sync::{Arc, LazyLock},
 };
 
 use rustls::{
-    AlertDescription, ClientConfig, ServerConfig,
+    AlertDescription, ClientConfig, CommonState, ServerConfig,
     client::{AlwaysResolvesClientRawPublicKeys, Resumption},
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::ServerName,
@@ -17,23 +18,15 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use tokio::io::{AsyncRead, AsyncWrite};
+use selkie_protocol::get_supported_versions;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::{
     PublicKey, TransportError,
+    alpn::{Protocol, UPGRADE_ALPN},
     raw_key::{RawKeyVerifier, create_certified_key, parse_public_key},
 };
-
-/// Names the protocol between a phone and its proxy, and its version.
-pub const PHONE_ALPN: &[u8] = b"selkie-phone/2";
-/// Names the protocol between relays, and its version.
-pub const RELAY_ALPN: &[u8] = b"selkie-relay/3";
-/// A relay of wire version 1 closes a connection that does not offer this without an alert, as a flooded relay does. So a
-/// dialer offers it last, and refuses a relay that selects it.
-const OUTDATED_PHONE_ALPN: &[u8] = b"selkie-phone/1";
-const OUTDATED_RELAY_ALPN: &[u8] = b"selkie-relay/1";
-const ALPN_PREFIX: &[u8] = b"selkie-";
 
 /// The dialing end of a TLS connection.
 pub type ClientStream<S> = tokio_rustls::client::TlsStream<S>;
@@ -66,7 +59,7 @@ pub async fn connect_as_phone<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
     relay_key: &PublicKey,
 ) -> Result<ClientStream<S>, TransportError> {
-    let mut config = create_client_config(relay_key, &[PHONE_ALPN, OUTDATED_PHONE_ALPN]);
+    let mut config = create_client_config(relay_key, Protocol::Phone.list_offers(get_supported_versions()));
     config.max_fragment_size = Some(MAX_PHONE_RECORD_BYTES);
     run_client_handshake(stream, config).await
 }
@@ -76,15 +69,34 @@ pub struct Endpoint {
     key: Arc<CertifiedKey>,
     phone_config: Arc<ServerConfig>,
     relay_config: Arc<ServerConfig>,
+    /// For a dialer whose versions are all below `versions`.
+    upgrade_config: Arc<ServerConfig>,
+    versions: RangeInclusive<u32>,
 }
 
 impl Endpoint {
     /// Creates the identity whose Ed25519 private key is `signing_seed`.
     pub fn new(signing_seed: &[u8; 32]) -> Self {
+        Self::with_versions(signing_seed, get_supported_versions())
+    }
+
+    fn with_versions(signing_seed: &[u8; 32], versions: RangeInclusive<u32>) -> Self {
         let key = create_certified_key(signing_seed);
-        let phone_config = create_server_config(&key, Arc::new(NoClientAuth), PHONE_ALPN);
-        let relay_config = create_server_config(&key, create_verifier(None), RELAY_ALPN);
-        Self { key, phone_config, relay_config }
+        Self {
+            phone_config: create_server_config(
+                &key,
+                Arc::new(NoClientAuth),
+                Protocol::Phone.list_names(versions.clone()),
+            ),
+            relay_config: create_server_config(
+                &key,
+                create_verifier(None),
+                Protocol::Relay.list_names(versions.clone()),
+            ),
+            upgrade_config: create_server_config(&key, Arc::new(NoClientAuth), vec![UPGRADE_ALPN.to_vec()]),
+            key,
+            versions,
+        }
     }
 
     /// The key that remotes must expect.
@@ -98,7 +110,7 @@ impl Endpoint {
         stream: S,
         relay_key: &PublicKey,
     ) -> Result<ClientStream<S>, TransportError> {
-        let mut config = create_client_config(relay_key, &[RELAY_ALPN, OUTDATED_RELAY_ALPN]);
+        let mut config = create_client_config(relay_key, Protocol::Relay.list_offers(self.versions.clone()));
         config.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.key.clone()));
         run_client_handshake(stream, config).await
     }
@@ -110,13 +122,19 @@ impl Endpoint {
     ) -> Result<(ServerStream<S>, Remote), TransportError> {
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let hello = handshake.client_hello();
-        let config = match hello.alpn().into_iter().flatten().find(|protocol| protocol.starts_with(ALPN_PREFIX)) {
-            Some(RELAY_ALPN) => &self.relay_config,
-            // rustls answers any other version with the alert `no_application_protocol`.
-            Some(_) => &self.phone_config,
-            None => return Err(TransportError::UnsupportedProtocol),
-        };
-        let stream = handshake.into_stream(config.clone()).await.map_err(classify_error)?;
+        // rustls answers offers that the configuration lacks with the alert `no_application_protocol`.
+        let config =
+            match hello.alpn().into_iter().flatten().filter_map(Protocol::parse).max_by_key(|(_, version)| *version) {
+                Some((Protocol::Phone, version)) if version >= *self.versions.start() => &self.phone_config,
+                Some((Protocol::Relay, version)) if version >= *self.versions.start() => &self.relay_config,
+                Some(_) => &self.upgrade_config,
+                None => return Err(TransportError::UnsupportedProtocol),
+            };
+        let mut stream = handshake.into_stream(config.clone()).await.map_err(classify_error)?;
+        if get_negotiated_version(stream.get_ref().1).is_none() {
+            stream.shutdown().await?;
+            return Err(TransportError::UnsupportedProtocol);
+        }
         let remote = match stream.get_ref().1.peer_certificates() {
             Some([spki, ..]) => Remote::Relay(parse_public_key(spki).map_err(io::Error::other)?),
             _ => Remote::Phone,
@@ -132,16 +150,22 @@ async fn run_client_handshake<S: AsyncRead + AsyncWrite + Unpin>(
     // The key identifies the relay. rustls requires a name, and sends no SNI for an IP address.
     let server_name = ServerName::from(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED));
     let stream = TlsConnector::from(Arc::new(config)).connect(server_name, stream).await.map_err(classify_error)?;
-    if matches!(stream.get_ref().1.alpn_protocol(), Some(OUTDATED_PHONE_ALPN | OUTDATED_RELAY_ALPN)) {
-        return Err(TransportError::OutdatedRelay);
+    if stream.get_ref().1.alpn_protocol() == Some(UPGRADE_ALPN) {
+        return Err(TransportError::OutdatedProgram);
     }
+    get_negotiated_version(stream.get_ref().1).ok_or(TransportError::UnsupportedProtocol)?;
     Ok(stream)
+}
+
+/// Returns the protocol version of an established connection.
+pub fn get_negotiated_version(state: &CommonState) -> Option<u32> {
+    Some(Protocol::parse(state.alpn_protocol()?)?.1)
 }
 
 fn classify_error(error: io::Error) -> TransportError {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::NoApplicationProtocol) => TransportError::UnsupportedProtocol,
-        Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => TransportError::VersionRefused,
+        Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => TransportError::OutdatedRelay,
         _ => error.into(),
     }
 }
@@ -150,14 +174,14 @@ fn create_verifier(expected_key: Option<PublicKey>) -> Arc<RawKeyVerifier> {
     Arc::new(RawKeyVerifier { algorithms: PROVIDER.signature_verification_algorithms, expected_key })
 }
 
-fn create_client_config(relay_key: &PublicKey, protocols: &[&[u8]]) -> ClientConfig {
+fn create_client_config(relay_key: &PublicKey, protocols: Vec<Vec<u8>>) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
         .dangerous()
         .with_custom_certificate_verifier(create_verifier(Some(*relay_key)))
         .with_no_client_auth();
-    config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
+    config.alpn_protocols = protocols;
     config.resumption = Resumption::disabled();
     config
 }
@@ -165,14 +189,15 @@ fn create_client_config(relay_key: &PublicKey, protocols: &[&[u8]]) -> ClientCon
 fn create_server_config(
     key: &Arc<CertifiedKey>,
     verifier: Arc<dyn ClientCertVerifier>,
-    protocol: &[u8],
+    protocols: Vec<Vec<u8>>,
 ) -> Arc<ServerConfig> {
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key.clone())));
-    config.alpn_protocols = vec![protocol.to_vec()];
+    // rustls selects the first of these that the dialer offers.
+    config.alpn_protocols = protocols;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Arc::new(config)
@@ -187,32 +212,51 @@ mod tests {
 
     const PIPE_BYTES: usize = 4096;
 
-    #[tokio::test]
-    async fn phone_and_relay_name_a_relay_of_wire_version_1() {
-        let (relay, dialer) = (Endpoint::new(&[1; 32]), Endpoint::new(&[2; 32]));
-        let phone_config = create_server_config(&relay.key, Arc::new(NoClientAuth), b"selkie-phone/1");
-        let relay_config = create_server_config(&relay.key, create_verifier(None), b"selkie-relay/1");
-        let ([phone_pipe, relay_pipe], relay_key) = ([PIPE_BYTES; 2].map(duplex), relay.public_key());
-        let results = tokio::join!(
-            connect_as_phone(phone_pipe.0, &relay_key),
-            dialer.connect(relay_pipe.0, &relay_key),
-            TlsAcceptor::from(phone_config).accept(phone_pipe.1),
-            TlsAcceptor::from(relay_config).accept(relay_pipe.1)
-        );
-        assert!(matches!(results, (Err(TransportError::OutdatedRelay), Err(TransportError::OutdatedRelay), ..)));
+    /// Returns the version that both ends have negotiated, or the dialer's error.
+    async fn negotiate_version(offers: Vec<Vec<u8>>, relay: &Endpoint) -> Result<u32, TransportError> {
+        let mut config = create_client_config(&relay.public_key(), offers);
+        let key = create_certified_key(&[2; 32]);
+        config.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(key));
+        let (near, far) = duplex(PIPE_BYTES);
+        let (dialed, accepted) = tokio::join!(run_client_handshake(near, config), relay.accept(far));
+        assert_eq!(dialed.is_ok(), accepted.is_ok());
+        let version = get_negotiated_version(dialed?.get_ref().1);
+        assert_eq!(get_negotiated_version(accepted?.0.get_ref().1), version);
+        Ok(version.unwrap())
     }
 
     #[tokio::test]
-    async fn another_wire_version_gets_an_alert_and_another_protocol_gets_nothing() {
-        let relay = Endpoint::new(&[1; 32]);
-        for (protocol, expects_alert) in
-            [("selkie-phone/1", true), ("selkie-relay/1", true), ("selkie-relay/2", true), ("h2", false)]
-        {
-            let config = create_client_config(&relay.public_key(), &[protocol.as_bytes()]);
-            let (near, far) = duplex(PIPE_BYTES);
-            let (dialed, accepted) = tokio::join!(run_client_handshake(near, config), relay.accept(far));
-            assert_eq!(matches!(dialed.unwrap_err(), TransportError::VersionRefused), expects_alert, "{protocol}");
-            assert!(matches!(accepted, Err(TransportError::UnsupportedProtocol)), "{protocol}");
+    async fn both_ends_take_the_highest_shared_version_or_the_dialer_learns_who_must_upgrade() {
+        let relay = Endpoint::with_versions(&[1; 32], 9..=11);
+        for protocol in [Protocol::Phone, Protocol::Relay] {
+            for (versions, expected) in [(4..=9, 9), (10..=10, 10), (4..=14, 11), (11..=12, 11)] {
+                let mut offers = protocol.list_offers(versions);
+                assert_eq!(negotiate_version(offers.clone(), &relay).await.unwrap(), expected);
+                offers.reverse();
+                assert_eq!(negotiate_version(offers, &relay).await.unwrap(), expected);
+            }
+            let result = negotiate_version(protocol.list_offers(4..=8), &relay).await;
+            assert!(matches!(result, Err(TransportError::OutdatedProgram)));
+            let result = negotiate_version(protocol.list_offers(12..=13), &relay).await;
+            assert!(matches!(result, Err(TransportError::OutdatedRelay)));
         }
+    }
+
+    #[tokio::test]
+    async fn version_before_negotiation_gets_an_alert_and_another_protocol_gets_nothing() {
+        let relay = Endpoint::new(&[1; 32]);
+        for (offer, expects_alert) in [("selkie-phone/2", true), ("selkie-relay/3", true), ("h2", false)] {
+            let error = negotiate_version(vec![offer.into()], &relay).await.unwrap_err();
+            assert_eq!(matches!(error, TransportError::OutdatedRelay), expects_alert, "{offer}");
+        }
+    }
+
+    #[tokio::test]
+    async fn phone_refuses_a_relay_that_selects_no_version() {
+        let relay = Endpoint::new(&[1; 32]);
+        let acceptor = TlsAcceptor::from(create_server_config(&relay.key, Arc::new(NoClientAuth), Vec::new()));
+        let ((near, far), relay_key) = (duplex(PIPE_BYTES), relay.public_key());
+        let (dialed, _) = tokio::join!(connect_as_phone(near, &relay_key), acceptor.accept(far));
+        assert!(matches!(dialed, Err(TransportError::UnsupportedProtocol)));
     }
 }

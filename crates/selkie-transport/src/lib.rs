@@ -3,10 +3,11 @@
 //! A connection has two layers, and each is generic over the byte stream below it:
 //!
 //! - TLS 1.3 with Ed25519 raw public keys ([`connect_as_phone`], [`Endpoint`]). A relay serves phones and other relays
-//!   on one port and tells them apart by ALPN. Phones are anonymous and never resume a session.
+//!   on one port and tells them apart by ALPN, which also selects the highest shared version. Phones are anonymous and never resume a session.
 //! - Length-prefixed Protocol Buffers frames ([`Connection`]).
 
 mod address;
+mod alpn;
 mod connection;
 mod error;
 mod frame;
@@ -16,10 +17,11 @@ mod send_queue;
 mod socket;
 
 pub use address::{AddressError, PublicAddress, connect_tcp, connect_with_fallback};
+pub use alpn::Protocol;
 pub use connection::Connection;
 pub use error::TransportError;
 pub use frame::{FrameDecoder, FrameLimits, encode_frame};
-pub use handshake::{ClientStream, Endpoint, PHONE_ALPN, RELAY_ALPN, Remote, ServerStream, connect_as_phone};
+pub use handshake::{ClientStream, Endpoint, Remote, ServerStream, connect_as_phone, get_negotiated_version};
 pub use raw_key::PublicKey;
 pub use send_queue::{FrameClass, FrameSender, abort_slowest_connections};
 pub use socket::create_socket;

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use selkie_transport::{PHONE_ALPN, connect_as_phone};
+use selkie_protocol::get_supported_versions;
+use selkie_transport::{Protocol, connect_as_phone};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
@@ -33,7 +34,7 @@ pub(super) fn present_key(key_info: &[u8]) -> bool {
         .unwrap()
         .with_no_client_auth()
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-    config.alpn_protocols = vec![PHONE_ALPN.to_vec()];
+    config.alpn_protocols = Protocol::Phone.list_names(get_supported_versions());
     let ((client, server), expected_key) = (tokio::io::duplex(PIPE_BYTES), TEST.relay_keys[0].public_key());
     let (connected, _) = create_paused_runtime().block_on(async {
         tokio::join!(

@@ -108,7 +108,7 @@ impl StateMachine {
             }
         }
         let result = self.execute_entry(entry)?;
-        if let Some(rejection) = find_disk_failure(&result) {
+        if let Some(rejection) = find_local_failure(&result) {
             return Err(io::Error::other(rejection.to_string()));
         }
         if is_snapshot_due() {
@@ -210,7 +210,7 @@ impl StateMachine {
         }))
     }
 
-    /// Runs `modify`, and counts the entry `log_id` as applied unless it could not read the member tables.
+    /// Runs `modify`, and counts the entry `log_id` as applied unless the failure is this replica's own.
     fn modify_state(
         &self,
         log_id: LogId,
@@ -219,7 +219,7 @@ impl StateMachine {
         let mut result = Ok(Outcome::Done);
         self.applied.send_if_modified(|applied| {
             result = modify(applied);
-            let is_applied = find_disk_failure(&result).is_none();
+            let is_applied = find_local_failure(&result).is_none();
             if is_applied {
                 applied.meta.last_log_id = Some(log_id);
             }
@@ -233,8 +233,10 @@ impl StateMachine {
     }
 }
 
-fn find_disk_failure(result: &Result<Outcome, Rejection>) -> Option<&Rejection> {
-    result.as_ref().err().filter(|rejection| rejection.code == RejectionCode::DiskFailure)
+/// Returns a rejection that other replicas may not have, so that the entry must not count as applied.
+fn find_local_failure(result: &Result<Outcome, Rejection>) -> Option<&Rejection> {
+    let is_local = |code| matches!(code, RejectionCode::DiskFailure | RejectionCode::UpgradeRequired);
+    result.as_ref().err().filter(|rejection| is_local(rejection.code))
 }
 
 impl RaftStateMachine<Types> for StateMachine {

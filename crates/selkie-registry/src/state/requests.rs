@@ -108,7 +108,8 @@ impl Registry {
 
     /// Applies a committed request. Applying it again changes nothing.
     ///
-    /// [`RejectionCode::DiskFailure`] is this replica's alone: the request is then still to be applied.
+    /// [`RejectionCode::DiskFailure`] and [`RejectionCode::UpgradeRequired`] are this replica's alone: the request is
+    /// then still to be applied.
     pub fn apply_request(&mut self, request: &Request) -> Result<Outcome, Rejection> {
         match self.plan_request(request)? {
             Plan::Settled(result) => result,
@@ -270,6 +271,7 @@ impl Registry {
             Action::SetCompactCellLayout(layout) => {
                 (editor.set_cell_layout(layout.expand_regions(&self.directory)?)?, None)
             }
+            Action::ActivateVersion(version) => (editor.activate_version(*version)?, None),
             Action::ReplaceReplica(replacement) => {
                 (self.directory.clone(), Some(editor.list_next_replicas(replacement)?))
             }

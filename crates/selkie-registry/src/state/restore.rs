@@ -103,6 +103,7 @@ impl Registry {
         restore_time: Timestamp,
         restore_kind: wire::RestoreKind,
     ) -> io::Result<Arc<Cut>> {
+        chain.directory.versions().check_supported(Epoch(u64::MAX)).map_err(to_invalid_data)?;
         self.directory = chain.directory.clone();
         // `restore_kind` leaves the admissions unscheduled, and the successor inherits it.
         let (checkpoint, directory, [encoded, delta]) =

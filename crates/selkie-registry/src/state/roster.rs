@@ -65,6 +65,18 @@ impl DirectoryEditor<'_> {
         }))
     }
 
+    /// Starts `version` when the lease ends. Only [`RejectionCode::UpgradeRequired`] depends on this program.
+    pub fn activate_version(&self, version: u32) -> Result<Arc<Directory>, Rejection> {
+        let (newest_version, _) = self.directory.versions().get_newest();
+        if version <= newest_version {
+            return Err(to_conflict(format!("version {version} is not above the activated version {newest_version}")));
+        }
+        let activation = wire::VersionActivation { first_epoch: self.lease_end_epoch.0, version };
+        let directory = self.edit_directory(|directory| directory.version_activations.push(activation));
+        directory.versions().check_supported(self.lease_end_epoch)?;
+        Ok(directory)
+    }
+
     /// Ends a relay's service with the lease.
     pub fn remove_relay(&self, relay_id: RelayId) -> Result<Arc<Directory>, Rejection> {
         let relay = self.get_staying_relay(relay_id)?;
@@ -120,6 +132,7 @@ impl DirectoryEditor<'_> {
                 relay.coordination_toggle_epochs.iter_mut().chain([&mut relay.first_epoch]).chain(&mut relay.end_epoch)
             });
             let epochs = relay_epochs.chain(directory.cell_layouts.iter_mut().map(|layout| &mut layout.first_epoch));
+            let epochs = epochs.chain(directory.version_activations.iter_mut().map(|entry| &mut entry.first_epoch));
             epochs.filter(|number| **number == UNSCHEDULED_EPOCH.0).for_each(|number| *number = epoch.0);
         })
     }

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selkie_protocol::{Checkpoint, Directory, Network};
+use selkie_protocol::{Checkpoint, Directory, Epoch, Network};
 use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerkleTree};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,7 @@ impl Registry {
             return Err(to_invalid_data("the registry snapshot's tree does not have the root of its last checkpoint"));
         }
         let directory = decode_directory(directory)?;
+        directory.versions().check_supported(Epoch(u64::MAX)).map_err(to_invalid_data)?;
         let mut registry = Self { network, members, tree, directory, cuts, ledger };
         if registry.publishes_registrations() {
             (registry.ledger.pending.registrations, registry.ledger.leaves.min_relocation_index) = read_item(input)?;

@@ -3,6 +3,7 @@ mod members;
 mod relocation;
 mod restore;
 mod roster;
+mod versions;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,41 @@
+//! The ALPN names, such as `selkie-phone/4`, by which a handshake selects the protocol and its version.
+
+use std::ops::RangeInclusive;
+
+/// Every dialer offers this too. A relay selects it to tell the dialer that all its versions are too old.
+pub(crate) const UPGRADE_ALPN: &[u8] = b"selkie-upgrade";
+
+/// What a connection to a relay is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// Between a phone and its proxy.
+    Phone,
+    /// Between two relays.
+    Relay,
+}
+
+impl Protocol {
+    fn get_prefix(self) -> &'static str {
+        match self {
+            Self::Phone => "selkie-phone/",
+            Self::Relay => "selkie-relay/",
+        }
+    }
+
+    /// Returns the names of `versions`, highest first.
+    pub fn list_names(self, versions: RangeInclusive<u32>) -> Vec<Vec<u8>> {
+        versions.rev().map(|version| format!("{}{version}", self.get_prefix()).into_bytes()).collect()
+    }
+
+    /// Returns what a dialer with `versions` offers.
+    pub(crate) fn list_offers(self, versions: RangeInclusive<u32>) -> Vec<Vec<u8>> {
+        [self.list_names(versions), vec![UPGRADE_ALPN.to_vec()]].concat()
+    }
+
+    /// Returns the protocol and version that `name` stands for.
+    pub(crate) fn parse(name: &[u8]) -> Option<(Self, u32)> {
+        let name = str::from_utf8(name).ok()?;
+        let parse_version = |protocol: Self| Some((protocol, name.strip_prefix(protocol.get_prefix())?.parse().ok()?));
+        [Self::Phone, Self::Relay].into_iter().find_map(parse_version)
+    }
+}
