@@ -74,8 +74,6 @@ pub struct Relays {
     pub full: BTreeSet<RelayId>,
     /// Pauses the proxy that gets the next publish, before it forwards that.
     pub pauses_next_carrier: bool,
-    /// Relays of 0.2.0 do not.
-    pub reports_uploads: bool,
     /// What each of these proxies reports as rolled back.
     pub rollback_ranges: BTreeMap<RelayId, wire::RollbackRange>,
     /// Replaces the views of one proxy.
@@ -142,7 +140,6 @@ impl Relays {
             hiding,
             full: BTreeSet::new(),
             pauses_next_carrier: false,
-            reports_uploads: true,
             rollback_ranges: BTreeMap::new(),
             false_view: None,
             withholding_proxy: None,
@@ -250,7 +247,6 @@ impl Relays {
             checkpoint: Some(self.chain.sign_head(&self.test)),
             unreachable_relays: self.dead.iter().map(|relay_id| relay_id.0).collect(),
             round_trips: (0..3).map(measure).collect(),
-            reports_uploads: self.reports_uploads,
             rollback_ranges: self.rollback_ranges.get(&proxy).into_iter().copied().collect(),
             directory: self
                 .chain

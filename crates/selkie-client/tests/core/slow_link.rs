@@ -112,17 +112,6 @@ fn text_is_accepted_beside_a_catch_up_that_needs_minutes_of_the_uplink() {
 }
 
 #[test]
-fn slow_upload_passes_a_proxy_that_does_not_report_its_progress() {
-    let mut world = World::new(9, 1, 0);
-    world.relays.reports_uploads = false;
-    world.run_for(Duration::from_secs(10));
-    world.link = Link { bytes_per_ms: 4, ..Link::default() };
-    let id = world.send(&"a".repeat(LARGE_TEXT_BYTES));
-    world.run_for(Duration::from_secs(40));
-    assert_eq!(world.list_accepted(&[id]).len(), 1);
-}
-
-#[test]
 fn large_message_leaves_a_paused_proxy_within_two_seconds() {
     let mut world = World::connect(9, 1);
     world.send("first");

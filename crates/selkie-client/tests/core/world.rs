@@ -316,7 +316,7 @@ impl World {
                 self.core.handle_event(self.get_phone_time(), event);
             }
             Task::Relay(connection_id, frame) => self.relays.handle_frame(self.time, connection_id, frame),
-            Task::UploadReport(_) if !self.relays.reports_uploads || self.drops_upload_reports => {}
+            Task::UploadReport(_) if self.drops_upload_reports => {}
             Task::UploadReport(id) => {
                 if self.relays.proxies.get(&id).is_some_and(|proxy| !self.relays.paused.contains(proxy)) {
                     let body = Some(wire::proxy_frame::Body::Keepalive(wire::Keepalive {}));

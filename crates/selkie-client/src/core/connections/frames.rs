@@ -103,7 +103,6 @@ impl Connections {
         };
         let offset = proxy.measure_offset(&answer, probe.sent_time, context.now);
         proxy.view_time = context.now;
-        proxy.transfers.has_reports = answer.reports_uploads;
         if proxy.view.as_ref().is_some_and(|last| 2 * last.unreachable_member_count < view.unreachable_member_count) {
             proxy.peer_loss_time = context.now;
         }

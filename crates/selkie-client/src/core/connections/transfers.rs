@@ -37,8 +37,6 @@ const PACKET_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Transfers {
-    /// Whether the proxy reports the progress of uploads.
-    pub(super) has_reports: bool,
     /// Oldest first.
     uploads: VecDeque<Upload>,
     /// The probe that precedes them.
@@ -202,13 +200,12 @@ impl Connections {
         let upload_bytes: usize = uploading.clone().map(Proxy::count_upload_bytes).sum();
         let upload_time = Duration::from_millis((upload_bytes / MIN_UPLINK_BYTES_PER_MS) as u64);
         let progress_time = self.proxies.iter().map(|proxy| proxy.transfers.progress_time).max().unwrap_or_default();
-        let has_reports = uploading.clone().all(|proxy| proxy.transfers.has_reports);
         let longest_duration = uploading.clone().map(|proxy| proxy.transfers.longest_upload_duration).max();
         let report_time = progress_time
             + REPORT_TIMEOUT * uploading.count() as u32
             + REPORT_TIMEOUT_FACTOR * longest_duration.unwrap_or_default();
         let has_report_timeout =
-            has_reports && upload_bytes > 0 && self.confirm_empty_queue(context, report_time - QUEUE_PROBE_LEAD_TIME);
+            upload_bytes > 0 && self.confirm_empty_queue(context, report_time - QUEUE_PROBE_LEAD_TIME);
         let end_times = self.proxies.iter_mut().map(|proxy| {
             // Progress renews the time only up to twice its length, because a proxy can report falsely.
             let Transfers { upload_start_time, progress_time, .. } = proxy.transfers;

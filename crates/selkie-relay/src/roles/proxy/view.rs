@@ -103,7 +103,7 @@ fn is_shown_reachable(context: &Context, relay_id: RelayId) -> bool {
 }
 
 fn describe_peers(context: &Context, chain: &Chain) -> wire::View {
-    let mut view = wire::View { reports_uploads: true, ..Default::default() };
+    let mut view = wire::View::default();
     let mut region_round_trips = BTreeMap::new();
     for relay in chain.get_directory().relays() {
         if is_shown_reachable(context, relay.id) {
