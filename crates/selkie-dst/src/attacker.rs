@@ -34,7 +34,9 @@ impl World<'_> {
                 self.forge_attestations(&envelope, &proof_of_another_message);
             }
             Attack::Replay => {
-                if let Some((envelope, proof)) = self.oracle.list_published().choose(&mut self.rng).cloned() {
+                if let Some((envelope, proof)) =
+                    self.oracle.list_published().choose(self.streams.get_rng("replay", 0)).cloned()
+                {
                     self.publish(&envelope, proof);
                 }
             }
@@ -61,17 +63,18 @@ impl World<'_> {
     fn publish(&mut self, envelope: &Envelope, proof: wire::MembershipProof) {
         let Some(roster) = self.registry.get_roster(envelope.epoch()) else { return };
         let validators: Vec<_> = roster.get_validators(&envelope.ballot().nullifier).members().collect();
-        let Some(coordinator) = validators.choose(&mut self.rng) else { return };
+        let rng = self.streams.get_rng("attacker", 0);
+        let Some(coordinator) = validators.choose(rng) else { return };
         let publish = wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof), reservation: None };
-        let (sealed, _) = seal_request(&coordinator.sealing_key, RequestKind::Publish, &publish, &mut self.rng)
-            .expect("the key is valid");
+        let (sealed, _) =
+            seal_request(&coordinator.sealing_key, RequestKind::Publish, &publish, rng).expect("the key is valid");
         let open = wire::StreamOpen {
-            stream_id: self.rng.random(),
+            stream_id: rng.random(),
             kind: RequestKind::Publish.into(),
             sealed,
             ..Default::default()
         };
-        let proxy = self.rng.random_range(0..self.scenario.initial_relay_count);
+        let proxy = rng.random_range(0..self.scenario.initial_relay_count);
         if let Some(coordinator) = self.harness.find_relay(coordinator.id) {
             self.send_frame(proxy, coordinator, Body::StreamOpen(open));
         }

@@ -18,12 +18,16 @@ mod relay_host;
 mod replicas;
 mod resources;
 mod scenario;
+mod streams;
+mod trace;
 mod world;
 mod zone_cut;
 
 pub use oracle::{Outcome, Totals};
 pub use replicas::run_replicas;
 pub use scenario::Scenario;
+pub use streams::RandomStreams;
+pub use trace::describe_packet;
 
 /// Runs `scenario` to its end. With `is_traced`, each fault, send and frame is printed to standard error.
 pub fn run_scenario(scenario: &Scenario, is_traced: bool) -> Outcome {

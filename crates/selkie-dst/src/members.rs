@@ -18,18 +18,16 @@ impl World<'_> {
         let environment = Environment {
             proofs: Arc::new(HashProver),
             region: Some(get_regions()[self.scenario.phone_regions[index]].name.into()),
+            cache: self.phone_cache.clone(),
             ..Environment::new(self.test.network.clone())
         };
-        let skew_ms = if index == 0 { 0 } else { self.rng.random_range(-MAX_SKEW_MS..MAX_SKEW_MS) };
-        let now = Timestamp(self.get_time().0.saturating_add_signed(skew_ms));
-        let identity = Identity { secret: self.members[index].clone(), ..Identity::generate(&mut self.rng) };
+        let rng = self.streams.get_rng("phone", index);
+        let skew_ms = if index == 0 { 0 } else { rng.random_range(-MAX_SKEW_MS..MAX_SKEW_MS) };
+        let now = Timestamp(self.harness.get_time().0.saturating_add_signed(skew_ms));
+        let identity = Identity { secret: self.members[index].clone(), ..Identity::generate(rng) };
         let mut create_core = || {
-            let mut core = ClientCore::new(
-                Store::open_in_memory(&self.test.network.id)?,
-                environment.clone(),
-                self.rng.random(),
-                now,
-            )?;
+            let mut core =
+                ClientCore::new(Store::open_in_memory(&self.test.network.id)?, environment.clone(), rng.random(), now)?;
             core.adopt_identity(now, identity.clone(), index as u32)?;
             self.invites
                 .iter()
@@ -38,13 +36,13 @@ impl World<'_> {
             Ok::<_, selkie_client::Error>(core)
         };
         let core = create_core().expect("a phone starts on an empty store");
-        self.phones.push(Phone::new(index, core, skew_ms, self.rng.random()));
+        self.phones.push(Phone::new(index, core, skew_ms, rng.random()));
         self.phones[index].perform_actions(&mut self.harness);
     }
 
     pub fn send_message(&mut self, phone: usize, channel: usize) -> Option<MessageUid> {
-        let (now, payload) =
-            (self.phones[phone].read_clock(&self.harness), vec![0; if self.rng.random_bool(0.05) { 5000 } else { 50 }]);
+        let is_long = self.streams.get_rng("payload length", phone).random_bool(0.05);
+        let (now, payload) = (self.phones[phone].read_clock(&self.harness), vec![0; if is_long { 5000 } else { 50 }]);
         let result = self.phones[phone].core.send(now, &channel.to_string(), &payload);
         match &result {
             Ok(uid) => _ = self.oracle.sent.insert(*uid, phone),

@@ -18,8 +18,12 @@ impl World<'_> {
             Node::Relay(relay) => self.scenario.relay_regions[relay],
             Node::Phone(phone) => self.scenario.phone_regions[phone],
         });
-        let retransmission_ms = if self.rng.random_bool(0.002) { self.rng.random_range(200..600) } else { 0 };
-        let jitter = Duration::from_micros(self.rng.random_range(0..2000) + retransmission_ms * 1000);
+        let rng = match route.sender {
+            Node::Relay(relay) => self.streams.get_rng("relay's packet delay", relay),
+            Node::Phone(phone) => self.streams.get_rng("phone's packet delay", phone),
+        };
+        let retransmission_ms = if rng.random_bool(0.002) { rng.random_range(200..600) } else { 0 };
+        let jitter = Duration::from_micros(rng.random_range(0..2000) + retransmission_ms * 1000);
         get_regions()[first].round_trips[second] / 2 + jitter
     }
 

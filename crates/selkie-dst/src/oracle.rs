@@ -199,11 +199,10 @@ impl Oracle {
 }
 
 impl World<'_> {
-    pub fn observe_frame(&mut self, sender: usize, receiver: usize, body: &Body) {
+    pub fn observe_frame(&mut self, sender: usize, body: &Body) {
         let mut encoded = self.harness.now().as_nanos().to_le_bytes().to_vec();
         body.encode(&mut encoded);
         self.oracle.hasher.update(&encoded);
-        self.trace_frame(sender, receiver, body);
         let is_intact = self.scenario.lie_mode == LieMode::Scripted && matches!(body, Body::Write(_));
         if self.scenario.liar == Some(sender) && !is_intact {
             return;

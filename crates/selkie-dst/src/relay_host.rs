@@ -83,7 +83,8 @@ impl World<'_> {
     }
 
     fn start_relay(&mut self, index: usize) {
-        let (setup, host) = (create_setup(&self.test, index, self.rng.random()), &mut self.relays[index]);
+        let seed = self.streams.get_rng("relay", index).random();
+        let (setup, host) = (create_setup(&self.test, index, seed), &mut self.relays[index]);
         let setup = RelaySetup { verifier_threads: 2, max_member_connections: 64, ..setup };
         let verifier = Box::new(host.verifier.clone());
         let start = |storage| self.harness.start_relay(setup, Services { storage, verifier });
@@ -116,7 +117,7 @@ impl World<'_> {
         let host = &mut self.relays[relay];
         match crash {
             Crash::Kill => {}
-            Crash::PowerLoss => host.disk.lose_power(self.rng.random_range(0..200)),
+            Crash::PowerLoss => host.disk.lose_power(self.streams.get_rng("power loss", relay).random_range(0..200)),
             Crash::Wipe => host.disk = Arc::default(),
             Crash::Rollback => host.disk = Arc::new(host.backup.clone()),
         }

@@ -26,7 +26,8 @@ use tokio::time::Instant;
 use crate::Outcome;
 use crate::resources::{MAX_DISK_BYTES, MAX_FRAME_BYTES};
 use crate::scenario::REPLICA_COUNT;
-use crate::world::{FIRST_EPOCH, describe_frame};
+use crate::trace::describe_frame;
+use crate::world::FIRST_EPOCH;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// One member registers in each second, from the end of the first election.

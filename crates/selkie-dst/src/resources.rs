@@ -4,7 +4,8 @@
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_storage::Disk;
 
-use crate::world::{World, describe_frame, get_body_kind};
+use crate::trace::{describe_frame, get_body_kind};
+use crate::world::World;
 
 const MAX_MEMORY_BYTES: u64 = 2 << 20;
 pub const MAX_DISK_BYTES: u64 = 512 << 10;

@@ -1,17 +1,16 @@
 //! One run: the machines, their model for the harness and the steps of the scenario.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use rand::rngs::ChaCha8Rng;
-use rand::{RngExt, SeedableRng};
-use selkie_client::Invite;
+use rand::RngExt;
+use selkie_client::{Invite, SharedCache};
 use selkie_harness::{Harness, Model, Node, Packet, Phone, PhoneEvent, Registry, Route};
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::wire::{chain_message, client_frame, peer_frame::Body, proxy_frame};
-use selkie_protocol::{Epoch, RelayId, Timestamp, wire};
+use selkie_protocol::wire::{chain_message, peer_frame::Body};
+use selkie_protocol::{Epoch, Timestamp, wire};
 use selkie_relay::{Action, Event, Lane};
 use selkie_rln::IdentitySecret;
-use selkie_sim::mutator::{get_frame_kind, reflect_message};
 use selkie_sim::relay::LieMode;
 use selkie_sim::world::{get_regions, plan_cells};
 
@@ -20,7 +19,7 @@ use crate::oracle::Oracle;
 use crate::progress::{PROGRESS_TIMEOUT, Probe};
 use crate::relay_host::RelayHost;
 use crate::scenario::{CHANNEL_COUNT, Crash, PHONE_COUNT, REPLICA_COUNT, Step};
-use crate::{Outcome, Scenario};
+use crate::{Outcome, RandomStreams, Scenario, describe_packet};
 
 pub const FIRST_EPOCH: Epoch = Epoch(30_000_000);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
@@ -52,12 +51,13 @@ impl From<PhoneEvent> for Wakeup {
 
 pub struct World<'a> {
     pub scenario: &'a Scenario,
-    pub rng: ChaCha8Rng,
+    pub streams: RandomStreams,
     pub harness: Harness<Wakeup>,
     pub test: TestNetwork,
     pub registry: Registry,
     pub relays: Vec<RelayHost>,
     pub phones: Vec<Phone>,
+    pub phone_cache: Arc<SharedCache>,
     /// The phones' secrets, then the offenders'.
     pub members: Vec<IdentitySecret>,
     pub invites: Vec<Invite>,
@@ -104,10 +104,10 @@ impl Model for World<'_> {
     }
 
     fn route_packet(&mut self, route: Route, packet: &mut Packet) -> Option<Duration> {
-        self.trace_phone_packet(route, packet);
+        self.trace_packet(route, packet);
         match (route.sender, route.receiver, packet) {
             (Node::Relay(sender), Node::Relay(receiver), Packet::Peer(frame)) => {
-                self.observe_frame(sender, receiver, frame.body.as_ref()?);
+                self.observe_frame(sender, frame.body.as_ref()?);
                 self.check_frame_size(sender, receiver, frame.body.as_ref()?);
             }
             (Node::Relay(relay), _, packet @ Packet::Open) if self.get_height(relay).is_none() => {
@@ -145,15 +145,16 @@ impl Model for World<'_> {
         self.relays[relay].falsify_action(action)
     }
 
-    fn get_task_duration(&mut self, _: Lane) -> Duration {
-        let max_duration_us = if self.rng.random_bool(0.01) { 300_000 } else { 5000 };
-        Duration::from_micros(self.rng.random_range(100..max_duration_us))
+    fn get_task_duration(&mut self, lane: Lane) -> Duration {
+        let rng = self.streams.get_rng("task duration", lane as usize);
+        let max_duration_us = if rng.random_bool(0.01) { 300_000 } else { 5000 };
+        Duration::from_micros(rng.random_range(100..max_duration_us))
     }
 }
 
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, is_traced: bool) -> Self {
-        let (mut rng, mut new_relay) = (ChaCha8Rng::seed_from_u64(!scenario.seed), None);
+        let (mut streams, mut new_relay) = (RandomStreams::new(scenario.seed), None);
         let test = TestNetwork::with_edit(scenario.relay_regions.len(), |file| {
             file.first_epoch = FIRST_EPOCH.0;
             for (relay, &region) in file.relays.iter_mut().zip(&scenario.relay_regions) {
@@ -164,8 +165,9 @@ impl<'a> World<'a> {
             }
             new_relay = file.relays.drain(scenario.initial_relay_count..).find_map(|relay| relay.to_wire().ok());
         });
-        let members: Vec<_> =
-            (0..PHONE_COUNT + scenario.offender_count).map(|_| IdentitySecret::generate(&mut rng)).collect();
+        let members: Vec<_> = (0..PHONE_COUNT + scenario.offender_count)
+            .map(|member| IdentitySecret::generate(streams.get_rng("secret", member)))
+            .collect();
         let mut registry = Registry::new(&test, &members);
         registry.lease_epochs = scenario.lease_epochs;
         Self {
@@ -174,11 +176,12 @@ impl<'a> World<'a> {
             registry,
             relays: test.relay_keys.iter().cloned().map(RelayHost::new).collect(),
             phones: Vec::new(),
-            invites: (0..CHANNEL_COUNT).map(|_| Invite::from_bytes(rng.random())).collect(),
+            phone_cache: Arc::default(),
+            invites: (0..CHANNEL_COUNT).map(|channel| Invite::generate(streams.get_rng("invite", channel))).collect(),
             conditions: Conditions::default(),
             oracle: Oracle::default(),
             needed_id_counts: [0; PHONE_COUNT],
-            rng,
+            streams,
             test,
             members,
             new_relay,
@@ -295,45 +298,9 @@ impl<'a> World<'a> {
         }
     }
 
-    fn trace_phone_packet(&self, route: Route, packet: &Packet) {
-        if !self.is_traced || matches!((route.sender, route.receiver), (Node::Relay(_), Node::Relay(_))) {
-            return;
-        }
-        let find_relay = |id: u32| self.harness.find_relay(RelayId(id));
-        let description = match packet {
-            Packet::Client(wire::ClientFrame { request_id, body: Some(client_frame::Body::Forward(forward)) }) => {
-                let (target, second_hop) = (find_relay(forward.relay_id), forward.second_hop_id.and_then(find_relay));
-                format!("request {request_id}, {:?} to {target:?} via {second_hop:?}", forward.kind())
-            }
-            Packet::Client(frame) => {
-                format!("request {}, {}", frame.request_id, get_frame_kind(&reflect_message(frame)))
-            }
-            Packet::Proxy(wire::ProxyFrame { body: Some(proxy_frame::Body::View(view)), .. }) => {
-                format!(
-                    "view without {:?}",
-                    Vec::from_iter(view.unreachable_relays.iter().filter_map(|&id| find_relay(id)))
-                )
-            }
-            Packet::Proxy(frame) => {
-                format!("request {}, {}", frame.request_id, get_frame_kind(&reflect_message(frame)))
-            }
-            Packet::Open => "open".into(),
-            _ => "close".into(),
-        };
-        self.trace(format_args!("{:?} to {:?}: {description}", route.sender, route.receiver));
-    }
-
-    pub fn trace_frame(&self, sender: usize, receiver: usize, body: &Body) {
-        if self.is_traced && !matches!(body, Body::Ping(_) | Body::Pong(_)) {
-            self.trace(format_args!("relay {sender} to {receiver}: {}", describe_frame(body)));
+    fn trace_packet(&self, route: Route, packet: &Packet) {
+        if let Some(description) = self.is_traced.then(|| describe_packet(&self.harness, packet)).flatten() {
+            self.trace(format_args!("{:?} to {:?}: {description}", route.sender, route.receiver));
         }
     }
-}
-
-pub fn get_body_kind(body: &Body) -> String {
-    get_frame_kind(&reflect_message(&wire::PeerFrame { body: Some(body.clone()) }))
-}
-
-pub fn describe_frame(body: &Body) -> String {
-    format!("{} of {} bytes", get_body_kind(body), body.encoded_len())
 }

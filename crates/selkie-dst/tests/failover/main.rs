@@ -1,9 +1,11 @@
-//! How long messages take while relays fail. `--nocapture` prints each second's p99, and `FAILOVER_SEED` draws other faults.
+//! How long messages take while relays fail. `--nocapture` prints the result of each seed.
 
 mod bottlenecks;
 mod network;
 mod reservations;
+mod seeds;
 mod slow_links;
+mod trace;
 
 use rand::seq::index::sample;
 use selkie_client::ClientCore;
@@ -16,19 +18,17 @@ use selkie_sim::world::find_region;
 
 use crate::bottlenecks::Bottlenecks;
 use crate::network::{Misbehavior, Network, SECOND};
+use crate::seeds::{check_seeds, run_seeds};
 
 const RELAY_COUNT: usize = 80;
 const PHONE_COUNT: usize = 400;
 /// Messages per second.
 const RATE: u32 = 100;
 const MAX_P99_MS: u128 = 1500;
+const MAX_CRASH_P99_MS: u128 = 600;
 
-fn get_seed() -> u64 {
-    std::env::var("FAILOVER_SEED").map_or(1, |seed| seed.parse().unwrap())
-}
-
-fn start_network() -> Network {
-    Network::start(RELAY_COUNT, PHONE_COUNT, get_seed())
+fn start_network(seed: u64) -> Network {
+    Network::start(RELAY_COUNT, PHONE_COUNT, seed)
 }
 
 fn compute_p99(latencies: &[u128]) -> u128 {
@@ -36,12 +36,12 @@ fn compute_p99(latencies: &[u128]) -> u128 {
 }
 
 fn find_slowest(seconds: &[Vec<u128>]) -> u128 {
-    seconds.concat().into_iter().max().inspect(|latency| println!("slowest: {latency} ms")).unwrap()
+    seconds.concat().into_iter().max().unwrap()
 }
 
 fn draw_tenth(network: &mut Network) -> Vec<usize> {
     let relay_count = network.test.relay_keys.len();
-    sample(&mut network.rng, relay_count, relay_count / 10).into_vec()
+    sample(network.streams.get_rng("failed relays", 0), relay_count, relay_count / 10).into_vec()
 }
 
 /// Calls `inject_fault` after the first of `duration_s` seconds of traffic, and returns each second's latencies.
@@ -50,14 +50,13 @@ fn run_fault(network: &mut Network, duration_s: u32, inject_fault: impl FnOnce(&
     network.advance_time(SECOND);
     inject_fault(network);
     network.advance_time(SECOND * (duration_s + 8));
-    let seconds = network.take_latencies();
-    let p99s = Vec::from_iter(seconds.iter().map(|latencies| compute_p99(latencies)));
-    println!("{}: {p99s:?}, {} overall", std::thread::current().name().unwrap(), compute_p99(&seconds.concat()));
-    seconds
+    network.take_latencies()
 }
 
-fn check_worst_second(network: &mut Network, inject_fault: impl FnOnce(&mut Network)) {
-    assert!(run_fault(network, 5, inject_fault).iter().all(|latencies| compute_p99(latencies) <= MAX_P99_MS));
+/// Returns the p99 of the worst of five seconds, after the first of which it calls `inject_fault`.
+fn measure_worst_second(seed: u64, inject_fault: impl FnOnce(&mut Network)) -> u128 {
+    let seconds = run_fault(&mut start_network(seed), 5, inject_fault);
+    seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap()
 }
 
 /// Isolates a tenth of the relays, and lets a quarter of the phones reconnect 2 s later.
@@ -77,68 +76,73 @@ fn pause_tenth(network: &mut Network) {
     draw_tenth(network).into_iter().for_each(|relay| network.harness.set_paused(relay, true));
 }
 
-#[test]
-fn tenth_of_the_relays_pause() {
-    check_worst_second(&mut start_network(), pause_tenth);
+fn crash_tenth(network: &mut Network) {
+    draw_tenth(network).into_iter().for_each(|relay| drop(network.harness.stop_relay(relay)));
+}
+
+fn list_region_relays(network: &Network, region_name: &str) -> Vec<usize> {
+    let region = find_region(region_name).unwrap();
+    (0..RELAY_COUNT).filter(|&relay| network.regions[relay] == region).collect()
 }
 
 #[test]
-fn message_just_after_a_pause_meets_the_latency_goal() {
-    check_worst_second(&mut Network::start(RELAY_COUNT, PHONE_COUNT, 27), pause_tenth);
+fn healthy_network_meets_the_latency_goal() {
+    let measure = |seed| compute_p99(&run_fault(&mut start_network(seed), 5, |_| {}).concat());
+    check_seeds(&[], measure, |&p99| p99 <= MAX_CRASH_P99_MS);
+}
+
+#[test]
+fn small_network_meets_the_latency_goal() {
+    let measure = |seed| {
+        let mut latencies = run_fault(&mut Network::start(20, PHONE_COUNT, seed), 5, |_| {}).concat();
+        latencies.sort_unstable();
+        (latencies[latencies.len() / 2], compute_p99(&latencies))
+    };
+    check_seeds(&[], measure, |&(_, p99)| p99 <= 700);
+}
+
+#[test]
+fn tenth_of_the_relays_pause() {
+    check_seeds(&[27], |seed| measure_worst_second(seed, pause_tenth), |&p99| p99 <= MAX_P99_MS);
 }
 
 /// These are all the proxies of some phones, so nobody alerts those.
 #[test]
 #[should_panic(expected = "known issue: a message")]
 fn known_issue_pause_of_all_proxies_of_a_phone_exceeds_the_latency_goal() {
-    let seconds = run_fault(&mut start_network(), 5, |network| {
-        let region = find_region("oceania").unwrap();
-        for relay in (0..RELAY_COUNT).filter(|&relay| network.regions[relay] == region) {
-            network.harness.set_paused(relay, true);
-        }
-    });
-    let p99 = seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap();
+    let pause_region = |network: &mut Network| {
+        list_region_relays(network, "oceania").into_iter().for_each(|relay| network.harness.set_paused(relay, true));
+    };
+    let p99 =
+        run_seeds(&[], |seed| measure_worst_second(seed, pause_region)).iter().map(|&(_, p99)| p99).max().unwrap();
     assert!(p99 <= 5000, "p99 = {p99} exceeds the probe interval and one failover");
     assert!(p99 <= MAX_P99_MS, "known issue: a message takes {p99} ms");
 }
 
 #[test]
 fn tenth_of_the_relays_are_isolated_while_phones_arrive() {
-    let mut network = start_network();
-    check_worst_second(&mut network, isolate_tenth);
-    let is_unready = |&relay: &usize| !network.harness.get_relay(relay).unwrap().is_ready();
-    assert!((0..RELAY_COUNT).filter(is_unready).eq(network.isolated_relays.iter().copied()));
+    let measure = |seed| {
+        let mut network = start_network(seed);
+        let seconds = run_fault(&mut network, 5, isolate_tenth);
+        let is_unready = |&relay: &usize| !network.harness.get_relay(relay).unwrap().is_ready();
+        assert!((0..RELAY_COUNT).filter(is_unready).eq(network.isolated_relays.iter().copied()));
+        seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap()
+    };
+    check_seeds(&[37], measure, |&p99| p99 <= MAX_P99_MS);
 }
 
-/// Returns the worst second's p99 while a tenth of the relays are isolated.
-fn measure_isolation(seed: u64) -> u128 {
-    let seconds = run_fault(&mut Network::start(RELAY_COUNT, PHONE_COUNT, seed), 5, isolate_tenth);
-    seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap()
-}
-
-/// With this seed, four isolated relays share a cell.
-#[test]
-fn messages_leave_a_cell_that_has_lost_its_quorum() {
-    assert!(measure_isolation(6) <= MAX_P99_MS);
-}
-
-#[test]
-fn isolation_seed_that_once_failed_passes() {
-    assert!(measure_isolation(37) <= MAX_P99_MS);
-}
-
-#[test]
-fn message_just_after_an_isolation_meets_the_latency_goal() {
-    assert!(measure_isolation(10) <= MAX_P99_MS);
+/// Cuts off the first `minority_count` relays, in the order of their regions.
+fn split_off_minority(network: &mut Network, minority_count: usize) {
+    let mut relays = Vec::from_iter(0..network.test.relay_keys.len());
+    relays.sort_by_key(|&relay| network.regions[relay]);
+    network.minority_relays = relays[..minority_count].iter().copied().collect();
 }
 
 #[test]
 fn reconnecting_phones_leave_relays_that_reach_only_each_other() {
-    for (relay_count, minority_count) in [(9, 2), (9, 3), (20, 6)] {
-        let mut network = Network::start(relay_count, 40, get_seed());
-        let mut relays = Vec::from_iter(0..relay_count);
-        relays.sort_by_key(|&relay| network.regions[relay]);
-        network.minority_relays = relays[..minority_count].iter().copied().collect();
+    let measure = |seed, relay_count, minority_count| {
+        let mut network = Network::start(relay_count, 40, seed);
+        split_off_minority(&mut network, minority_count);
         network.advance_time(10 * SECOND);
         for _ in 0..4 {
             (0..40).for_each(|phone| network.update_phone(phone, ClientCore::handle_network_change));
@@ -148,112 +152,82 @@ fn reconnecting_phones_leave_relays_that_reach_only_each_other() {
         let max_delay = if relay_count == 9 { 15 * SECOND } else { 300 * SECOND };
         network.start_traffic(0..40, 40, 1);
         network.advance_time(max_delay);
-        find_slowest(&network.take_latencies());
-    }
+        find_slowest(&network.take_latencies())
+    };
+    run_seeds(&[], |seed| [measure(seed, 9, 2), measure(seed, 9, 3), measure(seed, 20, 6)]);
 }
 
 #[test]
 fn subscriptions_leave_relays_that_reach_only_each_other() {
-    for is_idle in [false, true] {
-        for (relay_count, minority_count) in [(9, 2), (9, 3), (24, 3)] {
-            let mut network = Network::start(relay_count, 40, get_seed());
-            network.advance_time(if is_idle { 362 } else { 2 } * SECOND);
-            let mut relays = Vec::from_iter(0..relay_count);
-            relays.sort_by_key(|&relay| network.regions[relay]);
-            network.minority_relays = relays[..minority_count].iter().copied().collect();
-            network.advance_time(2 * SECOND);
-            println!("is_idle = {is_idle}, {minority_count} of {relay_count} relays");
-            network.start_traffic(36..40, 40, 1);
-            network.advance_time(10 * SECOND);
-            find_slowest(&network.take_latencies());
-        }
-    }
-}
-
-/// Returns the p99 of all messages while a tenth of the relays crash.
-fn measure_crash(seed: u64) -> u128 {
-    let seconds = run_fault(&mut Network::start(RELAY_COUNT, PHONE_COUNT, seed), 5, |network| {
-        draw_tenth(network).into_iter().for_each(|relay| drop(network.harness.stop_relay(relay)));
+    let measure = |seed, idle_s: u32, relay_count, minority_count| {
+        let mut network = Network::start(relay_count, 40, seed);
+        network.advance_time(idle_s * SECOND);
+        split_off_minority(&mut network, minority_count);
+        network.advance_time(2 * SECOND);
+        network.start_traffic(36..40, 40, 1);
+        network.advance_time(10 * SECOND);
+        find_slowest(&network.take_latencies())
+    };
+    run_seeds(&[], |seed| {
+        [2, 362].map(|idle_s| [measure(seed, idle_s, 9, 2), measure(seed, idle_s, 9, 3), measure(seed, idle_s, 24, 3)])
     });
-    compute_p99(&seconds.concat())
 }
 
 #[test]
 fn tenth_of_the_relays_crash() {
-    assert!(measure_crash(get_seed()) <= 600);
-}
-
-#[test]
-fn crash_seed_that_once_failed_passes() {
-    assert!(measure_crash(22) <= 600);
-}
-
-/// One miss among the seeds is enough, because each moves a little with any change of timing.
-#[test]
-#[should_panic(expected = "known issue: the p99")]
-fn known_issue_crash_of_a_tenth_raises_the_p99_above_600_ms() {
-    let p99 = [3, 4, 14, 24].map(measure_crash).into_iter().max().unwrap();
-    assert!(p99 <= 700, "p99 = {p99}");
-    assert!(p99 <= 600, "known issue: the p99 is {p99} ms");
+    let measure = |seed| compute_p99(&run_fault(&mut start_network(seed), 5, crash_tenth).concat());
+    check_seeds(&[22, 24], measure, |&p99| p99 <= MAX_CRASH_P99_MS);
 }
 
 #[test]
 fn hub_region_crashes() {
-    check_worst_second(&mut start_network(), |network| {
-        let region = find_region("eu-west").unwrap();
-        for relay in (0..RELAY_COUNT).filter(|&relay| network.regions[relay] == region) {
-            network.harness.stop_relay(relay);
-        }
-    });
+    let crash_region = |network: &mut Network| {
+        list_region_relays(network, "eu-west").into_iter().for_each(|relay| drop(network.harness.stop_relay(relay)));
+    };
+    check_seeds(&[], |seed| measure_worst_second(seed, crash_region), |&p99| p99 <= MAX_P99_MS);
 }
 
 #[test]
 fn every_relay_restarts() {
-    let mut network = start_network();
-    network.connection_count = 0;
-    let seconds = run_fault(&mut network, 8, |network| {
-        (0..RELAY_COUNT).for_each(|relay| drop(network.harness.stop_relay(relay)));
-        network.advance_time(SECOND);
-        for relay in 0..RELAY_COUNT {
-            network.advance_time(SECOND / RELAY_COUNT as u32);
-            network.start_relay(relay);
-        }
-    });
-    println!("{} connections", network.connection_count);
-    assert!(find_slowest(&seconds) <= 8000 && network.connection_count <= 7 * PHONE_COUNT);
-}
-
-/// Returns the p99 before and while the busiest relay lies.
-fn measure_liar(seed: u64) -> [u128; 2] {
-    let mut network = Network::start(RELAY_COUNT, PHONE_COUNT, seed);
-    let healthy_p99 = compute_p99(&run_fault(&mut network, 5, |_| {}).concat());
-    assert_eq!(network.hedge_count, 0);
-    let (relay, tampering) = (find_busiest_relay(&network), TamperSettings { seed: 0, excluded_codes: &[] });
-    let liar = Liar::new(network.test.network.clone(), network.test.relay_keys[relay].clone().into(), tampering);
-    network.misbehaviors.insert(relay, Misbehavior::Lie(liar));
-    [healthy_p99, compute_p99(&run_fault(&mut network, 15, |_| {}).concat())]
+    let measure = |seed| {
+        let mut network = start_network(seed);
+        network.connection_count = 0;
+        let seconds = run_fault(&mut network, 8, |network| {
+            (0..RELAY_COUNT).for_each(|relay| drop(network.harness.stop_relay(relay)));
+            network.advance_time(SECOND);
+            for relay in 0..RELAY_COUNT {
+                network.advance_time(SECOND / RELAY_COUNT as u32);
+                network.start_relay(relay);
+            }
+        });
+        (find_slowest(&seconds), network.connection_count)
+    };
+    check_seeds(&[], measure, |&(latency, connection_count)| latency <= 8000 && connection_count <= 7 * PHONE_COUNT);
 }
 
 #[test]
 fn busiest_relay_lies() {
-    let [healthy_p99, p99] = measure_liar(get_seed());
-    assert!(10 * p99 <= 12 * healthy_p99, "p99 = {p99}, healthy_p99 = {healthy_p99}");
-}
-
-#[test]
-fn liar_seed_that_once_failed_passes() {
-    let [healthy_p99, p99] = measure_liar(11);
-    assert!(10 * p99 <= 12 * healthy_p99, "p99 = {p99}, healthy_p99 = {healthy_p99}");
+    let measure = |seed| {
+        let mut network = start_network(seed);
+        let healthy_p99 = compute_p99(&run_fault(&mut network, 5, |_| {}).concat());
+        assert_eq!(network.hedge_count, 0);
+        let (relay, tampering) = (find_busiest_relay(&network), TamperSettings { seed: 0, excluded_codes: &[] });
+        let liar = Liar::new(network.test.network.clone(), network.test.relay_keys[relay].clone().into(), tampering);
+        network.misbehaviors.insert(relay, Misbehavior::Lie(liar));
+        (healthy_p99, compute_p99(&run_fault(&mut network, 15, |_| {}).concat()))
+    };
+    check_seeds(&[], measure, |&(healthy_p99, p99)| 10 * p99 <= 12 * healthy_p99);
 }
 
 #[test]
 fn busiest_relay_withholds() {
-    let is_withheld =
-        |body: &Body| matches!(body, Body::Validation(_) | Body::Write(_) | Body::WriteResult(_) | Body::Fanout(_));
-    let seconds = run_fault(&mut start_network(), 5, |network| {
+    let withhold = |network: &mut Network| {
+        let is_withheld =
+            |body: &Body| matches!(body, Body::Validation(_) | Body::Write(_) | Body::WriteResult(_) | Body::Fanout(_));
         network.misbehaviors.insert(find_busiest_relay(network), Misbehavior::Withhold(is_withheld));
-    });
-    assert!(find_slowest(&seconds) <= 2000);
+    };
+    let measure = |seed| find_slowest(&run_fault(&mut start_network(seed), 5, withhold));
+    check_seeds(&[], measure, |&latency| latency <= 2000);
 }
 
 /// Returns how many frames a withholding relay has dropped at first, and how many in a later period of the same length.
@@ -291,27 +265,33 @@ fn late_voter_attester_or_entry_store_is_no_longer_chosen() {
 
 #[test]
 fn proxies_and_fanouts_of_idle_phones_pause() {
-    let mut network = Network::start(20, 40, 1);
-    network.advance_time(400 * SECOND);
-    (0..2).for_each(|relay| network.harness.set_paused(relay, true));
-    network.start_traffic(0..2, 20, 2);
-    network.advance_time(12 * SECOND);
-    assert!(find_slowest(&network.take_latencies()) <= 10_000);
+    let measure = |seed| {
+        let mut network = Network::start(20, 40, seed);
+        network.advance_time(400 * SECOND);
+        (0..2).for_each(|relay| network.harness.set_paused(relay, true));
+        network.start_traffic(0..2, 20, 2);
+        network.advance_time(12 * SECOND);
+        find_slowest(&network.take_latencies())
+    };
+    check_seeds(&[], measure, |&latency| latency <= 10_000);
 }
 
 #[test]
 fn idle_phones_get_missed_messages_within_ten_seconds_of_a_heal() {
-    let mut network = Network::start(9, 4, get_seed());
-    network.cut_off_nodes = (0..3).flat_map(|index| [Node::Relay(index), Node::Phone(index)]).collect();
-    network.advance_time(30 * SECOND);
-    network.start_traffic(3..4, 1, 2);
-    network.advance_time(700 * SECOND);
-    assert_eq!(network.count_deliveries(), 2);
-    network.reset_stalled_connections(Default::default());
-    network.cut_off_nodes.clear();
-    (0..3).for_each(|inside| (3..9).for_each(|outside| network.harness.link_relays(inside, outside)));
-    network.advance_time(10 * SECOND);
-    assert_eq!(network.count_deliveries(), 8);
+    let count_deliveries = |seed| {
+        let mut network = Network::start(9, 4, seed);
+        network.cut_off_nodes = (0..3).flat_map(|index| [Node::Relay(index), Node::Phone(index)]).collect();
+        network.advance_time(30 * SECOND);
+        network.start_traffic(3..4, 1, 2);
+        network.advance_time(700 * SECOND);
+        let cut_count = network.count_deliveries();
+        network.reset_stalled_connections(Default::default());
+        network.cut_off_nodes.clear();
+        (0..3).for_each(|inside| (3..9).for_each(|outside| network.harness.link_relays(inside, outside)));
+        network.advance_time(10 * SECOND);
+        (cut_count, network.count_deliveries())
+    };
+    check_seeds(&[], count_deliveries, |&counts| counts == (2, 8));
 }
 
 fn get_limits_at(network: &mut Network, time: Timestamp) -> [u16; 4] {
@@ -328,7 +308,7 @@ fn start_registry_outage(network: &mut Network) -> Timestamp {
 
 #[test]
 fn quota_of_idle_phones_follows_each_outage_of_the_registry() {
-    let mut network = Network::start(9, 4, get_seed());
+    let mut network = Network::start(9, 4, 1);
     let check_limit_at = |network: &mut Network, time: Timestamp, expected_limit| {
         assert_eq!(get_limits_at(network, time), [expected_limit; 4], "at {time:?}");
     };
@@ -343,28 +323,33 @@ fn quota_of_idle_phones_follows_each_outage_of_the_registry() {
 
 #[test]
 fn backlog_uses_the_spare_capacity_beside_new_messages() {
-    let mut network = Network::start(9, PHONE_COUNT, 1);
-    // The network then carries about 240 messages per second.
-    network.packet_duration = SECOND * 6 / 10_000;
-    for (rate, duration_s) in [(40, 4), (1000, 3), (40, 6), (40, 6)] {
-        network.busy_durations.fill(Default::default());
-        network.start_traffic(0..PHONE_COUNT, rate, duration_s);
-        network.advance_time(SECOND * (duration_s - 1));
-    }
-    let utilization = network.busy_durations.iter().max().unwrap().div_duration_f64(6 * SECOND);
-    network.advance_time(10 * SECOND);
-    let seconds = network.take_latencies();
-    let [healthy_p99, draining_p99] = [&seconds[..3], &seconds[13..]].map(|seconds| compute_p99(&seconds.concat()));
-    println!("utilization {utilization:.2}, p99 {draining_p99} ms against {healthy_p99} ms");
-    assert!(utilization >= 0.85 && draining_p99 <= healthy_p99 * 3 / 2);
+    let measure = |seed| {
+        let mut network = Network::start(9, PHONE_COUNT, seed);
+        // The network then carries about 240 messages per second.
+        network.packet_duration = SECOND * 6 / 10_000;
+        for (rate, duration_s) in [(40, 4), (1000, 3), (40, 6), (40, 6)] {
+            network.busy_durations.fill(Default::default());
+            network.start_traffic(0..PHONE_COUNT, rate, duration_s);
+            network.advance_time(SECOND * (duration_s - 1));
+        }
+        let utilization = network.busy_durations.iter().max().unwrap().div_duration_f32(6 * SECOND);
+        network.advance_time(10 * SECOND);
+        let seconds = network.take_latencies();
+        (utilization, [&seconds[..3], &seconds[13..]].map(|seconds| compute_p99(&seconds.concat())))
+    };
+    check_seeds(&[], measure, |&(utilization, [healthy_p99, draining_p99])| {
+        utilization >= 0.85 && draining_p99 <= healthy_p99 * 3 / 2
+    });
 }
 
 #[test]
 fn saturated_links_cause_no_storm_of_subscriptions() {
-    let mut network = Network::start(24, PHONE_COUNT, 1);
-    (network.bottlenecks, network.subscription_count) = (Bottlenecks::limit_uplinks(100), 0);
-    network.start_traffic(0..PHONE_COUNT, 300, 20);
-    network.advance_time(20 * SECOND);
-    println!("{} subscriptions and {} deliveries overall", network.subscription_count, network.count_deliveries());
-    assert!(network.subscription_count <= 3 * PHONE_COUNT);
+    let count_subscriptions = |seed| {
+        let mut network = Network::start(24, PHONE_COUNT, seed);
+        (network.bottlenecks, network.subscription_count) = (Bottlenecks::limit_uplinks(100), 0);
+        network.start_traffic(0..PHONE_COUNT, 300, 20);
+        network.advance_time(20 * SECOND);
+        network.subscription_count
+    };
+    check_seeds(&[], count_subscriptions, |&count| count <= 3 * PHONE_COUNT);
 }

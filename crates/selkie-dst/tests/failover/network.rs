@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::rngs::ChaCha8Rng;
-use rand::{RngExt, SeedableRng};
-use selkie_client::{ClientCore, Environment, Identity, Invite, MessageUid, Store};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use selkie_client::{ClientCore, Environment, Identity, Invite, MessageUid, SharedCache, Store};
+use selkie_dst::RandomStreams;
 use selkie_harness::{
     Harness, HashProver, HashVerifier, Model, Node, Packet, Phone, PhoneEvent, Registry, Route, create_setup,
 };
@@ -22,6 +23,7 @@ use selkie_storage::{MemoryDisk, Storage};
 use tempfile::TempDir;
 
 use crate::bottlenecks::Bottlenecks;
+use crate::trace::Trace;
 
 pub const SECOND: Duration = Duration::from_secs(1);
 const FIRST_EPOCH: Epoch = Epoch(30_000_000);
@@ -55,7 +57,7 @@ pub enum Misbehavior {
 pub struct Network {
     pub harness: Harness<Timer>,
     pub test: TestNetwork,
-    pub rng: ChaCha8Rng,
+    pub streams: RandomStreams,
     /// Of the relay, and of the phone, with that index.
     pub regions: Vec<RegionIndex>,
     /// These relays reach only phones.
@@ -86,11 +88,19 @@ pub struct Network {
     registry: Registry,
     disks: Vec<Arc<MemoryDisk>>,
     phones: Vec<Phone>,
+    phone_cache: Arc<SharedCache>,
     /// Holds the phones' databases, unless they are in memory.
     home_directory: Option<TempDir>,
     invites: Vec<Invite>,
-    /// Each message's send time, and its latencies so far.
-    messages: BTreeMap<MessageUid, (Duration, Vec<Duration>)>,
+    messages: BTreeMap<MessageUid, SentMessage>,
+    trace: Option<Trace>,
+}
+
+pub struct SentMessage {
+    pub sender: usize,
+    pub send_time: Duration,
+    /// The phone and the latency of each delivery so far.
+    pub deliveries: Vec<(usize, Duration)>,
 }
 
 fn build_chain_frame(body: chain_message::Body) -> wire::PeerFrame {
@@ -110,15 +120,19 @@ impl Model for Network {
             Timer::Checkpoint => self.publish_checkpoint(),
             Timer::Prepare(phone) => self.update_phone(phone, ClientCore::prepare),
             Timer::Send(phone) => {
-                let invite = self.invites[self.rng.random_range(0..self.invites.len())].clone();
+                let invite = self.invites.choose(self.streams.get_rng("channel", 0)).unwrap().clone();
                 let payload = vec![0; self.payload_lengths[self.messages.len() % self.payload_lengths.len()]];
                 let uid = self.update_phone(phone, |core, now| core.send_to(now, &invite, &payload).unwrap());
-                self.messages.insert(uid, (self.harness.now(), Vec::new()));
+                self.messages
+                    .insert(uid, SentMessage { sender: phone, send_time: self.harness.now(), deliveries: Vec::new() });
             }
         }
     }
 
     fn route_packet(&mut self, route: Route, packet: &mut Packet) -> Option<Duration> {
+        if let Some(trace) = &mut self.trace {
+            trace.record_packet(&self.harness, route, packet);
+        }
         let [first, second] =
             [route.sender, route.receiver].map(|(Node::Relay(index) | Node::Phone(index))| self.regions[index]);
         let mut delay = get_regions()[first].round_trips[second] / 2;
@@ -158,8 +172,9 @@ impl Model for Network {
         let Node::Phone(phone) = route.receiver else { return };
         self.phones[phone].receive_packet(&mut self.harness, route.number, packet);
         for message in self.phones[phone].take_messages() {
-            let (send_time, latencies) = self.messages.get_mut(&message.id).unwrap();
-            latencies.push(self.harness.now() - *send_time);
+            let sent = self.messages.get_mut(&message.id).unwrap();
+            assert!(sent.deliveries.iter().all(|&(other, _)| other != phone), "phone {phone} gets a message twice");
+            sent.deliveries.push((phone, self.harness.now() - sent.send_time));
         }
     }
 
@@ -191,8 +206,8 @@ impl Model for Network {
         }
     }
 
-    fn get_task_duration(&mut self, _: Lane) -> Duration {
-        Duration::from_micros(self.rng.random_range(500..5000))
+    fn get_task_duration(&mut self, lane: Lane) -> Duration {
+        Duration::from_micros(self.streams.get_rng("task duration", lane as usize).random_range(500..5000))
     }
 }
 
@@ -209,21 +224,24 @@ impl Network {
         seed: u64,
         home_directory: Option<TempDir>,
     ) -> Self {
-        let (mut rng, regions) = (ChaCha8Rng::seed_from_u64(seed), apportion_regions(relay_count.max(phone_count)));
+        let (mut streams, regions) = (RandomStreams::new(seed), apportion_regions(relay_count.max(phone_count)));
         let test = TestNetwork::with_edit(relay_count, |file| {
             for (relay, &region) in file.relays.iter_mut().zip(&regions) {
                 relay.region = get_regions()[region].name.into();
             }
             (file.first_epoch, file.cells) = (FIRST_EPOCH.0, Some(plan_cells(&regions[..relay_count])));
         });
-        let secrets: Vec<_> = (0..phone_count).map(|_| IdentitySecret::generate(&mut rng)).collect();
+        let secrets: Vec<_> =
+            (0..phone_count).map(|phone| IdentitySecret::generate(streams.get_rng("secret", phone))).collect();
         let mut network = Self {
             harness: Harness::new(test.list_relay_ids(), FIRST_EPOCH.start_time()),
             registry: Registry::new(&test, &secrets),
-            invites: (0..phone_count / CHANNEL_SIZE).map(|_| Invite::from_bytes(rng.random())).collect(),
+            invites: (0..phone_count / CHANNEL_SIZE)
+                .map(|channel| Invite::generate(streams.get_rng("invite", channel)))
+                .collect(),
             disks: (0..relay_count).map(|_| Arc::default()).collect(),
             test,
-            rng,
+            streams,
             regions,
             isolated_relays: BTreeSet::new(),
             minority_relays: BTreeSet::new(),
@@ -241,6 +259,8 @@ impl Network {
             busy_durations: vec![Duration::ZERO; relay_count],
             idle_times: vec![Duration::ZERO; relay_count],
             phones: Vec::new(),
+            phone_cache: Arc::default(),
+            trace: Trace::from_environment(),
             home_directory,
             messages: BTreeMap::new(),
         };
@@ -257,7 +277,7 @@ impl Network {
     pub fn start_relay(&mut self, relay: usize) {
         let (storage, verifier) = (Storage::new(self.disks[relay].clone()).unwrap(), Box::<HashVerifier>::default());
         let peers = Vec::from_iter((0..self.disks.len()).filter(|&peer| self.harness.is_running(peer)));
-        let setup = create_setup(&self.test, relay, self.rng.random());
+        let setup = create_setup(&self.test, relay, self.streams.get_rng("relay", relay).random());
         self.harness.start_relay(setup, Services { storage, verifier }).unwrap();
         for peer in peers {
             self.harness.open_connection([Node::Relay(relay), Node::Relay(peer)]);
@@ -267,16 +287,21 @@ impl Network {
     fn start_phone(&mut self, secret: IdentitySecret) {
         let (index, now) = (self.phones.len(), self.harness.get_time());
         let region = Some(get_regions()[self.regions[index]].name.into());
-        let environment =
-            Environment { proofs: Arc::new(HashProver), region, ..Environment::new(self.test.network.clone()) };
+        let environment = Environment {
+            proofs: Arc::new(HashProver),
+            region,
+            cache: self.phone_cache.clone(),
+            ..Environment::new(self.test.network.clone())
+        };
         let store = match &self.home_directory {
             Some(directory) => Store::open(&directory.path().join(index.to_string()), &self.test.network.id).unwrap(),
             None => Store::open_in_memory(&self.test.network.id).unwrap(),
         };
-        let mut core = ClientCore::new(store, environment, self.rng.random(), now).unwrap();
-        core.adopt_identity(now, Identity { secret, ..Identity::generate(&mut self.rng) }, index as u32).unwrap();
+        let rng = self.streams.get_rng("phone", index);
+        let mut core = ClientCore::new(store, environment, rng.random(), now).unwrap();
+        core.adopt_identity(now, Identity { secret, ..Identity::generate(rng) }, index as u32).unwrap();
         core.join_channel(now, "channel", &self.invites[index / CHANNEL_SIZE]).unwrap();
-        self.phones.push_mut(Phone::new(index, core, 0, self.rng.random())).perform_actions(&mut self.harness);
+        self.phones.push_mut(Phone::new(index, core, 0, rng.random())).perform_actions(&mut self.harness);
     }
 
     pub fn update_phone<T>(
@@ -321,15 +346,17 @@ impl Network {
     }
 
     pub fn count_deliveries(&self) -> usize {
-        self.messages.values().map(|(_, latencies)| latencies.len()).sum()
+        self.messages.values().map(|message| message.deliveries.len()).sum()
     }
 
     /// Returns the latencies in milliseconds, by the second of sending. Every message must have reached all subscribers.
     pub fn take_latencies(&mut self) -> Vec<Vec<u128>> {
         let mut seconds = BTreeMap::<u64, Vec<u128>>::new();
-        for (send_time, latencies) in std::mem::take(&mut self.messages).into_values() {
-            assert_eq!(latencies.len(), CHANNEL_SIZE, "deliveries of the message of {send_time:?}");
-            seconds.entry(send_time.as_secs()).or_default().extend(latencies.iter().map(Duration::as_millis));
+        self.trace.iter().for_each(|trace| trace.print_slowest(self.messages.values(), &self.regions));
+        for SentMessage { sender, send_time, deliveries } in std::mem::take(&mut self.messages).into_values() {
+            assert_eq!(deliveries.len(), CHANNEL_SIZE, "phone {sender}'s message of {send_time:?} has {deliveries:?}");
+            let latencies = deliveries.iter().map(|(_, latency)| latency.as_millis());
+            seconds.entry(send_time.as_secs()).or_default().extend(latencies);
         }
         seconds.into_values().collect()
     }

@@ -6,7 +6,7 @@ use selkie_protocol::wire::{ValidationMessage, peer_frame::Body, validation_mess
 
 use crate::bottlenecks::Bottlenecks;
 use crate::network::{Misbehavior, Network, SECOND};
-use crate::{RATE, RELAY_COUNT, compute_p99, draw_tenth, get_seed};
+use crate::{RATE, RELAY_COUNT, compute_p99, draw_tenth};
 
 /// Each phone with a home keeps several files open.
 const PHONE_COUNT: usize = 100;
@@ -56,7 +56,7 @@ fn known_issue_phone_in_memory_reserves_nothing_while_one_connection_remains() {
 #[test]
 fn reservation_costs_one_round_trip_and_under_a_tenth_more_bytes() {
     let [(usual_p99, usual_bytes), (p99, bytes)] = [0, PHONE_COUNT].map(|woken_count| {
-        let mut network = Network::start(RELAY_COUNT, PHONE_COUNT, get_seed());
+        let mut network = Network::start(RELAY_COUNT, PHONE_COUNT, 1);
         (0..woken_count)
             .for_each(|phone| network.update_phone(phone, |core, now| core.handle_event(now, Event::Woken)));
         network.advance_time(SECOND);

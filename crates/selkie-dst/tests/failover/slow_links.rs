@@ -8,9 +8,10 @@ use selkie_protocol::MAX_PAYLOAD_BYTES;
 
 use crate::bottlenecks::Bottlenecks;
 use crate::network::{CHANNEL_SIZE, Network, SECOND};
+use crate::seeds::{check_seeds, run_seeds};
 
-fn start_network(phone_count: usize, payload_lengths: Vec<usize>) -> Network {
-    let mut network = Network::start(9, phone_count, crate::get_seed());
+fn start_network(seed: u64, phone_count: usize, payload_lengths: Vec<usize>) -> Network {
+    let mut network = Network::start(9, phone_count, seed);
     network.payload_lengths = payload_lengths;
     network
 }
@@ -21,10 +22,7 @@ fn wait_for_deliveries(network: &mut Network, message_count: usize) -> Duration 
         network.advance_time(SECOND);
         network.count_deliveries() == message_count * CHANNEL_SIZE
     };
-    let duration = SECOND * (1..200).find(is_delivered).expect("all messages are delivered within 200 s");
-    let Bottlenecks { sent_bytes, max_delay, .. } = network.bottlenecks;
-    println!("{}: {duration:?}, {sent_bytes} bytes, {max_delay:?} of queue", std::thread::current().name().unwrap());
-    duration
+    SECOND * (1..200).find(is_delivered).expect("all messages are delivered within 200 s")
 }
 
 fn deliver_large_messages(relay_count: usize, seed: u64, mbit_per_s: u32) -> Bottlenecks {
@@ -48,51 +46,33 @@ fn measure_large_message_bytes(relay_count: usize, seed: u64) -> [usize; 2] {
     })
 }
 
+fn is_at_most_a_quarter_more(&[fast_bytes, slow_bytes]: &[usize; 2]) -> bool {
+    4 * slow_bytes <= 5 * fast_bytes
+}
+
 #[test]
 fn large_messages_cost_about_as_much_at_1_as_at_100_mbit_s() {
-    let [fast_bytes, slow_bytes] = measure_large_message_bytes(9, crate::get_seed());
-    assert!(4 * slow_bytes <= 5 * fast_bytes);
+    check_seeds(&[], |seed| measure_large_message_bytes(9, seed), is_at_most_a_quarter_more);
 }
 
 #[test]
 fn large_messages_are_not_repeated_behind_a_second_hop() {
-    let [fast_bytes, slow_bytes] = measure_large_message_bytes(20, crate::get_seed());
-    assert!(4 * slow_bytes <= 5 * fast_bytes);
-}
-
-/// About one seed in ten shows it, and any change of timing moves them.
-#[test]
-#[should_panic(expected = "known issue: large messages")]
-fn known_issue_large_message_is_repeated_while_a_relay_knows_of_few_slow_links() {
-    for seed in 2..=100 {
-        let [fast_bytes, slow_bytes] =
-            [100, 1].map(|mbit_per_s| deliver_large_messages(20, seed, mbit_per_s).sent_bytes);
-        assert!(slow_bytes <= 2 * fast_bytes, "seed {seed}: slow_bytes = {slow_bytes}, fast_bytes = {fast_bytes}");
-        assert!(
-            4 * slow_bytes <= 5 * fast_bytes,
-            "known issue: large messages cost {slow_bytes} bytes with seed {seed}"
-        );
-    }
-}
-
-#[test]
-fn large_message_seed_that_once_failed_passes() {
-    let [fast_bytes, slow_bytes] = measure_large_message_bytes(9, 3);
-    assert!(4 * slow_bytes <= 5 * fast_bytes);
+    check_seeds(&[], |seed| measure_large_message_bytes(20, seed), is_at_most_a_quarter_more);
 }
 
 #[test]
 fn catch_up_at_1_mbit_s_takes_at_most_twice_the_time_of_the_link() {
-    // A fanout replays an open epoch, and the stores serve a frozen one.
-    for offline_s in [15, 130] {
-        let mut network = start_network(CHANNEL_SIZE, vec![MAX_PAYLOAD_BYTES]);
+    let measure = |seed, offline_s: u32| {
+        let mut network = start_network(seed, CHANNEL_SIZE, vec![MAX_PAYLOAD_BYTES]);
         network.update_phone(0, ClientCore::suspend);
         network.start_traffic(1..CHANNEL_SIZE, 4, 10);
         network.advance_time(offline_s * SECOND);
         network.bottlenecks = Bottlenecks::limit_links(1);
         network.update_phone(0, ClientCore::resume);
-        assert!(wait_for_deliveries(&mut network, 40) <= 2 * 21 * SECOND);
-    }
+        wait_for_deliveries(&mut network, 40)
+    };
+    // A fanout replays an open epoch, and the stores serve a frozen one.
+    check_seeds(&[], |seed| measure(seed, 15).max(measure(seed, 130)), |&duration| duration <= 2 * 21 * SECOND);
 }
 
 /// Raises the round trips between relays by `rise`, and resumes a phone that lacks 20 large messages.
@@ -110,11 +90,9 @@ fn start_catch_up_after_rise(seed: u64, rise: Duration) -> Network {
 
 #[test]
 fn catch_up_stays_fast_after_the_round_trips_rise() {
-    for seed in 1..=6 {
-        let mut network = start_catch_up_after_rise(seed, SECOND / 2);
-        // The minimum window of 6 KiB per round trip would need about 100 s.
-        assert!(wait_for_deliveries(&mut network, 20) <= 40 * SECOND, "seed {seed}");
-    }
+    let measure = |seed| wait_for_deliveries(&mut start_catch_up_after_rise(seed, SECOND / 2), 20);
+    // The minimum window of 6 KiB per round trip would need about 100 s.
+    check_seeds(&[], measure, |&duration| duration <= 40 * SECOND);
 }
 
 /// Raises the round trips between relays by 400 to 520 ms, and resumes a phone that lacks 20 large messages `delay` later.
@@ -132,64 +110,76 @@ fn measure_catch_up_with_jitter(seed: u64, delay: Duration) -> Duration {
 
 #[test]
 fn catch_up_stays_fast_after_the_round_trips_rise_with_jitter() {
-    let durations = Vec::from_iter((1..=6).map(|seed| measure_catch_up_with_jitter(seed, 30 * SECOND)));
-    assert!(durations.iter().all(|&duration| duration <= 20 * SECOND), "{durations:?}");
+    check_seeds(&[], |seed| measure_catch_up_with_jitter(seed, 30 * SECOND), |&duration| duration <= 20 * SECOND);
 }
 
 #[test]
 #[should_panic(expected = "known issue: catch-ups")]
 fn known_issue_catch_up_is_slow_if_it_starts_as_the_round_trips_rise_with_jitter() {
-    let durations = Vec::from_iter((1..=6).map(|seed| measure_catch_up_with_jitter(seed, Duration::ZERO)));
-    assert!(durations.iter().all(|&duration| duration <= 40 * SECOND), "known issue: catch-ups take {durations:?}");
+    let durations = run_seeds(&[], |seed| measure_catch_up_with_jitter(seed, Duration::ZERO));
+    assert!(
+        durations.iter().all(|&(_, duration)| duration <= 40 * SECOND),
+        "known issue: catch-ups take {durations:?}"
+    );
 }
 
 #[test]
 fn overload_of_large_messages_drains_and_keeps_the_queues_short() {
-    let mut network = start_network(40, [vec![5; 4], vec![MAX_PAYLOAD_BYTES]].concat());
-    network.bottlenecks = Bottlenecks::limit_links(1);
-    // With 17 copies of each of the 40 large messages, the nine uplinks need 40 s.
-    network.start_traffic(0..40, 20, 10);
-    assert!(wait_for_deliveries(&mut network, 200) <= 120 * SECOND);
-    assert!(network.bottlenecks.max_delay < 2 * SECOND);
+    let measure = |seed| {
+        let mut network = start_network(seed, 40, [vec![5; 4], vec![MAX_PAYLOAD_BYTES]].concat());
+        network.bottlenecks = Bottlenecks::limit_links(1);
+        // With 17 copies of each of the 40 large messages, the nine uplinks need 40 s.
+        network.start_traffic(0..40, 20, 10);
+        (wait_for_deliveries(&mut network, 200), network.bottlenecks.max_delay)
+    };
+    check_seeds(&[], measure, |&(duration, queue_delay)| duration <= 120 * SECOND && queue_delay < 2 * SECOND);
 }
 
 #[test]
 fn old_epochs_are_repaired_beside_an_overload() {
-    let mut network = start_network(40, [vec![4000; 9], vec![MAX_PAYLOAD_BYTES]].concat());
-    network.harness.stop_relay(2);
-    for _ in 0..4 {
-        network.start_traffic(0..40, 30, 1);
+    let count_texts = |seed| {
+        let mut network = start_network(seed, 40, [vec![4000; 9], vec![MAX_PAYLOAD_BYTES]].concat());
+        network.harness.stop_relay(2);
+        for _ in 0..4 {
+            network.start_traffic(0..40, 30, 1);
+            network.advance_time(60 * SECOND);
+        }
+        (network.bottlenecks, network.payload_lengths) = (Bottlenecks::limit_links(1), vec![MAX_PAYLOAD_BYTES]);
+        network.start_traffic(0..40, 1, 80);
+        network.advance_time(20 * SECOND);
+        network.start_relay(2);
         network.advance_time(60 * SECOND);
-    }
-    (network.bottlenecks, network.payload_lengths) = (Bottlenecks::limit_links(1), vec![MAX_PAYLOAD_BYTES]);
-    network.start_traffic(0..40, 1, 80);
-    network.advance_time(20 * SECOND);
-    network.start_relay(2);
-    network.advance_time(60 * SECOND);
-    let repaired_count = network.count_stored_texts(2);
-    network.bottlenecks = Bottlenecks::default();
-    network.advance_time(20 * SECOND);
-    let total_count = network.count_stored_texts(2);
-    assert!(total_count > 60 && 10 * repaired_count >= 9 * total_count, "{repaired_count} of {total_count}");
+        let repaired_count = network.count_stored_texts(2);
+        network.bottlenecks = Bottlenecks::default();
+        network.advance_time(20 * SECOND);
+        (repaired_count, network.count_stored_texts(2))
+    };
+    check_seeds(&[], count_texts, |&(repaired_count, total_count)| {
+        total_count > 60 && 10 * repaired_count >= 9 * total_count
+    });
 }
 
 #[test]
 fn overload_of_texts_drains() {
-    let mut network = start_network(200, vec![5]);
-    network.bottlenecks = Bottlenecks::limit_links(1);
-    // At 22 KB each, the nine uplinks need 20 s.
-    network.start_traffic(0..200, 200, 5);
-    assert!(wait_for_deliveries(&mut network, 1000) <= 50 * SECOND);
+    let measure = |seed| {
+        let mut network = start_network(seed, 200, vec![5]);
+        network.bottlenecks = Bottlenecks::limit_links(1);
+        // At 22 KB each, the nine uplinks need 20 s.
+        network.start_traffic(0..200, 200, 5);
+        wait_for_deliveries(&mut network, 1000)
+    };
+    check_seeds(&[], measure, |&duration| duration <= 50 * SECOND);
 }
 
 #[test]
 #[should_panic(expected = "known issue: catch-up")]
 fn known_issue_catch_up_is_slow_after_the_round_trips_rise_above_1_s() {
-    for seed in 1..=6 {
+    let counts = run_seeds(&[], |seed| {
         let mut network = start_catch_up_after_rise(seed, 14 * SECOND / 10);
         network.advance_time(120 * SECOND);
-        assert_eq!(network.count_deliveries(), 20 * CHANNEL_SIZE, "known issue: catch-up stalls with seed {seed}");
-    }
+        network.count_deliveries()
+    });
+    assert!(counts.iter().all(|&(_, count)| count == 20 * CHANNEL_SIZE), "known issue: catch-up stalls: {counts:?}");
 }
 
 /// Raises the round trips of three of nine relays by 500 ms, and returns the catch-up time of 12 phones that resume `delay` later.
@@ -209,10 +199,12 @@ fn measure_catch_up_after_rise(seed: u64, delay: Duration) -> Duration {
 #[test]
 #[should_panic(expected = "known issue: a catch-up")]
 fn known_issue_catch_up_is_slow_if_it_starts_as_the_round_trips_rise() {
-    for seed in 1..=6 {
+    let results = run_seeds(&[], |seed| {
         let [duration, later_duration] =
             [Duration::ZERO, 15 * SECOND].map(|delay| measure_catch_up_after_rise(seed, delay));
-        assert!(duration <= 40 * SECOND && later_duration <= 10 * SECOND, "seed {seed}");
-        assert!(duration <= 3 * later_duration, "known issue: a catch-up takes {duration:?} with seed {seed}");
-    }
+        assert!(duration <= 40 * SECOND && later_duration <= 10 * SECOND, "{duration:?} and {later_duration:?}");
+        (duration, later_duration)
+    });
+    let is_fast = |&(_, (duration, later_duration)): &(_, (Duration, Duration))| duration <= 3 * later_duration;
+    assert!(results.iter().all(is_fast), "known issue: a catch-up takes {results:?}");
 }

@@ -1,0 +1,58 @@
+//! With `FAILOVER_TRACE=N`, a run prints the packets of the sender and the receiver of its N slowest messages.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use selkie_dst::describe_packet;
+use selkie_harness::{Harness, Node, Packet, Route};
+use selkie_sim::world::{RegionIndex, get_regions};
+
+use crate::network::{SECOND, SentMessage};
+
+/// A trace starts this long before its message, to include the `prepare` call.
+const TRACE_LEAD: Duration = SECOND;
+
+pub struct Trace {
+    message_count: usize,
+    /// Each phone's packets, with their times of departure.
+    packets: Vec<(Duration, Route, String)>,
+}
+
+impl Trace {
+    pub fn from_environment() -> Option<Self> {
+        let message_count = std::env::var("FAILOVER_TRACE").ok()?.parse().expect("FAILOVER_TRACE is a number");
+        Some(Self { message_count, packets: Vec::new() })
+    }
+
+    pub fn record_packet<T>(&mut self, harness: &Harness<T>, route: Route, packet: &Packet) {
+        if [route.sender, route.receiver].iter().any(|node| matches!(node, Node::Phone(_))) {
+            self.packets.extend(describe_packet(harness, packet).map(|text| (harness.now(), route, text)));
+        }
+    }
+
+    pub fn print_slowest<'a>(&self, messages: impl Iterator<Item = &'a SentMessage>, regions: &[RegionIndex]) {
+        let describe_node = |node| {
+            let (Node::Relay(index) | Node::Phone(index)) = node;
+            format!("{node:?} in {}", get_regions()[regions[index]].name)
+        };
+        let find_slowest = |message: &SentMessage| message.deliveries.iter().copied().max_by_key(|&(_, time)| time);
+        let mut slowest = Vec::from_iter(messages.filter_map(|message| Some((find_slowest(message)?, message))));
+        slowest.sort_by_key(|&((_, latency), _)| Reverse(latency));
+        for &((receiver, latency), &SentMessage { sender, send_time, .. }) in slowest.iter().take(self.message_count) {
+            println!("== phone {sender} sends at {send_time:?}, and phone {receiver} receives {latency:?} later");
+            for (time, route, text) in &self.packets {
+                let has_phone = |phone| [route.sender, route.receiver].contains(&Node::Phone(phone));
+                if (send_time - TRACE_LEAD..send_time + latency).contains(time)
+                    && (has_phone(sender) || has_phone(receiver))
+                {
+                    let offset_ms = time.as_millis() as i64 - send_time.as_millis() as i64;
+                    println!(
+                        "{offset_ms:6} {} to {}: {text}",
+                        describe_node(route.sender),
+                        describe_node(route.receiver)
+                    );
+                }
+            }
+        }
+    }
+}
