@@ -22,7 +22,7 @@ const MAX_CONFIRMING_DISTANCE: Duration = Duration::from_secs(5);
 /// The newest checkpoint and directory that a proxy holds, and its own measurements.
 #[derive(Clone)]
 pub struct NetworkView {
-    /// Signed by a majority of the registry's replicas.
+    /// Signed by a quorum of the registry's replicas.
     pub checkpoint: Arc<Checkpoint>,
     /// The directory that `checkpoint` names.
     pub directory: Arc<Directory>,
@@ -116,10 +116,10 @@ impl NetworkView {
         self.is_minority
     }
 
-    /// Whether the proxy reaches a majority of the registry's replicas.
+    /// Whether the proxy reaches a signing quorum of the registry's replicas.
     pub fn can_reach_registry(&self) -> bool {
         let replicas = self.directory.replicas();
-        replicas.ids().filter(|&relay_id| self.is_reachable(relay_id)).count() >= replicas.majority()
+        replicas.ids().filter(|&relay_id| self.is_reachable(relay_id)).count() >= replicas.signing_quorum()
     }
 
     /// Returns the round-trip time from the proxy to `region`.

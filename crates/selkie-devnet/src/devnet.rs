@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use selkie_protocol::{MIN_RELAY_COUNT, Network, Parameters, REPLICA_COUNT, RelayId, RelayKeys, Timestamp};
+use selkie_protocol::{
+    MIN_RELAY_COUNT, Network, Parameters, RECOMMENDED_REPLICA_COUNT, RelayId, RelayKeys, Timestamp, check_replica_count,
+};
 use selkie_registry::issuer::{Issuer, LedgerStorage, Policy};
 use selkie_relay::Config;
 use selkie_storage::Storage;
@@ -39,13 +41,19 @@ pub struct Devnet {
 impl Devnet {
     /// Creates a network in `directory` or resumes the one there, and returns when every relay is ready.
     ///
-    /// Each relay runs as `program relay --config FILE`. A new network has 9 relays unless `relay_count` is set.
-    pub async fn start(directory: &Path, relay_count: Option<usize>, program: &Path) -> Result<Self> {
+    /// Each relay runs as `program relay --config FILE`. A new network has 9 relays unless `relay_count` is set, and
+    /// six replicas, if it has so many relays, unless `replica_count` is set.
+    pub async fn start(
+        directory: &Path,
+        relay_count: Option<usize>,
+        replica_count: Option<usize>,
+        program: &Path,
+    ) -> Result<Self> {
         let layout = Layout::new(directory);
         let mut ports = PortReservations::default();
         let is_new = !layout.get_network_file().exists();
         if is_new {
-            create_network(&layout, relay_count.unwrap_or(DEFAULT_RELAY_COUNT), &mut ports)?;
+            create_network(&layout, relay_count.unwrap_or(DEFAULT_RELAY_COUNT), replica_count, &mut ports)?;
         }
         let network = Arc::new(Network::load(&layout.get_network_file())?);
         let count = network.file.relays.len();
@@ -56,6 +64,12 @@ impl Devnet {
                 directory.display()
             );
         }
+        ensure!(
+            replica_count.is_none_or(|expected_count| expected_count == network.genesis.replicas().keys().len()),
+            "the network in {} was created with {} replicas; change that with `selkie roster add-replica` or `remove-replica`",
+            directory.display(),
+            network.genesis.replicas().keys().len()
+        );
         let configs = (0..count).map(|index| Config::load(&layout.get_relay(index).config_file));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
         let issuer_url = &network.file.issuer.url;
@@ -156,8 +170,16 @@ impl Devnet {
     }
 }
 
-fn create_network(layout: &Layout, relay_count: usize, ports: &mut PortReservations) -> Result<()> {
+fn create_network(
+    layout: &Layout,
+    relay_count: usize,
+    replica_count: Option<usize>,
+    ports: &mut PortReservations,
+) -> Result<()> {
     ensure!(RELAY_COUNTS.contains(&relay_count), "the relay count {relay_count} is outside {RELAY_COUNTS:?}");
+    let replica_count = replica_count.unwrap_or(RECOMMENDED_REPLICA_COUNT.min(relay_count));
+    check_replica_count(replica_count)?;
+    ensure!(replica_count <= relay_count, "the replica count {replica_count} exceeds the relay count {relay_count}");
     let proving_key_file = layout.get_directory().join(PROVING_KEY_FILE);
     let relay_directories = (0..relay_count).map(|index| layout.get_relay(index).directory);
     for path in [proving_key_file, layout.get_operator_key_file(), layout.get_issuer_key_file()]
@@ -175,7 +197,7 @@ fn create_network(layout: &Layout, relay_count: usize, ports: &mut PortReservati
             keys: RelayKeys::generate(rng),
             region: "local".into(),
             address: address.to_string(),
-            is_replica: index < REPLICA_COUNT,
+            is_replica: index < replica_count,
         };
         relay.write_files(layout, address, |config| config.metrics_address = metrics_address)?;
         relays.push(relay);

@@ -12,6 +12,30 @@ use crate::{
     to_array, wire,
 };
 
+/// The fewest replicas with which the registry survives two crashes.
+pub const MIN_REPLICA_COUNT: usize = 5;
+/// The fewest replicas with which, in addition, one liar cannot get two chains signed.
+pub const RECOMMENDED_REPLICA_COUNT: usize = 6;
+/// The most replicas whose observations fit into one log entry.
+pub const MAX_REPLICA_COUNT: usize = 7;
+
+/// Refuses a new replica set of `replica_count` relays if that is too few or too many.
+pub fn check_replica_count(replica_count: usize) -> Result<(), Rejection> {
+    if (MIN_REPLICA_COUNT..=MAX_REPLICA_COUNT).contains(&replica_count) {
+        return Ok(());
+    }
+    let detail = format!("the replica count {replica_count} is outside {MIN_REPLICA_COUNT}..={MAX_REPLICA_COUNT}");
+    Err(Rejection::new(RejectionCode::Conflict, detail))
+}
+
+/// Returns how many of `replica_count` replicas must sign a checkpoint, a handover or a member certificate.
+///
+/// From six replicas on, any two quorums share two replicas, and so an honest one. Five would need four signatures for
+/// that, and could not sign after two crashes, so they take a majority.
+pub fn compute_signing_quorum(replica_count: usize) -> usize {
+    if replica_count < RECOMMENDED_REPLICA_COUNT { replica_count / 2 + 1 } else { replica_count.div_ceil(2) + 1 }
+}
+
 /// An epoch's root is that of the last checkpoint at least this much older than the epoch.
 pub const EPOCH_ROOT_AGE: Duration = Duration::from_secs(10);
 /// Every connected relay has a checkpoint this long after its time.
@@ -188,7 +212,12 @@ impl ReplicaSet {
         self.ids().any(|id| id == relay_id)
     }
 
-    /// The size of a majority.
+    /// The number of signatures that a statement of this set needs.
+    pub fn signing_quorum(&self) -> usize {
+        compute_signing_quorum(self.keys.len())
+    }
+
+    /// The size of a majority, which commits a log entry.
     pub fn majority(&self) -> usize {
         self.keys.len() / 2 + 1
     }
@@ -209,7 +238,7 @@ impl ReplicaSet {
         let wire::ReplicaHandover { public_keys, signatures, restore_time_ms } = handover;
         if *restore_time_ms == 0 {
             let digest = hash_handover(&self.network_id, self.version + 1, public_keys);
-            self.verify_majority("replica handover", &digest, signatures)?;
+            self.verify_quorum("replica handover", &digest, signatures)?;
         } else if *restore_time_ms <= self.restore_time.0
             || !self.is_signed_by_operator(&hash_restore(self, public_keys, *restore_time_ms), signatures)
         {
@@ -226,7 +255,7 @@ impl ReplicaSet {
         if self.restore_time.0 > 0 && self.is_signed_by_operator(&digest, &signed.signatures) {
             return Ok(());
         }
-        self.verify_majority("checkpoint", &digest, &signed.signatures)
+        self.verify_quorum("checkpoint", &digest, &signed.signatures)
     }
 
     fn is_signed_by_operator(&self, digest: &Hash, signatures: &[wire::ReplicaSignature]) -> bool {
@@ -238,9 +267,9 @@ impl ReplicaSet {
         self.keys.get(signature.signer_index as usize).is_some_and(|key| key.has_signed(digest, &signature.signature))
     }
 
-    /// Checks that a majority has signed `digest`, and that `signatures` holds nothing else, since the receiver keeps
+    /// Checks that a quorum has signed `digest`, and that `signatures` holds nothing else, since the receiver keeps
     /// it and passes it on. `name` says what it is the digest of.
-    pub fn verify_majority(
+    pub fn verify_quorum(
         &self,
         name: &str,
         digest: &Hash,
@@ -250,7 +279,7 @@ impl ReplicaSet {
         let is_valid = |signature: &wire::ReplicaSignature| {
             signers.insert(signature.signer_index) && self.is_signature(digest, signature)
         };
-        let (count, expected) = (signatures.len(), self.majority()..=self.keys.len());
+        let (count, expected) = (signatures.len(), self.signing_quorum()..=self.keys.len());
         let detail = if !expected.contains(&count) {
             format!("{name} has {count} signatures, expected {expected:?}")
         } else if !signatures.iter().all(is_valid) {
@@ -259,5 +288,35 @@ impl ReplicaSet {
             return Ok(());
         };
         Err(Rejection::new(RejectionCode::BadCertificate, detail))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestNetwork;
+
+    #[test]
+    fn quorum_survives_two_crashes_and_from_six_replicas_on_shares_an_honest_one_with_any_other() {
+        for count in MIN_REPLICA_COUNT..=MAX_REPLICA_COUNT {
+            let quorum = compute_signing_quorum(count);
+            assert!(quorum <= count - 2, "count {count}");
+            assert_eq!(2 * quorum - count >= 2, count >= RECOMMENDED_REPLICA_COUNT, "count {count}");
+        }
+    }
+
+    #[test]
+    fn checkpoint_needs_the_signatures_of_a_quorum() {
+        for (replica_count, quorum) in [(5, 3), (6, 4), (7, 5)] {
+            let test = TestNetwork::with_edit(9, |file| {
+                file.relays[..replica_count].iter_mut().for_each(|relay| relay.is_replica = true)
+            });
+            let mut signed = test.sign_checkpoint(&wire::Checkpoint::default());
+            for signature_count in (0..=replica_count).rev() {
+                signed.signatures.truncate(signature_count);
+                let is_valid = test.network.genesis.replicas().verify_checkpoint(&signed).is_ok();
+                assert_eq!(is_valid, signature_count >= quorum, "{signature_count} of {replica_count}");
+            }
+        }
     }
 }

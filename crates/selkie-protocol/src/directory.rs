@@ -189,9 +189,9 @@ impl Directory {
         &self.replica_sets[self.replica_sets.len() - 1]
     }
 
-    /// The replica set before the last handover, if there has been one.
-    pub fn get_previous_replicas(&self) -> Option<&ReplicaSet> {
-        self.replica_sets.iter().nth_back(1)
+    /// The replica sets before the newest one, latest first.
+    pub fn list_previous_replicas(&self) -> impl Iterator<Item = &ReplicaSet> {
+        self.replica_sets.iter().rev().skip(1)
     }
 
     /// The layout of `epoch`. Without one, validators form groups on the ring.

@@ -51,7 +51,8 @@ pub use batch_signature::sign_batches;
 pub use cells::{COORDINATOR_SEATS, CellsSection, ZoneSection};
 pub use certificate::{CertifiedMessage, UncheckedMessage};
 pub use checkpoint::{
-    Checkpoint, EPOCH_ROOT_AGE, MAX_CHECKPOINT_LAG, ReplicaSet, get_takeover_epoch, sign_checkpoint, sign_handover,
+    Checkpoint, EPOCH_ROOT_AGE, MAX_CHECKPOINT_LAG, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT, RECOMMENDED_REPLICA_COUNT,
+    ReplicaSet, check_replica_count, compute_signing_quorum, get_takeover_epoch, sign_checkpoint, sign_handover,
     sign_restore,
 };
 pub use delays::{DelayEstimator, compute_backoff};
@@ -74,9 +75,7 @@ pub use network::{
     ProofSection, RelaySection,
 };
 pub use nodes::{decode_nodes, encode_nodes};
-pub use placement::{
-    Group, MIN_RELAY_COUNT, REPLICA_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM,
-};
+pub use placement::{Group, MIN_RELAY_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
 pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAGE_LIMIT, MembershipProof};
 pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};

@@ -38,7 +38,7 @@ impl StatusStatement {
             .try_fold(network.genesis.replicas().clone(), |replicas, handover| replicas.apply_handover(handover))?;
         replicas.check_unrevoked(network.get_restore_time(directory))?;
         let digest = self.compute_digest(&network.id, &owner_key);
-        replicas.verify_majority("member certificate", &digest, &certificate.signatures)?;
+        replicas.verify_quorum("member certificate", &digest, &certificate.signatures)?;
         Ok(owner_key)
     }
 }

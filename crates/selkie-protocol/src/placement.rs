@@ -11,8 +11,6 @@ use crate::{Epoch, FIRST_VERSION, Hash, NetworkId, RelayId, RelayInfo, TagPrefix
 
 /// The fewest relays that a roster has.
 pub const MIN_RELAY_COUNT: usize = 5;
-/// Registry replicas in a new network. The recovery rules tolerate two failed ones.
-pub const REPLICA_COUNT: usize = 5;
 /// Validators per nullifier.
 pub const VALIDATOR_GROUP_SIZE: usize = 8;
 /// Stores per tag.

@@ -8,8 +8,8 @@ use prost::Message;
 use selkie_rln::{IdentitySecret, UpperTree, VerifyingKey};
 
 use crate::{
-    CellsSection, CertifiedMessage, Directory, Envelope, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network,
-    NetworkFile, Parameters, ProofSection, REPLICA_COUNT, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker,
+    CellsSection, CertifiedMessage, Directory, Envelope, Epoch, IssuerSection, MIN_REPLICA_COUNT, NETWORK_FILE_VERSION,
+    Network, NetworkFile, Parameters, ProofSection, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker,
     StatusStatement, Tag, VoteSet, get_size_class, hash_bytes, hash_parts, sign_checkpoint, sign_vote, wire,
 };
 
@@ -51,7 +51,7 @@ impl TestNetwork {
         let operator_keys = derive_keys(u64::MAX);
         let describe_relay = |(index, keys)| {
             let (name, region) = (format!("relay-{index}"), format!("region-{}", index % 3));
-            RelaySection::new(keys, &name, &format!("{name}.invalid:7400"), &region, index < REPLICA_COUNT)
+            RelaySection::new(keys, &name, &format!("{name}.invalid:7400"), &region, index < MIN_REPLICA_COUNT)
         };
         let mut file = NetworkFile {
             version: NETWORK_FILE_VERSION,

@@ -1,4 +1,4 @@
-//! Builds, from one replica's backup and one relay's chain, the state from which five replicas start again.
+//! Builds, from one replica's backup and one relay's chain, the state from which the replicas start again.
 
 mod file;
 #[cfg(test)]
@@ -96,7 +96,7 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         meta,
         next_snapshot_index: None,
     })?)?;
-    // The new snapshot shares blocks with the backup's, and no replica could repair one that all five have got.
+    // The new snapshot shares blocks with the backup's, and no replica could repair one that all have got.
     for block in snapshots.list_current_blocks() {
         let describe_error = |error| to_invalid_data(format!("the backup is damaged, so use another: {error}"));
         snapshots.blocks.read_block(&block).map_err(describe_error)?;

@@ -22,7 +22,15 @@ pub static ISSUER_KEY: LazyLock<IssuerSecretKey> =
 
 /// Returns a network of `relay_count` relays, of which the first five are replicas.
 pub fn make_network(relay_count: usize) -> TestNetwork {
-    TestNetwork::with_edit(relay_count, |file| file.issuer.public_key = ISSUER_KEY.get_public_key().to_string())
+    make_network_with_replicas(relay_count, 5)
+}
+
+/// Returns a network of `relay_count` relays, of which the first `replica_count` are replicas.
+pub fn make_network_with_replicas(relay_count: usize, replica_count: usize) -> TestNetwork {
+    TestNetwork::with_edit(relay_count, |file| {
+        file.issuer.public_key = ISSUER_KEY.get_public_key().to_string();
+        file.relays[..replica_count].iter_mut().for_each(|relay| relay.is_replica = true);
+    })
 }
 
 /// Returns the keys and directory entry of a relay that is not in the network file.

@@ -17,6 +17,9 @@ pub struct Arguments {
     /// How many relay processes to run [default: 9, or as many as DIR has]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
+    /// How many of them are registry replicas in a new network, from 5 to 7 [default: 6, or 5 among five relays]
+    #[arg(long, value_name = "N")]
+    replicas: Option<usize>,
     /// Holds network.toml and each relay's relay-I/ directory. An existing network is resumed
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
@@ -26,7 +29,7 @@ pub async fn run_devnet(arguments: Arguments) -> Result<()> {
     let mut shutdown = pin!(watch_signals()?);
     let (program, spinner) = (std::env::current_exe()?, start_spinner("Starting the relays"));
     let mut devnet = tokio::select! {
-        devnet = Devnet::start(&arguments.dir, arguments.relays, &program) => devnet?,
+        devnet = Devnet::start(&arguments.dir, arguments.relays, arguments.replicas, &program) => devnet?,
         () = &mut shutdown => return Ok(()),
     };
     drop(spinner);

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod replacement;
+mod replica_count;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
@@ -18,6 +19,8 @@ use selkie_relay::{Config, read_key_file};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+use self::replica_count::CountChange;
+pub use self::replica_count::describe_change;
 use crate::commands::cells::{describe_seats, read_cells_file};
 use crate::commands::network::connect_to_network;
 use crate::commands::relay::read_entry_file;
@@ -75,7 +78,7 @@ enum Command {
         #[command(flatten)]
         files: OperatorFiles,
     },
-    /// Move a registry replica to another admitted relay. A majority of the replicas must be running
+    /// Move a registry replica to another admitted relay. At most two replicas may be down
     ///
     /// The replacement is pending until the new relay has caught up. Meanwhile the reverse command cancels it.
     ReplaceReplica {
@@ -83,6 +86,22 @@ enum Command {
         old: String,
         /// The name or id of the relay that takes over
         new: String,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+    /// Make an admitted relay one more registry replica, up to seven. Six are recommended
+    ///
+    /// The addition is pending until the relay has caught up. Meanwhile `remove-replica` cancels it.
+    AddReplica {
+        /// The relay's name or id
+        relay: String,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+    /// Take the registry off one of six or seven replicas. The relay stays in the roster
+    RemoveReplica {
+        /// The name or id of the replica, which may be dead
+        relay: String,
         #[command(flatten)]
         files: OperatorFiles,
     },
@@ -118,6 +137,8 @@ pub async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
     let spinner = start_spinner("Waiting for the registry");
     let advice = match &arguments.command {
         Command::ReplaceReplica { old, new, .. } => Some(replacement::describe_timeout(old, new)),
+        Command::AddReplica { relay, .. } => Some(CountChange::Add.describe_timeout(relay)),
+        Command::RemoveReplica { relay, .. } => Some(CountChange::Remove.describe_timeout(relay)),
         _ => None,
     };
     let result = apply_timeout(Some(arguments.timeout), execute_command(arguments.command)).await;
@@ -149,6 +170,12 @@ async fn execute_command(command: Command) -> Result<Summary> {
         }
         Command::SetCells { file, files } => CommandSigner::load(&files)?.set_cells(&read_cells_file(&file)?).await,
         Command::ReplaceReplica { old, new, files } => CommandSigner::load(&files)?.replace_replica(&old, &new).await,
+        Command::AddReplica { relay, files } => {
+            CommandSigner::load(&files)?.change_replica_count(&relay, CountChange::Add).await
+        }
+        Command::RemoveReplica { relay, files } => {
+            CommandSigner::load(&files)?.change_replica_count(&relay, CountChange::Remove).await
+        }
         Command::ForceRecovery { files } => CommandSigner::load(&files)?.force_recovery().await,
     }
 }

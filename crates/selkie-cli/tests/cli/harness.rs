@@ -115,7 +115,16 @@ impl Workspace {
 
     /// Starts or resumes the network in `net`.
     pub async fn start_devnet(&self) -> Process {
-        let mut devnet = self.spawn("devnet --dir net");
+        self.run_until_ready("devnet --dir net").await
+    }
+
+    /// Starts a network of five replicas and four other relays in `net`.
+    pub async fn start_five_replicas(&self) -> Process {
+        self.run_until_ready("devnet --dir net --replicas 5").await
+    }
+
+    async fn run_until_ready(&self, line: &str) -> Process {
+        let mut devnet = self.spawn(line);
         assert_eq!(devnet.read_line().await, "ready");
         devnet
     }

@@ -69,7 +69,7 @@ async fn a_network_is_created_from_nothing_and_survives_a_rolling_restart() {
 
     let issuer_address = ports.reserve_any().unwrap();
     let create = format!("network create --dir net --name test --issuer-url http://{issuer_address} --test-key");
-    workspace.expect_failure(&format!("{create} --replicas a/entry.toml"), 1, "expected 5").await;
+    workspace.expect_failure(&format!("{create} --replicas a/entry.toml"), 1, "replica count 1 is outside 5..=7").await;
     workspace.run(&format!("{create} {REPLICAS} --relays f/entry.toml")).await;
     workspace.expect_failure(&format!("{create} {REPLICAS}"), 1, "already exists").await;
     for secret_file in ["net/operator.key", "net/issuer.pem", "a/relay.key"] {

@@ -25,7 +25,7 @@ async fn wait_for_replica(workspace: &Workspace, name: &str, phase: &str) {
 #[tokio::test]
 async fn new_relay_is_admitted_and_replaces_a_dead_replica() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
-    let devnet = workspace.start_devnet().await;
+    let devnet = workspace.start_five_replicas().await;
     workspace.register_members(&["alice"]).await;
     let mut ports = PortReservations::default();
     let address = ports.reserve_any().unwrap();
@@ -56,9 +56,32 @@ async fn new_relay_is_admitted_and_replaces_a_dead_replica() {
 }
 
 #[tokio::test]
+async fn five_replicas_grow_to_six_which_register_members_with_two_killed() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_five_replicas().await;
+    workspace.expect_failure(&format!("roster remove-replica relay-0 {OPERATOR}"), 1, "is outside 5..=7").await;
+    workspace.kill_relay("relay-8");
+    let dead_addition = format!("roster add-replica relay-8 {OPERATOR} --timeout 5");
+    workspace.expect_failure(&dead_addition, 4, "cancel it with `remove-replica relay-8`").await;
+    let addition = format!("roster add-replica relay-5 {OPERATOR}");
+    workspace.expect_failure(&addition, 1, "the addition of replica relay-8 is pending").await;
+    assert_eq!(workspace.run_json(&format!("roster remove-replica relay-8 {OPERATOR}")).await["replica_count"], 5);
+    for _ in 0..2 {
+        assert_eq!(workspace.run(&addition).await, "Relay relay-5 is a registry replica. There are 6.");
+    }
+    let replacement = format!("roster replace-replica relay-2 relay-6 {OPERATOR}");
+    assert_eq!(workspace.run(&replacement).await, workspace.run(&replacement).await);
+
+    // The quorum of four now needs both new replicas.
+    ["relay-0", "relay-1"].into_iter().for_each(|name| workspace.kill_relay(name));
+    workspace.register_members(&["alice"]).await;
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
 async fn replacement_by_a_dead_relay_stays_pending_until_it_is_cancelled_or_redirected() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
-    let devnet = workspace.start_devnet().await;
+    let devnet = workspace.start_five_replicas().await;
     ["relay-4", "relay-5"].into_iter().for_each(|name| workspace.kill_relay(name));
     let leave_pending = async || {
         let command = format!("roster replace-replica relay-0 relay-5 {OPERATOR} --timeout 10");
@@ -86,7 +109,7 @@ async fn replacement_by_a_dead_relay_stays_pending_until_it_is_cancelled_or_redi
 #[tokio::test]
 async fn replacement_is_cancelled_by_a_command_that_starts_while_the_replicas_recover() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
-    let devnet = workspace.start_devnet().await;
+    let devnet = workspace.start_five_replicas().await;
     workspace.kill_relay("relay-5");
     let command = format!("roster replace-replica relay-0 relay-5 {OPERATOR} --timeout 10");
     workspace.expect_failure(&command, 4, "cancel it with").await;
@@ -118,7 +141,7 @@ async fn delayed_replacement_is_refused_once_the_reverse_command_has_succeeded()
     use selkie_protocol::{RejectionCode, wire};
 
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
-    let devnet = workspace.start_devnet().await;
+    let devnet = workspace.start_five_replicas().await;
     let command = format!("roster replace-replica relay-0 relay-5 {OPERATOR}");
     workspace.run(&command).await;
 
@@ -151,7 +174,7 @@ async fn repeated_replacement_keeps_an_address_change_that_no_checkpoint_has_yet
     use selkie_protocol::{Directory, wire};
 
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
-    let devnet = workspace.start_devnet().await;
+    let devnet = workspace.start_five_replicas().await;
     let command = format!("roster replace-replica relay-0 relay-5 {OPERATOR}");
     workspace.run(&command).await;
 
@@ -192,7 +215,7 @@ async fn repeated_replacement_keeps_an_address_change_that_no_checkpoint_has_yet
 #[tokio::test]
 async fn operator_forces_the_recovery_of_a_replica_that_restarts_with_two_others_down() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
-    let devnet = workspace.start_devnet().await;
+    let devnet = workspace.start_five_replicas().await;
     workspace.register_members(&["alice"]).await;
     ["relay-2", "relay-0", "relay-1"].into_iter().for_each(|name| workspace.kill_relay(name));
     wait_for_replica(&workspace, "relay-2", "unreachable").await;
@@ -208,7 +231,7 @@ async fn operator_forces_the_recovery_of_a_replica_that_restarts_with_two_others
 #[tokio::test]
 async fn invitation_code_registers_one_member() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
-    let devnet = workspace.start_devnet().await;
+    let devnet = workspace.start_five_replicas().await;
     let mut issuer = workspace
         .spawn("--json issuer run --network net/network.toml --key net/issuer.pem --data ledger --listen 127.0.0.1:0");
     let mut network = selkie_protocol::Network::load(&workspace.join("net/network.toml")).unwrap();
@@ -234,7 +257,7 @@ async fn invitation_code_registers_one_member() {
 #[tokio::test]
 async fn relay_leaves_although_every_address_of_its_network_file_is_outdated() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
-    let devnet = workspace.start_devnet().await;
+    let devnet = workspace.start_five_replicas().await;
     let mut config = Config::load(&workspace.join("net/relay-8/relay.toml")).unwrap();
     let mut file = Network::load(&config.network_file).unwrap().file;
     let mut ports = PortReservations::default();

@@ -10,7 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use selkie_harness::{
     ConnectionNumber, Harness, HashVerifier, Model, Node, Packet, PhoneEvent, Registry, Route, Work, create_setup,
 };
-use selkie_protocol::REPLICA_COUNT;
+use selkie_protocol::MIN_REPLICA_COUNT;
 use selkie_protocol::wire::chain_message;
 use selkie_relay::{Event, Lane, Services};
 
@@ -53,7 +53,7 @@ impl Setup {
     /// The replicas share the first shard, which has the registry.
     pub fn find_shard(&self, node: Node) -> usize {
         match node {
-            Node::Relay(index) if index < REPLICA_COUNT => 0,
+            Node::Relay(index) if index < MIN_REPLICA_COUNT => 0,
             Node::Relay(index) | Node::Phone(index) => index % self.mailboxes.len(),
         }
     }
@@ -140,7 +140,7 @@ impl<'a> Shard<'a> {
             registry.leaf_changes.insert(rng.random_range(members.online..=members.registered), leaf);
         }
         if let Some(update) = registry.make_checkpoint(&self.setup.test, self.harness.get_time()) {
-            for replica in 0..REPLICA_COUNT {
+            for replica in 0..MIN_REPLICA_COUNT {
                 self.harness.send_frame(
                     replica,
                     replica,

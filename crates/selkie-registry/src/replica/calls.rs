@@ -156,8 +156,8 @@ impl Node {
     }
 
     pub fn check_quorum(&self) -> Result<(), Rejection> {
-        let detail = "a majority of the registry's replicas is unreachable";
-        self.get_majority_time().map(drop).ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, detail))
+        let detail = "too many of the registry's replicas are unreachable";
+        self.get_quorum_time().map(drop).ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, detail))
     }
 
     /// Refuses before any signature is checked. All phones that a partition has held up come to the replicas on their
@@ -231,7 +231,7 @@ impl Node {
         let has_followers = |id: RelayId| {
             self.peers.list_reachable().get(&id).is_some_and(|heartbeat| heartbeat.connected_leader_id == Some(id.0))
         };
-        leader_id.filter(|&id| is_current && has_followers(id) && self.get_majority_time().is_some())
+        leader_id.filter(|&id| is_current && has_followers(id) && self.get_quorum_time().is_some())
     }
 
     fn get_status(&self) -> wire::RegistryStatus {

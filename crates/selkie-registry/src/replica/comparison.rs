@@ -5,6 +5,8 @@
 //! have the same checkpoint, or have answered its proposal without another. Of the four followers, the last to apply
 //! its checkpoint finds two others, and its side stays without a majority. One objection may be a lie, and stops nothing.
 //!
+//! From six replicas on the quorums alone prevent that, and the comparison only reports the split early.
+//!
 //! An objection carries the signatures on the other chain. Each counts as its signer's objection, even after a crash.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

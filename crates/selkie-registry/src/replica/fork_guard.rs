@@ -1,6 +1,6 @@
 //! Keeps a replica from starting or continuing a second chain.
 //!
-//! Five replicas on empty or old disks agree with each other, so only the other relays can show that the chain has gone
+//! Replicas on empty or old disks agree with each other, so only the other relays can show that the chain has gone
 //! further. A registry therefore starts from nothing only on relays that have never held a checkpoint, and resumes from
 //! its disks only once enough relays have confirmed a height that it has. A replica that still finds itself on another
 //! chain than its relay, or whose relay has seen two, stops until a restore or a restart.

@@ -69,14 +69,14 @@ impl Node {
     }
 
     fn plan_cut(&self) -> Option<AttestedCut> {
-        let (now, heartbeats) = (self.get_majority_time()?, self.peers.list_reachable());
+        let (now, heartbeats) = (self.get_quorum_time()?, self.peers.list_reachable());
         let observations: Vec<_> = heartbeats.into_values().map(|heartbeat| heartbeat.observation).collect();
         self.read_registry(|registry| registry.make_attested_cut(now, &observations))
     }
 
     /// Returns whether the leader should cut a checkpoint, `elapsed` after its previous one.
     pub fn is_cut_due(&self, elapsed: Duration, is_new_leader: bool) -> bool {
-        let (Some(now), signed_height) = (self.get_majority_time(), self.get_signed_height()) else { return false };
+        let (Some(now), signed_height) = (self.get_quorum_time(), self.get_signed_height()) else { return false };
         let confirmed_height =
             self.compute_heartbeat_floor(|heartbeat| heartbeat.observation.observation.confirmed_height);
         self.read_registry(|registry| {

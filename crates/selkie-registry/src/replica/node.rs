@@ -159,9 +159,11 @@ impl Node {
         in_log.or_else(|| Some(self.machine.snapshots.get_current()?.meta.last_membership.membership().clone()))
     }
 
-    /// Returns the latest time that the clocks of a majority of the replicas have reached, if so many are reachable.
-    pub fn get_majority_time(&self) -> Option<Timestamp> {
-        self.compute_heartbeat_floor(|heartbeat| heartbeat.time_ms).map(Timestamp)
+    /// Returns the latest time that the clocks of a signing quorum have reached, if so many replicas are reachable.
+    pub fn get_quorum_time(&self) -> Option<Timestamp> {
+        let quorum = self.host.directory.borrow().replicas().signing_quorum();
+        let times_ms = self.peers.list_reachable().values().map(|heartbeat| heartbeat.time_ms).collect();
+        compute_majority_floor(times_ms, quorum).map(Timestamp)
     }
 
     /// Returns the greatest value that the heartbeats of a majority of the replicas reach.

@@ -57,7 +57,7 @@ impl Node {
         });
     }
 
-    /// Collects a majority of `replicas`' signatures on `attestation`, each of which passes `is_valid`.
+    /// Collects a quorum of `replicas`' signatures on `attestation`, each of which passes `is_valid`.
     pub async fn collect_attestations(
         &self,
         replicas: &ReplicaSet,
@@ -81,7 +81,7 @@ impl Node {
         };
         let mut requests: FuturesUnordered<_> = (0..).zip(replicas.ids()).map(request_signature).collect();
         let mut signatures = Vec::new();
-        while signatures.len() < replicas.majority() {
+        while signatures.len() < replicas.signing_quorum() {
             signatures.extend(requests.next().await?.filter(&is_valid));
         }
         Some(signatures)
@@ -181,9 +181,12 @@ impl Node {
                 Some(keys.sign_digest(&outcome.to_statement()?.compute_digest(&network.id, owner_key)))
             }
             Attestation::Handover { version, public_keys } => {
+                // Each set signs a checkpoint before it hands over, so that no checkpoint publishes two handovers.
+                let signed_version = self.head.borrow().as_ref()?.checkpoint.cut.checkpoint.replica_set_version;
                 self.wait_for_state(|registry| {
-                    registry.get_next_replicas() == Some(public_keys)
-                        && registry.get_directory().replicas().version() + 1 == *version
+                    registry.list_handover_keys().as_ref() == Some(public_keys)
+                        && registry.get_directory().replicas().version() == signed_version
+                        && signed_version + 1 == *version
                 })
                 .await?;
                 Some(sign_handover(keys, &network.id, *version, public_keys))

@@ -7,11 +7,11 @@
 //! It adopts the entries that an elected leader or two replicas hold. It then votes for no candidate whose log is
 //! behind another answer's, for 10 s if only one replica claims that log. Any of these sets of answers is enough:
 //!
-//! - All four other replicas, in any state. Nobody else can hold anything. This is the first boot, or a power cut.
-//! - After 1 s, three running replicas, including the one that their highest vote names. Three of four include a second
-//!   member of every majority. The leader's log covers the acknowledgements that it still counts, and a vote counts for
-//!   only 1 s.
-//! - After 3 s, three replicas with non-empty logs, if fewer than three of them are running. With at most two replicas
+//! - All other replicas, in any state. Nobody else can hold anything. This is the first boot, or a power cut.
+//! - After 1 s, enough running replicas to include a second member of every majority, and the one that their highest vote
+//!   names. That is three among five or six replicas, and four among seven. The leader's log covers the acknowledgements
+//!   that it still counts, and a vote counts for only 1 s.
+//! - After 3 s, as many replicas with non-empty logs, if no majority is running. With at most two replicas
 //!   unreachable, wiped or rolled back, one intact copy of every committed entry is among these or on its own disk.
 //!   A log without an entry after the last restore counts as empty, because a wiped disk can get the restore file again.
 //!
@@ -390,7 +390,7 @@ impl Node {
 mod tests {
     use super::*;
 
-    /// Replica 0 of five asks after `elapsed_s`. Each character describes one other replica: the running `L`eader,
+    /// Replica 0 asks after `elapsed_s`. Each character describes one other replica: the running `L`eader,
     /// `r`unning, recovering from a `d`isk, recovering from an `e`mpty one, an unreachable leader `x`, or `-`.
     fn is_sufficient(peers: &str, elapsed_s: u64) -> bool {
         let vote = Vote::new_committed(1, peers.find(['L', 'x']).map_or(0, |index| index as u32 + 1));
@@ -403,7 +403,7 @@ mod tests {
         let reports = (1..).zip(peers.chars()).filter_map(make_report).collect();
         let round =
             Round { own_id: RelayId(0), elapsed: Duration::from_secs(elapsed_s), reports, restore_time: Timestamp(0) };
-        round.is_sufficient(&[0, 1, 2, 3, 4].map(RelayId))
+        round.is_sufficient(&Vec::from_iter((0..=peers.len() as u32).map(RelayId)))
     }
 
     #[test]
@@ -418,6 +418,14 @@ mod tests {
         assert!(is_sufficient("Lrr-", 1));
         assert!(!is_sufficient("Lrr-", 0));
         assert!(!is_sufficient("xrrr", 60));
+    }
+
+    #[test]
+    fn six_replicas_need_three_answers_and_seven_need_four() {
+        for (peers, expected) in [("Lrr--", true), ("Lr---", false), ("Lrrr--", true), ("Lrr---", false)] {
+            assert_eq!(is_sufficient(peers, 1), expected, "peers {peers}");
+            assert_eq!(is_sufficient(&peers.replace(['L', 'r'], "d"), 3), expected, "peers {peers}");
+        }
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Replaces a replica in steps, none of which needs a relay that has not caught up.
+//! Adds, removes or replaces a replica in steps, none of which needs a relay that has not caught up.
 //!
 //! 1. The operator's command names the next replica set. The replicas' heartbeats then start the successor's replica.
 //! 2. The successor becomes a Raft learner. Until step 3 the operator can cancel, and the learner is then removed.
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::ChangeMembers;
-use selkie_protocol::{PublicKey, RelayId, wire};
+use selkie_protocol::{PublicKey, RelayId, compute_signing_quorum, wire};
 use tokio::time::{sleep, timeout};
 
 use super::calls::MAX_LAG_HEIGHT;
@@ -47,8 +47,10 @@ fn collect_replica_ids(registry: &Registry) -> BTreeSet<u32> {
 /// Returns the replacement that awaits its handover.
 pub fn find_pending_replacement(registry: &Registry) -> Option<wire::PendingReplacement> {
     let (replica_ids, next_ids) = (collect_replica_ids(registry), collect_key_ids(registry.get_next_replicas()?));
-    let (&old_id, &new_id) = replica_ids.difference(&next_ids).zip(next_ids.difference(&replica_ids)).next()?;
-    Some(wire::PendingReplacement { old_id, new_id })
+    Some(wire::PendingReplacement {
+        old_id: replica_ids.difference(&next_ids).next().copied(),
+        new_id: next_ids.difference(&replica_ids).next().copied(),
+    })
 }
 
 impl Node {
@@ -67,7 +69,7 @@ impl Node {
         let (stored, replica_ids, next_ids, version) = {
             let applied = self.machine.applied.borrow();
             let registry = &applied.registry;
-            let next_ids = registry.get_next_replicas().map(|keys| collect_key_ids(keys));
+            let next_ids = registry.list_handover_keys().map(|keys| collect_key_ids(&keys));
             let version = registry.get_directory().replicas().version();
             (applied.meta.last_membership.clone(), collect_replica_ids(registry), next_ids, version)
         };
@@ -90,12 +92,13 @@ impl Node {
                     && heartbeat.signed_height >= signed_height.saturating_sub(MAX_LAG_HEIGHT).max(1)
             })
         };
-        let has_majority = |ids: &BTreeSet<u32>| ids.iter().filter(|id| is_caught_up(id)).count() > ids.len() / 2;
+        let has_quorum =
+            |ids: &BTreeSet<u32>| ids.iter().filter(|id| is_caught_up(id)).count() >= compute_signing_quorum(ids.len());
         if membership.get_joint_config()[..] != *std::slice::from_ref(&replica_ids) {
-            return has_majority(&replica_ids).then_some(ReplacementStep::SetVoters(replica_ids));
+            return has_quorum(&replica_ids).then_some(ReplacementStep::SetVoters(replica_ids));
         }
         let next_ids = next_ids?;
-        (next_ids.difference(&replica_ids).all(is_caught_up) && has_majority(&next_ids))
+        (next_ids.difference(&replica_ids).all(is_caught_up) && has_quorum(&next_ids))
             .then_some(ReplacementStep::CommitHandover)
     }
 
@@ -116,11 +119,10 @@ impl Node {
         Some(())
     }
 
-    /// Returns the handover to the replica set that the operator has named, signed by a majority of the current one.
+    /// Returns the handover to the replica set that the operator has named, signed by a quorum of the current one.
     pub async fn collect_handover(&self) -> Option<wire::ReplicaHandover> {
-        let (public_keys, directory) = self.read_registry(|registry| {
-            Some((registry.get_next_replicas()?.clone(), registry.get_directory().clone()))
-        })?;
+        let (public_keys, directory) =
+            self.read_registry(|registry| Some((registry.list_handover_keys()?, registry.get_directory().clone())))?;
         let replicas = directory.replicas();
         let attestation = Attestation::Handover { version: replicas.version() + 1, public_keys: public_keys.clone() };
         let is_valid = |signature: &_| replicas.is_handover_signature(&public_keys, signature);

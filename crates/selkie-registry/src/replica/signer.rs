@@ -1,4 +1,4 @@
-//! Collects a majority's signatures on each committed checkpoint, in order. It does no I/O.
+//! Collects a quorum's signatures on each committed checkpoint, in order. It does no I/O.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, chain_message};
-use selkie_protocol::{Network, NetworkId, RelayId, RelayKeys, Timestamp, encode_nodes, sign_checkpoint};
+use selkie_protocol::{
+    MAX_REPLICA_COUNT, Network, NetworkId, RelayId, RelayKeys, Timestamp, encode_nodes, sign_checkpoint,
+};
 use selkie_rln::MerkleTree;
 
 use super::messages::{ChainSignature, CheckpointSignatures};
@@ -18,7 +20,7 @@ pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// Signatures are kept, and sent on request, for this many heights past the first unsigned one.
 const HEIGHT_WINDOW: u64 = 64;
 
-/// A checkpoint with a majority's signatures.
+/// A checkpoint with a quorum's signatures.
 #[derive(Clone)]
 pub struct SignedCut {
     pub cut: Arc<Cut>,
@@ -75,7 +77,6 @@ pub struct Progress {
 pub struct Signer {
     keys: Arc<RelayKeys>,
     network_id: NetworkId,
-    replica_count: usize,
     /// The last restore of the chain to which the fields below belong.
     restore_time: Timestamp,
     /// The state's retained checkpoints.
@@ -97,7 +98,6 @@ impl Signer {
         Self {
             keys,
             network_id: network.id,
-            replica_count: network.genesis.replicas().keys().len(),
             restore_time: Timestamp(0),
             cuts: VecDeque::new(),
             endorsed_height: 0,
@@ -131,7 +131,7 @@ impl Signer {
     pub fn add_signatures(&mut self, from: RelayId, batch: Vec<CheckpointSignatures>) {
         let window = self.next_height..self.next_height + HEIGHT_WINDOW;
         let is_well_formed = |signatures: &[(u32, Bytes)]| {
-            signatures.len() <= self.replica_count && signatures.iter().all(|(_, bytes)| bytes.len() == SIGNATURE_BYTES)
+            signatures.len() <= MAX_REPLICA_COUNT && signatures.iter().all(|(_, bytes)| bytes.len() == SIGNATURE_BYTES)
         };
         let batch = batch.into_iter().filter(|item| window.contains(&item.height) && is_well_formed(&item.signatures));
         self.unverified.extend(batch.map(|item| ((item.height, from), item.signatures)));
@@ -187,7 +187,7 @@ impl Signer {
         (first_height..first_height.saturating_add(HEIGHT_WINDOW)).filter_map(get_signatures).collect()
     }
 
-    /// Returns each replica's highest signature up to `max_height`, whether or not a majority has signed that checkpoint.
+    /// Returns each replica's highest signature up to `max_height`, whether or not a quorum has signed that checkpoint.
     pub fn list_highest_signatures(&self, max_height: u64) -> Vec<ChainSignature> {
         let complete = self.signed.iter().flat_map(|(&height, cut)| {
             cut.signed.signatures.iter().map(move |item| (height, (item.signer_index, item.signature.clone())))
@@ -250,10 +250,10 @@ impl Signer {
                 self.verified.insert(signer_index, signature.signature);
             }
         }
-        if self.verified.len() < replicas.majority() {
+        if self.verified.len() < replicas.signing_quorum() {
             return None;
         }
-        let signatures = std::mem::take(&mut self.verified).into_iter().take(replicas.majority());
+        let signatures = std::mem::take(&mut self.verified).into_iter().take(replicas.signing_quorum());
         let signatures = signatures.map(|(signer_index, signature)| wire::ReplicaSignature { signer_index, signature });
         let signed = wire::SignedCheckpoint { checkpoint: cut.encoded.clone(), signatures: signatures.collect() };
         let signed_cut = SignedCut { cut, signed };

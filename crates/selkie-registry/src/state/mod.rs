@@ -4,6 +4,7 @@ mod checkpoints;
 mod leaves;
 mod members;
 mod observations;
+mod replica_changes;
 mod requests;
 mod restore;
 mod roster;
@@ -144,20 +145,6 @@ impl Registry {
     /// Returns the first epoch whose roster is not fixed.
     pub fn get_lease_end_epoch(&self) -> Epoch {
         self.cuts.back().map_or(Epoch(0), |cut| cut.checkpoint.lease_end_epoch)
-    }
-
-    /// Returns the keys of the replica set that awaits its handover.
-    pub fn get_next_replicas(&self) -> Option<&Vec<Bytes>> {
-        self.ledger.next_replicas.as_ref()
-    }
-
-    /// Installs the replica set that the operator has named.
-    pub fn apply_handover(&mut self, handover: wire::ReplicaHandover) -> Result<(), Rejection> {
-        if self.ledger.next_replicas.take_if(|keys| *keys == handover.public_keys).is_none() {
-            return Err(roster::to_conflict("the operator has not named this replica set"));
-        }
-        self.directory = self.edit_directory().add_handover(handover)?;
-        Ok(())
     }
 
     /// Applies the `DropRelay` of a version 1 log, which rests on the leader's word.

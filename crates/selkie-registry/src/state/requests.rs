@@ -273,7 +273,7 @@ impl Registry {
             }
             Action::ActivateVersion(version) => (editor.activate_version(*version)?, None),
             Action::ReplaceReplica(replacement) => {
-                (self.directory.clone(), Some(editor.list_next_replicas(replacement)?))
+                (self.directory.clone(), Some(self.list_next_replicas(replacement)?))
             }
             Action::CancelReplacement(_) | Action::AdvanceSequence(_) => (self.directory.clone(), None),
             Action::ForceRecovery(_) | Action::ConfirmClocks(_) => {

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{
     Directory, Epoch, MIN_RELAY_COUNT, Network, PublicKey, Rejection, RejectionCode, RelayId, RelayInfo, wire,
@@ -10,8 +9,6 @@ use selkie_protocol::{
 
 /// Leaves room for the largest tree delta in the frame that carries a checkpoint.
 const MAX_DIRECTORY_BYTES: usize = 256 * 1024;
-/// A member certificate has every handover, and relays pass on responses of up to 128 KiB. The rest is for restores.
-const MAX_HANDOVER_COUNT: u32 = 300;
 
 /// Stands for the end of the lease between a restore and the first cut with the replicas' time. Checkpoints that the restore
 /// lacks can have leased any epoch up to that cut's lease end.
@@ -96,25 +93,6 @@ impl DirectoryEditor<'_> {
             relay if relay.public_key == public_key => Ok(relay.id),
             relay => Err(to_conflict(format!("relay {} has another public_key", relay.id))),
         }
-    }
-
-    /// Returns the keys of the replica set after `replacement`.
-    pub fn list_next_replicas(&self, replacement: &wire::ReplaceReplica) -> Result<Vec<Bytes>, Rejection> {
-        let replicas = self.directory.replicas();
-        if replicas.version() >= MAX_HANDOVER_COUNT {
-            return Err(to_conflict(format!("the replica set has had its limit of {MAX_HANDOVER_COUNT} changes")));
-        }
-        let old_id = self.resolve_key(&replacement.old_public_key)?;
-        let new_id = self.resolve_key(&replacement.new_public_key)?;
-        let Some(index) = replicas.ids().position(|id| id == old_id) else {
-            return Err(to_conflict(format!("relay {old_id} is not a registry replica")));
-        };
-        if replicas.contains(new_id) {
-            return Err(to_conflict(format!("relay {new_id} is a registry replica already")));
-        }
-        let mut keys: Vec<_> = replicas.keys().iter().map(|key| Bytes::copy_from_slice(key.as_bytes())).collect();
-        keys[index] = Bytes::copy_from_slice(&replacement.new_public_key);
-        Ok(keys)
     }
 
     /// Installs the next replica set, if a majority of the current one has signed `handover`.

@@ -113,12 +113,13 @@ impl Outages {
         active.all(|Partition { isolated, .. }| isolated.contains(&node) == isolated.contains(&Node::Relay(relay)))
     }
 
-    /// Returns whether `node` reaches a majority of replicas that can commit.
+    /// Returns whether `node` reaches a signing quorum of replicas that can commit.
     pub fn reaches_registry(&self, node: Node, time_ms: TimeMs) -> bool {
         let is_down = |action| !matches!(action, FaultAction::ClockSkew | FaultAction::Lie);
         let (_, members) = self.replica_sets.iter().rfind(|set| set.0 <= time_ms).expect("the first set has no start");
         let replicas = members.iter().copied().filter(|replica| !self.has_fault(*replica, time_ms, is_down));
-        replicas.filter(|replica| self.are_connected(node, *replica, time_ms)).count() > members.len() / 2
+        replicas.filter(|replica| self.are_connected(node, *replica, time_ms)).count()
+            >= selkie_protocol::compute_signing_quorum(members.len())
     }
 
     /// Returns the intervals, in order, in which `predicate` holds. It may depend on the time only through faults.

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
+use selkie_protocol::{MAX_REPLICA_COUNT, MIN_REPLICA_COUNT};
 
 use super::{Attack, Fault, FaultAction, Target, Workload};
 
@@ -40,7 +41,11 @@ impl Workload {
     fn validate_network(&self) -> Result<()> {
         let network = &self.network;
         check_range("network.relays", network.relays, RELAY_COUNTS)?;
-        check_range("network.registry_replicas", network.registry_replicas, 1..=network.relays)?;
+        check_range(
+            "network.registry_replicas",
+            network.registry_replicas,
+            MIN_REPLICA_COUNT as u32..=network.relays.min(MAX_REPLICA_COUNT as u32),
+        )?;
         for name in network.relay_regions.iter().chain(&network.phone_regions) {
             ensure!(crate::world::find_region(name).is_some(), "network: the region {name:?} is not in world-rtt.csv");
         }

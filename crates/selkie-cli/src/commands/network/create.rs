@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use data_encoding::HEXLOWER;
 use selkie_groth16::snarkjs;
 use selkie_protocol::{
-    IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, REPLICA_COUNT, RelayKeys,
-    RelaySection, Timestamp,
+    IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayKeys, RelaySection,
+    Timestamp, check_replica_count,
 };
 use selkie_relay::{create_secret_file, write_key_file};
 use selkie_rln::{Prover, ProvingKey, RlnVerifier, VerifyingKey, ceremony};
@@ -34,7 +34,7 @@ pub struct Arguments {
     /// Where members will reach `selkie issuer`
     #[arg(long, value_name = "URL")]
     issuer_url: String,
-    /// The entry.toml of each of the five relays that hold the registry
+    /// The entry.toml of each relay that holds the registry: five to seven, preferably six, with distinct owners
     #[arg(long, value_name = "ENTRY", num_args = 1.., required = true)]
     replicas: Vec<PathBuf>,
     /// The entry.toml of each other relay of the first roster
@@ -128,10 +128,11 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
 }
 
 fn read_relays(arguments: &Arguments) -> Result<Vec<RelaySection>> {
-    check_replica_count(&arguments.replicas)?;
+    let replica_count = arguments.replicas.len();
+    check_replica_count(replica_count).context("--replicas")?;
     let paths = arguments.replicas.iter().chain(&arguments.relays).enumerate();
     paths
-        .map(|(index, path)| Ok(RelaySection { is_replica: index < REPLICA_COUNT, ..read_entry_file(path)? }))
+        .map(|(index, path)| Ok(RelaySection { is_replica: index < replica_count, ..read_entry_file(path)? }))
         .collect()
 }
 
@@ -153,10 +154,4 @@ fn obtain_proof_keys(arguments: &Arguments) -> Result<(Vec<u8>, VerifyingKey)> {
 fn check_key_pair(proving_key: ProvingKey, verifying_key: &VerifyingKey) -> Result<()> {
     let (inputs, proof) = ceremony::prove_sample(&Prover::new(proving_key), &mut rand::rng());
     Ok(RlnVerifier::new(verifying_key).verify(&inputs, &proof)?)
-}
-
-pub fn check_replica_count(entry_files: &[PathBuf]) -> Result<()> {
-    let replica_count = entry_files.len();
-    ensure!(replica_count == REPLICA_COUNT, "--replicas has {replica_count} entries, expected {REPLICA_COUNT}");
-    Ok(())
 }

@@ -2,7 +2,7 @@
 //!
 //! A proxy, coordinator, fanout or repairing store talks to each member of a group directly. So each relay must see at most
 //! one member of any cell or group of stores as absent, and none of a group that needs it for a quorum with one more down.
-//! Likewise it must reach four replicas, and a replica all five.
+//! Likewise it must reach all replicas but one, and a replica all others.
 
 use std::collections::{BTreeMap, BTreeSet};
 

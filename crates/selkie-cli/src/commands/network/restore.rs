@@ -9,13 +9,12 @@ use fs_err::File;
 use futures_util::future::join_all;
 use selkie_client::{Environment, Session};
 use selkie_protocol::wire::{RestoreKind, Statistics};
-use selkie_protocol::{Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection};
+use selkie_protocol::{Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection, check_replica_count};
 use selkie_registry::{PublishedChain, RestoreOrder, Restored};
 use selkie_relay::read_key_file;
 use selkie_storage::Storage;
 use serde_json::json;
 
-use super::create::check_replica_count;
 use crate::commands::relay::read_entry_file;
 use crate::output::{Output, start_spinner};
 use crate::timeout::apply_timeout;
@@ -36,7 +35,7 @@ pub struct Arguments {
     /// The current data directory of any relay, or a directory with a copy of its chain-* files
     #[arg(long, value_name = "DIR")]
     chain: PathBuf,
-    /// The entry.toml files of the five relays that take over the registry: former replicas, other relays or new ones
+    /// The entry.toml files of the five to seven relays that take over the registry: former replicas, other relays or new ones
     #[arg(long, value_name = "ENTRY", num_args = 1.., required = true)]
     replicas: Vec<PathBuf>,
     /// Is created, with the file for those relays' data directories, and the next network.toml
@@ -60,7 +59,7 @@ pub struct Arguments {
 pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<()> {
     let output_directory = arguments.dir.display();
     ensure!(!arguments.dir.exists(), "{output_directory} already exists");
-    check_replica_count(&arguments.replicas)?;
+    check_replica_count(arguments.replicas.len()).context("--replicas")?;
     let environment = Environment::load(&arguments.network)?;
     let order = RestoreOrder {
         network: environment.network.clone(),
@@ -106,8 +105,8 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let text = format!(
         "The backup is at height {backup_height} and the chain at {height}; {relay_count} relay(s) confirm it, and none is \
          ahead.\nRestored {member_count} member(s). The changes of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
-         Copy {output_directory}/restore-*.seg into the data/ of the five replicas, owned by the relay's user, and restart \
-         them in any order. If all five are new, do the same on one admitted relay. The registry waits for all five, and \
+         Copy {output_directory}/restore-*.seg into the data/ of each replica, owned by the relay's user, and restart \
+         them in any order. If all are new, do the same on one admitted relay. The registry waits for all replicas, and \
          for half of the other active relays, replaced replicas included. If those are wiped or will not return, run \
          `selkie roster force-recovery`. Delete every copy of the file once the registry runs.\n\
          Then publish {output_directory}/network.toml, and restart the issuer with it: it revokes the former \

@@ -16,7 +16,7 @@ use super::check::{CheckInput, check_network};
 use super::departures::{Departure, Handover, list_departures, render_departures};
 use super::registry_check::list_registry_problems;
 use crate::commands::cells::CellsReport;
-use crate::commands::roster::query_registry_status;
+use crate::commands::roster::{describe_change, query_registry_status};
 use crate::output::{Output, format_time, render_table, start_spinner};
 use crate::timeout::apply_timeout;
 
@@ -76,8 +76,10 @@ struct Report {
 /// The relays' names, or the id of one that has left the directory.
 #[derive(Serialize)]
 struct PendingReplacement {
-    replica: String,
-    successor: String,
+    /// `None` if a replica is added.
+    replica: Option<String>,
+    /// `None` if one is removed.
+    successor: Option<String>,
 }
 
 #[derive(Default, Serialize)]
@@ -219,7 +221,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).count().await;
     Ok(Report {
         pending_replacement: replacement
-            .map(|ids| PendingReplacement { replica: get_name(ids.old_id), successor: get_name(ids.new_id) }),
+            .map(|ids| PendingReplacement { replica: ids.old_id.map(get_name), successor: ids.new_id.map(get_name) }),
         registry_problems: list_registry_problems(checkpoint.time, view_time, registry.as_ref(), &relays),
         departures,
         name: environment.network.file.name.clone(),
@@ -316,7 +318,7 @@ fn render_report(report: &Report) -> String {
         (_, None) => "no answer".into(),
     };
     let replacement = report.pending_replacement.as_ref().map(|PendingReplacement { replica, successor }| {
-        format!("the replacement of {replica} by {successor} is pending")
+        format!("{} is pending", describe_change(replica.as_deref(), successor.as_deref()))
     });
     let registry = [&[registry], replacement.as_slice(), &report.registry_problems[..]].concat().join("; ");
     let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use selkie_client::Session;
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{RelayId, RelayInfo, Timestamp, wire};
+use selkie_protocol::{MAX_REPLICA_COUNT, MIN_REPLICA_COUNT, RelayId, RelayInfo, Timestamp, wire};
 use selkie_registry::sign_command;
 use tokio::time::{sleep, timeout};
 
@@ -23,6 +23,12 @@ const STATUS_TIMEOUT_STEP: Duration = Duration::from_secs(5);
 /// Lets the replicas hear each other before their recovery is forced.
 const HEARTBEAT_DELAY: Duration = Duration::from_secs(2);
 
+/// What a replica with the right time has said.
+struct ClockReport {
+    recovery_id: u64,
+    replica_count: usize,
+}
+
 impl CommandSigner {
     /// Waits until a replica answers through a session, which needs the network time, or that has failed for good.
     /// Returns the replicas whose clocks it has confirmed.
@@ -33,8 +39,11 @@ impl CommandSigner {
         while timeout(status_timeout, self.fetch_status()).await.is_err() {
             status_timeout += STATUS_TIMEOUT_STEP;
             let checks = network.genesis.relays().map(async |relay| Some((relay, self.check_clock(relay).await?)));
-            let (relays, recovery_ids): (Vec<_>, Vec<_>) = join_all(checks).await.into_iter().flatten().unzip();
-            if relays.len() >= network.genesis.replicas().majority() {
+            let (relays, reports): (Vec<_>, Vec<ClockReport>) = join_all(checks).await.into_iter().flatten().unzip();
+            // The network file has only the first replica set, whose size can have changed.
+            let set_size = reports.iter().map(|report| report.replica_count).max().unwrap_or(0);
+            if relays.len() > set_size.clamp(MIN_REPLICA_COUNT, MAX_REPLICA_COUNT) / 2 {
+                let recovery_ids = reports.iter().map(|report| report.recovery_id).collect();
                 let action = Action::ConfirmClocks(wire::ConfirmClocks { recovery_ids });
                 let request = sign_command(network, &self.keys, 0, action);
                 join_all(relays.iter().map(|relay| self.call_relay(relay, &request))).await;
@@ -48,13 +57,15 @@ impl CommandSigner {
         confirmed_ids
     }
 
-    /// Returns the `recovery_id` of the replica on `relay`, if its clock agrees with this machine's.
-    async fn check_clock(&self, relay: &RelayInfo) -> Option<u64> {
+    /// Returns the report of the replica on `relay`, if its clock agrees with this machine's.
+    async fn check_clock(&self, relay: &RelayInfo) -> Option<ClockReport> {
         let start_time = self.environment.clock.get_time();
         let status = extract_status(self.call_relay(relay, &build_status_request()).await?)?;
         let times = start_time - CLOCK_TOLERANCE..=self.environment.clock.get_time() + CLOCK_TOLERANCE;
         let replica = status.replicas.iter().find(|replica| replica.relay_id == relay.id.0)?;
-        times.contains(&Timestamp(status.time_ms)).then_some(replica.recovery_id)
+        times
+            .contains(&Timestamp(status.time_ms))
+            .then_some(ClockReport { recovery_id: replica.recovery_id, replica_count: status.signer_ids.len() })
     }
 
     async fn call_relay(&self, relay: &RelayInfo, request: &wire::RegistryRequest) -> Option<wire::RegistryResponse> {

@@ -2,10 +2,11 @@
 
 use anyhow::{Result, bail, ensure};
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{Directory, RelayId, RelayInfo, wire};
+use selkie_protocol::{Directory, RelayId, RelayInfo, ReplicaSet, wire};
 use serde_json::json;
 use tokio::time::sleep;
 
+use super::replica_count::describe_pending_change;
 use super::{CommandSigner, RETRY_DELAY, Summary, resolve_label};
 
 /// Returns what a timeout leaves behind, and how to end it.
@@ -42,12 +43,20 @@ fn plan_replacement<'a>(
         let is_replaced = status.signer_ids.contains(&new.id.0) && !status.signer_ids.contains(&old.id.0);
         // The voters change only after the directory has the handover.
         let was_predecessor = status.voter_ids.contains(&old.id.0) && !status.voter_ids.contains(&new.id.0)
-            || directory.get_previous_replicas().is_some_and(|set| set.contains(old.id) && !set.contains(new.id));
+            || find_replaced_set(directory, old.id, new.id)
+                .is_some_and(|set| set.contains(old.id) && !set.contains(new.id));
         let plan = if is_replaced && was_predecessor { ReplacementPlan::Wait } else { ReplacementPlan::Start };
         return Ok((plan, old, new));
     };
-    let (replica, successor_id) =
-        (resolve_label(directory, &RelayId(pending.old_id).to_string())?, RelayId(pending.new_id));
+    let Some((replica_id, successor_id)) = pending.old_id.map(RelayId).zip(pending.new_id.map(RelayId)) else {
+        // A replacement among six ends with the removal of the replaced replica.
+        let old = resolve_label(directory, old_label)?;
+        let is_last_step =
+            pending.old_id == Some(old.id.0) && status.signer_ids.contains(&new.id.0) && old.id != new.id;
+        ensure!(is_last_step, describe_pending_change(directory, pending));
+        return Ok((ReplacementPlan::Wait, old, new));
+    };
+    let replica = resolve_label(directory, &replica_id.to_string())?;
     let successor = directory.get_relay(successor_id);
     let is_known = directory.relays().any(|relay| relay.name == old_label || relay.id.to_string() == old_label);
     // The directory forgets the name of a successor that has departed.
@@ -74,6 +83,11 @@ fn plan_replacement<'a>(
         replica.name
     );
     Ok((if new.id == successor_id { ReplacementPlan::Wait } else { ReplacementPlan::Redirect }, replica, new))
+}
+
+/// Returns the replica set before the last change, which among six passes through a set with both relays.
+fn find_replaced_set(directory: &Directory, old_id: RelayId, new_id: RelayId) -> Option<&ReplicaSet> {
+    directory.list_previous_replicas().take(2).find(|set| !(set.contains(old_id) && set.contains(new_id)))
 }
 
 fn build_replacement(old: &RelayInfo, new: &RelayInfo) -> Action {
@@ -106,6 +120,10 @@ impl CommandSigner {
         let Some(sequence) = sequence else { return Box::pin(self.replace_replica(old_label, new_label)).await };
         let voter_ids = self.wait_for_voters(sequence).await?;
         if let ReplacementPlan::Cancel { successor_id } = plan {
+            ensure!(
+                !voter_ids.contains(&successor_id.0),
+                "relay {successor_id} had become a replica already; undo that with `remove-replica {successor_id}`"
+            );
             let text = format!("Cancelled the replacement. Relay {} remains a registry replica.", old.name);
             return Ok((text, json!({ "old_id": successor_id.to_string(), "new_id": new.id.to_string() })));
         }
@@ -119,7 +137,7 @@ impl CommandSigner {
     }
 
     /// Returns the voters once they are the replica set that the command `sequence` has led to.
-    async fn wait_for_voters(&self, sequence: u64) -> Result<Vec<u32>> {
+    pub(super) async fn wait_for_voters(&self, sequence: u64) -> Result<Vec<u32>> {
         loop {
             let mut status = self.fetch_status().await?;
             status.signer_ids.sort_unstable();
@@ -152,7 +170,7 @@ mod tests {
         let directory = Directory::decode(&test.network, edited.encode_to_vec().into()).unwrap();
         let status = wire::RegistryStatus {
             signer_ids: ids[..5].to_vec(),
-            pending_replacement: Some(wire::PendingReplacement { old_id: ids[0], new_id: ids[5] }),
+            pending_replacement: Some(wire::PendingReplacement { old_id: Some(ids[0]), new_id: Some(ids[5]) }),
             ..Default::default()
         };
         plan_replacement(&directory, &status, old_label, new_label).map(|(plan, ..)| plan)

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::replica::messages;
 use crate::replica::node::Node;
-use crate::testing::{START_EPOCH, TestMember, make_network, make_request};
+use crate::testing::{START_EPOCH, TestMember, make_network_with_replicas, make_request};
 use crate::{Replica, ReplicaConfig, codec, sign_command};
 
 /// Half of the longest round trip between two regions.
@@ -65,7 +65,7 @@ struct State {
     calls: HashMap<u64, oneshot::Sender<Response>>,
 }
 
-/// Relays are named by index. The first five are the replicas of the network file.
+/// Relays are named by index. The first ones are the replicas of the network file.
 #[derive(Clone)]
 pub struct Cluster {
     pub network: Arc<Network>,
@@ -78,16 +78,25 @@ pub struct Cluster {
 impl Cluster {
     /// Starts nine relays, and waits until all replicas run.
     pub async fn start() -> Self {
-        let cluster = Self::new(None);
+        Self::start_with_replicas(5).await
+    }
+
+    /// Like [`Self::start`], with `replica_count` replicas instead of five.
+    pub async fn start_with_replicas(replica_count: usize) -> Self {
+        let cluster = Self::with_replicas(replica_count, None);
         (0..9).for_each(|index| cluster.start_relay(index));
-        cluster.wait_until_running(0..5).await;
+        cluster.wait_until_running(0..replica_count).await;
         cluster
     }
 
     /// Creates nine stopped relays.
     pub fn new(bulk_load_file: Option<PathBuf>) -> Self {
+        Self::with_replicas(5, bulk_load_file)
+    }
+
+    fn with_replicas(replica_count: usize, bulk_load_file: Option<PathBuf>) -> Self {
         crate::exit_on_task_panic();
-        let TestNetwork { network, relay_keys, operator_keys } = make_network(9);
+        let TestNetwork { network, relay_keys, operator_keys } = make_network_with_replicas(9, replica_count);
         let make_relay = |keys| Relay {
             keys,
             disk: Arc::default(),
@@ -286,7 +295,7 @@ impl Cluster {
         };
         self.wait_until("there is one leader", || list_leaders().len() == 1).await;
         let leader = list_leaders()[0];
-        (leader, (0..5).filter(|&index| index != leader).collect())
+        (leader, (0..self.network.genesis.replicas().keys().len()).filter(|&index| index != leader).collect())
     }
 
     /// Makes one call, from the replica's own relay.

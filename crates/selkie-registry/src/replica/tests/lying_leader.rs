@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use openraft::raft::AppendEntriesRequest;
 use openraft::{EntryPayload, LogIdOptionExt};
 use selkie_protocol::sign_checkpoint;
@@ -22,7 +23,11 @@ const FORGED_CALL_ID: u64 = 0;
 
 /// Returns an idle cluster, its leader and the followers. Only the leader's forged appends arrive.
 async fn start_cluster() -> (Cluster, usize, Vec<usize>) {
-    let cluster = Cluster::start().await;
+    start_cluster_of(5).await
+}
+
+async fn start_cluster_of(replica_count: usize) -> (Cluster, usize, Vec<usize>) {
+    let cluster = Cluster::start_with_replicas(replica_count).await;
     cluster.register_member(&TestMember::new(0)).await;
     sleep(2 * SECOND).await;
     let (leader, followers) = cluster.find_leader().await;
@@ -52,12 +57,24 @@ fn make_append(cluster: &Cluster, leader: &Node, member: &TestMember) -> AppendE
 /// Gives each pair of `followers` another member at one log index, each follower after its delay, and adds the leader's
 /// signature to both checkpoints.
 async fn split_followers(cluster: &Cluster, leader: usize, followers: &[usize], delays_ms: [u64; 4]) {
+    split_followers_at(cluster, leader, followers, 2, &delays_ms).await;
+}
+
+/// Like [`split_followers`], with the first `first_count` of `followers` on one side and the rest on the other.
+async fn split_followers_at(
+    cluster: &Cluster,
+    leader: usize,
+    followers: &[usize],
+    first_count: usize,
+    delays_ms: &[u64],
+) {
     let node = cluster.get_node(leader);
     let appends = [1, 2].map(|seed| make_append(cluster, &node, &TestMember::new(seed)));
     let height = node.get_signed_height() + 1;
     let serve_follower = async |position: usize| {
         sleep(Duration::from_millis(delays_ms[position])).await;
-        let (follower, request) = (cluster.get_node(followers[position]), appends[position / 2].clone());
+        let (follower, request) =
+            (cluster.get_node(followers[position]), appends[usize::from(position >= first_count)].clone());
         let request = Message::Request { id: FORGED_CALL_ID, request: PeerRequest::Append(request) };
         node.peers.send_message(follower.host.id, &request);
         cluster.wait_until("the follower cuts", || follower.read_registry(Registry::get_height) == height).await;
@@ -67,7 +84,7 @@ async fn split_followers(cluster: &Cluster, leader: usize, followers: &[usize], 
         let signatures = CheckpointSignatures { height, signatures: vec![(signer_index, signature)] };
         node.peers.send_message(follower.host.id, &Message::Signatures(vec![signatures]));
     };
-    tokio::join!(serve_follower(0), serve_follower(1), serve_follower(2), serve_follower(3));
+    join_all((0..followers.len()).map(&serve_follower)).await;
     sleep(5 * SECOND).await;
 }
 
@@ -186,15 +203,21 @@ async fn known_issue_registry_continues_after_its_leader_has_given_one_follower_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: two chains are signed")]
-async fn known_issue_leader_signs_one_chain_with_followers_that_cannot_hear_each_other() {
-    let (cluster, leader, followers) = start_cluster().await;
-    // Each follower hears the leader, whose messages a third relay could carry, and its own pair.
-    let nodes = Vec::from_iter(followers.iter().map(|&index| cluster.get_node(index)));
-    cluster.cut_links(&followers[..2], &followers[2..]);
-    cluster.wait_until("the pairs are apart", || nodes.iter().all(|node| node.peers.list_reachable().len() == 3)).await;
-    split_followers(&cluster, leader, &followers, [0; 4]).await;
-    assert!(!has_two_signed_chains(&cluster, &followers), "known issue: two chains are signed");
+async fn leader_signs_one_chain_with_followers_that_cannot_hear_each_other() {
+    // Five replicas fail it, which shows that the attack works. `docs/guarantees.md` has that limit.
+    for (replica_count, first_count) in [(5, 2), (6, 2), (6, 3), (7, 2), (7, 3), (7, 4)] {
+        let (cluster, leader, followers) = start_cluster_of(replica_count).await;
+        // Each follower hears the leader, whose messages a third relay could carry, and its own side.
+        let (first_side, second_side) = followers.split_at(first_count);
+        cluster.cut_links(first_side, second_side);
+        for side in [first_side, second_side] {
+            let is_apart = |&index: &usize| cluster.get_node(index).peers.list_reachable().len() == side.len() + 1;
+            cluster.wait_until("the sides are apart", || side.iter().all(is_apart)).await;
+        }
+        split_followers_at(&cluster, leader, &followers, first_count, &[0; 6]).await;
+        let has_two_chains = has_two_signed_chains(&cluster, &followers);
+        assert_eq!(has_two_chains, replica_count == 5, "{replica_count} replicas, first_count {first_count}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! Five replicas and their relays in one process. Durations are virtual, so no test depends on the machine's speed.
+//! Replicas and their relays in one process. Durations are virtual, so no test depends on the machine's speed.
 
 mod cluster;
 mod edited_files;
@@ -14,4 +14,5 @@ mod operator;
 mod partitions;
 mod relocations;
 mod replacement;
+mod replica_counts;
 mod snapshots;

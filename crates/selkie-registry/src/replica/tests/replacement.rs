@@ -21,7 +21,7 @@ use crate::testing::{TestMember, encode_public_key};
 /// Longer than a replacement, an election and a recovery together.
 const SETTLE_TIME: Duration = Duration::from_secs(20);
 
-fn make_replacement(cluster: &Cluster, old: usize, new: usize) -> Action {
+pub fn make_replacement(cluster: &Cluster, old: usize, new: usize) -> Action {
     let [old_public_key, new_public_key] = [old, new].map(|index| encode_public_key(&cluster.get_keys(index)));
     Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key })
 }
@@ -39,7 +39,7 @@ fn get_applied_membership(node: &Node) -> Membership {
 }
 
 /// Waits until the relay `observer` has exactly `indices` as Raft's nodes, its voters and the published replicas.
-async fn expect_replicas(cluster: &Cluster, observer: usize, indices: &[usize]) {
+pub async fn expect_replicas(cluster: &Cluster, observer: usize, indices: &[usize]) {
     let expected_ids = collect_ids(cluster, indices);
     let expected = Membership::new_with_defaults(vec![expected_ids.clone()], []);
     let is_settled = || {
@@ -74,7 +74,7 @@ async fn replacement_waits_for_a_dead_successor_and_can_be_cancelled() {
     assert_eq!(cluster.get_node(leader).make_report().vote, vote, "the leader was deposed");
     cluster.register_member(&TestMember::new(1)).await;
     let status = cluster.get_status(leader).await;
-    let [old_id, new_id] = [0, 5].map(|index| cluster.get_keys(index).relay_id().0);
+    let [old_id, new_id] = [0, 5].map(|index| Some(cluster.get_keys(index).relay_id().0));
     assert!(status.pending_replacement == Some(wire::PendingReplacement { old_id, new_id }));
     assert_eq!(BTreeSet::from_iter(status.voter_ids), collect_ids(&cluster, &[0, 1, 2, 3, 4]));
 
