@@ -35,7 +35,6 @@ mod proof;
 mod redial;
 mod rollback_counts;
 mod session;
-mod shared_ids;
 mod store;
 mod timing;
 mod tracked_path;

@@ -104,15 +104,13 @@ pub enum CatchUpResult {
 pub struct Quota {
     /// The current epoch, by network time.
     pub epoch: Epoch,
-    /// Messages per epoch. Half of them are lost for one lease after a takeover, and the other half while the home is
-    /// cut off from the registry.
+    /// Messages per epoch, for all of the member's devices together.
     pub limit: u16,
-    /// `limit`, less the ids that are used and those that pending messages will take.
+    /// `limit`, less the ids that are used and those that pending messages will take. It is an upper bound, because
+    /// the member's other devices can have used ids too.
     pub remaining: u16,
     /// The time until the next epoch.
     pub resets_in: Duration,
-    /// Whether nothing remains because another home may have sent in this epoch, or this one before the machine started.
-    pub awaits_takeover: bool,
 }
 
 /// The member's state, as this phone last saw it.

@@ -261,7 +261,7 @@ async fn stale_clock_offset_does_not_put_the_quota_or_the_outbox_before_the_veri
     let database = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
     database.execute(sql, [time.0, time.epoch().0 - 2]).unwrap();
     let quota = client.get_quota().unwrap();
-    assert_eq!((quota.epoch, quota.awaits_takeover), (time.epoch(), false));
+    assert_eq!(quota.epoch, time.epoch());
     client.try_send("friends", b"text").unwrap();
     assert_eq!(client.list_history("friends", 1).unwrap()[0].time, time);
 }

@@ -205,9 +205,6 @@ pub struct Status {
     /// The same for the minutes that `list_lost` returns.
     #[uniffi(default = 0)]
     pub lost_epoch_count: u64,
-    /// Whether there is no quota because another home may have sent. `take_over`, `send` and `try_send` end that.
-    #[uniffi(default = false)]
-    pub awaits_takeover: bool,
 }
 
 impl From<client::Status> for Status {
@@ -221,7 +218,6 @@ impl From<client::Status> for Status {
             unread_count: status.unread_count,
             expired_epoch_count: status.expired_epoch_count,
             lost_epoch_count: status.lost_epoch_count,
-            awaits_takeover: status.quota.awaits_takeover,
         }
     }
 }

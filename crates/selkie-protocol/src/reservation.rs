@@ -46,12 +46,8 @@ impl ShareDigest {
     }
 }
 
-/// A grant of version 1 names no incarnations, so it outdates no other, and none outdates it.
 fn decode_grant(group: Group<'_>, grant: &wire::ReservationGrant) -> Option<Vote> {
-    let signer_index = grant.signer_index as usize;
-    let neutral = Vec::from_iter((0..group.size()).map(|index| if index == signer_index { u64::MAX } else { 0 }));
-    let incarnations = if grant.incarnations.is_empty() { &neutral } else { &grant.incarnations };
-    Vote::new(group, signer_index, incarnations, &grant.signature).ok()
+    Vote::new(group, grant.signer_index as usize, &grant.incarnations, &grant.signature).ok()
 }
 
 /// Announces a share to the validators of its nullifier.
@@ -84,10 +80,7 @@ impl Reservation {
         let epoch = self.epoch.0.to_le_bytes();
         let numbers = Vec::from_iter(incarnations.iter().flat_map(|number| number.to_le_bytes()));
         let parts = [&roster.hash()[..], &epoch, self.nullifier.as_bytes(), &self.digest.0, other_digests, &numbers];
-        match incarnations {
-            [] => hash_parts("selkie reservation grant v1", &parts[..parts.len() - 1]),
-            _ => hash_parts("selkie reservation grant v2", &parts),
-        }
+        hash_parts("selkie reservation grant v2", &parts)
     }
 
     /// Whether `grants` are well formed, and signed for this reservation.

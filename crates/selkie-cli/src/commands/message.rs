@@ -74,11 +74,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
     let quota = client.get_quota()?;
     let enqueue = if arguments.no_wait { Client::try_send } else { Client::send };
     let id = enqueue(&client, &arguments.name, &payload).map_err(explain_membership)?;
-    if quota.awaits_takeover {
-        print_notice(
-            "Another home or an earlier state of this one may have used this epoch's quota; waiting for up to 80 s",
-        );
-    } else if quota.remaining == 0 && !arguments.no_wait {
+    if quota.remaining == 0 && !arguments.no_wait {
         let seconds = quota.resets_in.as_secs_f64();
         print_notice(format_args!("No quota is left in epoch {}; waiting {seconds:.0} s for more", quota.epoch));
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, registry_request, registry_response};
-use selkie_protocol::{Checkpoint, MAX_CHECKPOINT_LAG, Rejection, RejectionCode, Timestamp};
+use selkie_protocol::{Checkpoint, MAX_CHECKPOINT_LAG, Rejection, RejectionCode, Timestamp, get_takeover_epoch};
 use selkie_voucher::Statement;
 use tokio::time::sleep;
 
@@ -16,7 +16,6 @@ use super::retry::retry_request;
 use super::routes::RouteHistory;
 use crate::error::make_retryable;
 use crate::progress::Downloads;
-use crate::shared_ids::is_outdated;
 use crate::store::{CacheKey, Member, Transition};
 use crate::tree::check_newest_root;
 use crate::{Error, Identity, MemberPath, Membership, RegistryAnswer, RegistryTask, Result, Session, Store};
@@ -315,7 +314,8 @@ impl Client {
 }
 
 fn check_checkpoint_age(checkpoint: &Checkpoint, session: &Session) -> Result<()> {
-    if is_outdated(checkpoint, session.get_time(), MAX_CHECKPOINT_LAG) {
+    // Even an idle registry cuts a checkpoint at the start of each epoch.
+    if (session.get_time() - MAX_CHECKPOINT_LAG).epoch() >= get_takeover_epoch(checkpoint.time) {
         return Err(reject_as_undecided("the relays within reach are cut off from the registry"));
     }
     Ok(())

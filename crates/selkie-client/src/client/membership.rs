@@ -396,10 +396,7 @@ impl Client {
         session.get_view().directory.replicas().check_unrevoked(directory.replicas().restore_time())?;
         // The core's proxies check each other's time.
         if !self.shared.lock_state().connectivity.is_connected {
-            self.update_store(|store| {
-                store.save_clock_offset(session.get_clock_offset(), self.shared.get_time())?;
-                store.record_head(&session.get_view().checkpoint, session.get_time())
-            })?;
+            self.update_store(|store| store.save_clock_offset(session.get_clock_offset(), self.shared.get_time()))?;
         }
         self.update_store(|store| store.record_verified_time(session.get_view().checkpoint.time))?;
         Ok((session, route))

@@ -362,7 +362,7 @@ impl Client {
             }
             let (store, quota) = (state.core.store(), state.core.get_quota(self.shared.get_time())?);
             // The ids are read first, so that a binding by another process between the two reads is seen as pending.
-            let has_free_id = !quota.awaits_takeover && store.load_bindings(quota.epoch)?.len() < quota.limit.into();
+            let has_free_id = store.load_bindings(quota.epoch)?.len() < quota.limit.into();
             let (pending_count, bound_count) = store.count_earlier_pending(end_id, quota.epoch)?;
             // Without a connection, `quota` rests on a stored clock offset and registry state, which may be stale.
             let may_send_more = has_free_id || !state.connectivity.is_connected;

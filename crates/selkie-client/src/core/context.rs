@@ -54,8 +54,6 @@ pub struct Context {
     pub revision: u64,
     /// Set from [`ClientCore::request_catch_up`](super::ClientCore::request_catch_up) until a round has served it.
     pub is_catch_up_requested: bool,
-    /// Whether the store has refused a binding in this pass, and so may have requested a takeover.
-    pub has_failed_binding: bool,
     pub running_proof_count: usize,
     pub last_id: u64,
 }

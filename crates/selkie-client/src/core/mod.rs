@@ -158,7 +158,6 @@ impl ClientCore {
             busy_period: Default::default(),
             revision: 0,
             is_catch_up_requested: false,
-            has_failed_binding: false,
             running_proof_count: 0,
             last_id: 0,
         };
@@ -336,7 +335,7 @@ impl ClientCore {
         if self.is_suspended {
             return Ok(());
         }
-        if std::mem::take(&mut self.needs_reload) | std::mem::take(&mut self.context.has_failed_binding) {
+        if std::mem::take(&mut self.needs_reload) {
             self.load_state()?;
         }
         let Some((member, roots)) = &mut self.member else { return Ok(()) };
@@ -390,9 +389,6 @@ impl ClientCore {
                     stored.as_ref().map(|member| Roots::new(&self.context, member, &self.directory)).transpose()?;
                 self.member = stored.zip(roots);
             }
-        }
-        if let Some((_, roots)) = &mut self.member {
-            roots.first_exclusive_epoch = self.context.store.load_first_exclusive_epoch()?;
         }
         self.mailbox.is_stale = true;
         if let Some(online) = &mut self.online {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Directory, Rate, RequestKind, Timestamp, TokenBucket};
+use selkie_protocol::{Directory, Rate, RequestKind, TokenBucket};
 use selkie_rln::IdentitySecret;
 
 use super::catch_up::CatchUp;
@@ -17,7 +17,6 @@ use super::subscriber::Subscriber;
 use super::view::ViewTracker;
 use super::{Connectivity, Event};
 use crate::Result;
-use crate::store::CacheKey;
 
 /// Changes of the channels beyond this rate take effect together, which keeps the phone within its proxy's quota of
 /// subscriptions.
@@ -39,14 +38,8 @@ impl Online {
         let last_region =
             admitting_ids.iter().find_map(|&relay_id| directory.get_relay(relay_id)).map(|relay| &relay.region);
         let home_region = context.environment.region.as_ref().or(last_region).cloned();
-        let mut requests = Requests::new(Connections::new(context.now, ViewTracker::new(directory, home_region)));
-        // An identity that goes online as it is adopted has had no time without a connection.
-        if context.store.load_cached(CacheKey::AdoptionTime)? == Some(context.now.0) {
-            requests.connections.connected_time = Some(Timestamp(0));
-            context.store.remove_cached(CacheKey::AdoptionTime)?;
-        }
         Ok(Self {
-            requests,
+            requests: Requests::new(Connections::new(context.now, ViewTracker::new(directory, home_region))),
             sender: Sender::new(secret.clone()),
             subscriber: Subscriber::default(),
             catch_up: CatchUp::default(),

@@ -15,15 +15,10 @@ use crate::{
 };
 
 impl ClientCore {
-    /// Stores an identity that the registry holds at `leaf_index` and that has never sent.
+    /// Stores an identity that the registry holds at `leaf_index`.
     pub fn adopt_identity(&mut self, now: Timestamp, identity: Identity, leaf_index: u32) -> Result<()> {
         let member = Member::new(identity, Membership::Active, leaf_index);
-        self.update_store(now, |store| {
-            if store.load_member()?.is_none() {
-                store.save_cached(crate::store::CacheKey::AdoptionTime, &now.0)?;
-            }
-            store.save_member(&member)
-        })
+        self.update_store(now, |store| store.save_member(&member))
     }
 
     /// Subscribes to a channel from the time when `invite` was made.

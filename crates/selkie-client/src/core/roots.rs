@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Checkpoint, Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, MESSAGE_LIMIT, Rejection, RequestKind, Timestamp,
+    Checkpoint, Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Rejection, RequestKind, Timestamp,
 };
 use selkie_rln::TreeNode;
 
@@ -20,7 +20,6 @@ use super::RequestId;
 use super::context::Context;
 use super::requests::{Reply, Requests, Schedule};
 use crate::error::reject_unexpected_reply;
-use crate::shared_ids::list_own_ids;
 use crate::store::{CacheKey, Member};
 use crate::tree::{BucketVersion, check_epoch_root, check_newest_root};
 use crate::{MemberPath, Result};
@@ -38,8 +37,8 @@ const RETRY_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_
 const MAX_EPOCH_ROOT_FAILURES: u32 = 4;
 /// After this many wrong answers in a row, a request asks for the whole bucket.
 const MAX_INVALID_ANSWERS: u32 = 2;
-/// How often a sender that lacks a recent checkpoint asks for one.
-const CONFIRMATION_VIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a sender whose newest root would link two epochs asks for a later checkpoint.
+const LATE_ROOT_VIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a sender with a provisional epoch root asks for a later checkpoint.
 const PROVISIONAL_VIEW_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -58,10 +57,6 @@ pub struct Roots {
     version: Option<BucketVersion>,
     /// The last path that held the member, and the network time up to which it counts as recent.
     latest: Option<(Arc<MemberPath>, Timestamp)>,
-    /// The newest checkpoint that is known to hold the member.
-    confirmation: Option<Arc<Checkpoint>>,
-    /// See [`Store::load_first_exclusive_epoch`](crate::Store::load_first_exclusive_epoch).
-    pub first_exclusive_epoch: Epoch,
     /// The period in which `latest` counts as the newest root.
     newest_period: Option<u64>,
     epoch_paths: BTreeMap<Epoch, Arc<MemberPath>>,
@@ -105,8 +100,6 @@ impl Roots {
             restore_time: directory.replicas().restore_time(),
             is_removed: false,
             latest: latest.map(|version| (version.path.clone(), version.path.checkpoint.time)),
-            confirmation: latest.map(|version| version.path.checkpoint.clone()),
-            first_exclusive_epoch: Epoch(0),
             version,
             newest_period: context.store.load_cached(CacheKey::NewestRootPeriod)?,
             epoch_paths: BTreeMap::new(),
@@ -145,7 +138,7 @@ impl Roots {
         for request_id in self.fetch.take().into_iter().flat_map(|fetch| fetch.request_ids) {
             requests.cancel_request(context, request_id);
         }
-        (self.version, self.confirmation, self.newest_period) = (None, None, None);
+        (self.version, self.newest_period) = (None, None);
         self.discard_paths();
         self.handle_offline();
         // Two restores onto the same replicas have the same signers, so the next start could verify the saved bucket.
@@ -202,33 +195,15 @@ impl Roots {
         if is_linking && !self.is_settled(epoch) {
             match head.time > self.late_root_time {
                 true => self.newest_period = None,
-                false => requests.connections.poll_view(context, CONFIRMATION_VIEW_INTERVAL),
+                false => requests.connections.poll_view(context, LATE_ROOT_VIEW_INTERVAL),
             }
         }
     }
 
-    /// Returns the ids of `epoch` that this home may bind, and fetches any checkpoint that would allow more.
-    pub fn require_ids(
-        &mut self,
-        context: &mut Context,
-        requests: &mut Requests,
-        head: &Arc<Checkpoint>,
-        epoch: Epoch,
-    ) -> Range<u16> {
+    /// Discards the roots of `epoch` that `head` shows to be unsuitable, and polls the view while that is open.
+    pub fn check_roots(&mut self, context: &mut Context, requests: &mut Requests, head: &Checkpoint, epoch: Epoch) {
         self.check_provisional_root(context, requests, head, epoch);
         self.check_late_root(context, requests, head, epoch);
-        if self.confirmation.as_ref().is_some_and(|held| held.root == head.root) {
-            self.record_confirmation(head);
-        }
-        let ids = list_own_ids(epoch, self.first_exclusive_epoch, self.confirmation.as_deref());
-        // Unless the registry is nearly idle, the root of the epoch's proofs is recent enough.
-        if ids.end < MESSAGE_LIMIT && self.require_message_path(context, epoch).is_some() {
-            match self.confirmation.as_ref().is_some_and(|held| held.height >= head.height) {
-                true => requests.connections.poll_view(context, CONFIRMATION_VIEW_INTERVAL),
-                false => _ = self.missing.get_or_insert(None),
-            }
-        }
-        ids
     }
 
     /// Polls the view until it is past a provisional root of `epoch`, and discards that if the tree has changed since.
@@ -250,12 +225,6 @@ impl Roots {
             let start_time = context.clock_offset.to_local_time(epoch.start_time());
             self.unchecked_epoch = (!requests.connections.require_recent_view(context, start_time)).then_some(epoch);
             requests.connections.poll_view(context, PROVISIONAL_VIEW_INTERVAL);
-        }
-    }
-
-    fn record_confirmation(&mut self, checkpoint: &Arc<Checkpoint>) {
-        if self.confirmation.as_ref().is_none_or(|held| held.height < checkpoint.height) {
-            self.confirmation = Some(checkpoint.clone());
         }
     }
 
@@ -304,7 +273,7 @@ impl Roots {
         if self.version.is_none() {
             delay += 2 * view.get_longest_round_trip();
         }
-        // The proxy's checkpoint exposes an outdated root, which would hide that another home has taken over.
+        // The proxy's checkpoint exposes an outdated root.
         requests.connections.refresh_view(context, route.connection_id);
         if late_id.is_some() {
             requests.connections.probe_all(context);
@@ -409,11 +378,6 @@ impl Roots {
             self.has_included_height = true;
         }
         self.failure_count = 0;
-        // A relay can lag behind the proxy, and `require_ids` then asks again.
-        if self.confirmation.as_ref().is_some_and(|held| held.height >= height) {
-            self.retry_time = context.now + HEDGE_MARGIN;
-        }
-        self.record_confirmation(&path.checkpoint);
         // Within such a period only the next epoch's root is fetched. It is as recent, and then serves instead.
         if target.is_none() {
             let period = self.newest_period.insert(get_period(context));

@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Directory, Epoch, MAX_CHECKPOINT_LAG, Rate, RelayInfo, Timestamp, TokenBucket, wire};
+use selkie_protocol::{Directory, Epoch, Rate, RelayInfo, Timestamp, TokenBucket, wire};
 
 use super::ConnectionId;
 use super::context::Context;
-use crate::shared_ids::is_outdated;
 use crate::store::CacheKey;
 use crate::view::ClockOffset;
 use crate::{NetworkView, Result};
@@ -17,9 +16,6 @@ use crate::{NetworkView, Result};
 const VIEW_RATE: Rate = Rate { per_second: 0.5, burst: 12.0 };
 /// A new measurement replaces the clock offset if it differs by this much, plus its own uncertainty.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
-/// How late the next checkpoint is at least, and how often the quota then needs a new view.
-const CHECKPOINT_POLL_INTERVALS: [(Duration, Duration); 2] =
-    [(MAX_CHECKPOINT_LAG, Duration::from_secs(8)), (Duration::ZERO, Duration::from_secs(2))];
 
 pub struct ViewTracker {
     /// One proxy's measurements, with the newest checkpoint that any proxy has shown.
@@ -34,8 +30,6 @@ pub struct ViewTracker {
     /// The last clock offset that no single proxy can have advanced.
     confirmed_offset: Option<ClockOffset>,
     is_stale: bool,
-    /// Set if the last view lacked a checkpoint that was due.
-    checkpoint_poll_interval: Option<Duration>,
     quota: TokenBucket,
 }
 
@@ -49,7 +43,6 @@ impl ViewTracker {
             time_source: None,
             confirmed_offset: None,
             is_stale: false,
-            checkpoint_poll_interval: None,
             quota: TokenBucket::new(VIEW_RATE),
         }
     }
@@ -64,10 +57,6 @@ impl ViewTracker {
 
     pub fn has_home_region(&self) -> bool {
         self.home_region.is_some()
-    }
-
-    pub fn checkpoint_poll_interval(&self) -> Option<Duration> {
-        self.checkpoint_poll_interval
     }
 
     /// Asks for a new view, for example because a reply has contradicted this one.
@@ -122,10 +111,6 @@ impl ViewTracker {
             let directory = head.directory.encoded().clone();
             context.store.save_cached(CacheKey::View, &wire::View { directory, ..answer })?;
         }
-        context.revision += u64::from(context.store.record_head(&head.checkpoint, context.get_network_time())?);
-        self.checkpoint_poll_interval = (CHECKPOINT_POLL_INTERVALS.into_iter()).find_map(|(lag, interval)| {
-            is_outdated(&head.checkpoint, context.get_network_time(), lag).then_some(interval)
-        });
         self.directory = head.directory.clone();
         let views = recent_views.map(|(relay, view)| (view, self.get_distance(relay)));
         let best = views.min_by_key(|&(view, distance)| (view.unreachable_member_count, distance));

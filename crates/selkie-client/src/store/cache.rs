@@ -24,8 +24,6 @@ pub(crate) enum CacheKey {
     RestoreTime,
     /// The restore time of the last chain that has reported the member as refunded.
     RefundRestoreTime,
-    /// The phone's time at which the home stored an identity that had never sent.
-    AdoptionTime,
     /// The outbox's last `sequence` that a backup may hold as pending.
     BackupSequence,
     /// The end of the unread epochs that a catch-up has skipped as expired.
@@ -47,7 +45,6 @@ impl CacheKey {
             Self::RefundVoucherSignature => "refund_voucher_signature",
             Self::RestoreTime => "restore_time",
             Self::RefundRestoreTime => "refund_restore_time",
-            Self::AdoptionTime => "adoption_time",
             Self::BackupSequence => "backup_sequence",
             Self::SkippedEndEpoch => "skipped_end_epoch",
             Self::RollbackCounts => "rollback_counts_v1",

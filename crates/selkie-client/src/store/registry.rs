@@ -3,7 +3,7 @@
 //! One home at a time sends for a member: the one that got the member's current leaf. An imported or copied home *takes
 //! over* by having the member relocated. Every sender fetches its leaf for each epoch, so the others then stop.
 
-use selkie_protocol::{Epoch, MAX_AVOIDED_LEAVES, Timestamp, get_takeover_epoch, wire};
+use selkie_protocol::{MAX_AVOIDED_LEAVES, Timestamp, get_takeover_epoch, wire};
 
 use super::{CacheKey, Member, Store};
 use crate::{Error, Identity, Membership, RegistryAnswer, RegistryTask, Result};
@@ -44,11 +44,6 @@ impl Store {
         let sql = "UPDATE device SET is_takeover_requested = TRUE
                    WHERE first_usable_epoch IS NULL AND NOT is_takeover_requested";
         Ok(self.execute(sql, [])? > 0)
-    }
-
-    /// Returns the first epoch in which no earlier home can send.
-    pub(crate) fn load_first_exclusive_epoch(&self) -> Result<Epoch> {
-        self.query_value("SELECT ifnull(first_exclusive_epoch, 0) FROM device", []).map(Epoch)
     }
 
     /// Returns the leaves that other homes may take for their own, oldest first.

@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use selkie_protocol::{MESSAGE_LIMIT, Rejection, RejectionCode};
+use selkie_protocol::{Rejection, RejectionCode};
 use selkie_rln::Signal;
 
 use super::Store;
@@ -146,23 +146,6 @@ fn failed_binding_hides_no_restore() {
         fail_bindings(store);
         std::fs::copy(&backup, &path).unwrap();
         assert!(open_store().needs_takeover().unwrap(), "is_restored_first = {is_restored_first}");
-    }
-}
-
-#[test]
-fn epoch_that_was_open_before_the_machine_started_has_no_quota() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut store = Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
-    store.stamp.as_mut().unwrap().get_uptime = || Duration::from_secs(20);
-    assert_eq!(store.get_quota(TIME).unwrap().remaining, MESSAGE_LIMIT, "the home is newer than the start");
-    let stamp_file = std::fs::File::open(directory.path().join("client.sqlite.stamp")).unwrap();
-    stamp_file.set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
-    let cases: [(fn() -> Duration, _); 2] =
-        [(|| Duration::from_secs(20), 0), (|| Duration::from_secs(50), MESSAGE_LIMIT)];
-    for (get_uptime, expected_count) in cases {
-        store.stamp.as_mut().unwrap().get_uptime = get_uptime;
-        assert_eq!(store.get_quota(TIME).unwrap().remaining, expected_count);
-        assert!(store.get_first_usable_epoch(TIME).unwrap() <= Some(EPOCH.next()));
     }
 }
 

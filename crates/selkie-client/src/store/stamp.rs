@@ -11,7 +11,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{FlockOperation, flock, fsync};
-use rustix::time::{ClockId, clock_gettime};
 
 use super::OWNER_ONLY;
 use super::counter::CounterFile;
@@ -25,8 +24,6 @@ const MAX_RENEWAL_DURATION: Duration = Duration::from_secs(1);
 
 pub struct StampFile {
     database_path: TrackedPath,
-    /// Returns at most the time since the machine has started.
-    pub get_uptime: fn() -> Duration,
     /// Makes the metadata of a file or directory durable, at the latest with the database's next commit.
     pub sync_file: fn(&File) -> std::io::Result<()>,
 }
@@ -34,17 +31,8 @@ pub struct StampFile {
 impl StampFile {
     /// Opens or creates the stamp file of the database at `database_path`.
     pub fn open(database_path: impl Into<TrackedPath>) -> Result<Self> {
-        let get_uptime = || clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default();
-        let stamp = Self { database_path: database_path.into(), get_uptime, sync_file: |file| Ok(fsync(file)?) };
+        let stamp = Self { database_path: database_path.into(), sync_file: |file| Ok(fsync(file)?) };
         stamp.read_stamp().map(|_| stamp)
-    }
-
-    /// Returns the machine's uptime, unless the stamp was written since the machine started.
-    pub fn find_uptime(&self) -> Option<Duration> {
-        let uptime = (self.get_uptime)();
-        let modification_time = self.resolve_path().metadata().and_then(|metadata| metadata.modified());
-        let is_recent = modification_time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age < uptime));
-        (!is_recent).then_some(uptime)
     }
 
     /// Returns a name for the file that is the same in every snapshot of its file system.

@@ -8,7 +8,7 @@ use selkie_rln::{IdentitySecret, Signal};
 use selkie_voucher::OwnerKey;
 
 use super::*;
-use crate::{Identity, Invite, Membership, MessageUid, RegistryAnswer, SendState};
+use crate::{Invite, Membership, MessageUid, SendState};
 
 pub(super) const NETWORK_ID: NetworkId = NetworkId([9; 32]);
 pub(super) const EPOCH: Epoch = Epoch(30_000_000);
@@ -44,32 +44,6 @@ fn message_id_binds_to_one_signal_across_connections_and_restarts() {
     assert!(restarted.bind_message_id(EPOCH, 7, derive_signal("a"), UID).unwrap());
     assert!(restarted.bind_message_id(EPOCH.next(), 7, derive_signal("b"), UID).unwrap());
     assert_eq!(restarted.get_quota(TIME).unwrap().remaining, 19);
-}
-
-#[test]
-fn copied_database_skips_every_epoch_that_the_original_may_use() {
-    let directory = tempfile::tempdir().unwrap();
-    let (original, copy) = (directory.path().join("original"), directory.path().join("copy"));
-    drop(Store::open(&original, &NETWORK_ID).unwrap());
-    fs::copy(&original, &copy).unwrap();
-
-    let store = Store::open(&copy, &NETWORK_ID).unwrap();
-    let can_bind = |epoch| store.bind_message_id(epoch, 0, derive_signal("a"), UID).unwrap();
-    assert!(!can_bind(Epoch(EPOCH.0 + 100)), "the original may still be sending");
-    let identity = Identity::generate(&mut rand::rng());
-    store.save_member(&Member::new(identity, Membership::Active, 0)).unwrap();
-    let time = EPOCH.end_time() - Duration::from_secs(20);
-    store
-        .record_registry_answer(RegistryAnswer::Relocated {
-            leaf_index: 1,
-            height: 2,
-            time,
-            lease_end_epoch: Epoch(EPOCH.0 + 60),
-        })
-        .unwrap();
-    assert_eq!([0, 1, 2].map(|offset| can_bind(Epoch(EPOCH.0 + offset))), [false, false, true]);
-    assert!(store.get_quota(TIME).unwrap().awaits_takeover);
-    assert_eq!(store.get_quota(TIME).unwrap().remaining, 0);
 }
 
 /// Pitfall test (quota): A restored phone binds no id twice.

@@ -1,30 +1,19 @@
-//! Copies that no home can detect. The scripted relays fail the test if two envelopes have one nullifier.
+//! Copies of a home, which share its ids. The scripted relays fail the test if two envelopes have one nullifier.
 
 use std::cell::OnceCell;
 use std::time::Duration;
 
-use selkie_client::{Event, Membership};
+use selkie_client::Event;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, ShareDigest};
 use selkie_rln::{Share, ShareValue, Signal};
-use tempfile::TempDir;
 
 use crate::relays::Verdict;
 use crate::world::{ONE_WAY_DELAY, World};
 
-/// Returns a second home with the right to bind the same ids: a snapshot with the machine's memory, a clone on another
-/// machine, or a home that was left on the same leaf.
-fn clone_home(world: &mut World) -> TempDir {
-    let mut clone = world.copy_home();
-    world.swap_home(&mut clone);
-    world.execute_sql("UPDATE device SET first_usable_epoch = 0");
-    world.swap_home(&mut clone);
-    clone
-}
-
-/// Sends 20 messages, runs `fault`, and expects a clone from before both to get its own messages accepted.
+/// Sends 20 messages, runs `fault`, and expects a copy from before both, and then the original, to get messages accepted.
 fn send_from_both_homes(mut world: World, fault: impl FnOnce(&mut World)) {
-    let mut other_home = clone_home(&mut world);
+    let mut other_home = world.copy_home();
     world.send_many(20);
     world.run_for(Duration::from_secs(5));
     fault(&mut world);
@@ -34,9 +23,9 @@ fn send_from_both_homes(mut world: World, fault: impl FnOnce(&mut World)) {
     assert_eq!(world.list_accepted(&ids).len(), 5);
 
     world.swap_home(&mut other_home);
-    world.send("too late");
-    world.run_for(Duration::from_secs(5));
-    assert_eq!(world.core.get_status(world.time).unwrap().membership, Membership::Moved);
+    let id = world.send("from the original");
+    world.run_for(EPOCH_DURATION);
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
 }
 
 fn stop_all_relays(world: &mut World) {
@@ -50,7 +39,7 @@ fn restart_all_relays(world: &mut World) {
 }
 
 #[test]
-fn undetected_copy_reveals_no_second_share_and_takes_over() {
+fn copy_reveals_no_second_share() {
     send_from_both_homes(World::connect(9, 1), |_| {});
 }
 
@@ -68,27 +57,37 @@ fn reservations_stop_a_copy_while_the_shares_are_in_transit() {
 }
 
 #[test]
-fn forged_conflict_or_coordinator_without_reservations_holds_up_no_message() {
+fn forged_conflict_holds_up_no_message() {
     let share = Share { x: Signal::derive("test", &[]), y: ShareValue::from_bytes(&[1; 32]).unwrap() };
-    for is_forged in [true, false] {
-        let mut world = World::connect(9, 1);
-        world.restart_phone();
-        world.relays.tamper_reservation = Box::new(move |_, reserved| {
-            let other_digests = ShareDigest::encode_list([ShareDigest::new(share)]);
-            reply::Body::Reserved(wire::Reserved { other_digests, ..reserved })
-        });
-        world.relays.reservation_answer =
-            (!is_forged).then(|| reply::Body::Refusal(Rejection::malformed("scripted").into()));
-        let ids = world.send_many(20);
-        world.run_for(Duration::from_secs(5));
-        assert_eq!(world.list_accepted(&ids).len(), 20);
-        assert!(world.relays.reservations.len() >= 20);
+    let mut world = World::connect(9, 1);
+    world.relays.tamper_reservation = Box::new(move |_, reserved| {
+        let other_digests = ShareDigest::encode_list([ShareDigest::new(share)]);
+        reply::Body::Reserved(wire::Reserved { other_digests, ..reserved })
+    });
+    let ids = world.send_many(20);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&ids).len(), 20);
+    assert!(world.relays.reservations.len() >= 20);
+}
+
+#[test]
+fn two_copies_that_take_turns_get_twenty_messages_accepted_in_one_epoch() {
+    for seed in 0..8 {
+        let mut world = World::connect(9, seed);
+        let (mut other_home, epoch) = (world.copy_home(), world.time.epoch());
+        for message_count in [5, 5, 4, 4, 1, 1] {
+            let ids = world.send_many(message_count);
+            world.run_for(Duration::from_secs(8));
+            assert_eq!(world.list_accepted(&ids), vec![epoch; message_count], "seed {seed}");
+            world.swap_home(&mut other_home);
+        }
     }
 }
 
 #[test]
-fn running_process_reserves_after_each_kind_of_interruption() {
-    let interruptions: [fn(&mut World); 3] = [
+fn no_share_leaves_without_grants_before_or_after_an_interruption() {
+    let interruptions: [fn(&mut World); 4] = [
+        |_| {},
         |world| world.core.handle_event(world.get_phone_time(), Event::Woken),
         |world| world.core.handle_network_change(world.get_phone_time()),
         |world| world.kill_relay(world.get_first_proxy()),
@@ -183,36 +182,20 @@ fn is_nullifier_reused(mut world: World, mut roll_back: impl FnMut(&mut World)) 
 }
 
 #[test]
-#[should_panic(expected = "known issue: a share leaves without a reservation")]
-fn known_issue_copy_that_stays_connected_reserves_nothing() {
+fn copy_that_stays_connected_reserves() {
     let mut world = World::connect(9, 1);
-    let mut other_home = clone_home(&mut world);
+    let mut other_home = world.copy_home();
     world.swap_home(&mut other_home);
     let refusal = Rejection::new(RejectionCode::NoQuorum, "scripted");
     world.relays.reservation_answer = Some(reply::Body::Refusal(refusal.into()));
     world.run_for(EPOCH_DURATION);
     world.send("unreserved");
     world.run_for(Duration::from_secs(5));
-    assert!(world.relays.publishes.is_empty(), "known issue: a share leaves without a reservation");
-}
-
-/// Another home can have the same leaf, from a takeover that the registry has lost.
-#[test]
-fn home_that_has_taken_over_reserves_although_it_stays_connected() {
-    let mut world = World::connect(9, 1);
-    let mut imported_home = world.import_into_new_home();
-    world.swap_home(&mut imported_home);
-    world.run_until((world.time + 4 * EPOCH_DURATION).epoch().start_time());
-    let ids = world.send_many(10);
-    world.run_for(Duration::from_secs(5));
-    assert_eq!(world.list_accepted(&ids).len(), 10);
-    let is_reserved =
-        |nullifier: &[u8]| world.relays.reservations.iter().any(|seen| seen.content.nullifier == nullifier);
-    assert!(world.relays.publishes.iter().all(|seen| is_reserved(seen.content.0.ballot().nullifier.as_bytes())));
+    assert!(world.relays.publishes.is_empty(), "a share leaves without a reservation");
 }
 
 #[test]
-fn lying_coordinator_gets_no_undetected_copy_slashed() {
+fn lying_coordinator_gets_no_copy_slashed() {
     let lies: [fn(wire::Reserved) -> reply::Body; 3] = [
         |_| reply::Body::Reserved(wire::Reserved::default()),
         |_| reply::Body::Refusal(Rejection::malformed("envelope is missing").into()),
@@ -227,7 +210,7 @@ fn lying_coordinator_gets_no_undetected_copy_slashed() {
     ];
     for tell_lie in lies {
         let mut world = World::connect(9, 1);
-        let mut other_home = clone_home(&mut world);
+        let mut other_home = world.copy_home();
         world.send_many(20);
         world.run_for(Duration::from_secs(5));
         let liar = OnceCell::new();
@@ -272,9 +255,7 @@ fn no_share_leaves_on_the_unsigned_answers_of_one_coordinator() {
 fn coordinator_cannot_remove_a_digest_from_the_grants() {
     for are_grants_changed in [false, true] {
         let mut world = World::connect(9, 1);
-        let mut other_home = clone_home(&mut world);
-        // The first home reserves nothing, so that the second gets grants.
-        world.run_for(EPOCH_DURATION);
+        let mut other_home = world.copy_home();
         world.relays.tamper_reservation = Box::new(move |_, mut reserved| {
             reserved.other_digests.clear();
             reserved.grants.iter_mut().filter(|_| are_grants_changed).for_each(|grant| grant.other_digests.clear());
@@ -285,20 +266,22 @@ fn coordinator_cannot_remove_a_digest_from_the_grants() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: relays of 0.2.0")]
-fn known_issue_copy_gets_slashed_under_relays_without_reservations() {
-    let mut world = World::connect(9, 1);
-    world.relays.reservation_answer = Some(reply::Body::Refusal(Rejection::malformed("envelope is missing").into()));
-    let mut other_home = clone_home(&mut world);
-    let is_reused = is_nullifier_reused(world, |world| world.swap_home(&mut other_home));
-    assert!(!is_reused, "known issue: relays of 0.2.0 report no other share");
+fn no_share_leaves_if_every_coordinator_answers_without_grants() {
+    let malformed = reply::Body::Refusal(Rejection::malformed("envelope is missing").into());
+    for answer in [malformed, reply::Body::Reserved(Default::default())] {
+        let mut world = World::connect(9, 1);
+        world.relays.reservation_answer = Some(answer);
+        world.send("unreserved");
+        world.run_for(Duration::from_secs(30));
+        assert!(world.relays.reservations.len() > 1 && world.relays.publishes.is_empty());
+    }
 }
 
 #[test]
 fn restart_keeps_the_reservations_of_shares_in_transit() {
     let mut world = World::connect(9, 1);
     world.relays.default_verdict = Verdict::SignAlone;
-    let mut clone = Some(clone_home(&mut world));
+    let mut clone = Some(world.copy_home());
     let is_reused = is_nullifier_reused(world, |world| {
         let Some(mut other_home) = clone.take() else { return };
         world.core.suspend(world.get_phone_time());

@@ -2,81 +2,17 @@
 
 use std::time::Duration;
 
-use selkie_client::{Error, Membership, MessageUid, RegistryAnswer, SendState};
+use selkie_client::{Membership, MessageUid, SendState};
 use selkie_protocol::{EPOCH_DURATION, Envelope, RejectionCode};
 use selkie_rln::Nullifier;
 
-use crate::world::{CHANNEL, World};
+use crate::world::World;
 
 /// After a relocation, the new home starts with the first epoch that is this far away.
 const NOTICE_PERIOD: Duration = Duration::from_secs(20);
 
 fn get_membership(world: &World) -> Membership {
     world.core.get_status(world.time).unwrap().membership
-}
-
-#[test]
-fn three_copies_that_send_in_turns_leave_one_sender_and_no_pending_message() {
-    for seed in 0..4 {
-        let mut world = World::connect(9, seed);
-        let mut homes = [world.copy_home(), world.copy_home()];
-        world.run_for(Duration::from_secs(15 * seed));
-        let mut states = Vec::new();
-        for turn in 0..30 {
-            if turn < 15 && get_membership(&world) == Membership::Active {
-                world.send_many(4);
-            }
-            world.run_for(Duration::from_secs(5));
-            states.push((get_membership(&world), world.core.get_status(world.time).unwrap().pending_count));
-            world.swap_home(&mut homes[turn % 2]);
-        }
-        assert_eq!(
-            states[27..],
-            [(Membership::Moved, 0), (Membership::Moved, 0), (Membership::Active, 0)],
-            "seed {seed}"
-        );
-    }
-}
-
-#[test]
-fn connected_phone_stops_before_the_new_homes_first_epoch() {
-    for offset_s in [0, 36, 38, 40, 58] {
-        let mut world = World::connect(9, offset_s);
-        world.send("before");
-        world.run_until(world.time.epoch().end_time() + Duration::from_secs(offset_s));
-        world.relays.chain.advance(&world.relays.test, world.time);
-        let RegistryAnswer::Relocated { time, .. } = world.relays.chain.relocate_member() else {
-            panic!("the member is active")
-        };
-        while get_membership(&world) == Membership::Active {
-            world.send("meanwhile");
-            world.core.prepare(world.time);
-            world.run_for(Duration::from_secs(4));
-            assert!(world.relays.publishes.iter().all(|seen| seen.content.0.epoch() <= (time + NOTICE_PERIOD).epoch()));
-        }
-        assert!(matches!(world.core.send(world.time, CHANNEL, b""), Err(Error::Membership(Membership::Moved))));
-    }
-}
-
-#[test]
-fn exported_home_that_is_cut_off_from_the_registry_and_its_successor_use_different_ids() {
-    let mut world = World::connect(9, 1);
-    let (mut other_home, cut_time) = (world.import_into_new_home(), world.time);
-    world.swap_home(&mut other_home);
-    // The last epoch of the old home's lease, and the first after it.
-    for (epoch_offset, expected_counts) in [(2, [10, 10]), (59, [10, 10]), (60, [20, 0])] {
-        world.run_until((cut_time + epoch_offset * EPOCH_DURATION).epoch().start_time() + Duration::from_secs(1));
-        let counts = [Some(cut_time), None].map(|next_cut_time| {
-            let ids = world.send_many(20);
-            world.run_for(Duration::from_secs(20));
-            let accepted_count = world.list_accepted(&ids).len();
-            world.execute_sql("DELETE FROM outbox");
-            world.relays.chain.cut_time = next_cut_time;
-            world.swap_home(&mut other_home);
-            accepted_count
-        });
-        assert_eq!(counts, expected_counts, "epoch {epoch_offset}");
-    }
 }
 
 #[test]
@@ -163,24 +99,6 @@ fn another_home_recognizes_the_members_message_but_not_a_copy_of_its_id() {
 }
 
 #[test]
-fn home_that_never_exported_and_its_copy_use_different_ids_across_a_cut() {
-    let mut world = World::connect(9, 1);
-    let (mut other_home, cut_time) = (world.copy_home(), world.time);
-    world.swap_home(&mut other_home);
-    world.send("starts the takeover");
-    world.run_until((cut_time + 3 * EPOCH_DURATION).epoch().start_time() + Duration::from_secs(11));
-    let counts = [Some(cut_time), None].map(|next_cut_time| {
-        let ids = world.send_many(20);
-        world.run_for(Duration::from_secs(20));
-        let counts = (world.list_accepted(&ids).len(), world.core.get_quota(world.time).unwrap().limit);
-        world.relays.chain.cut_time = next_cut_time;
-        world.swap_home(&mut other_home);
-        counts
-    });
-    assert_eq!(counts, [(10, 10), (10, 10)]);
-}
-
-#[test]
 fn message_that_an_earlier_run_has_queued_leaves_when_the_home_takes_over_again() {
     let mut world = World::connect(9, 1);
     world.relays.chain.advance(&world.relays.test, world.time);
@@ -223,35 +141,6 @@ fn message_that_one_copy_has_delivered_is_not_rejected_in_the_other() {
         let state = world.core.get_send_state(id).unwrap();
         assert!(matches!(state, SendState::Accepted { .. } | SendState::Unconfirmed), "{is_sent_by_copy}: {state:?}");
     }
-}
-
-#[test]
-fn copy_that_only_uses_try_send_takes_over() {
-    let mut world = World::connect(9, 1);
-    let mut other_home = world.copy_home();
-    world.swap_home(&mut other_home);
-    world.run_for(Duration::from_secs(5));
-    assert!(matches!(world.core.try_send(world.time, CHANNEL, b"early"), Err(Error::QuotaExhausted { .. })));
-    world.run_for(EPOCH_DURATION + NOTICE_PERIOD + Duration::from_secs(5));
-    let id = world.core.try_send(world.time, CHANNEL, b"later").unwrap();
-    world.run_for(Duration::from_secs(5));
-    assert_eq!((world.list_accepted(&[id]).len(), world.take_texts()), (1, vec!["later".to_owned()]));
-}
-
-#[test]
-fn quota_of_a_cut_off_phone_stays_halved_until_the_heal() {
-    let mut world = World::connect(9, 1);
-    world.relays.chain.cut_time = Some(world.time);
-    world.run_for(3 * EPOCH_DURATION);
-    world.send("notices the cut");
-    world.run_for(Duration::from_secs(5));
-    for second in 0..180 {
-        assert_eq!(world.core.get_quota(world.time).unwrap().limit, 10, "second {second}");
-        world.run_for(Duration::from_secs(1));
-    }
-    world.relays.chain.cut_time = None;
-    world.run_for(Duration::from_secs(10));
-    assert_eq!(world.core.get_quota(world.time).unwrap().limit, 20);
 }
 
 /// Returns the state of a message that is refused for good just after another process has written a backup.

@@ -64,8 +64,6 @@ pub struct Connections {
     standby_time: Timestamp,
     /// When the phone went online, or last changed its network.
     pub arrival_time: Timestamp,
-    /// Since when the phone has been awake and admitted, and a home has lost no admitted connection.
-    pub connected_time: Option<Timestamp>,
     /// Whether the proxies are to alert the phone when an unreachable relay returns.
     pub awaits_returning_relay: bool,
 }
@@ -86,14 +84,8 @@ impl Connections {
             majority_search: None,
             standby_time: Timestamp(0),
             arrival_time: now,
-            connected_time: None,
             awaits_returning_relay: false,
         }
-    }
-
-    /// Whether the client can be a snapshot that was restored after `epoch` opened. That would have cost it its connections.
-    pub fn needs_reservation(&self, context: &Context, epoch: Epoch) -> bool {
-        self.connected_time.is_none_or(|time| time >= context.clock_offset.to_local_time(epoch.open_time()))
     }
 
     pub fn is_admitted(&self) -> bool {
@@ -185,7 +177,6 @@ impl Connections {
 
     /// Closes every connection and forgets what was learned about the old network path.
     pub fn close_all(&mut self, context: &mut Context) {
-        self.connected_time = None;
         while let Some(proxy) = self.proxies.last() {
             self.close_proxy(context, proxy.connection_id);
         }
@@ -214,11 +205,6 @@ impl Connections {
             && self.proxies.iter().any(|proxy| proxy.view.is_some() && proxy.is_overdue(context.now))
         {
             self.view.invalidate();
-        }
-        if let Some(interval) = self.view.checkpoint_poll_interval()
-            && self.proxies.iter().any(|proxy| proxy.view.is_some())
-        {
-            self.poll_view(context, interval);
         }
         self.refusals.remove_expired(context.now);
         self.advance_watches(context);
@@ -277,10 +263,6 @@ impl Connections {
         if has_refused && !proxy.is_admitted() {
             self.refusals.record_refusal(context.now, proxy.relay.clone());
         }
-        // An idle standby can outlive the restore of a snapshot. A client in memory counts only the loss of its last proxy.
-        if context.store.is_persistent() && self.find_proxy(connection_id).is_some_and(Proxy::is_admitted) {
-            self.connected_time = None;
-        }
         // Its refusals can have made the phone avoid every relay, and the next dial would then return to it.
         if has_blamed_others {
             self.avoided_until.clear();
@@ -308,10 +290,6 @@ impl Connections {
         self.is_spread_stale |= was_admitted || self.failed_dial_count < MAX_SPREAD_FAILURES;
         let closed = self.proxies.extract_if(.., |proxy| proxy.connection_id == connection_id);
         self.orphaned_ids.extend(closed.flat_map(|proxy| proxy.forwards.into_keys()));
-        if !self.is_admitted() {
-            // An identity that was just adopted keeps its time of zero through its first dials.
-            self.connected_time.take_if(|time| was_admitted || *time > Timestamp(0));
-        }
         context.actions.push_back(Action::Close(connection_id));
     }
 }

@@ -146,7 +146,6 @@ impl Connections {
     /// network time is measured again, because a sleep and a change of the clock look the same.
     pub fn handle_wake(&mut self, context: &mut Context) {
         self.view.handle_wake();
-        self.connected_time = None;
         let source_id = self.choose_proxy(context.now, |_| Some(())).map(|proxy| proxy.connection_id);
         for proxy in &mut self.proxies {
             (proxy.last_frame_time, proxy.clock_offset) = (context.now, None);

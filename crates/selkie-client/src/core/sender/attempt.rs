@@ -13,7 +13,7 @@ use selkie_protocol::{
 use selkie_rln::MerkleRoot;
 
 use super::backlog::{Backlog, Turn};
-use super::disclosure::{Disclosure, ReservationOutcome};
+use super::reservation_state::{Credentials, ReservationOutcome, ReservationState};
 use super::sending::BLOCKED_VIEW_INTERVAL;
 use crate::core::RequestId;
 use crate::core::connections::{MIN_SEPARATING_ROSTER, Proxy};
@@ -22,7 +22,7 @@ use crate::core::requests::{Priority, Reply, Requests, Route, Schedule};
 use crate::core::second_hops::list_second_hops;
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::view::draw_relay;
-use crate::{NetworkView, Result};
+use crate::{NetworkView, PreparedProof, Result};
 
 /// Added to the round trips for verification and two fsyncs, before the message also goes to the next coordinator.
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
@@ -70,7 +70,7 @@ pub enum Outcome {
     StorageFull,
     /// The proof's root is too old. The same id can carry a new proof.
     StaleRoot,
-    /// Another copy of the identity has reserved or used the nullifier.
+    /// Another device of the member has reserved or used the nullifier.
     Conflict,
     /// Two coordinators agree that this envelope cannot succeed.
     Refused(Rejection),
@@ -94,9 +94,9 @@ pub struct Request {
 
 pub struct Attempt {
     pub envelope: Envelope,
-    pub message_id: u16,
     pub roster: Arc<Roster>,
-    pub disclosure: Disclosure,
+    credentials: Credentials,
+    reservation: ReservationState,
     /// Oldest first.
     requests: Vec<Request>,
     request_count: u32,
@@ -114,18 +114,23 @@ pub struct Attempt {
     planned_turn: Option<Turn>,
     pub no_quorum_count: u32,
     /// Requests that have left and got no confirmed final refusal. Each may still be stored.
-    pub unresolved_count: u32,
+    unresolved_count: u32,
     suspect_refusal: Option<SuspectRefusal>,
     /// The last request's proxy, and how many requests in a row it has carried since the last sealed answer.
     unanswered: Option<(RelayId, u32)>,
 }
 
 impl Attempt {
-    pub fn new(envelope: Envelope, message_id: u16, disclosure: Disclosure, roster: Arc<Roster>) -> Self {
+    pub fn new(
+        envelope: Envelope,
+        credentials: Credentials,
+        prepared: Box<dyn PreparedProof>,
+        roster: Arc<Roster>,
+    ) -> Self {
         Self {
-            disclosure,
+            credentials,
+            reservation: ReservationState::Requested(Some(prepared)),
             envelope,
-            message_id,
             roster,
             requests: Vec::new(),
             request_count: 0,
@@ -150,7 +155,16 @@ impl Attempt {
 
     /// Returns the epoch and the root of the proof.
     pub fn get_root(&self) -> (Epoch, MerkleRoot) {
-        (self.envelope.epoch(), self.disclosure.claim.root)
+        (self.envelope.epoch(), self.credentials.claim.root)
+    }
+
+    pub fn message_id(&self) -> u16 {
+        self.credentials.claim.message_id
+    }
+
+    /// Whether a request that can still be stored has carried the share.
+    pub fn has_unresolved_share(&self) -> bool {
+        self.reservation.is_granted() && self.unresolved_count > 0
     }
 
     pub fn has_open_request(&self) -> bool {
@@ -353,7 +367,7 @@ impl Attempt {
             Turn::Diversion | Turn::Retry | Turn::Paced => Priority::Retry,
         };
         let schedule = Schedule::Publish(priority, second_hop);
-        let publish = self.disclosure.build_request(&self.envelope);
+        let publish = self.reservation.build_request(&self.credentials, &self.envelope);
         let id = requests.send_request(context, route, RequestKind::Publish, &publish, schedule);
         // The probe shares the request's packet, and exposes a silent proxy long before an acceptance is late.
         if turn != Turn::Paced && !context.is_overloaded() {
@@ -374,7 +388,7 @@ impl Attempt {
     ) -> Outcome {
         self.unanswered.take_if(|_| reply.forwarder.is_none());
         let checker = &context.environment.cache.signatures;
-        match self.disclosure.decide_reservation(&self.envelope, &self.roster, checker, &reply) {
+        match self.reservation.decide_reservation(&self.credentials, &self.envelope, &self.roster, checker, &reply) {
             Some(ReservationOutcome::Granted) => {
                 self.restart_requests(context, requests, reply.target);
                 self.reservation_hop = second_hop;
@@ -382,12 +396,6 @@ impl Attempt {
                 return Outcome::Undecided;
             }
             Some(ReservationOutcome::Conflict) => return Outcome::Conflict,
-            Some(ReservationOutcome::Unsupported) => {
-                self.next_send_time = context.get_retry_time(self.request_count - 1, RETRY_DELAYS);
-                self.planned_turn = Some(Turn::Replacement);
-                backlog.record_reservation(turn);
-                return Outcome::Undecided;
-            }
             Some(ReservationOutcome::NoQuorum) => {
                 reply.body = Err(Rejection::new(RejectionCode::NoQuorum, "the reservation lacks a quorum of grants"));
             }
@@ -456,9 +464,7 @@ impl Attempt {
         self.cancel_requests(context, requests);
         let mut coordinators = self.roster.list_coordinators(&self.envelope.ballot().nullifier);
         self.coordinator_index = coordinators.position(|relay| relay.id == coordinator_id).unwrap_or(0);
-        if !self.disclosure.has_sent_share() {
-            self.unresolved_count = 0;
-        }
+        self.unresolved_count = 0;
         (self.request_count, self.failure_count, self.reroute_count, self.no_quorum_count) = (0, 0, 0, 0);
         (self.next_send_time, self.planned_turn, self.suspect_refusal) = (Timestamp(0), Some(Turn::First), None);
     }

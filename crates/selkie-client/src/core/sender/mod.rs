@@ -7,7 +7,7 @@
 
 mod attempt;
 mod backlog;
-mod disclosure;
+mod reservation_state;
 mod sending;
 mod slots;
 
@@ -97,17 +97,14 @@ impl Sender {
         self.load_outbox(context)?;
         self.prepare_expiry_times.retain(|&time| context.now < time);
         let Some(view) = requests.connections.get_view() else { return Ok(()) };
-        if requests.connections.is_admitted() {
-            requests.connections.connected_time.get_or_insert(context.now);
-        }
         if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
             self.rotate_tables(context)?;
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
-            current.own_ids = roots.require_ids(context, requests, &view.checkpoint, current.epoch);
+            roots.check_roots(context, requests, &view.checkpoint, current.epoch);
             let (repeats, others): (Vec<_>, Vec<_>) =
                 self.queue.iter_mut().partition(|sending| sending.outgoing.has_receipt);
             let unbound = others.iter().filter(|sending| sending.attempt.is_none() && !sending.has_id(current));
-            let spare_id_count = current.list_unbound().count().saturating_sub(unbound.count());
+            let spare_id_count = current.list_free().count().saturating_sub(unbound.count());
             let (backlog, secret) = (&mut self.backlog, &self.secret);
             let pass = &mut Pass {
                 context,
@@ -158,7 +155,7 @@ impl Sender {
         }) else {
             return Ok(());
         };
-        let (epoch, message_id, root) = (attempt.envelope.epoch(), attempt.message_id, attempt.get_root());
+        let (epoch, message_id, root) = (attempt.envelope.epoch(), attempt.message_id(), attempt.get_root());
         let outcome = attempt.handle_reply(context, requests, &mut self.backlog, request, reply);
         let sending = &mut self.queue[index];
         if matches!(outcome, Outcome::Accepted(_) | Outcome::StaleRoot | Outcome::Conflict | Outcome::Refused(_)) {
@@ -198,17 +195,9 @@ impl Sender {
                 stale.for_each(|other| other.end_attempt(context, requests));
                 self.current.iter_mut().filter(|table| table.epoch == epoch).for_each(SlotTable::release_slots);
             }
-            Outcome::Conflict => {
-                tracing::warn!("another copy of this home has sent in this epoch, so this one takes over");
-                context.store.record_shared_leaf(epoch)?;
-                (self.current, self.previous, context.has_failed_binding) = (None, None, true);
-                context.wake_at(context.now);
-            }
-            Outcome::Refused(rejection) if rejection.code == RejectionCode::NullifierUsed => {
-                // Another copy of the identity is sending, so any other id of the epoch may be in use too.
-                (sending.abandoned, sending.first_epoch) = (Some((epoch, message_id)), epoch.next());
-                context.store.skip_epochs_before(context.get_network_time().open_epochs().end().next())?;
-                self.current = None;
+            Outcome::Conflict | Outcome::Refused(Rejection { code: RejectionCode::NullifierUsed, .. }) => {
+                let tables = self.current.iter_mut().chain(&mut self.previous);
+                tables.filter(|table| table.epoch == epoch).for_each(|table| table.record_conflict(message_id));
             }
             Outcome::Refused(rejection) => {
                 // A new root shows whether the member was removed.

@@ -9,9 +9,9 @@ use selkie_rln::{IdentitySecret, Signal};
 
 use super::attempt::{Attempt, Groups};
 use super::backlog::{Backlog, Turn};
-use super::disclosure::Disclosure;
-use super::slots::{Slot, SlotTable};
-use crate::core::context::Context;
+use super::reservation_state::Credentials;
+use super::slots::{Slot, SlotState, SlotTable};
+use crate::core::context::{Context, ProofJob};
 use crate::core::requests::Requests;
 use crate::core::roots::Roots;
 use crate::store::Outgoing;
@@ -24,7 +24,7 @@ pub const BLOCKED_VIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// The same for a repeat. It is below the sustained rate of views, so that a new message finds their quota unused.
 const REPEAT_VIEW_INTERVAL: Duration = Duration::from_millis(2200);
 /// The usable ids that repeats leave to new messages until the end of the epoch, unless the quota covers all repeats.
-const RESERVED_ID_COUNT: usize = 8;
+const KEPT_ID_COUNT: usize = 8;
 /// After this many `NO_QUORUM` refusals that the view does not explain, a spare id is tried.
 const MAX_UNEXPLAINED_REFUSALS: u32 = 5;
 /// A message that has been queued for this long is part of the [`Backlog`].
@@ -99,7 +99,7 @@ impl Sending {
     pub fn has_id(&self, table: &SlotTable) -> bool {
         self.draft
             .as_ref()
-            .is_some_and(|draft| table.slots.iter().any(|slot| slot.binding == Some(*draft.x.as_bytes())))
+            .is_some_and(|draft| table.slots.iter().any(|slot| slot.state == SlotState::Bound(*draft.x.as_bytes())))
     }
 
     /// Returns the validators of a new message whose request has failed. They may turn out to have no quorum.
@@ -152,12 +152,12 @@ impl Sending {
             && self.abandoned.is_none_or(|(epoch, _)| epoch != current.epoch)
             && pass.spare_id_count > usize::from(MESSAGE_LIMIT / 2)
         {
-            self.abandoned = Some((attempt.envelope.epoch(), attempt.message_id));
+            self.abandoned = Some((attempt.envelope.epoch(), attempt.message_id()));
             self.end_attempt(pass.context, pass.requests);
         }
     }
 
-    /// Reserves the best id of `table`, and binds it once an attempt can start.
+    /// Claims the best id of `table`, and binds it once an attempt can start.
     fn start_attempt(&mut self, pass: &mut Pass, table: &mut SlotTable, is_prepared_only: bool) -> Result<()> {
         let draft = self.get_draft(table.epoch)?;
         let roster = pass.view.get_roster(table.epoch).ok();
@@ -173,7 +173,7 @@ impl Sending {
             if self.outgoing.has_receipt { pass.repeat_id_count > 0 } else { !has_id || pass.spare_id_count > 0 };
         let is_usable = |slot: &Slot| {
             slot.can_carry(&draft.x)
-                && (can_take_id || slot.binding.is_some())
+                && (can_take_id || !slot.is_free())
                 && (!is_prepared_only || slot.rank_proof() == 0)
         };
         let rank = |slot: &Slot| is_usable(slot).then(|| pass.rank_slot(roster, &draft, slot, self.abandoned))?;
@@ -183,12 +183,12 @@ impl Sending {
             }
             return Ok(());
         };
-        if table.slots[index].binding.is_none() {
+        if table.slots[index].is_free() {
             pass.repeat_id_count -= usize::from(self.outgoing.has_receipt);
             pass.spare_id_count -= usize::from(!self.outgoing.has_receipt && has_id);
         }
         if !is_prepared_only {
-            table.reserve_slot(pass.context, pass.roots, pass.secret, index)?;
+            table.claim_slot(pass.context, pass.roots, pass.secret, index)?;
         }
         if !pass.requests.view().has_opened(pass.context.now, table.epoch) {
             pass.requests.connections.request_missing_times(pass.context);
@@ -222,7 +222,7 @@ impl Sending {
     pub fn end_attempt(&mut self, context: &mut Context, requests: &mut Requests) {
         if let Some(mut attempt) = self.attempt.take() {
             attempt.cancel_requests(context, requests);
-            self.outgoing.was_attempted |= attempt.unresolved_count > 0;
+            self.outgoing.was_attempted |= attempt.has_unresolved_share();
             context.revision += 1;
         }
     }
@@ -233,9 +233,6 @@ impl Pass<'_> {
     pub fn advance_attempt(&mut self, sending: &mut Sending, usual_latency: Duration) -> Result<()> {
         let is_in_backlog = sending.is_in_backlog(self.context.now);
         let Some(attempt) = &mut sending.attempt else { return Ok(()) };
-        if self.needs_reservation(attempt.envelope.epoch()) {
-            attempt.disclosure.require_reservation();
-        }
         let Some(turn) = attempt.get_due_turn(self.context, self.requests, self.backlog, is_in_backlog) else {
             return Ok(());
         };
@@ -248,12 +245,6 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// A home that has taken over always reserves. If the registry loses that takeover, a later one can draw the same leaf.
-    fn needs_reservation(&self, epoch: Epoch) -> bool {
-        let has_taken_over = self.roots.first_exclusive_epoch > Epoch(0);
-        has_taken_over || self.requests.connections.needs_reservation(self.context, epoch)
-    }
-
     fn wait_for_view(&mut self, outgoing: &Outgoing) {
         let interval = if outgoing.has_receipt { REPEAT_VIEW_INTERVAL } else { BLOCKED_VIEW_INTERVAL };
         self.requests.connections.poll_view(self.context, interval);
@@ -264,20 +255,20 @@ impl Pass<'_> {
         self.view.count_reachable(stores) >= if outgoing.has_receipt { WRITE_QUORUM } else { 1 }
     }
 
-    /// Decides how many ids `repeat_count` repeats get, after the other messages have reserved theirs. The ids that are
+    /// Decides how many ids `repeat_count` repeats get, after the other messages have claimed theirs. The ids that are
     /// kept for new messages become free `release_lead` before the end of the epoch.
     pub fn allot_repeat_ids(&mut self, table: &SlotTable, repeat_count: usize, release_lead: Duration) {
         let Some(roster) = self.view.get_roster(table.epoch).ok().filter(|_| repeat_count > 0) else { return };
-        let free_slots = table.list_unbound().filter(|slot| !slot.is_reserved);
+        let free_slots = table.list_free().filter(|slot| !slot.is_claimed);
         let has_quorum = |slot: &&Slot| self.view.has_vote_quorum(roster.get_validators(&slot.nullifier));
         let usable_count = free_slots.clone().filter(has_quorum).count();
         let is_cut_off = usable_count < free_slots.count();
         if is_cut_off {
             self.requests.connections.poll_view(self.context, REPEAT_VIEW_INTERVAL);
         }
-        let needs_reserve = (is_cut_off || repeat_count > usable_count)
+        let keeps_ids = (is_cut_off || repeat_count > usable_count)
             && !self.context.is_network_time_due(table.epoch.end_time() - release_lead);
-        self.repeat_id_count = usable_count.saturating_sub(if needs_reserve { RESERVED_ID_COUNT } else { 0 });
+        self.repeat_id_count = usable_count.saturating_sub(if keeps_ids { KEPT_ID_COUNT } else { 0 });
     }
 
     /// Whether another nullifier or the next epoch has a better chance than a further request.
@@ -311,7 +302,7 @@ impl Pass<'_> {
     ) -> Option<impl Ord + use<>> {
         let is_abandoned = abandoned == Some((draft.epoch, slot.message_id));
         let has_quorum = self.view.has_vote_quorum(roster.get_validators(&slot.nullifier));
-        has_quorum.then_some((is_abandoned, slot.binding.is_none(), slot.rank_proof()))
+        has_quorum.then_some((is_abandoned, slot.is_free(), slot.rank_proof()))
     }
 
     /// Starts an attempt once its proof is prepared. The binding is on disk before the share exists.
@@ -322,29 +313,26 @@ impl Pass<'_> {
         roster: &Arc<Roster>,
         sending: &Sending,
     ) -> Result<Option<Attempt>> {
-        let needs_reservation = self.needs_reservation(draft.epoch);
-        let Some(job) = slot.job.take_if(|job| job.prepared.is_some()) else { return Ok(None) };
+        let Some((claim, prepared)) = ProofJob::take_prepared(&mut slot.job) else { return Ok(None) };
         if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, sending.outgoing.uid)? {
-            // No signal is zero, so the slot is out of use.
-            slot.binding = Some([0; 32]);
-            self.context.has_failed_binding = true;
+            slot.state = SlotState::Foreign;
             self.context.wake_at(self.context.now);
             return Ok(None);
         }
-        slot.binding = Some(*draft.x.as_bytes());
-        let disclosure = Disclosure::new(self.secret.clone(), job, needs_reservation);
+        slot.state = SlotState::Bound(*draft.x.as_bytes());
+        let credentials = Credentials { claim, secret: self.secret.clone() };
         let envelope = Envelope::new(draft.epoch, draft.tag, draft.ciphertext, slot.nullifier)?;
-        Ok(Some(Attempt::new(envelope, slot.message_id, disclosure, roster.clone())))
+        Ok(Some(Attempt::new(envelope, credentials, prepared, roster.clone())))
     }
 
     /// Keeps a proof ready for a message that does not exist yet, or for one that may have to leave `suspect_cell`.
     pub fn prepare_spare_proof(&mut self, table: &mut SlotTable, suspect_cell: Option<Group>) -> Result<()> {
         let Ok(roster) = self.view.get_roster(table.epoch) else { return Ok(()) };
         let index = table.choose_slot(|slot| {
-            let cell = slot.binding.is_none().then(|| roster.get_validators(&slot.nullifier))?;
+            let cell = slot.is_free().then(|| roster.get_validators(&slot.nullifier))?;
             let is_suspect = suspect_cell.is_some_and(|suspect| suspect.ids().eq(cell.ids()));
             (!is_suspect && self.view.has_vote_quorum(cell)).then(|| slot.rank_proof())
         });
-        index.map_or(Ok(()), |index| table.reserve_slot(self.context, self.roots, self.secret, index))
+        index.map_or(Ok(()), |index| table.claim_slot(self.context, self.roots, self.secret, index))
     }
 }

@@ -1,6 +1,9 @@
-//! One epoch's 20 message ids: which are bound, which have a proof, and which suits a message best.
+//! One epoch's 20 message ids: which this device may use, which have a proof, and which suits a message best.
+//!
+//! A member's devices share the ids without talking to each other. Each takes neighbors of its own ids on the ring of all
+//! 20, from a random start, and turns away from a conflict. Two devices then meet only where their ranges touch.
 
-use std::ops::Range;
+use std::cmp::Reverse;
 
 use rand::seq::SliceRandom;
 use selkie_protocol::{Epoch, MESSAGE_LIMIT};
@@ -15,31 +18,48 @@ use crate::proof::Claim;
 pub struct SlotTable {
     pub epoch: Epoch,
     external_nullifier: ExternalNullifier,
-    /// In random order, which breaks every tie. Empty if the epoch is skipped after an import or restore.
+    /// In random order, which breaks every tie.
     pub slots: Vec<Slot>,
-    /// The ids that no other home of the member can use.
-    pub own_ids: Range<u16>,
+}
+
+/// What this device knows of an id.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SlotState {
+    /// Another device can have it, which only a reservation shows.
+    Free,
+    /// The store has bound it to this encoded signal.
+    Bound([u8; 32]),
+    /// Another device or process has it.
+    Foreign,
 }
 
 pub struct Slot {
     pub message_id: u16,
     pub nullifier: Nullifier,
-    /// The encoded signal.
-    pub binding: Option<[u8; 32]>,
+    pub state: SlotState,
     pub job: Option<ProofJob>,
     /// Whether a message or a call to `prepare` has claimed it in this pass.
-    pub is_reserved: bool,
+    pub is_claimed: bool,
 }
 
 impl Slot {
-    /// Whether a share of `x` under this id is harmless.
+    pub fn is_free(&self) -> bool {
+        self.state == SlotState::Free
+    }
+
+    /// Whether this id can be reserved for `x`.
     pub fn can_carry(&self, x: &Signal) -> bool {
-        self.binding.is_none_or(|binding| binding == *x.as_bytes())
+        self.is_free() || self.state == SlotState::Bound(*x.as_bytes())
     }
 
     /// Orders slots by how soon their proof is ready.
     pub fn rank_proof(&self) -> u8 {
         self.job.as_ref().map_or(2, |job| u8::from(job.prepared.is_none()))
+    }
+
+    /// Whether this device uses the id, or is about to.
+    fn is_own(&self) -> bool {
+        matches!(self.state, SlotState::Bound(_)) || self.job.is_some()
     }
 }
 
@@ -47,35 +67,51 @@ impl SlotTable {
     pub fn load(context: &mut Context, secret: &IdentitySecret, epoch: Epoch) -> Result<Self> {
         let external_nullifier = context.environment.network.id.derive_external_nullifier(epoch);
         let bindings = context.store.load_bindings(epoch)?;
-        let first_usable_epoch = context.store.get_first_usable_epoch(context.get_network_time())?;
-        let slot_count =
-            if first_usable_epoch.is_some_and(|first_epoch| first_epoch <= epoch) { MESSAGE_LIMIT } else { 0 };
         let create_slot = |message_id| Slot {
             message_id,
             nullifier: secret.compute_nullifier(&external_nullifier, message_id),
-            binding: bindings.iter().find(|(bound_id, _)| *bound_id == message_id).map(|&(_, x)| x),
+            state: (bindings.iter().find(|(bound_id, _)| *bound_id == message_id))
+                .map_or(SlotState::Free, |&(_, x)| SlotState::Bound(x)),
             job: None,
-            is_reserved: false,
+            is_claimed: false,
         };
-        let mut slots: Vec<_> = (0..slot_count).map(create_slot).collect();
+        let mut slots: Vec<_> = (0..MESSAGE_LIMIT).map(create_slot).collect();
         slots.shuffle(&mut context.rng);
-        Ok(Self { epoch, external_nullifier, slots, own_ids: 0..0 })
+        Ok(Self { epoch, external_nullifier, slots })
     }
 
-    /// Returns the slots that this home can still bind.
-    pub fn list_unbound(&self) -> impl Iterator<Item = &Slot> + Clone {
-        self.slots.iter().filter(|slot| slot.binding.is_none() && self.own_ids.contains(&slot.message_id))
+    pub fn list_free(&self) -> impl Iterator<Item = &Slot> + Clone {
+        self.slots.iter().filter(|slot| slot.is_free())
     }
 
-    /// Returns the index of the unreserved slot that `rank` allows and puts first.
+    /// Returns the index of the unclaimed slot that `rank` allows and puts first. Among equals it is the one that another
+    /// device is the least likely to have.
     pub fn choose_slot<K: Ord>(&self, rank: impl Fn(&Slot) -> Option<K>) -> Option<usize> {
-        let is_own = |slot: &Slot| slot.binding.is_some() || self.own_ids.contains(&slot.message_id);
-        let candidates = self.slots.iter().enumerate().filter(|(_, slot)| is_own(slot) && !slot.is_reserved);
-        candidates.filter_map(|(index, slot)| Some((rank(slot)?, index))).min().map(|(_, index)| index)
+        let rank_position = |slot: &Slot| {
+            let foreign_distance = self.find_distance(slot, |other| other.state == SlotState::Foreign);
+            (self.find_distance(slot, Slot::is_own), Reverse(foreign_distance))
+        };
+        let candidates = self.slots.iter().enumerate().filter(|(_, slot)| !slot.is_claimed);
+        let ranks = candidates.filter_map(|(index, slot)| Some((rank(slot)?, rank_position(slot), index)));
+        ranks.min().map(|(.., index)| index)
+    }
+
+    /// Returns the distance on the ring of ids from `slot` to the nearest slot for which `is_target` holds.
+    fn find_distance(&self, slot: &Slot, is_target: impl Fn(&Slot) -> bool) -> Option<u16> {
+        let targets = self.slots.iter().filter(|other| is_target(other));
+        let differences = targets.map(|other| other.message_id.abs_diff(slot.message_id));
+        differences.map(|difference| difference.min(MESSAGE_LIMIT - difference)).min()
+    }
+
+    /// Takes `message_id` out of use, because another device has it.
+    pub fn record_conflict(&mut self, message_id: u16) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.message_id == message_id) {
+            (slot.state, slot.job) = (SlotState::Foreign, None);
+        }
     }
 
     /// Claims the slot at `index` for this pass, and starts its proof once the root is at hand.
-    pub fn reserve_slot(
+    pub fn claim_slot(
         &mut self,
         context: &mut Context,
         roots: &mut Roots,
@@ -83,7 +119,7 @@ impl SlotTable {
         index: usize,
     ) -> Result<()> {
         let slot = &mut self.slots[index];
-        slot.is_reserved = true;
+        slot.is_claimed = true;
         if slot.job.is_none()
             && let Some(path) = roots.require_message_path(context, self.epoch)
         {
@@ -98,7 +134,7 @@ impl SlotTable {
     /// Ends a pass. A proof that nothing waits for is dropped, because its root would age.
     pub fn release_slots(&mut self) {
         for slot in &mut self.slots {
-            if !std::mem::take(&mut slot.is_reserved) {
+            if !std::mem::take(&mut slot.is_claimed) {
                 slot.job = None;
             }
         }
