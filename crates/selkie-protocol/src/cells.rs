@@ -72,6 +72,7 @@ fn refuse_region(region: &str) -> Rejection {
 /// A relay while the seats are given out.
 struct Candidate<'a> {
     relay: &'a Arc<RelayInfo>,
+    relay_index: u32,
     region_index: usize,
     declines_coordination: bool,
     load: usize,
@@ -166,16 +167,12 @@ impl wire::CellLayout {
         })
     }
 
-    /// Returns the members of all cells in `epoch`, one cell after another.
-    pub(crate) fn place_cells(
-        &self,
-        network_id: &NetworkId,
-        epoch: Epoch,
-        relays: &[Arc<RelayInfo>],
-    ) -> Vec<Arc<RelayInfo>> {
+    /// Returns the members of all cells in `epoch` as indices into `relays`, one cell after another.
+    pub(crate) fn place_cells(&self, network_id: &NetworkId, epoch: Epoch, relays: &[Arc<RelayInfo>]) -> Vec<u32> {
         let regions = Vec::from_iter(BTreeSet::from_iter(relays.iter().map(|relay| &relay.region)));
-        let mut candidates = Vec::from_iter(relays.iter().map(|relay| Candidate {
+        let mut candidates = Vec::from_iter((0..).zip(relays).map(|(relay_index, relay)| Candidate {
             relay,
+            relay_index,
             region_index: regions.partition_point(|&region| *region < relay.region),
             declines_coordination: relay.declines_coordination(epoch),
             load: 0,
@@ -192,7 +189,7 @@ impl wire::CellLayout {
         for _ in 0..VALIDATOR_GROUP_SIZE {
             cells.iter_mut().for_each(|cell| cell.fill_seat(&mut candidates));
         }
-        cells.into_iter().flat_map(|cell| cell.members).map(|index| candidates[index].relay.clone()).collect()
+        cells.into_iter().flat_map(|cell| cell.members).map(|index| candidates[index].relay_index).collect()
     }
 }
 

@@ -59,7 +59,7 @@ impl Directory {
             let Some((end_epoch, index)) = departures.min().filter(|&(end_epoch, _)| end_epoch <= current_epoch) else {
                 return custodians;
             };
-            let seed = [epoch.0, group.position() as u64, custodians[index].id.0.into()].map(u64::to_le_bytes);
+            let seed = [epoch.0, group.id().into(), custodians[index].id.0.into()].map(u64::to_le_bytes);
             let draw = u64::from_le_bytes(take_prefix(&hash_parts("selkie successor v1", &[seed.as_flattened()])));
             let ring = self.get_roster(end_epoch).map_or(&[][..], |roster| roster.relays());
             let (before, after) = ring.split_at(draw.checked_rem(ring.len() as u64).unwrap_or(0) as usize);

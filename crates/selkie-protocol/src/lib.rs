@@ -26,6 +26,7 @@ mod reassembler;
 mod receipt;
 mod rejection;
 mod reservation;
+mod roster;
 mod sealing;
 mod signature_checker;
 #[cfg(feature = "testing")]
@@ -75,12 +76,13 @@ pub use network::{
     ProofSection, RelaySection,
 };
 pub use nodes::{decode_nodes, encode_nodes};
-pub use placement::{Group, MIN_RELAY_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
+pub use placement::{Group, GroupId, MIN_RELAY_COUNT, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
 pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAGE_LIMIT, MembershipProof};
 pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};
 pub use rejection::{Rejection, RetryClass, require_field};
 pub use reservation::{Reservation, ShareDigest};
+pub use roster::Roster;
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use signature_checker::SignatureChecker;
 pub use text_file::{decode_text, read_text_file};

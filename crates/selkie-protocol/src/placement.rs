@@ -1,13 +1,9 @@
-//! Which relays decide a nullifier and store a tag: a pure function of the key and the epoch's roster.
+//! The seats of one epoch: which relays form each cell and each group of stores.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::fmt;
+use std::sync::{Arc, OnceLock};
 
-use selkie_rln::Nullifier;
-
-use crate::cells::COORDINATOR_SEATS;
-use crate::hash::take_prefix;
-use crate::{Epoch, FIRST_VERSION, Hash, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts, wire};
+use crate::{Hash, NetworkId, RelayId, RelayInfo, hash_parts};
 
 /// The fewest relays that a roster has.
 pub const MIN_RELAY_COUNT: usize = 5;
@@ -18,198 +14,143 @@ pub const STORE_GROUP_SIZE: usize = 7;
 /// Receipts that make a message accepted: three real copies even if one store lies.
 pub const WRITE_QUORUM: usize = 4;
 
-/// The relays of one epoch, as a ring on which each region's relays are evenly spaced, and as cells.
+/// Identifies a cell or a group of stores within one epoch. Stored indexes and requests for repair use it as a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GroupId(pub u32);
+
+impl From<GroupId> for u64 {
+    fn from(id: GroupId) -> Self {
+        id.0.into()
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Where an epoch's seats come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Source {
+    /// Each run of the ring is a cell and a group of stores.
+    Ring,
+    /// The same for stores. A layout gives the cells.
+    RingWithCells,
+}
+
+/// The cells and store groups of a roster. A seat holds an index into the roster's relays.
 #[derive(Debug)]
-pub struct Roster {
-    ring: Vec<Arc<RelayInfo>>,
-    /// The members of all cells, one cell after another. Without any, each run of the ring is a cell.
-    seats: Vec<Arc<RelayInfo>>,
-    coordinator_ids: BTreeSet<RelayId>,
-    positions: BTreeMap<RelayId, usize>,
-    hash: Hash,
+pub(crate) struct Placement {
+    source: Source,
+    pub cells: Rows,
+    pub stores: Rows,
 }
 
-impl Roster {
-    /// Lays out `relays` for `epoch`, or returns `None` if there are fewer than [`MIN_RELAY_COUNT`].
-    ///
-    /// Among the `count` relays of a region, sorted by id, the one at `index` gets the angle
-    /// `(index * 2^32 + phase) / count`, where the region's name gives the phase. The ring is sorted by angle, then id.
-    pub fn new(
-        network_id: &NetworkId,
-        epoch: Epoch,
-        relays: impl IntoIterator<Item = Arc<RelayInfo>>,
-        layout: Option<&wire::CellLayout>,
-    ) -> Option<Self> {
-        let mut regions = BTreeMap::<String, BTreeMap<RelayId, Arc<RelayInfo>>>::new();
-        for relay in relays {
-            regions.entry(relay.region.clone()).or_default().insert(relay.id, relay);
-        }
-        let mut by_angle = BTreeMap::new();
-        for (region, members) in regions {
-            let phase = u32::from_le_bytes(take_prefix(&hash_parts("selkie region phase v1", &[region.as_bytes()])));
-            let count = members.len() as u64;
-            for (index, (id, relay)) in (0u64..).zip(members) {
-                by_angle.insert((((index << 32) + u64::from(phase)) / count, id), relay);
-            }
-        }
-        let ring: Vec<_> = by_angle.into_values().collect();
-        let seats = layout.map(|layout| layout.place_cells(network_id, epoch, &ring)).unwrap_or_default();
-        let public_keys: Vec<u8> = ring.iter().chain(&seats).flat_map(|relay| *relay.public_key.as_bytes()).collect();
-        let hash = hash_parts("selkie roster v1", &[&network_id.0, &public_keys]);
-        let coordinators = seats.chunks(VALIDATOR_GROUP_SIZE).flat_map(|cell| cell.iter().take(COORDINATOR_SEATS));
-        let coordinator_ids = coordinators.map(|relay| relay.id).collect();
-        let positions = ring.iter().enumerate().map(|(position, relay)| (relay.id, position)).collect();
-        (ring.len() >= MIN_RELAY_COUNT).then_some(Self { ring, seats, coordinator_ids, positions, hash })
+impl Placement {
+    /// Makes each run of a ring of `relay_count` relays a group of stores, and without `cell_seats` also a cell.
+    pub fn from_ring(relay_count: usize, cell_seats: Option<Vec<u32>>) -> Self {
+        let list_runs = |max_size: usize| {
+            let size = max_size.min(relay_count);
+            let seats = (0..relay_count).flat_map(|first| (first..first + size).map(|index| index % relay_count));
+            Rows::new(seats.map(|index| index as u32).collect(), size)
+        };
+        let (source, cells) = match cell_seats {
+            Some(seats) => (Source::RingWithCells, Rows::new(seats, VALIDATOR_GROUP_SIZE.min(relay_count))),
+            None => (Source::Ring, list_runs(VALIDATOR_GROUP_SIZE)),
+        };
+        Self { source, cells, stores: list_runs(STORE_GROUP_SIZE) }
     }
 
-    /// Makes the hash cover `version`, so that a vote or receipt of one version is invalid in any other.
-    pub(crate) fn bind_version(mut self, version: u32) -> Self {
-        if version > FIRST_VERSION {
-            self.hash = hash_parts("selkie roster version v1", &[&self.hash, &version.to_le_bytes()]);
-        }
-        self
-    }
-
-    /// Identifies the network, the ring and the cells. Votes and receipts sign it.
-    pub fn hash(&self) -> &Hash {
-        &self.hash
-    }
-
-    /// The relays in ring order.
-    pub fn relays(&self) -> &[Arc<RelayInfo>] {
-        &self.ring
-    }
-
-    /// Counts the members for which `is_reachable` does not hold. The directory also has departed and joining relays.
-    pub fn count_unreachable(&self, is_reachable: impl Fn(RelayId) -> bool) -> usize {
-        self.ring.iter().filter(|relay| !is_reachable(relay.id)).count()
-    }
-
-    /// Whether a relay with `is_reachable` is cut off from most members.
-    pub fn is_minority(&self, is_reachable: impl Fn(RelayId) -> bool) -> bool {
-        2 * self.count_unreachable(is_reachable) > self.ring.len()
-    }
-
-    /// The ring position of `relay_id`.
-    pub fn get_position(&self, relay_id: RelayId) -> Option<usize> {
-        self.positions.get(&relay_id).copied()
-    }
-
-    /// The validators of `nullifier`.
-    pub fn get_validators(&self, nullifier: &Nullifier) -> Group<'_> {
-        self.get_cell(locate_key(take_prefix(nullifier.as_bytes()), self.count_cells()))
-    }
-
-    /// Whether a layout has fixed the cells.
     pub fn has_cells(&self) -> bool {
-        !self.seats.is_empty()
+        self.source != Source::Ring
     }
 
-    fn count_cells(&self) -> usize {
-        if self.has_cells() { self.seats.len().div_ceil(VALIDATOR_GROUP_SIZE) } else { self.ring.len() }
-    }
-
-    fn get_cell(&self, position: usize) -> Group<'_> {
-        match self.seats.chunks(VALIDATOR_GROUP_SIZE).nth(position) {
-            Some(members) => Group { position, runs: [members, &[]] },
-            None => self.get_group(position, VALIDATOR_GROUP_SIZE),
-        }
-    }
-
-    /// Every group of validators.
-    pub fn list_cells(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
-        (0..self.count_cells()).map(|position| self.get_cell(position))
-    }
-
-    /// Whether `relay_id` has a coordinator's seat, which makes it several times as busy as other relays.
-    pub fn is_coordinator(&self, relay_id: RelayId) -> bool {
-        self.coordinator_ids.contains(&relay_id)
-    }
-
-    /// The number of relays over which nullifiers spread the first requests.
-    pub fn count_coordinators(&self) -> usize {
-        self.count_cells() * if self.has_cells() { COORDINATOR_SEATS } else { 1 }
-    }
-
-    /// The groups of validators that contain `relay_id`.
-    pub fn list_cells_of(&self, relay_id: RelayId) -> impl Iterator<Item = Group<'_>> {
-        self.list_cells().filter(move |cell| cell.contains(relay_id))
-    }
-
-    /// The validators of `nullifier` in the order in which a phone tries them as coordinator. The nullifier draws the
-    /// first, because a choice by distance would reveal the sender's region.
-    pub fn list_coordinators(&self, nullifier: &Nullifier) -> impl Iterator<Item = &Arc<RelayInfo>> + use<'_> {
-        let group = self.get_validators(nullifier);
-        self.order_validators(group, usize::from(nullifier.as_bytes()[8]))
-    }
-
-    /// The members of `cell`: its coordinators in cyclic order from `first_index`, then the others.
-    pub fn order_validators<'a>(
-        &self,
-        cell: Group<'a>,
-        first_index: usize,
-    ) -> impl Iterator<Item = &'a Arc<RelayInfo>> + use<'a> {
-        let count = if self.has_cells() { COORDINATOR_SEATS } else { cell.size() };
-        cell.members().take(count).cycle().skip(first_index % count).take(count).chain(cell.members().skip(count))
-    }
-
-    /// The stores of the tags that start with `prefix`.
-    pub fn get_stores(&self, prefix: TagPrefix) -> Group<'_> {
-        self.get_group(locate_key(*prefix.as_bytes(), self.ring.len()), STORE_GROUP_SIZE)
-    }
-
-    /// The run of `size` relays from `position`, or all relays if there are fewer.
-    pub fn get_group(&self, position: usize, size: usize) -> Group<'_> {
-        let (position, size) = (position % self.ring.len(), size.min(self.ring.len()));
-        let run = &self.ring[position..self.ring.len().min(position + size)];
-        Group { position, runs: [run, &self.ring[..size - run.len()]] }
-    }
-
-    /// Every group of `size` relays that contains `relay_id`.
-    pub fn list_groups_of(&self, relay_id: RelayId, size: usize) -> impl Iterator<Item = Group<'_>> {
-        let relay_count = self.ring.len();
-        self.get_position(relay_id).into_iter().flat_map(move |position| {
-            (0..size.min(relay_count)).map(move |offset| self.get_group(position + relay_count - offset, size))
-        })
-    }
-
-    /// The other relays that share a group of `size` with `relay_id`, sorted by id.
-    pub fn list_neighbors(&self, relay_id: RelayId, size: usize) -> Vec<RelayId> {
-        let mut neighbors: Vec<_> =
-            self.list_groups_of(relay_id, size).flat_map(|group| group.ids()).filter(|&id| id != relay_id).collect();
-        neighbors.sort_unstable();
-        neighbors.dedup();
-        neighbors
+    pub fn compute_hash(&self, network_id: &NetworkId, relays: &[Arc<RelayInfo>]) -> Hash {
+        let seated = self.cells.seats.iter().filter(|_| self.has_cells()).map(|&index| &relays[index as usize]);
+        let public_keys: Vec<u8> = relays.iter().chain(seated).flat_map(|relay| *relay.public_key.as_bytes()).collect();
+        hash_parts("selkie roster v1", &[&network_id.0, &public_keys])
     }
 }
 
-/// Keys are hash outputs already, so their first eight bytes are uniform.
-fn locate_key(key: [u8; 8], group_count: usize) -> usize {
-    (u64::from_le_bytes(key) % group_count as u64) as usize
+/// Groups of one size.
+#[derive(Debug)]
+pub(crate) struct Rows {
+    /// One row after another.
+    seats: Vec<u32>,
+    size: usize,
+    /// Each seat's relay index and row, sorted on first use.
+    seats_by_relay: OnceLock<Vec<(u32, GroupId)>>,
 }
 
-/// A cell, or a run of consecutive relays on the ring.
-#[derive(Clone, Copy, Debug)]
+impl Rows {
+    fn new(seats: Vec<u32>, size: usize) -> Self {
+        Self { seats, size, seats_by_relay: OnceLock::new() }
+    }
+
+    fn count_rows(&self) -> usize {
+        self.seats.len() / self.size
+    }
+
+    /// Keys are hash outputs already, so their first eight bytes are uniform.
+    pub fn locate_key(&self, key: [u8; 8]) -> GroupId {
+        GroupId((u64::from_le_bytes(key) % self.count_rows() as u64) as u32)
+    }
+
+    pub fn get_group<'a>(&'a self, relays: &'a [Arc<RelayInfo>], id: GroupId) -> Group<'a> {
+        let row = id.0 as usize % self.count_rows();
+        Group { id: GroupId(row as u32), relays, seats: &self.seats[row * self.size..][..self.size] }
+    }
+
+    pub fn list_groups<'a>(&'a self, relays: &'a [Arc<RelayInfo>]) -> impl ExactSizeIterator<Item = Group<'a>> {
+        (0..self.count_rows() as u32).map(move |row| self.get_group(relays, GroupId(row)))
+    }
+
+    pub fn list_groups_of<'a>(
+        &'a self,
+        relays: &'a [Arc<RelayInfo>],
+        relay_index: Option<u32>,
+    ) -> impl Iterator<Item = Group<'a>> {
+        let seats = self.seats_by_relay.get_or_init(|| {
+            let rows = (0..).map(GroupId).zip(self.seats.chunks(self.size));
+            let mut seats = Vec::from_iter(rows.flat_map(|(id, row)| row.iter().map(move |&index| (index, id))));
+            seats.sort_unstable();
+            seats
+        });
+        let own_seats = seats[seats.partition_point(|&(index, _)| Some(index) < relay_index)..].iter();
+        own_seats.take_while(move |&&(index, _)| Some(index) == relay_index).map(|&(_, id)| self.get_group(relays, id))
+    }
+}
+
+/// A cell, or a group of stores.
+#[derive(Clone, Copy)]
 pub struct Group<'a> {
-    position: usize,
-    /// The second is empty unless the group wraps around the ring.
-    runs: [&'a [Arc<RelayInfo>]; 2],
+    id: GroupId,
+    relays: &'a [Arc<RelayInfo>],
+    /// Indices into `relays`.
+    seats: &'a [u32],
+}
+
+impl fmt::Debug for Group<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Group({}, {:?})", self.id, Vec::from_iter(self.ids()))
+    }
 }
 
 impl<'a> Group<'a> {
-    /// Identifies the group within its roster: a cell's index, or the ring position of the first member.
-    pub fn position(&self) -> usize {
-        self.position
+    /// Identifies the group among its roster's cells, or among its groups of stores.
+    pub fn id(&self) -> GroupId {
+        self.id
     }
 
     /// The number of members.
     pub fn size(&self) -> usize {
-        self.runs[0].len() + self.runs[1].len()
+        self.seats.len()
     }
 
     /// The members in group order.
     pub fn members(self) -> impl Iterator<Item = &'a Arc<RelayInfo>> + Clone {
-        self.runs[0].iter().chain(self.runs[1])
+        self.seats.iter().map(move |&index| &self.relays[index as usize])
     }
 
     /// The members' ids in group order.

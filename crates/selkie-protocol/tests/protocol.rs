@@ -251,10 +251,11 @@ fn placement_is_even_and_spreads_each_region() {
             .for_each(|id| *loads.entry(id).or_default() += 1);
     }
     assert!(loads.len() == 400 && loads.values().all(|load| (1575..1925).contains(load)));
-    for (position, relay) in roster.relays().iter().enumerate() {
-        let group = roster.get_group(position, VALIDATOR_GROUP_SIZE);
-        assert!(group.members().filter(|member| member.region == relay.region).count() <= 3);
-        assert_eq!(roster.list_neighbors(relay.id, VALIDATOR_GROUP_SIZE).len(), 14);
+    for relay in roster.relays() {
+        for group in roster.list_cells_of(relay.id).chain(roster.list_store_groups_of(relay.id)) {
+            assert!(group.members().filter(|member| member.region == relay.region).count() <= 3);
+        }
+        assert_eq!(roster.list_neighbors(relay.id).len(), 12);
     }
 }
 
@@ -263,7 +264,7 @@ fn a_small_network_is_one_group() {
     let get_quorums = |relay_count| {
         let test = TestNetwork::new(relay_count);
         let (validators, stores) =
-            (test.roster().get_group(3, VALIDATOR_GROUP_SIZE), test.roster().get_group(3, STORE_GROUP_SIZE));
+            (test.roster().list_cells().next().unwrap(), test.roster().get_store_group(GroupId(3)));
         (validators.vote_quorum(), validators.merge_quorum(), stores.completeness_quorum())
     };
     assert_eq!([5, 6, 7, 8, 20].map(get_quorums), [(4, 3, 3), (4, 4, 4), (5, 4, 5), (5, 5, 5), (5, 5, 5)]);

@@ -88,7 +88,7 @@ impl State {
 impl VotingModel {
     fn new(group_size: usize, weakening: Weakening) -> Self {
         let network = TestNetwork::new(group_size);
-        let group = network.roster().get_group(0, VALIDATOR_GROUP_SIZE);
+        let group = network.roster().list_cells().next().unwrap();
         let merge_quorum = group.merge_quorum() - usize::from(weakening == Weakening::SmallerMergeQuorum);
         let unrecovered_merge_quorum = group.get_unrecovered_merge_quorum();
         Self { group_size, vote_quorum: group.vote_quorum(), merge_quorum, unrecovered_merge_quorum, weakening }

@@ -68,8 +68,8 @@ pub fn describe_seats(directory: &Directory, epoch: Epoch) -> (String, serde_jso
     for cell in list_cells(directory, epoch) {
         for (seat_index, relay) in cell.members().enumerate() {
             let role = if seat_index < COORDINATOR_SEATS { "coordinator" } else { "validator" };
-            rows.push([cell.position().to_string(), relay.name.clone(), relay.region.clone(), role.into()]);
-            seats.push(json!({ "cell": cell.position(), "name": relay.name, "region": relay.region, "role": role }));
+            rows.push([cell.id().to_string(), relay.name.clone(), relay.region.clone(), role.into()]);
+            seats.push(json!({ "cell": cell.id().0, "name": relay.name, "region": relay.region, "role": role }));
         }
     }
     if !rows.is_empty() {

@@ -4,8 +4,8 @@ use std::time::Duration;
 use data_encoding::HEXLOWER;
 use prost::Message;
 use selkie_protocol::{
-    COORDINATOR_SEATS, CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Group, RejectionCode, Tag, ZoneSection,
-    wire,
+    COORDINATOR_SEATS, CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Group, GroupId, RejectionCode, Tag,
+    ZoneSection, wire,
 };
 
 use crate::relays::{Seen, Verdict};
@@ -93,7 +93,7 @@ fn no_message_among_twenty_relays_waits_for_a_new_proxy() {
         }
         let roster = world.relays.test.roster();
         for (cell, store_position) in roster.list_cells().flat_map(|left| (0..20).map(move |right| (left, right))) {
-            let groups = [cell, roster.get_group(store_position, 7)];
+            let groups = [cell, roster.get_store_group(GroupId(store_position as u32))];
             let is_outside = |&proxy| groups.iter().all(|group| !group.contains(proxy));
             assert!(world.relays.proxies.values().any(is_outside), "seed {seed}");
         }

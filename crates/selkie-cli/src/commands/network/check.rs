@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow};
-use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, Roster, STORE_GROUP_SIZE, WRITE_QUORUM};
+use selkie_protocol::{Directory, Epoch, GroupId, RelayId, RelayInfo, Roster, WRITE_QUORUM};
 
 use super::departures::{Departure, Handover};
 use super::links::find_cut_off_relays;
@@ -61,7 +61,7 @@ pub(super) fn check_network(input: &CheckInput) -> Result<()> {
 
 /// Returns how many relays of `roster` may be down while every cell and every group of stores has its quorum.
 fn count_spare_relays(roster: &Roster) -> usize {
-    let spare_store_count = roster.get_group(0, STORE_GROUP_SIZE).size() - WRITE_QUORUM;
+    let spare_store_count = roster.get_store_group(GroupId(0)).size() - WRITE_QUORUM;
     roster.list_cells().map(|cell| cell.size() - cell.vote_quorum()).fold(spare_store_count, usize::min)
 }
 
@@ -137,11 +137,8 @@ impl Check<'_> {
     /// Names the first roster, from the current one on, that has no relay to spare.
     fn find_roster_reason(&self) -> Option<String> {
         self.input.list_rosters().find_map(|(epoch, roster)| {
-            let absent_relays = self
-                .input
-                .relays
-                .iter()
-                .filter(|relay| self.is_absent(relay) && roster.get_position(relay.id).is_some());
+            let absent_relays =
+                self.input.relays.iter().filter(|relay| self.is_absent(relay) && roster.contains(relay.id));
             let absent_names: Vec<_> = absent_relays.map(|relay| relay.name.as_str()).collect();
             (absent_names.len() >= count_spare_relays(roster)).then(|| {
                 let (relay_count, names) = (roster.relays().len(), absent_names.join(", "));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, STORE_GROUP_SIZE, WRITE_QUORUM, wire};
+use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, WRITE_QUORUM, wire};
 use serde::Serialize;
 
 use super::status::serialize_id;
@@ -84,8 +84,7 @@ fn list_pending_relays(directory: &Directory, first_epoch: Epoch, reports: &Cust
         let is_complete = |relay: &RelayInfo| {
             relay.end_epoch.is_none() && end_epochs.get(&relay.id).is_some_and(|&end_epoch| epoch.0 < end_epoch)
         };
-        let groups = (0..roster.relays().len()).map(|position| roster.get_group(position, STORE_GROUP_SIZE));
-        for group in groups.filter(|group| group.members().any(|relay| relay.end_epoch.is_some())) {
+        for group in roster.list_store_groups().filter(|group| group.members().any(|relay| relay.end_epoch.is_some())) {
             let holders = directory.list_group_holders(epoch, group);
             if holders.iter().filter(|relay| is_complete(relay)).count() < WRITE_QUORUM {
                 pending_ids.extend(holders.iter().map(|relay| relay.id));

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use selkie_protocol::{Group, RelayId, Roster, STORE_GROUP_SIZE, WRITE_QUORUM};
+use selkie_protocol::{Group, RelayId, Roster, WRITE_QUORUM};
 
 use super::status::RelayReport;
 
@@ -33,8 +33,7 @@ pub(super) fn find_cut_off_relays(present_relays: &[&RelayReport], rosters: &[&R
     let replica_ids = Vec::from_iter(replicas.map(|relay| relay.id));
     let mut groups = vec![QuorumGroup { member_ids: replica_ids.clone(), max_missing_count: 1 }];
     for roster in rosters {
-        let store_groups = (0..roster.relays().len()).map(|position| roster.get_group(position, STORE_GROUP_SIZE));
-        groups.extend(store_groups.map(|stores| QuorumGroup::new(stores, WRITE_QUORUM)));
+        groups.extend(roster.list_store_groups().map(|stores| QuorumGroup::new(stores, WRITE_QUORUM)));
         groups.extend(roster.list_cells().map(|cell| QuorumGroup::new(cell, cell.vote_quorum())));
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Group, RelayId, Roster, STORE_GROUP_SIZE};
+use selkie_protocol::{Group, RelayId, Roster};
 
 /// The share of messages that may have to wait for a new proxy. It is well below what the 99th percentile shows.
 const MAX_BLOCKED_SHARE: f64 = 0.002;
@@ -49,17 +49,17 @@ pub struct BlockedPairs<'a> {
 impl<'a> BlockedPairs<'a> {
     /// `proxy_ids` must not be empty. A proxy outside `roster` is in no group, so it leaves no pair blocked.
     pub fn new(roster: &'a Roster, proxy_ids: impl Iterator<Item = RelayId> + Clone) -> Self {
-        let (relay_count, mut pairs) = (roster.relays().len(), Vec::new());
+        let (pair_count, mut pairs) = (roster.list_cells().len() * roster.list_store_groups().len(), Vec::new());
         for cell in roster.list_cells() {
             // The stores contain each proxy that the cell lacks, which keeps this linear in the roster's size.
             let stores: Vec<_> = match proxy_ids.clone().find(|&proxy_id| !cell.contains(proxy_id)) {
-                Some(proxy_id) => roster.list_groups_of(proxy_id, STORE_GROUP_SIZE).collect(),
-                None => (0..relay_count).map(|position| roster.get_group(position, STORE_GROUP_SIZE)).collect(),
+                Some(proxy_id) => roster.list_store_groups_of(proxy_id).collect(),
+                None => roster.list_store_groups().collect(),
             };
             let candidates = stores.into_iter().map(|stores| GroupPair([cell, stores]));
             pairs.extend(candidates.filter(|pair| proxy_ids.clone().all(|proxy_id| pair.contains(proxy_id))));
         }
-        Self { pairs, allowed_count: (MAX_BLOCKED_SHARE * (roster.list_cells().len() * relay_count) as f64) as usize }
+        Self { pairs, allowed_count: (MAX_BLOCKED_SHARE * pair_count as f64) as usize }
     }
 
     /// Whether the held proxies are enough.
@@ -152,7 +152,8 @@ mod tests {
 
     fn plan_positions(roster: &Roster, held: &[usize], candidates: &[Candidate]) -> Vec<usize> {
         let cover = find_blocked_pairs(roster, held).find_cover(candidates, 4);
-        held.iter().copied().chain(cover.iter().map(|candidate| roster.get_position(candidate.id).unwrap())).collect()
+        let find_position = |id| roster.relays().iter().position(|relay| relay.id == id).unwrap();
+        held.iter().copied().chain(cover.iter().map(|candidate| find_position(candidate.id))).collect()
     }
 
     #[test]

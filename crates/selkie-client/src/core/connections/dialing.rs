@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Group, RelayId, RelayInfo, STORE_GROUP_SIZE, Timestamp};
+use selkie_protocol::{Group, RelayId, RelayInfo, Timestamp};
 
 use super::{Connections, Proxy};
 use crate::Result;
@@ -164,7 +164,7 @@ impl Connections {
         let roster = self.view.directory().get_roster(network_time.epoch());
         // Two proxies in one store group would both be unusable for that group's tags.
         let shares_stores = |relay_id: RelayId| {
-            let mut groups = roster.into_iter().flat_map(|roster| roster.list_groups_of(relay_id, STORE_GROUP_SIZE));
+            let mut groups = roster.into_iter().flat_map(|roster| roster.list_store_groups_of(relay_id));
             groups.any(|group| self.proxies.iter().any(|proxy| group.contains(proxy.relay.id)))
         };
         let skipped_regions = self.list_skipped_regions(now);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_protocol::{RelayId, Roster, STORE_GROUP_SIZE};
+use selkie_protocol::{RelayId, Roster};
 
 /// How long a report counts. A relay repeats its own if it catches the liar again after half of this.
 const REPORT_LIFETIME: Duration = Duration::from_secs(600);
@@ -40,12 +40,12 @@ impl Liars {
     }
 
     pub fn handle_report(&mut self, uptime: Duration, roster: &Roster, reporter: RelayId, liar: RelayId) {
-        if roster.get_position(liar).is_none() {
+        if !roster.contains(liar) {
             return;
         }
         let reports = self.reports.entry(liar).or_default();
         reports.insert(reporter, uptime + REPORT_LIFETIME);
-        let groups = roster.list_cells_of(reporter).chain(roster.list_groups_of(reporter, STORE_GROUP_SIZE));
+        let groups = roster.list_cells_of(reporter).chain(roster.list_store_groups_of(reporter));
         let neighbors = groups.flat_map(|group| group.ids()).filter(|&relay_id| relay_id != reporter);
         let end_times = neighbors.filter_map(|relay_id| reports.get(&relay_id));
         let end_time = end_times.chain(self.confirmation_end_times.get(&liar)).max().copied();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{Coverage, LogSource};
-use selkie_protocol::{Directory, Epoch, Group, MessageId, RelayId, RelayInfo, Roster, STORE_GROUP_SIZE};
+use selkie_protocol::{Directory, Epoch, Group, GroupId, MessageId, RelayId, RelayInfo, Roster};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::fingerprints;
@@ -50,8 +50,7 @@ pub(super) enum LogHistory {
 /// The groups of an epoch that the store has yet to complete.
 #[derive(Default)]
 pub(crate) struct RepairPlan {
-    /// By ring position.
-    pub(super) groups: BTreeMap<u32, IncompleteGroup>,
+    pub(super) groups: BTreeMap<GroupId, IncompleteGroup>,
     pub(super) stored_ids: HashSet<MessageId>,
     /// Whether the epoch needs another plan even if it has no incomplete group.
     pub(super) has_unread_backup: bool,
@@ -73,17 +72,17 @@ pub(super) struct IncompleteGroup {
 }
 
 impl FrozenEpoch {
-    pub fn get_group(&self, position: u32) -> Group<'_> {
-        self.roster.get_group(position as usize, STORE_GROUP_SIZE)
+    pub fn get_group(&self, group_id: GroupId) -> Group<'_> {
+        self.roster.get_store_group(group_id)
     }
 
-    /// Returns what remains of the store's own `provenance` of the group at `position`.
-    fn apply_notices(&self, position: u32, provenance: &Provenance) -> Provenance {
-        self.notices.remove_void_sources(self.epoch, self.get_group(position), self.store_id, provenance.clone())
+    /// Returns what remains of the store's own `provenance` of the group with `group_id`.
+    fn apply_notices(&self, group_id: GroupId, provenance: &Provenance) -> Provenance {
+        self.notices.remove_void_sources(self.epoch, self.get_group(group_id), self.store_id, provenance.clone())
     }
 
-    fn is_complete(&self, position: u32, provenance: &Provenance) -> bool {
-        self.apply_notices(position, provenance).coverage == Coverage::Complete
+    fn is_complete(&self, group_id: GroupId, provenance: &Provenance) -> bool {
+        self.apply_notices(group_id, provenance).coverage == Coverage::Complete
     }
 
     /// The provenance of a log that an earlier start can have written to, and that is not known to have lost records.
@@ -91,19 +90,19 @@ impl FrozenEpoch {
         Provenance { coverage: Coverage::Unknown, sources: vec![self.own_source] }
     }
 
-    fn list_custodians(&self, position: u32) -> Vec<RelayId> {
-        let group = self.get_group(position);
+    fn list_custodians(&self, group_id: GroupId) -> Vec<RelayId> {
+        let group = self.get_group(group_id);
         let custodians = self.directory.get_group_custodians(self.epoch, group, self.current_epoch);
         custodians.into_iter().map(|relay| relay.id).collect()
     }
 
-    fn list_holders(&self, position: u32) -> Vec<&Arc<RelayInfo>> {
-        self.directory.list_group_holders(self.epoch, self.get_group(position))
+    fn list_holders(&self, group_id: GroupId) -> Vec<&Arc<RelayInfo>> {
+        self.directory.list_group_holders(self.epoch, self.get_group(group_id))
     }
 
-    /// Whether the store is a custodian of the group at `position`, or becomes one with a published departure.
-    fn needs_group(&self, position: u32) -> bool {
-        let holders = self.list_holders(position);
+    /// Whether the store is a custodian of the group with `group_id`, or becomes one with a published departure.
+    fn needs_group(&self, group_id: GroupId) -> bool {
+        let holders = self.list_holders(group_id);
         holders.iter().any(|relay| relay.id == self.store_id && !relay.has_departed(self.current_epoch))
     }
 
@@ -125,26 +124,26 @@ impl FrozenEpoch {
     fn record_copied_groups(&self, storage: &Storage, header: &IndexHeader) {
         let has_copies = self.has_lost_log
             || Marker::DAMAGED.is_set(storage, self.epoch)
-            || header.groups.keys().any(|&position| !self.get_group(position).contains(self.store_id));
+            || header.list_groups().any(|(group_id, _)| !self.get_group(group_id).contains(self.store_id));
         if has_copies && let Err(error) = fingerprints::record_complete_groups(storage, self.epoch, header) {
             tracing::debug!(epoch = %self.epoch, %error, "cannot record the complete groups; the next start tries again");
         }
     }
 
-    /// Completes each group that has exactly the messages with which it was complete, and removes it from `positions`.
+    /// Completes each group that has exactly the messages with which it was complete, and removes it from `group_ids`.
     fn reinstate_complete_groups(
         &self,
         storage: &Storage,
         header: &IndexHeader,
-        positions: &mut Vec<u32>,
+        group_ids: &mut Vec<GroupId>,
     ) -> Result<(), StorageError> {
         let mut new_coverages = Vec::new();
-        for (position, provenance) in fingerprints::list_matches(storage, self.epoch, header) {
-            if !self.is_complete(position, &header.groups[&position].get_provenance())
-                && self.is_complete(position, &provenance)
+        for (group_id, provenance) in fingerprints::list_matches(storage, self.epoch, header) {
+            if !self.is_complete(group_id, &header[group_id].get_provenance())
+                && self.is_complete(group_id, &provenance)
             {
-                new_coverages.push((position, provenance));
-                positions.retain(|&other| other != position);
+                new_coverages.push((group_id, provenance));
+                group_ids.retain(|&other| other != group_id);
             }
         }
         if new_coverages.is_empty() { Ok(()) } else { self.record_progress(storage, &new_coverages) }
@@ -157,7 +156,7 @@ impl FrozenEpoch {
                 fingerprints::record_complete_groups(storage, self.epoch, &header)?;
                 list_coverages(&header)
                     .iter()
-                    .all(|(&position, own)| self.apply_notices(position, own).coverage != Coverage::Lost)
+                    .all(|(&group_id, own)| self.apply_notices(group_id, own).coverage != Coverage::Lost)
             }
             Err(StorageError::Corrupt { segment, .. }) if segment.kind == LOG_KIND => false,
             _ => !self.has_lost_log && !Marker::DAMAGED.is_set(storage, self.epoch),
@@ -187,7 +186,7 @@ impl FrozenEpoch {
         let mut coverages = header.as_ref().map(list_coverages).unwrap_or_default();
         if header.is_none() {
             storage.remove(Marker::MERGED.get_segment(self.epoch))?;
-            if history == LogHistory::Lost && !self.has_lost_log && self.roster.get_position(self.store_id).is_some() {
+            if history == LogHistory::Lost && !self.has_lost_log && self.roster.contains(self.store_id) {
                 // Otherwise only the index would record that the epoch's files were deleted.
                 Marker::DAMAGED.set_epoch(storage, self.epoch)?;
             }
@@ -196,28 +195,32 @@ impl FrozenEpoch {
                 LogHistory::Unknown => self.describe_surviving_log(),
                 LogHistory::Lost | LogHistory::Damaged => Provenance::new(Coverage::Lost),
             };
-            let own_groups = self.roster.list_groups_of(self.store_id, STORE_GROUP_SIZE);
-            coverages.extend(own_groups.map(|group| (group.position() as u32, provenance.clone())));
+            let own_groups = self.roster.list_store_groups_of(self.store_id);
+            coverages.extend(own_groups.map(|group| (group.id(), provenance.clone())));
         }
         if let Some(header) = header.as_ref().filter(|_| !Marker::COMPLETED.is_set(storage, self.epoch)) {
             // A crash, a full disk or an earlier release can have left the index without the marker.
             self.record_copied_groups(storage, header);
         }
-        let mut incomplete_positions: Vec<u32> = (0..self.roster.relays().len() as u32)
-            .filter(|&position| !coverages.get(&position).is_some_and(|own| self.is_complete(position, own)))
-            .filter(|&position| self.needs_group(position))
+        let mut incomplete_group_ids: Vec<GroupId> = self
+            .roster
+            .list_store_groups()
+            .map(|group| group.id())
+            .filter(|&group_id| !coverages.get(&group_id).is_some_and(|own| self.is_complete(group_id, own)))
+            .filter(|&group_id| self.needs_group(group_id))
             .collect();
         if log::find_backup(storage, self.epoch).is_some() {
             // A departed relay needs no group, but still hands over what it restores.
-            let is_held = |&position: &u32| self.list_holders(position).iter().any(|relay| relay.id == self.store_id);
-            for position in (0..self.roster.relays().len() as u32).filter(is_held) {
-                coverages.entry(position).or_default();
+            let is_held =
+                |&group_id: &GroupId| self.list_holders(group_id).iter().any(|relay| relay.id == self.store_id);
+            for group_id in self.roster.list_store_groups().map(|group| group.id()).filter(is_held) {
+                coverages.entry(group_id).or_default();
             }
-        } else if incomplete_positions.is_empty() && (header.is_some() || coverages.is_empty()) {
+        } else if incomplete_group_ids.is_empty() && (header.is_some() || coverages.is_empty()) {
             return Ok(RepairPlan::default());
         }
-        for &position in &incomplete_positions {
-            coverages.entry(position).or_default();
+        for &group_id in &incomplete_group_ids {
+            coverages.entry(group_id).or_default();
         }
 
         let restored_backup = log::restore_records(storage, self.epoch).unwrap_or_else(|error| {
@@ -230,8 +233,8 @@ impl FrozenEpoch {
             own.sources.retain(|source| source.relay_id != self.store_id.0);
             own.sources.push(self.own_source);
         }
-        let unrecoverable_positions = Marker::UNRECOVERABLE.read_values(storage, self.epoch);
-        let merged_positions = Marker::MERGED.read_values(storage, self.epoch);
+        let unrecoverable_group_ids = Marker::UNRECOVERABLE.read_values(storage, self.epoch);
+        let merged_group_ids = Marker::MERGED.read_values(storage, self.epoch);
         let mut stored_ids = HashSet::new();
         // The backup may have used up the budget, and only this index lets it be removed.
         let index_storage = restored_backup.as_ref().map(|_| storage.clone().with_budget(u64::MAX));
@@ -243,31 +246,35 @@ impl FrozenEpoch {
         if let Some(backup) = restored_backup {
             storage.remove(backup.segment)?;
         }
-        self.reinstate_complete_groups(storage, &header, &mut incomplete_positions)?;
-        let is_merge_void = |position: u32| {
-            let remaining = self.apply_notices(position, &coverages[&position]);
-            remaining != coverages[&position] && !remaining.intersects_write_quorums(self.get_group(position))
+        self.reinstate_complete_groups(storage, &header, &mut incomplete_group_ids)?;
+        let is_merge_void = |group_id: GroupId| {
+            let remaining = self.apply_notices(group_id, &coverages[&group_id]);
+            remaining != coverages[&group_id] && !remaining.intersects_write_quorums(self.get_group(group_id))
         };
-        let describe_group = |position: u32| IncompleteGroup {
-            custodians: self.list_custodians(position),
-            holders: self.list_holders(position).into_iter().map(|relay| relay.id).collect(),
-            provenance: self.apply_notices(position, &coverages[&position]),
-            digest: header.groups[&position].digest.clone(),
-            was_unrecoverable: unrecoverable_positions.contains(&position.into()),
-            was_merged: merged_positions.contains(&position.into()) && !is_merge_void(position),
-            has_leaver: self.list_holders(position).iter().any(|relay| relay.end_epoch.is_some()),
+        let describe_group = |group_id: GroupId| IncompleteGroup {
+            custodians: self.list_custodians(group_id),
+            holders: self.list_holders(group_id).into_iter().map(|relay| relay.id).collect(),
+            provenance: self.apply_notices(group_id, &coverages[&group_id]),
+            digest: header[group_id].digest.clone(),
+            was_unrecoverable: unrecoverable_group_ids.contains(&group_id.into()),
+            was_merged: merged_group_ids.contains(&group_id.into()) && !is_merge_void(group_id),
+            has_leaver: self.list_holders(group_id).iter().any(|relay| relay.end_epoch.is_some()),
         };
-        let groups = incomplete_positions.into_iter().map(|position| (position, describe_group(position))).collect();
+        let groups = incomplete_group_ids.into_iter().map(|group_id| (group_id, describe_group(group_id))).collect();
         Ok(RepairPlan { groups, stored_ids, has_unread_backup: log::find_backup(storage, self.epoch).is_some() })
     }
 
-    /// Indexes the copied messages, and gives groups their `new_coverages`, by ring position.
-    pub fn record_progress(&self, storage: &Storage, new_coverages: &[(u32, Provenance)]) -> Result<(), StorageError> {
+    /// Indexes the copied messages, and gives groups their `new_coverages`.
+    pub fn record_progress(
+        &self,
+        storage: &Storage,
+        new_coverages: &[(GroupId, Provenance)],
+    ) -> Result<(), StorageError> {
         let Some(mut coverages) = read_index(storage, self.epoch, |index| Ok(list_coverages(&index.header)))? else {
             return Ok(());
         };
         coverages.extend(new_coverages.iter().cloned());
-        if coverages.iter().all(|(&position, own)| self.is_complete(position, own)) {
+        if coverages.iter().all(|(&group_id, own)| self.is_complete(group_id, own)) {
             log::finalize_log(storage, self.epoch)?;
         }
         self.update_index(storage, &coverages, |_| {}).map(|header| self.record_copied_groups(storage, &header))
@@ -277,7 +284,7 @@ impl FrozenEpoch {
     fn update_index(
         &self,
         storage: &Storage,
-        coverages: &BTreeMap<u32, Provenance>,
+        coverages: &BTreeMap<GroupId, Provenance>,
         visit: impl FnMut(&Entry),
     ) -> Result<IndexHeader, StorageError> {
         let builder = build_index(storage, &self.roster, self.epoch, coverages, visit)?;
@@ -295,23 +302,23 @@ pub(super) fn build_index(
     storage: &Storage,
     roster: &Roster,
     epoch: Epoch,
-    coverages: &BTreeMap<u32, Provenance>,
+    coverages: &BTreeMap<GroupId, Provenance>,
     mut visit: impl FnMut(&Entry),
 ) -> Result<IndexBuilder, StorageError> {
-    let mut entries = BTreeMap::<u32, Vec<Entry>>::new();
+    let mut entries = BTreeMap::<GroupId, Vec<Entry>>::new();
     log::scan_log(storage, epoch, |entry, _| {
         visit(&entry);
-        entries.entry(roster.get_stores(entry.prefix).position() as u32).or_default().push(entry);
+        entries.entry(roster.get_stores(entry.prefix).id()).or_default().push(entry);
     })?;
     let mut builder = IndexBuilder::new(storage.get_length(log::get_log_segment(epoch)));
-    for (&position, provenance) in coverages {
-        builder.add_group(position, provenance.clone(), entries.remove(&position).unwrap_or_default());
+    for (&group_id, provenance) in coverages {
+        builder.add_group(group_id, provenance.clone(), entries.remove(&group_id).unwrap_or_default());
     }
     Ok(builder)
 }
 
-fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Provenance> {
-    header.groups.iter().map(|(&position, group)| (position, group.get_provenance())).collect()
+fn list_coverages(header: &IndexHeader) -> BTreeMap<GroupId, Provenance> {
+    header.list_groups().map(|(group_id, group)| (group_id, group.get_provenance())).collect()
 }
 
 /// Removes obsolete segments, and every epoch before `first_retained_epoch`. An index goes before its log, so that it

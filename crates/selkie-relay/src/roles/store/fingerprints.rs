@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{Coverage, LogSource};
-use selkie_protocol::{Epoch, hash_parts};
+use selkie_protocol::{Epoch, GroupId, hash_parts};
 use selkie_storage::{Integrity, Storage, StorageError};
 
 use super::index::IndexHeader;
@@ -19,9 +19,9 @@ struct Sources {
     sources: Vec<LogSource>,
 }
 
-/// Identifies the group at `position` with the messages of `digest`.
-fn compute_fingerprint(position: u32, digest: &[u8]) -> [u8; 8] {
-    let hash = hash_parts("selkie complete group v1", &[&position.to_le_bytes(), digest]);
+/// Identifies the group with `group_id` with the messages of `digest`.
+fn compute_fingerprint(group_id: GroupId, digest: &[u8]) -> [u8; 8] {
+    let hash = hash_parts("selkie complete group v1", &[&group_id.0.to_le_bytes(), digest]);
     *hash.first_chunk().expect("a hash has more than 8 bytes")
 }
 
@@ -40,9 +40,9 @@ pub(super) fn record_complete_groups(
 ) -> Result<(), StorageError> {
     let (mut records, is_final) = read_records(storage, epoch);
     let (recorded_count, mut is_complete) = (records.len(), true);
-    for (&position, group) in &header.groups {
+    for (group_id, group) in header.list_groups() {
         let Provenance { coverage, sources } = group.get_provenance();
-        let record = [&compute_fingerprint(position, &group.digest)[..], &Sources { sources }.encode_to_vec()].concat();
+        let record = [&compute_fingerprint(group_id, &group.digest)[..], &Sources { sources }.encode_to_vec()].concat();
         is_complete &= coverage == Coverage::Complete;
         if coverage == Coverage::Complete && !records.iter().any(|known| *known == record) {
             records.push(record.into());
@@ -55,14 +55,14 @@ pub(super) fn record_complete_groups(
     Ok(())
 }
 
-/// Lists each recorded completeness of exactly the messages that a group of `header` has, with its ring position.
-pub(super) fn list_matches(storage: &Storage, epoch: Epoch, header: &IndexHeader) -> Vec<(u32, Provenance)> {
+/// Lists each recorded completeness of exactly the messages that a group of `header` has, with its id.
+pub(super) fn list_matches(storage: &Storage, epoch: Epoch, header: &IndexHeader) -> Vec<(GroupId, Provenance)> {
     let (records, _) = read_records(storage, epoch);
-    let matches = header.groups.iter().flat_map(|(&position, group)| {
-        let fingerprint = compute_fingerprint(position, &group.digest);
+    let matches = header.list_groups().flat_map(|(group_id, group)| {
+        let fingerprint = compute_fingerprint(group_id, &group.digest);
         records.iter().filter_map(move |record| {
             let Sources { sources } = Sources::decode(record.strip_prefix(&fingerprint)?).ok()?;
-            Some((position, Provenance { coverage: Coverage::Complete, sources }))
+            Some((group_id, Provenance { coverage: Coverage::Complete, sources }))
         })
     });
     matches.collect()

@@ -1,7 +1,7 @@
 //! Gives a test network a past, which its stores would otherwise need as long to live through.
 
 use selkie_protocol::wire::Coverage;
-use selkie_protocol::{CertifiedMessage, Epoch, RelayId, Roster, STORE_GROUP_SIZE};
+use selkie_protocol::{CertifiedMessage, Epoch, RelayId, Roster};
 use selkie_storage::{Storage, StorageError};
 
 use super::archive::build_index;
@@ -22,7 +22,7 @@ pub fn import_complete_epoch(
     if !records.is_empty() {
         append_records(storage, epoch, &records)?;
     }
-    let groups = roster.list_groups_of(store_id, STORE_GROUP_SIZE);
-    let coverages = groups.map(|group| (group.position() as u32, Provenance::new(Coverage::Complete))).collect();
+    let groups = roster.list_store_groups_of(store_id);
+    let coverages = groups.map(|group| (group.id(), Provenance::new(Coverage::Complete))).collect();
     build_index(storage, roster, epoch, &coverages, |_| {})?.write(storage, epoch)
 }

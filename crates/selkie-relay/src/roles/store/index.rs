@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{Coverage, LogSource};
-use selkie_protocol::{Epoch, MessageId, hash_bytes};
+use selkie_protocol::{Epoch, GroupId, MessageId, hash_bytes};
 use selkie_storage::{Location, SegmentId, SegmentReader, Storage, StorageError};
 
 use super::log::get_log_segment;
@@ -33,9 +33,26 @@ pub(super) struct IndexHeader {
     /// The log's length when it was indexed. A shorter log has lost records.
     #[prost(uint64, tag = 2)]
     pub log_bytes: u64,
-    /// By ring position.
     #[prost(btree_map = "uint32, message", tag = 3)]
-    pub groups: BTreeMap<u32, GroupHeader>,
+    groups: BTreeMap<u32, GroupHeader>,
+}
+
+impl IndexHeader {
+    pub fn get_group(&self, group_id: GroupId) -> Option<&GroupHeader> {
+        self.groups.get(&group_id.0)
+    }
+
+    pub fn list_groups(&self) -> impl Iterator<Item = (GroupId, &GroupHeader)> {
+        self.groups.iter().map(|(&id, group)| (GroupId(id), group))
+    }
+}
+
+impl std::ops::Index<GroupId> for IndexHeader {
+    type Output = GroupHeader;
+
+    fn index(&self, group_id: GroupId) -> &GroupHeader {
+        &self.groups[&group_id.0]
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -77,7 +94,12 @@ impl IndexBuilder {
     }
 
     /// Adds a group. A message that the log holds twice is indexed at its first location.
-    pub fn add_group(&mut self, position: u32, Provenance { coverage, sources }: Provenance, mut entries: Vec<Entry>) {
+    pub fn add_group(
+        &mut self,
+        group_id: GroupId,
+        Provenance { coverage, sources }: Provenance,
+        mut entries: Vec<Entry>,
+    ) {
         entries.sort_unstable_by_key(|entry| (entry.id, entry.location));
         entries.dedup_by_key(|entry| entry.id);
         let digest = hash_bytes(&MessageId::encode_list(entries.iter().map(|entry| entry.id)));
@@ -93,7 +115,7 @@ impl IndexBuilder {
         let digest = Bytes::copy_from_slice(&digest);
         let group =
             GroupHeader { coverage: coverage.into(), digest, page_offset, page_keys: page_keys.into(), sources };
-        self.header.groups.insert(position, group);
+        self.header.groups.insert(group_id.0, group);
     }
 
     /// Atomically replaces the epoch's index.
@@ -137,13 +159,13 @@ impl IndexReader<'_, '_> {
     /// Returns at most `max_count` of the group's entries from `first` on, while `is_included` holds.
     pub fn list_entries(
         &mut self,
-        position: u32,
+        group_id: GroupId,
         first: Entry,
         max_count: usize,
         is_included: impl Fn(&Entry) -> bool,
     ) -> Result<Vec<Entry>, StorageError> {
         let mut entries = Vec::new();
-        let Some(group) = self.header.groups.get(&position) else { return Ok(entries) };
+        let Some(group) = self.header.get_group(group_id) else { return Ok(entries) };
         let first = first.encode();
         let (page_keys, _) = group.page_keys.as_chunks::<KEY_BYTES>();
         let first_page = page_keys.partition_point(|key| key[..] <= first[..KEY_BYTES]).saturating_sub(1);

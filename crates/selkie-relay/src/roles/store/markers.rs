@@ -22,9 +22,9 @@ impl Marker {
     pub const OPENED: Self = Self("opened-v1");
     /// The epoch's log has lost records.
     pub const DAMAGED: Self = Self("damaged");
-    /// A merge of all custodians has not completed the epoch's groups at these ring positions.
+    /// A merge of all custodians has not completed the epoch's groups with these ids.
     pub const UNRECOVERABLE: Self = Self("unrecoverable-v1");
-    /// In the groups at these ring positions, the store has merged a member of every write quorum, so leavers may stop.
+    /// In the groups with these ids, the store has merged a member of every write quorum, so leavers may stop.
     pub const MERGED: Self = Self("merged-v1");
     /// The groups that were complete after a repair or before damage. [`super::fingerprints`] has its longer records.
     pub const COMPLETED: Self = Self("completed-v1");

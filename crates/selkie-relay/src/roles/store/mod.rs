@@ -377,7 +377,7 @@ impl Store {
         let is_intact =
             |epoch| self.reconciler.get_log_history(context, &self.lifecycle, epoch) == Some(LogHistory::Uninterrupted);
         // One source that is ahead may be lying.
-        let is_behind = |epoch| self.fetcher.count_sources_ahead(Listing { epoch, position: None }) > 1;
+        let is_behind = |epoch| self.fetcher.count_sources_ahead(Listing { epoch, group_id: None }) > 1;
         let open_epochs = context.now.first_unfrozen_epoch().through(context.now.epoch().next());
         let open_count = open_epochs.filter(|&epoch| !is_intact(epoch) || is_behind(epoch)).count();
         let last_epoch = self.lifecycle.get_first_open_epoch().previous();

@@ -145,7 +145,7 @@ impl Validator {
             && self.ledger.as_ref().is_some_and(|ledger| !ledger.is_disk_failing())
             && chain.get_roster(epoch).is_ok_and(|roster| {
                 let mut cells = roster.list_cells_of(context.id).peekable();
-                roster.get_position(context.id).is_some()
+                roster.contains(context.id)
                     && (cells.peek().is_none() || cells.any(|cell| self.recovery.may_vote(epoch, cell)))
             })
     }

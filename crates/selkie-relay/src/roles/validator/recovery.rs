@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Group, RelayId, Reservation, Roster, wire};
+use selkie_protocol::{Epoch, Group, GroupId, RelayId, Reservation, Roster, wire};
 
 use super::incarnations::{ClaimOutcome, Incarnations};
 use super::records::{MAX_PAGE_RECORDS, Record};
@@ -66,8 +66,8 @@ pub struct Recovery {
     /// The last epoch in which an earlier start can have voted. `None` until the clock is checked.
     last_merge_epoch: Option<Epoch>,
     merges: BTreeMap<(Epoch, RelayId), Merge>,
-    /// Epochs up to `last_merge_epoch` and positions of the groups whose records are complete.
-    recovered: BTreeSet<(Epoch, usize)>,
+    /// Epochs up to `last_merge_epoch` and ids of the cells whose records are complete.
+    recovered: BTreeSet<(Epoch, GroupId)>,
     /// The peers that have recorded this incarnation.
     informed_peers: BTreeSet<RelayId>,
 }
@@ -95,7 +95,7 @@ impl Recovery {
 
     /// Whether the records of `group` need no further merge.
     pub fn is_recovered(&self, epoch: Epoch, group: Group<'_>) -> bool {
-        !self.was_open_at_start(epoch) || self.recovered.contains(&(epoch, group.position()))
+        !self.was_open_at_start(epoch) || self.recovered.contains(&(epoch, group.id()))
     }
 
     /// Even in an epoch that needs no merge, enough peers must know this incarnation that the next start's merge quorum
@@ -176,7 +176,7 @@ impl Recovery {
             is_last: has_last_record && has_last_reservation,
             is_continued: false,
             incarnations: self.incarnations.list_claims(),
-            recovered_groups: recovered_groups.map(|group| group.position() as u32).collect(),
+            recovered_groups: recovered_groups.map(|group| group.id().0).collect(),
             request: Some(request),
         }
     }
@@ -251,11 +251,10 @@ impl Recovery {
                 .filter(|answer| answer.own_number == self.incarnations.get_number(own_id))
                 .filter(|answer| answer.peer_number == self.incarnations.get_number(answer.peer))
                 .collect();
-            let recovered_peers =
-                answers.iter().filter(|answer| answer.recovered_groups.contains(&(group.position() as u32)));
+            let recovered_peers = answers.iter().filter(|answer| answer.recovered_groups.contains(&group.id().0));
             if recovered_peers.count() >= group.merge_quorum() || answers.len() >= group.get_unrecovered_merge_quorum()
             {
-                self.recovered.insert((epoch, group.position()));
+                self.recovered.insert((epoch, group.id()));
             }
         }
     }

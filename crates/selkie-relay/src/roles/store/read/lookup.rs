@@ -171,9 +171,9 @@ impl Lookup {
         let result = read_index(storage, epoch, |index| {
             self.search_prefixes(storage, end_index, changed_roster, |first, max_count| {
                 let group = roster.get_stores(first.prefix);
-                let position = group.position() as u32;
-                let entries = index.list_entries(position, first, max_count, |entry| entry.prefix == first.prefix)?;
-                let coverage = index.header.groups.get(&position).map(|header| {
+                let group_id = group.id();
+                let entries = index.list_entries(group_id, first, max_count, |entry| entry.prefix == first.prefix)?;
+                let coverage = index.header.get_group(group_id).map(|header| {
                     view.notices.remove_void_sources(epoch, group, view.store_id, header.get_provenance()).coverage
                 });
                 let roster_state = view.roster_reports.get_state(&view.directory, epoch, group, view.store_id);
@@ -182,7 +182,7 @@ impl Lookup {
                     Completeness::Unrecoverable
                 } else if coverage == Some(Coverage::Complete) && roster_state == RosterState::Unchanged {
                     Completeness::Complete
-                } else if unrecoverable.is_some_and(|groups| groups.positions.contains(&position)) {
+                } else if unrecoverable.is_some_and(|groups| groups.group_ids.contains(&group_id)) {
                     Completeness::Unrecoverable
                 } else {
                     Completeness::Incomplete
@@ -190,7 +190,7 @@ impl Lookup {
                 Ok((entries, completeness))
             })
         });
-        let was_indexed = epoch < view.indexed_end_epoch && roster.get_position(view.store_id).is_some();
+        let was_indexed = epoch < view.indexed_end_epoch && roster.contains(view.store_id);
         Ok(if result?.is_some() { is_lost } else { was_indexed || is_damaged() })
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, fanout_message, store_message, store_request, store_response};
-use selkie_protocol::{Epoch, Hash, Rejection, RejectionCode, RelayId, Roster, STORE_GROUP_SIZE};
+use selkie_protocol::{Epoch, GroupId, Hash, Rejection, RejectionCode, RelayId, Roster};
 use selkie_storage::{Location, Storage, StorageError};
 
 use super::lookup::{LogGeneration, Lookup, StoreView};
@@ -47,7 +47,7 @@ struct Requester {
 
 enum Operation {
     ListGroup {
-        position: u32,
+        group_id: GroupId,
         first: Entry,
         digest: Option<Hash>,
     },
@@ -170,14 +170,15 @@ fn validate_request(
 ) -> Result<Operation, Rejection> {
     let epoch = Epoch(request.epoch);
     Ok(match selkie_protocol::require_field("body", request.body)? {
-        store_request::Body::ListGroup(wire::ListGroup { position, first_entry, digest }) => {
-            let group = chain.get_roster(epoch)?.get_group(position as usize, STORE_GROUP_SIZE);
+        store_request::Body::ListGroup(wire::ListGroup { group_id, first_entry, digest }) => {
+            let group_id = GroupId(group_id);
+            let group = chain.get_roster(epoch)?.get_store_group(group_id);
             if !chain.get_directory().list_group_holders(epoch, group).iter().any(|relay| relay.id == requester) {
-                let detail = format!("relay {requester} is no custodian of group {position} in epoch {epoch}");
+                let detail = format!("relay {requester} is no custodian of group {group_id} in epoch {epoch}");
                 return Err(Rejection::new(RejectionCode::WrongRelay, detail));
             }
             let first = Entry::decode_list(&first_entry, 1)?.pop().unwrap_or(Entry::decode(&[0; Entry::BYTES]));
-            Operation::ListGroup { position, first, digest: digest[..].try_into().ok() }
+            Operation::ListGroup { group_id, first, digest: digest[..].try_into().ok() }
         }
         store_request::Body::ListPrefixes(list) => {
             Operation::ListPrefixes(Box::new(Lookup::from_list(epoch, list, generation)?))
@@ -205,15 +206,15 @@ impl Operation {
     ) -> (Self, Option<StorageError>) {
         let refuse = |code, problem| Self::Respond(make_refusal(code, format!("epoch {epoch} {problem}")));
         match self {
-            Self::ListGroup { position, first, digest } => {
+            Self::ListGroup { group_id, first, digest } => {
                 // A backup is removed after its records are indexed, so this check precedes the read.
                 let has_unread_backup = log::find_backup(storage, epoch).is_some();
-                let page = read_index(storage, epoch, |index| list_group(index, position, first, digest, max_bytes));
+                let page = read_index(storage, epoch, |index| list_group(index, group_id, first, digest, max_bytes));
                 let page = page
-                    .map(|page| page.unwrap_or_else(|| list_unindexed_group(view, epoch, position, first, max_bytes)));
+                    .map(|page| page.unwrap_or_else(|| list_unindexed_group(view, epoch, group_id, first, max_bytes)));
                 match page.map(|page| page.zip(view.directory.get_roster(epoch))) {
                     Ok(Some(((provenance, page), roster))) => {
-                        let group = roster.get_group(position as usize, STORE_GROUP_SIZE);
+                        let group = roster.get_store_group(group_id);
                         let Provenance { coverage, sources } =
                             view.notices.remove_void_sources(epoch, group, view.store_id, provenance);
                         let page = wire::GroupPage { coverage: coverage.into(), sources, has_unread_backup, ..page };
@@ -268,17 +269,17 @@ impl LogListing {
 /// Returns `None` if the index lacks the group.
 fn list_group(
     index: &mut IndexReader,
-    position: u32,
+    group_id: GroupId,
     first: Entry,
     digest: Option<Hash>,
     max_bytes: usize,
 ) -> Result<Option<(Provenance, wire::GroupPage)>, StorageError> {
-    let Some(group) = index.header.groups.get(&position) else { return Ok(None) };
+    let Some(group) = index.header.get_group(group_id) else { return Ok(None) };
     let (provenance, max_count) = (group.get_provenance(), max_bytes / Entry::BYTES);
     let entries = if digest.is_some_and(|digest| group.digest == digest[..]) {
         Vec::new()
     } else {
-        index.list_entries(position, first, max_count + 1, |_| true)?
+        index.list_entries(group_id, first, max_count + 1, |_| true)?
     };
     Ok(Some((provenance, make_group_page(&entries, max_count))))
 }
@@ -287,13 +288,12 @@ fn list_group(
 fn list_unindexed_group(
     view: &StoreView,
     epoch: Epoch,
-    position: u32,
+    group_id: GroupId,
     first: Entry,
     max_bytes: usize,
 ) -> Option<(Provenance, wire::GroupPage)> {
     let (provenance, roster) = (view.unindexed_epochs.get(&epoch)?, view.directory.get_roster(epoch)?);
-    let is_included =
-        |entry: &Entry| *entry >= first && roster.get_stores(entry.prefix).position() == position as usize;
+    let is_included = |entry: &Entry| *entry >= first && roster.get_stores(entry.prefix).id() == group_id;
     let entries = view.open_indexes.get(&epoch).map_or_else(Vec::new, |index| index.list_sorted(is_included));
     Some((provenance.clone(), make_group_page(&entries, max_bytes / Entry::BYTES)))
 }

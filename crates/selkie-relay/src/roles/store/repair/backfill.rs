@@ -3,7 +3,7 @@
 //! A store follows the log of each neighbor with a cursor. It therefore depends on what the others really stored, not
 //! on what a coordinator says or on what anyone remembers across a restart. Reconciliation takes over at the freeze.
 
-use selkie_protocol::{Epoch, STORE_GROUP_SIZE};
+use selkie_protocol::Epoch;
 
 use super::fetcher::{Fetcher, Listing};
 use crate::chain::Chain;
@@ -21,7 +21,7 @@ impl Backfill {
         let is_open = |epoch| lifecycle.check_open(context, epoch).is_ok();
         if self.followed_epochs.extract_if(.., |epoch| !is_open(*epoch)).count() > 0 {
             fetcher
-                .retain_listings(|listing| listing.position.is_some() || self.followed_epochs.contains(&listing.epoch));
+                .retain_listings(|listing| listing.group_id.is_some() || self.followed_epochs.contains(&listing.epoch));
         }
         for epoch in context.now.first_unfrozen_epoch().through(*context.now.open_epochs().end()) {
             if !self.followed_epochs.contains(&epoch)
@@ -29,8 +29,8 @@ impl Backfill {
                 && let Ok(roster) = chain.get_roster(epoch)
             {
                 self.followed_epochs.push(epoch);
-                for source_id in roster.list_neighbors(context.id, STORE_GROUP_SIZE) {
-                    fetcher.poll_transfer(context, source_id, Listing { epoch, position: None });
+                for source_id in roster.list_neighbors(context.id) {
+                    fetcher.poll_transfer(context, source_id, Listing { epoch, group_id: None });
                 }
             }
         }

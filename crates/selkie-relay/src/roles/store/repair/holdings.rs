@@ -18,20 +18,18 @@ pub(crate) struct Holdings<'a> {
 
 impl Destination for Holdings<'_> {
     fn get_digest(&self, listing: Listing) -> Option<Bytes> {
-        Some(self.reconciler.get_plan(listing.epoch)?.groups.get(&listing.position?)?.digest.clone())
+        Some(self.reconciler.get_plan(listing.epoch)?.groups.get(&listing.group_id?)?.digest.clone())
     }
 
     fn is_in_listing(&self, listing: Listing, entry: &Entry) -> bool {
         self.chain.get_roster(listing.epoch).is_ok_and(|roster| {
             let group = roster.get_stores(entry.prefix);
-            listing
-                .position
-                .map_or_else(|| group.contains(self.store_id), |position| group.position() == position as usize)
+            listing.group_id.map_or_else(|| group.contains(self.store_id), |group_id| group.id() == group_id)
         })
     }
 
-    fn has_message(&self, Listing { epoch, position }: Listing, entry: &Entry) -> bool {
-        match position {
+    fn has_message(&self, Listing { epoch, group_id }: Listing, entry: &Entry) -> bool {
+        match group_id {
             Some(_) => self.reconciler.get_plan(epoch).is_some_and(|plan| plan.stored_ids.contains(&entry.id)),
             None => self.has_short_id(epoch, entry.get_short_id()),
         }
@@ -41,7 +39,7 @@ impl Destination for Holdings<'_> {
         self.writer.has_short_id(epoch, short_id)
     }
 
-    fn can_take(&self, Listing { epoch, position }: Listing, entry: &Entry) -> bool {
-        position.is_some() || (!self.writer.contains(epoch, entry.id) && self.writer.check_capacity(true).is_ok())
+    fn can_take(&self, Listing { epoch, group_id }: Listing, entry: &Entry) -> bool {
+        group_id.is_some() || (!self.writer.contains(epoch, entry.id) && self.writer.check_capacity(true).is_ok())
     }
 }

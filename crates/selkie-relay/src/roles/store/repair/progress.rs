@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Epoch, Hash, RelayId, STORE_GROUP_SIZE, hash_parts};
+use selkie_protocol::{Epoch, Hash, RelayId, hash_parts};
 use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::rollbacks::Rollbacks;
@@ -112,7 +112,7 @@ impl ProgressMarks {
         self.informed_peers.clear();
         let Ok(roster) = chain.get_roster(epoch) else { return };
         let group = roster.get_stores(entry.prefix);
-        let mut neighbors = roster.list_neighbors(context.id, STORE_GROUP_SIZE).into_iter();
+        let mut neighbors = roster.list_neighbors(context.id).into_iter();
         if let Some(peer) = neighbors.find(|&peer| !group.contains(peer) && context.peers.is_reachable(peer)) {
             self.announce_record(context, peer);
         }

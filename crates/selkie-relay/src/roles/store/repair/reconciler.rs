@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::Coverage;
-use selkie_protocol::{CertifiedMessage, Epoch, RelayId, wire};
+use selkie_protocol::{CertifiedMessage, Epoch, GroupId, RelayId, wire};
 use selkie_storage::StorageError;
 
 use super::fetcher::{Fetcher, Listing, TransferState};
@@ -42,7 +42,7 @@ const UNRECOVERABLE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The groups of an epoch that no merge of all reachable stores could complete.
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct UnrecoverableGroups {
-    pub positions: BTreeSet<u32>,
+    pub group_ids: BTreeSet<GroupId>,
     /// The holders that could not be merged.
     missing_ids: BTreeSet<RelayId>,
 }
@@ -57,12 +57,11 @@ struct Job {
     frozen: FrozenEpoch,
     /// The groups that are being merged. `None` while the index is being written, before and after that.
     plan: Option<RepairPlan>,
-    /// By ring position.
-    new_coverages: Vec<(u32, Provenance)>,
+    new_coverages: Vec<(GroupId, Provenance)>,
     /// Whether a group keeps [`Coverage::Lost`].
     has_lost_group: bool,
     /// The groups that [`Marker::MERGED`] lacks.
-    merged_positions: Vec<u32>,
+    merged_group_ids: Vec<GroupId>,
     /// Whether an incomplete group may need a leaver.
     needs_leavers: bool,
     /// The stores that an incomplete group needs.
@@ -71,7 +70,7 @@ struct Job {
     holders: BTreeSet<RelayId>,
     unrecoverable: UnrecoverableGroups,
     /// The unrecoverable groups that the disk does not have as such.
-    unrecorded_positions: Vec<u32>,
+    unrecorded_group_ids: Vec<GroupId>,
     running_append_count: usize,
     has_copied: bool,
     has_disk_failed: bool,
@@ -115,11 +114,11 @@ fn poll_merge(
     context: &Context,
     fetcher: &mut Fetcher,
     frozen: &FrozenEpoch,
-    position: u32,
+    group_id: GroupId,
     group: &IncompleteGroup,
 ) -> Option<(MergeResult, Tally, MergedSources)> {
     let IncompleteGroup { custodians, holders, .. } = group;
-    let (members, listing) = (frozen.get_group(position), Listing { epoch: frozen.epoch, position: Some(position) });
+    let (members, listing) = (frozen.get_group(group_id), Listing { epoch: frozen.epoch, group_id: Some(group_id) });
     let mut merged_sources = MergedSources::default();
     let mut tally = Tally { was_merged: group.was_merged, ..Tally::default() };
     let (mut failed_sources, mut is_running) = (Vec::new(), false);
@@ -282,12 +281,12 @@ impl Reconciler {
                 plan: None,
                 new_coverages: Vec::new(),
                 has_lost_group: false,
-                merged_positions: Vec::new(),
+                merged_group_ids: Vec::new(),
                 needs_leavers: false,
                 failed_sources: Vec::new(),
                 holders: BTreeSet::new(),
                 unrecoverable: UnrecoverableGroups::default(),
-                unrecorded_positions: Vec::new(),
+                unrecorded_group_ids: Vec::new(),
                 is_outdated: false,
                 running_append_count: 0,
                 has_copied: false,
@@ -345,8 +344,8 @@ impl Reconciler {
                 idle_epochs.push(epoch);
             }
         }
-        fetcher.retain_listings(|Listing { epoch, position }| {
-            position.is_none_or(|position| self.get_plan(epoch).is_some_and(|plan| plan.groups.contains_key(&position)))
+        fetcher.retain_listings(|Listing { epoch, group_id }| {
+            group_id.is_none_or(|group_id| self.get_plan(epoch).is_some_and(|plan| plan.groups.contains_key(&group_id)))
         });
         for epoch in idle_epochs {
             self.finish_job(context, epoch, true);
@@ -381,7 +380,7 @@ impl Reconciler {
         // Only the writer's probes show when the disk recovers, which ends the delay of the retry.
         context.needs_disk_probe |= !has_succeeded || job.has_disk_failed;
         let has_failed = !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty();
-        let is_complete = !has_failed && job.unrecoverable.positions.is_empty();
+        let is_complete = !has_failed && job.unrecoverable.group_ids.is_empty();
         let was_unrecoverable = self.unrecoverable_epochs.contains_key(&epoch);
         if is_complete || job.has_copied || job.failed_sources.iter().any(|&id| !context.peers.is_reachable(id)) {
             self.stall_times.remove(&epoch);
@@ -404,10 +403,10 @@ impl Reconciler {
             let failed_sources = list_sources();
             tracing::warn!(%epoch, ?failed_sources, "the epoch is unrecoverable: too many stores have left or lost it");
         }
-        if is_unrecoverable && !job.unrecorded_positions.is_empty() {
-            let positions = job.unrecorded_positions.into_iter().map(u64::from);
+        if is_unrecoverable && !job.unrecorded_group_ids.is_empty() {
+            let group_ids = job.unrecorded_group_ids.into_iter().map(u64::from);
             context.spawn(Lane::Archive, move |services| {
-                Completion::MarkerWritten(Marker::UNRECOVERABLE.append_values(&services.storage, epoch, positions))
+                Completion::MarkerWritten(Marker::UNRECOVERABLE.append_values(&services.storage, epoch, group_ids))
             });
         }
         // A custodian that is down was merged before the epoch became unrecoverable, so its absence changes nothing.
@@ -457,15 +456,15 @@ impl Job {
             // The merges have counted the messages of the failed append as stored.
             plan.groups.clear();
             self.new_coverages.clear();
-            self.merged_positions.clear();
+            self.merged_group_ids.clear();
         }
-        plan.groups.retain(|&position, group| {
-            let Some((result, tally, merged_sources)) = poll_merge(context, fetcher, &self.frozen, position, group)
+        plan.groups.retain(|&group_id, group| {
+            let Some((result, tally, merged_sources)) = poll_merge(context, fetcher, &self.frozen, group_id, group)
             else {
                 return true;
             };
             self.holders.extend(&group.holders);
-            let members = self.frozen.get_group(position);
+            let members = self.frozen.get_group(group_id);
             let coverage = match (&result, group.provenance.coverage) {
                 (MergeResult::Complete, _) => Coverage::Complete,
                 (_, Coverage::Lost) if tally.replaces_lost_log(members.size()) => Coverage::Unknown,
@@ -473,12 +472,12 @@ impl Job {
             };
             self.has_lost_group |= coverage == Coverage::Lost;
             if coverage != group.provenance.coverage || matches!(result, MergeResult::Merged(_)) && !group.was_merged {
-                self.new_coverages.push((position, merged_sources.make_provenance(members, coverage)));
+                self.new_coverages.push((group_id, merged_sources.make_provenance(members, coverage)));
             }
             match result {
                 MergeResult::Complete => {}
                 MergeResult::Merged(sources) => {
-                    self.merged_positions.extend((!group.was_merged).then_some(position));
+                    self.merged_group_ids.extend((!group.was_merged).then_some(group_id));
                     self.failed_sources.extend(sources);
                 }
                 MergeResult::Failed(sources) => {
@@ -487,9 +486,9 @@ impl Job {
                 }
                 MergeResult::Unrecoverable(sources) => {
                     self.needs_leavers |= group.has_leaver;
-                    self.unrecoverable.positions.insert(position);
+                    self.unrecoverable.group_ids.insert(group_id);
                     self.unrecoverable.missing_ids.extend(sources);
-                    self.unrecorded_positions.extend((!group.was_unrecoverable).then_some(position));
+                    self.unrecorded_group_ids.extend((!group.was_unrecoverable).then_some(group_id));
                 }
             }
             false
@@ -499,14 +498,14 @@ impl Job {
 
     /// Starts to write the result of the merges to the index. Returns false if there is nothing to write.
     fn record_progress(&mut self, context: &mut Context) -> bool {
-        let has_progress = self.has_copied || !self.new_coverages.is_empty() || !self.merged_positions.is_empty();
+        let has_progress = self.has_copied || !self.new_coverages.is_empty() || !self.merged_group_ids.is_empty();
         if has_progress {
             let (frozen, new_coverages) = (self.frozen.clone(), std::mem::take(&mut self.new_coverages));
-            let merged_positions = Vec::from_iter(self.merged_positions.drain(..).map(u64::from));
+            let merged_group_ids = Vec::from_iter(self.merged_group_ids.drain(..).map(u64::from));
             context.spawn(Lane::Archive, move |services| {
                 let mut result = frozen.record_progress(&services.storage, &new_coverages);
-                if result.is_ok() && !merged_positions.is_empty() {
-                    result = Marker::MERGED.append_values(&services.storage, frozen.epoch, merged_positions);
+                if result.is_ok() && !merged_group_ids.is_empty() {
+                    result = Marker::MERGED.append_values(&services.storage, frozen.epoch, merged_group_ids);
                 }
                 Completion::ProgressRecorded { epoch: frozen.epoch, result }
             });

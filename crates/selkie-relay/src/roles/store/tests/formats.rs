@@ -8,7 +8,7 @@ use std::time::Duration;
 use prost::Message;
 use selkie_protocol::wire::{self, Coverage};
 use selkie_protocol::{
-    CertifiedMessage, Epoch, Network, RelayId, RelaySection, SignatureChecker, TagPrefix, parse_toml,
+    CertifiedMessage, Epoch, GroupId, Network, RelayId, RelaySection, SignatureChecker, TagPrefix, parse_toml,
 };
 use selkie_storage::{Disk, Location, MemoryDisk, SegmentId, Storage};
 
@@ -90,9 +90,9 @@ fn index_finds_the_same_entries_as_a_sorted_set() {
     };
     let groups: Vec<BTreeSet<Entry>> = [127, 0, 40_000, 128].map(|count| (0..count).map(make_entry).collect()).into();
     let (storage, mut builder) = (Storage::new(Arc::new(MemoryDisk::new())).unwrap(), IndexBuilder::new(0));
-    for (position, entries) in (0..).zip(&groups) {
+    for (group_id, entries) in (0..).map(GroupId).zip(&groups) {
         builder.add_group(
-            position,
+            group_id,
             Provenance::new(Coverage::Intact),
             entries.iter().chain(entries.first()).copied().collect(),
         );
@@ -100,13 +100,13 @@ fn index_finds_the_same_entries_as_a_sorted_set() {
     builder.write(&storage, Epoch(1)).unwrap();
 
     let result = read_index(&storage, Epoch(1), |index| {
-        for (position, entries) in (0..).zip(&groups) {
+        for (group_id, entries) in (0..).map(GroupId).zip(&groups) {
             for (number, location) in (0..=201).flat_map(|number| [(number, 0), (number, 20_000)]) {
                 let first = Entry::make_lower_bound(make_prefix(number), Location(location));
                 let has_prefix = |entry: &Entry| entry.prefix == first.prefix;
                 let expected = entries.range(first..).copied().take_while(has_prefix).take(300);
                 assert!(
-                    index.list_entries(position, first, 300, has_prefix)?.into_iter().eq(expected),
+                    index.list_entries(group_id, first, 300, has_prefix)?.into_iter().eq(expected),
                     "prefix {number}"
                 );
             }

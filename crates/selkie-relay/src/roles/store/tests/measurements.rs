@@ -8,7 +8,7 @@ use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, Coverage};
-use selkie_protocol::{CertifiedMessage, Epoch, STORE_GROUP_SIZE, SignatureChecker, TagPrefix};
+use selkie_protocol::{CertifiedMessage, Epoch, GroupId, STORE_GROUP_SIZE, SignatureChecker, TagPrefix};
 use selkie_rln::IdentitySecret;
 use selkie_storage::{Location, Storage};
 
@@ -38,10 +38,10 @@ fn measure_lookup_of_a_day_of_50_channels() {
         };
         let entries: Vec<_> = (0..PEAK_EPOCH_MESSAGES).map(make_entry).collect();
         let mut builder = IndexBuilder::new(0);
-        for position in 0..STORE_GROUP_SIZE {
-            let is_in_group = |entry: &Entry| network.roster().get_stores(entry.prefix).position() == position;
+        for group_id in (0..STORE_GROUP_SIZE as u32).map(GroupId) {
+            let is_in_group = |entry: &Entry| network.roster().get_stores(entry.prefix).id() == group_id;
             builder.add_group(
-                position as u32,
+                group_id,
                 Provenance::new(Coverage::Complete),
                 entries.iter().copied().filter(is_in_group).collect(),
             );

@@ -14,10 +14,10 @@ const SUBSCRIPTION_COUNT: usize = 114;
 
 fn open_large_subscriptions(cluster: &mut Cluster, fanout: RelayId, is_cancelled: bool) -> Vec<Stream> {
     let roster = cluster.network.roster().clone();
-    let get_position = |tag: &Tag| roster.get_stores(tag.prefix()).position();
+    let get_group_id = |tag: &Tag| roster.get_stores(tag.prefix()).id();
     let mut tags = (0_u128..).map(|number| Tag::from(number.to_le_bytes()));
     let open_subscription = |_| {
-        let group_tags = tags.by_ref().filter(|tag| get_position(tag) == get_position(&TAG.into()));
+        let group_tags = tags.by_ref().filter(|tag| get_group_id(tag) == get_group_id(&TAG.into()));
         let tags = Tag::encode_list(group_tags.take(MAX_SUBSCRIBE_TAGS));
         let request = wire::Subscribe { epoch: SUBSCRIBED_EPOCH.0, tags, ..Default::default() };
         let stream = Stream::open(cluster, fanout, RequestKind::Subscribe, &request);

@@ -296,8 +296,8 @@ fn backup_with_a_newer_index_than_its_log_is_repaired() {
 fn only_a_custodian_can_list_a_group() {
     let mut cluster = Cluster::start();
     cluster.run_past_freeze(EPOCH);
-    let position = cluster.network.roster().get_stores(Tag::from(TAG).prefix()).position() as u32;
-    let body = store_request::Body::ListGroup(wire::ListGroup { position, ..Default::default() });
+    let group_id = cluster.network.roster().get_stores(Tag::from(TAG).prefix()).id();
+    let body = store_request::Body::ListGroup(wire::ListGroup { group_id: group_id.0, ..Default::default() });
     let request = store_message::Body::StoreRequest(wire::StoreRequest {
         request_id: 1,
         epoch: EPOCH.0,

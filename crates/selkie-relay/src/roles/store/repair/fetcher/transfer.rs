@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, store_request, store_response};
-use selkie_protocol::{Epoch, STORE_GROUP_SIZE};
+use selkie_protocol::{Epoch, GroupId, STORE_GROUP_SIZE};
 
 use super::PROGRESS_TIMEOUT;
 use crate::common::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES};
@@ -19,8 +19,8 @@ const PROBE_BYTES: usize = 4 * Entry::BYTES;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Listing {
     pub epoch: Epoch,
-    /// The ring position of a group of a frozen epoch, or `None` to follow an open epoch's log without end.
-    pub position: Option<u32>,
+    /// A group of a frozen epoch, or `None` to follow an open epoch's log without end.
+    pub group_id: Option<GroupId>,
 }
 
 /// The receiver of the fetched messages.
@@ -107,9 +107,9 @@ impl Transfer {
 
     pub fn make_list_request(&self, listing: Listing, digest: Option<Bytes>) -> store_request::Body {
         let cursor = self.cursor.clone();
-        match listing.position.zip(digest) {
-            Some((position, digest)) => {
-                store_request::Body::ListGroup(wire::ListGroup { position, first_entry: cursor, digest })
+        match listing.group_id.zip(digest) {
+            Some((group_id, digest)) => {
+                store_request::Body::ListGroup(wire::ListGroup { group_id: group_id.0, first_entry: cursor, digest })
             }
             None => store_request::Body::ListLog(wire::ListLog { cursor, needs_entries: self.needs_entries }),
         }
@@ -123,7 +123,7 @@ impl Transfer {
         uptime: Duration,
         destination: &impl Destination,
     ) -> Option<()> {
-        let cursor = match (response, listing.position) {
+        let cursor = match (response, listing.group_id) {
             (store_response::Body::GroupPage(page), Some(_)) => {
                 self.set_missing(listing, &page.entries, destination)?;
                 if self.provenance.as_ref().is_none_or(|known| page.coverage() < known.coverage) {

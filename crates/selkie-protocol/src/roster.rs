@@ -1,0 +1,171 @@
+//! The relays of one epoch. Who decides a nullifier and stores a tag is a pure function of the key and the roster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use selkie_rln::Nullifier;
+
+use crate::cells::COORDINATOR_SEATS;
+use crate::hash::take_prefix;
+use crate::placement::Placement;
+use crate::{
+    Epoch, FIRST_VERSION, Group, GroupId, Hash, MIN_RELAY_COUNT, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts,
+    wire,
+};
+
+/// The relays of one epoch, with their seats in cells and store groups.
+#[derive(Debug)]
+pub struct Roster {
+    /// In ring order.
+    relays: Vec<Arc<RelayInfo>>,
+    /// The index of each relay in `relays`.
+    indices: BTreeMap<RelayId, u32>,
+    placement: Placement,
+    coordinator_ids: BTreeSet<RelayId>,
+    hash: Hash,
+}
+
+/// Orders `relays` on a ring on which each region's relays are evenly spaced.
+///
+/// Among the `count` relays of a region, sorted by id, the one at `index` gets the angle
+/// `(index * 2^32 + phase) / count`, where the region's name gives the phase. The ring is sorted by angle, then id.
+pub(crate) fn order_ring(relays: impl IntoIterator<Item = Arc<RelayInfo>>) -> Vec<Arc<RelayInfo>> {
+    let mut relays = Vec::from_iter(relays);
+    relays.sort_by(|left, right| (&left.region, left.id).cmp(&(&right.region, right.id)));
+    let mut by_angle = BTreeMap::new();
+    for members in relays.chunk_by(|left, right| left.region == right.region) {
+        let region_hash = hash_parts("selkie region phase v1", &[members[0].region.as_bytes()]);
+        let (phase, count) = (u32::from_le_bytes(take_prefix(&region_hash)), members.len() as u64);
+        for (index, relay) in (0u64..).zip(members) {
+            by_angle.insert((((index << 32) + u64::from(phase)) / count, relay.id), relay.clone());
+        }
+    }
+    by_angle.into_values().collect()
+}
+
+impl Roster {
+    /// Places `relays` on the ring for `epoch`, or returns `None` if there are fewer than [`MIN_RELAY_COUNT`].
+    pub fn new(
+        network_id: &NetworkId,
+        epoch: Epoch,
+        relays: impl IntoIterator<Item = Arc<RelayInfo>>,
+        layout: Option<&wire::CellLayout>,
+    ) -> Option<Self> {
+        let relays = Some(order_ring(relays)).filter(|relays| relays.len() >= MIN_RELAY_COUNT)?;
+        let indices = (0..).zip(&relays).map(|(index, relay)| (relay.id, index)).collect();
+        let cell_seats = layout.map(|layout| layout.place_cells(network_id, epoch, &relays));
+        let placement = Placement::from_ring(relays.len(), cell_seats);
+        let hash = placement.compute_hash(network_id, &relays);
+        let mut roster = Self { relays, indices, placement, coordinator_ids: BTreeSet::new(), hash };
+        let cells = roster.list_cells().filter(|_| roster.has_cells());
+        roster.coordinator_ids = cells.flat_map(|cell| cell.ids().take(COORDINATOR_SEATS)).collect();
+        Some(roster)
+    }
+
+    /// Makes the hash cover `version`, so that a vote or receipt of one version is invalid in any other.
+    pub(crate) fn bind_version(mut self, version: u32) -> Self {
+        if version > FIRST_VERSION {
+            self.hash = hash_parts("selkie roster version v1", &[&self.hash, &version.to_le_bytes()]);
+        }
+        self
+    }
+
+    /// Identifies the network, the relays and all their seats. Votes and receipts sign it.
+    pub fn hash(&self) -> &Hash {
+        &self.hash
+    }
+
+    /// The relays in ring order, which spaces each region's relays evenly.
+    pub fn relays(&self) -> &[Arc<RelayInfo>] {
+        &self.relays
+    }
+
+    /// Whether `relay_id` is a member. A member can be without a seat.
+    pub fn contains(&self, relay_id: RelayId) -> bool {
+        self.indices.contains_key(&relay_id)
+    }
+
+    /// Counts the members for which `is_reachable` does not hold. The directory also has departed and joining relays.
+    pub fn count_unreachable(&self, is_reachable: impl Fn(RelayId) -> bool) -> usize {
+        self.relays.iter().filter(|relay| !is_reachable(relay.id)).count()
+    }
+
+    /// Whether a relay with `is_reachable` is cut off from most members.
+    pub fn is_minority(&self, is_reachable: impl Fn(RelayId) -> bool) -> bool {
+        2 * self.count_unreachable(is_reachable) > self.relays.len()
+    }
+
+    /// The validators of `nullifier`.
+    pub fn get_validators(&self, nullifier: &Nullifier) -> Group<'_> {
+        let cells = &self.placement.cells;
+        cells.get_group(&self.relays, cells.locate_key(take_prefix(nullifier.as_bytes())))
+    }
+
+    /// Whether validators form fixed cells. Otherwise each run of the ring is a cell.
+    pub fn has_cells(&self) -> bool {
+        self.placement.has_cells()
+    }
+
+    /// Every group of validators.
+    pub fn list_cells(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
+        self.placement.cells.list_groups(&self.relays)
+    }
+
+    /// Whether `relay_id` has a coordinator's seat, which makes it several times as busy as other relays.
+    pub fn is_coordinator(&self, relay_id: RelayId) -> bool {
+        self.coordinator_ids.contains(&relay_id)
+    }
+
+    /// The number of relays over which nullifiers spread the first requests.
+    pub fn count_coordinators(&self) -> usize {
+        self.list_cells().len() * if self.has_cells() { COORDINATOR_SEATS } else { 1 }
+    }
+
+    /// The groups of validators that contain `relay_id`.
+    pub fn list_cells_of(&self, relay_id: RelayId) -> impl Iterator<Item = Group<'_>> {
+        self.placement.cells.list_groups_of(&self.relays, self.indices.get(&relay_id).copied())
+    }
+
+    /// The validators of `nullifier` in the order in which a phone tries them as coordinator. The nullifier draws the
+    /// first, because a choice by distance would reveal the sender's region.
+    pub fn list_coordinators(&self, nullifier: &Nullifier) -> impl Iterator<Item = &Arc<RelayInfo>> + use<'_> {
+        let group = self.get_validators(nullifier);
+        self.order_validators(group, usize::from(nullifier.as_bytes()[8]))
+    }
+
+    /// The members of `cell`: its coordinators in cyclic order from `first_index`, then the others.
+    pub fn order_validators<'a>(
+        &self,
+        cell: Group<'a>,
+        first_index: usize,
+    ) -> impl Iterator<Item = &'a Arc<RelayInfo>> + use<'a> {
+        let count = if self.has_cells() { COORDINATOR_SEATS } else { cell.size() };
+        cell.members().take(count).cycle().skip(first_index % count).take(count).chain(cell.members().skip(count))
+    }
+
+    /// The stores of the tags that start with `prefix`.
+    pub fn get_stores(&self, prefix: TagPrefix) -> Group<'_> {
+        self.get_store_group(self.placement.stores.locate_key(*prefix.as_bytes()))
+    }
+
+    /// The store group with `group_id`, modulo the number of groups: a peer or an index can name one of another roster.
+    pub fn get_store_group(&self, group_id: GroupId) -> Group<'_> {
+        self.placement.stores.get_group(&self.relays, group_id)
+    }
+
+    /// Every group of stores.
+    pub fn list_store_groups(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
+        self.placement.stores.list_groups(&self.relays)
+    }
+
+    /// The groups of stores that contain `relay_id`.
+    pub fn list_store_groups_of(&self, relay_id: RelayId) -> impl Iterator<Item = Group<'_>> {
+        self.placement.stores.list_groups_of(&self.relays, self.indices.get(&relay_id).copied())
+    }
+
+    /// The other relays that share a group of stores with `relay_id`, sorted by id.
+    pub fn list_neighbors(&self, relay_id: RelayId) -> Vec<RelayId> {
+        let ids = self.list_store_groups_of(relay_id).flat_map(Group::ids);
+        BTreeSet::from_iter(ids.filter(|&id| id != relay_id)).into_iter().collect()
+    }
+}
