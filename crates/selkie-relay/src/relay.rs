@@ -1,5 +1,6 @@
 //! Routes events to the roles.
 
+mod completions;
 mod large_frames;
 
 use std::sync::Arc;
@@ -13,17 +14,18 @@ use selkie_protocol::{
 use selkie_storage::{Storage, StorageError};
 
 use crate::chain::{Chain, Probe};
+use crate::common::clock_records::ClockRecords;
 use crate::common::context::Context;
 use crate::common::stream::{SealedRequest, StreamKey};
-use crate::common::task::RoleCompletion;
 use crate::common::timers::{TIMER_RESOLUTION, Timer, find_slot};
-use crate::network::clock::{ChainHead, ClockRecords, ClockSample, EpochFloor, MAX_DISAGREEMENT_MS, NetworkClock};
+use crate::network::clock::{ChainHead, ClockSample, EpochFloor, MAX_DISAGREEMENT_MS, NetworkClock};
 use crate::network::flow::Subject;
 use crate::roles::Role;
-use crate::roles::coordinator::{Coordinator, Priority};
+use crate::roles::coordinator::Coordinator;
 use crate::roles::fanout::Fanout;
 use crate::roles::proxy::Proxy;
 use crate::roles::second_hop::SecondHop;
+use crate::roles::shared::forwarding::Priority;
 use crate::roles::store::Store;
 use crate::roles::validator::{Validator, ValidatorEvent};
 use crate::{Action, Counters, Event, Now};
@@ -96,7 +98,7 @@ impl Relay {
             clock_records,
             local_time: now,
             conditions: Conditions::default(),
-            proxy: Proxy::new(&setup),
+            proxy: Proxy::new(setup.max_member_connections),
             coordinator: Coordinator::new(),
             validator,
             store,
@@ -248,7 +250,7 @@ impl Relay {
                 }
             }
             Event::Client(event) => self.proxy.handle_client_event(&mut self.context, &self.chain, event),
-            Event::Completed(completion) => self.handle_completion(completion.0),
+            Event::Completed(completion) => self.handle_completion(completion),
         }
         self.route_validator_events();
     }
@@ -464,6 +466,9 @@ impl Relay {
             Body::Validation(message) => log_refused_frame(self.handle_validation(peer, message)),
             Body::Write(write) => log_refused_frame(self.store.handle_write(context, chain, peer, write)),
             Body::WriteResult(result) => log_refused_frame(self.coordinator.handle_write_result(context, peer, result)),
+            Body::Store(wire::StoreMessage { body: Some(wire::store_message::Body::BusyTags(notice)) }) => {
+                self.coordinator.busy_tags.handle_notice(context.uptime, peer, &notice)
+            }
             Body::Store(message) => self.store.handle_message(context, chain, peer, message),
             Body::Fanout(message) => self.fanout.handle_message(context, chain, peer, message),
             Body::Chain(message) => chain.handle_message(context, peer, message),
@@ -506,22 +511,6 @@ impl Relay {
             RequestKind::Read => self.store.handle_request(context, request),
             RequestKind::Tree | RequestKind::Registry => chain.handle_request(context, request),
             RequestKind::Unspecified => request.refuse(context, Rejection::malformed("request kind is unknown")),
-        }
-    }
-
-    fn handle_completion(&mut self, completion: RoleCompletion) {
-        let (context, chain) = (&mut self.context, &mut self.chain);
-        match completion {
-            RoleCompletion::Chain(completion) => {
-                chain.handle_completion(context, completion);
-                for nullifier in chain.take_blocked_admissions() {
-                    self.proxy.handle_slashed_admission(context, nullifier);
-                }
-            }
-            RoleCompletion::Clock(_) => self.clock_records.finish_write(context),
-            RoleCompletion::Proxy(completion) => self.proxy.handle_completion(context, chain, completion),
-            RoleCompletion::Store(completion) => self.store.handle_completion(context, chain, completion),
-            RoleCompletion::Validator(completion) => self.validator.handle_completion(context, chain, completion),
         }
     }
 }

@@ -13,14 +13,14 @@ use lru::LruCache;
 use rand::seq::IteratorRandom;
 use selkie_protocol::wire::{registry_request, registry_response};
 use selkie_protocol::{RelayId, decode_nodes, encode_nodes, wire};
-use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, TreeNode};
+use selkie_rln::Bucket;
 
 use super::Completion;
 use super::calls::{Calls, Target, list_replicas};
 use super::kept_buckets::{is_kept_bucket, list_kept_buckets};
 use super::leaf_log::LeafLog;
 use super::ledger::Ledger;
-use super::stored_buckets::StoredBuckets;
+use super::stored_buckets::{BucketLeaves, StoredBuckets};
 use crate::Lane;
 use crate::common::context::Context;
 
@@ -33,36 +33,6 @@ const PREFETCH_INTERVAL: Duration = Duration::from_secs(4);
 /// A relay that has just started has more urgent work.
 const FIRST_PREFETCH_DELAY: Duration = Duration::from_secs(30);
 const MAX_ASKED_KEEPER_COUNT: usize = 8;
-
-/// A bucket's leaves at one height, without trailing empty ones.
-#[derive(Clone)]
-pub struct BucketLeaves {
-    pub height: u64,
-    pub leaves: Vec<TreeNode>,
-}
-
-impl BucketLeaves {
-    pub fn to_wire(&self, bucket_index: u32) -> wire::Bucket {
-        wire::Bucket { bucket_index, height: self.height, leaves: encode_nodes(&self.leaves) }
-    }
-
-    /// `leaf_index` counts from the tree's first leaf.
-    pub fn set_leaf(&mut self, leaf_index: u32, value: TreeNode) {
-        let offset = (leaf_index % BUCKET_LEAF_COUNT) as usize;
-        self.leaves.resize(self.leaves.len().max(offset + 1), TreeNode::EMPTY_LEAF);
-        self.leaves[offset] = value;
-    }
-
-    /// Returns `None`, and changes nothing, if the log does not cover the heights in between.
-    fn move_to_height(&mut self, leaf_log: &LeafLog, bucket_index: u32, height: u64) -> Option<()> {
-        for (leaf_index, value) in leaf_log.compute_difference(bucket_index, self.height, height)? {
-            self.set_leaf(leaf_index, value);
-        }
-        while self.leaves.pop_if(|leaf| *leaf == TreeNode::EMPTY_LEAF).is_some() {}
-        self.height = height;
-        Some(())
-    }
-}
 
 struct Fetch {
     /// The targets that have not given a wrong answer.

@@ -2,8 +2,6 @@
 
 use selkie_storage::{SegmentId, Storage, StorageError};
 
-use super::follower::SEGMENT;
-
 /// What the chain's file may have lost, from best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ChainDamage {
@@ -20,14 +18,14 @@ impl ChainDamage {
         SegmentId { kind: "chain-damaged-v1", number: self as u64 }
     }
 
-    /// Records the damage that the file has now, and returns the worst since [`Self::remove_markers`]. It must precede
+    /// Records the damage that `segment` has now, and returns the worst since [`Self::remove_markers`]. It must precede
     /// the first scan.
-    pub fn detect_damage(storage: &Storage) -> Option<Self> {
-        let damage = match storage.check_segment(SEGMENT) {
+    pub fn detect_damage(storage: &Storage, segment: SegmentId) -> Option<Self> {
+        let damage = match storage.check_segment(segment) {
             Ok(torn_bytes) => (torn_bytes > 0).then_some(Self::TornTail),
             // An unreadable file becomes a backup, which is checked once it is readable.
             Err(StorageError::Corrupt { .. }) => {
-                let is_readable = storage.clone().with_strict_reads(true).inspect_segment(SEGMENT, |_, _| {}).is_ok();
+                let is_readable = storage.clone().with_strict_reads(true).inspect_segment(segment, |_, _| {}).is_ok();
                 is_readable.then_some(Self::WrongBytes)
             }
             Err(_) => None,

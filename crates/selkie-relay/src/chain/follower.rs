@@ -72,7 +72,7 @@ pub struct Follower {
 impl Follower {
     /// Replays the stored chain, with the checks that it passed when it arrived.
     pub fn load(network: &Network, storage: &Storage) -> Result<Self, StorageError> {
-        let damage = ChainDamage::detect_damage(storage);
+        let damage = ChainDamage::detect_damage(storage, SEGMENT);
         let (writer, record_lists) = LogWriter::open(storage, PRESERVED_SEGMENT)?;
         let mut follower = Self {
             ledger: None,

@@ -35,7 +35,7 @@ use selkie_rln::{MerkleRoot, Nullifier};
 use selkie_storage::{Storage, StorageError};
 
 use self::blocklist::{Blocklist, HashedBatch, OffenderId};
-use self::bucket_cache::{BucketCache, BucketLeaves};
+use self::bucket_cache::BucketCache;
 use self::conflicts::Conflicts;
 use self::evidence_pool::EvidencePool;
 use self::follower::Follower;
@@ -45,7 +45,7 @@ use self::peer_budget::PeerBudgets;
 pub(crate) use self::probe::Probe;
 pub use self::restore::{install_restore, restore_registry};
 pub use self::scan::list_stored_checkpoints;
-use self::stored_buckets::StoredBuckets;
+use self::stored_buckets::{BucketLeaves, StoredBuckets};
 use self::tree_service::TreeService;
 use crate::Lane;
 use crate::common::context::Context;

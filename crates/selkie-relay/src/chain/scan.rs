@@ -10,7 +10,7 @@ use crate::common::log_writer::LogWriter;
 
 /// Returns the stored checkpoints in no particular order, without verifying their signatures.
 pub fn list_stored_checkpoints(storage: &Storage) -> Result<Vec<Checkpoint>, StorageError> {
-    ChainDamage::detect_damage(storage);
+    ChainDamage::detect_damage(storage, PRESERVED_SEGMENT.segment);
     let (_, records) = LogWriter::<wire::ChainMessage>::open(storage, PRESERVED_SEGMENT)?;
     let list_encoded = |body| match body {
         Body::Snapshot(wire::ChainSnapshot { checkpoint, .. }) | Body::Update(wire::ChainUpdate { checkpoint, .. }) => {

@@ -6,13 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use prost::Message;
+use selkie_protocol::encode_nodes;
 use selkie_protocol::{decode_nodes, wire};
 use selkie_rln::{BUCKET_LEAF_COUNT, MerkleRoot, TreeNode};
 use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::Completion;
-use super::bucket_cache::BucketLeaves;
 use super::kept_buckets::MAX_KEPT_COUNT;
+use super::leaf_log::LeafLog;
 use super::ledger::Ledger;
 use crate::common::context::Context;
 use crate::common::log_writer::{BackupRecords, LogWriter};
@@ -114,4 +115,34 @@ fn replay_deltas(records: Vec<wire::Bucket>, ledger: &Ledger) -> Option<BTreeMap
         }
     }
     Some(buckets)
+}
+
+/// A bucket's leaves at one height, without trailing empty ones.
+#[derive(Clone)]
+pub struct BucketLeaves {
+    pub height: u64,
+    pub leaves: Vec<TreeNode>,
+}
+
+impl BucketLeaves {
+    pub fn to_wire(&self, bucket_index: u32) -> wire::Bucket {
+        wire::Bucket { bucket_index, height: self.height, leaves: encode_nodes(&self.leaves) }
+    }
+
+    /// `leaf_index` counts from the tree's first leaf.
+    pub fn set_leaf(&mut self, leaf_index: u32, value: TreeNode) {
+        let offset = (leaf_index % BUCKET_LEAF_COUNT) as usize;
+        self.leaves.resize(self.leaves.len().max(offset + 1), TreeNode::EMPTY_LEAF);
+        self.leaves[offset] = value;
+    }
+
+    /// Returns `None`, and changes nothing, if the log does not cover the heights in between.
+    pub fn move_to_height(&mut self, leaf_log: &LeafLog, bucket_index: u32, height: u64) -> Option<()> {
+        for (leaf_index, value) in leaf_log.compute_difference(bucket_index, self.height, height)? {
+            self.set_leaf(leaf_index, value);
+        }
+        while self.leaves.pop_if(|leaf| *leaf == TreeNode::EMPTY_LEAF).is_some() {}
+        self.height = height;
+        Some(())
+    }
 }

@@ -10,7 +10,7 @@ use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
 use super::pauses::Pauses;
-use super::task::RoleCompletion;
+use super::task::TaskResult;
 use super::timers::{Timer, Timers};
 use crate::network::flow::{Flow, Subject};
 use crate::network::peers::{Duty, Lateness, Liars, Peers};
@@ -257,7 +257,7 @@ impl Context {
     }
 
     /// Runs `task` on `lane`. Its result comes back to the `handle_completion` of the role whose type it has.
-    pub fn spawn<C: Into<RoleCompletion>>(&mut self, lane: Lane, task: impl FnOnce(&Services) -> C + Send + 'static) {
-        self.actions.push_back(Action::Spawn(lane, Box::new(|services| Completion(task(services).into()))));
+    pub fn spawn<C: TaskResult>(&mut self, lane: Lane, task: impl FnOnce(&Services) -> C + Send + 'static) {
+        self.actions.push_back(Action::Spawn(lane, Box::new(|services| Completion(Box::new(task(services))))));
     }
 }

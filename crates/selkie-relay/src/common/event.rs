@@ -1,19 +1,8 @@
 //! The inputs and outputs of [`crate::Relay`].
 
-use std::time::Duration;
+use selkie_protocol::{RelayId, wire};
 
-use selkie_protocol::{RelayId, Timestamp, wire};
-
-use crate::{ClientAction, ClientEvent, Completion, Lane, Task};
-
-/// A reading of the machine's two clocks.
-#[derive(Clone, Copy, Debug)]
-pub struct Now {
-    /// Monotonic time since any fixed instant.
-    pub uptime: Duration,
-    /// The wall clock, which may be wrong and may jump.
-    pub wall_time: Timestamp,
-}
+use super::task::{Completion, Lane, Task};
 
 /// Something that happened to the relay.
 #[allow(clippy::large_enum_variant)]
@@ -40,4 +29,28 @@ pub enum Action {
     Client(ClientAction),
     /// Runs a task away from the state machine, and returns its result as [`Event::Completed`].
     Spawn(Lane, Task),
+}
+
+/// Names a phone's connection. The driver never reuses one. It links a phone's requests, so it cannot be printed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Something that happened on a phone's connection.
+#[allow(clippy::large_enum_variant)]
+pub enum ClientEvent {
+    /// The handshake has finished.
+    Connected(ConnectionId),
+    /// A frame has arrived. Frames of a closed connection are ignored.
+    Frame(ConnectionId, wire::ClientFrame),
+    /// The connection is gone. It need not be reported after [`ClientAction::Close`].
+    Disconnected(ConnectionId),
+}
+
+/// Something that the driver must do on a phone's connection.
+#[allow(clippy::large_enum_variant)]
+pub enum ClientAction {
+    /// Sends the frame, or closes the connection if it cannot.
+    Send(ConnectionId, wire::ProxyFrame),
+    /// Closes the connection after the frames that were sent before.
+    Close(ConnectionId),
 }

@@ -14,7 +14,7 @@ use selkie_storage::{
 
 use super::context::Context;
 use super::group_commit::GroupCommit;
-use super::task::RoleCompletion;
+use super::task::TaskResult;
 use crate::{Lane, TIMER_RESOLUTION};
 
 /// The segment is rewritten from the current state after this many appended records.
@@ -85,7 +85,7 @@ impl<M: Message + Default + 'static> LogWriter<M> {
     }
 
     /// Starts to read the backups if that is due.
-    pub fn start_backup_read<C: Into<RoleCompletion> + 'static>(
+    pub fn start_backup_read<C: TaskResult>(
         &mut self,
         context: &mut Context,
         make_completion: fn(Vec<BackupRecords<M>>) -> C,
@@ -140,7 +140,7 @@ impl<M: Message + Default + 'static> LogWriter<M> {
 
     /// Starts a write if one is due. `export_state` returns the records of a rewritten segment, and `make_completion`
     /// takes whether the write succeeded.
-    pub fn start_write<C: Into<RoleCompletion>>(
+    pub fn start_write<C: TaskResult>(
         &mut self,
         context: &mut Context,
         export_state: impl FnOnce() -> Vec<M>,

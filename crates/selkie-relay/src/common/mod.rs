@@ -1,6 +1,7 @@
 //! What every role builds on: time, randomness, actions, queues and durable logs.
 
 pub(crate) mod attestations;
+pub(crate) mod clock_records;
 pub(crate) mod context;
 pub(crate) mod entry;
 pub(crate) mod event;

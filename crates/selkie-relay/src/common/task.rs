@@ -1,11 +1,9 @@
 //! Work that blocks or takes long: disk access and proof verification.
 
+use std::any::Any;
+
 use selkie_rln::{Proof, PublicInputs, RlnVerifier, VerifyingKey};
 use selkie_storage::Storage;
-
-use crate::chain;
-use crate::network::clock;
-use crate::roles::{proxy, store, validator};
 
 /// Decides which proofs are valid.
 pub trait ProofVerifier: Send + Sync {
@@ -85,20 +83,7 @@ impl Lane {
 pub type Task = Box<dyn FnOnce(&Services) -> Completion + Send>;
 
 /// The result of a [`Task`], which only the role that spawned it can read.
-pub struct Completion(pub(crate) RoleCompletion);
+pub struct Completion(pub(crate) Box<dyn Any + Send>);
 
-macro_rules! define_role_completion {
-    ($($variant:ident($module:ident)),*) => {
-        pub(crate) enum RoleCompletion {
-            $($variant($module::Completion)),*
-        }
-
-        $(impl From<$module::Completion> for RoleCompletion {
-            fn from(completion: $module::Completion) -> Self {
-                Self::$variant(completion)
-            }
-        })*
-    };
-}
-
-define_role_completion!(Chain(chain), Clock(clock), Proxy(proxy), Store(store), Validator(validator));
+/// What a component's tasks return. [`crate::Relay`] implements it for each type that it routes.
+pub(crate) trait TaskResult: Any + Send {}

@@ -7,6 +7,7 @@
 
 mod connections;
 mod hosts;
+mod packet;
 mod scheduler;
 #[cfg(test)]
 mod tests;
@@ -20,8 +21,8 @@ use selkie_protocol::{RelayId, Timestamp, hash_bytes};
 use selkie_rln::{Proof, PublicInputs};
 
 use self::connections::Connections;
-pub use self::connections::{ConnectionNumber, Node, Packet, Route};
 use self::hosts::Host;
+pub use self::packet::{ConnectionNumber, Node, Packet, Route};
 use self::scheduler::Scheduler;
 use crate::{Action, Event, Lane, ProofVerifier, RelaySetup, TIMER_RESOLUTION};
 

@@ -19,8 +19,9 @@ use crate::common::context::Context;
 use crate::common::stream::{SealedRequest, StreamKey};
 use crate::network::flow::{MIN_LARGE_BYTES, Subject};
 use crate::roles::Role;
-use crate::roles::coordinator::Priority;
-use crate::roles::proxy::{MIN_COUNTED_REPLY_BYTES, cancel_stream, check_backlog, get_request_limits};
+use crate::roles::shared::forwarding::{
+    MIN_COUNTED_REPLY_BYTES, Priority, cancel_stream, check_backlog, get_request_limits,
+};
 
 /// Of the open streams of one kind. Those of a target can have as much as remains free, and those of a proxy half of that.
 const MAX_OPEN_WEIGHT: usize = 4096;

@@ -15,10 +15,6 @@ use tokio::time::{sleep, timeout};
 use super::{Input, Shared};
 use crate::chain::Probe;
 
-/// Anyone can dial, and each probe can buffer a snapshot.
-pub(super) const MAX_CONCURRENT_PROBES: usize = 4;
-/// Further connections wait by score, so that dialers which stay silent cannot take every permit that becomes free.
-pub(super) const MAX_WAITING_PROBES: usize = 32;
 /// A probe counts for this long after its end, which bounds the rate of answers that the core verifies.
 const PROBE_HOLD_TIME: Duration = Duration::from_secs(1);
 /// A head, with 380 bytes for each replica handover.
@@ -88,6 +84,7 @@ mod tests {
     use super::super::SystemEnvironment;
     use super::*;
     use crate::runtime::input_queue::create_input_queues;
+    use crate::runtime::shared::MAX_CONCURRENT_PROBES;
 
     #[tokio::test(start_paused = true)]
     async fn dialer_is_probed_although_silent_ones_hold_every_permit() {

@@ -288,7 +288,7 @@ impl Driver {
         let heartbeat = self.relay.get_heartbeat();
         metrics
             .disk_pressure_ratio
-            .set(f64::from(heartbeat.disk_pressure) / f64::from(crate::roles::store::MAX_PRESSURE));
+            .set(f64::from(heartbeat.disk_pressure) / f64::from(crate::network::disk_pressure::MAX_PRESSURE));
         metrics.disk_shortfall_bytes.set(heartbeat.disk_shortfall_mb * 1_000_000);
         metrics.clock_offset_seconds.set(clock_offset_ms / 1000.0);
     }

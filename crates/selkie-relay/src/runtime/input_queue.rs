@@ -13,7 +13,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::frame_class::classify_received_frame;
-use super::phone::Answer;
 use crate::chain::Probe;
 use crate::common::fair_queue::FairQueue;
 use crate::{Completion, ConnectionId, Lane};
@@ -159,6 +158,13 @@ impl Receivers {
             _ = self.data_backlog.push(relay_id, frame);
         }
     }
+}
+
+/// What the driver tells an unauthenticated connection's task about each frame that the proxy sends on it.
+pub(super) struct Answer {
+    pub(super) request_id: u64,
+    pub(super) frame_bytes: usize,
+    pub(super) is_admission: bool,
 }
 
 #[cfg(test)]

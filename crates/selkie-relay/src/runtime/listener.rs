@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use selkie_protocol::{Rate, TokenBucket};
 use selkie_transport::{Remote, create_socket};
 use socket2::SockRef;
@@ -17,12 +16,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use super::tier::{Arrival, Eviction, MAX_UNAUTHENTICATED_CONNECTIONS, Slot, Tier};
 use super::{
     Shared,
     cpu_meter::{meter_future, meter_work},
-    gate::Gate,
     link, phone,
-    score_queue::{ScoreQueue, count_protected_entries},
+    score_queue::count_protected_entries,
     usage::Source,
 };
 
@@ -35,18 +34,12 @@ const MAX_ACCEPT_BATCH: usize = 64;
 /// The budget refills with the wall clock, so it does not stop a thread that gets less CPU time than the budget.
 const MAX_ACCEPT_BATCHES_PER_ROUND: u64 = 4;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(5);
-/// CPU seconds that one tier's connections may use before they are authenticated.
-const CPU_BUDGET: Rate = Rate { per_second: 0.2, burst: 0.03 };
 /// CPU seconds charged at a handshake's turn, for what no meter covers: the core's part, and closing the socket.
 const UNMETERED_COST: f64 = 100e-6;
 /// Handshakes that start before the first of them runs and is charged. That waits for every other ready task, which
 /// takes a busy relay up to 100 ms.
 const MAX_HANDSHAKE_BATCH: u64 = 8;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Accepted sockets of one tier that wait for their handshake. A phone redials only once it has left this queue.
-const MAX_WAITING_SOCKETS: usize = 128;
-/// Connections of one tier that have had their turn and are not authenticated yet.
-const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 2048;
 /// Turns of one tier, however cheap they are. Each can evict a connection, so this sets how long one is safe.
 const TURN_RATE: Rate = Rate { per_second: 500.0, burst: 32.0 };
 /// A phone behind a bot's address needs about this long for a registration or an admission proof.
@@ -55,65 +48,6 @@ const _: () = assert!(
     TURN_RATE.burst + TURN_RATE.per_second * MIN_CONNECTION_SECONDS
         <= count_protected_entries(MAX_UNAUTHENTICATED_CONNECTIONS) as f64
 );
-/// Connections of one tier that wait for the core, to be opened or for the verdict on their admission. Beyond it no
-/// handshake starts, so that the excess waits at the gate, by score, even if the relay has less CPU time than its budget.
-const MAX_CORE_BACKLOG: usize = 64;
-const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// File descriptors that the three tiers can hold together.
-pub(super) const MAX_UNAUTHENTICATED_SOCKETS: usize = 3 * (MAX_WAITING_SOCKETS + MAX_UNAUTHENTICATED_CONNECTIONS);
-
-/// The resources for one class of source addresses. Relays and recently admitted members have a tier each, so that a
-/// flood from elsewhere does not keep them from connecting.
-pub(super) struct Tier {
-    pub(super) cpu_gate: Gate<Arrival>,
-    /// Dropping an entry's sender closes its connection.
-    slots: Mutex<ScoreQueue<(u64, oneshot::Sender<()>)>>,
-    /// Each [`BacklogEntry`] holds a reference.
-    core_backlog: Arc<()>,
-}
-
-/// Counts a connection as waiting for the core until it is dropped.
-pub(super) type BacklogEntry = Arc<()>;
-
-impl Tier {
-    pub(super) fn new() -> Arc<Self> {
-        let slots = Mutex::new(ScoreQueue::new(MAX_UNAUTHENTICATED_CONNECTIONS));
-        Arc::new(Self { cpu_gate: Gate::new(CPU_BUDGET, MAX_WAITING_SOCKETS), slots, core_backlog: Arc::default() })
-    }
-
-    pub(super) fn enter_backlog(&self) -> BacklogEntry {
-        self.core_backlog.clone()
-    }
-
-    async fn wait_for_core(&self) {
-        while Arc::strong_count(&self.core_backlog) > MAX_CORE_BACKLOG {
-            sleep(BACKLOG_POLL_INTERVAL).await;
-        }
-    }
-}
-
-/// An accepted socket, from which nothing has been read. It is not registered with the runtime yet.
-pub(super) struct Arrival {
-    stream: std::net::TcpStream,
-    source: Source,
-    score: u32,
-}
-
-/// A connection's claim on its tier until it is authenticated.
-pub(super) struct Slot {
-    pub(super) id: u64,
-    pub(super) tier: Arc<Tier>,
-    pub(super) source: Source,
-}
-
-impl Drop for Slot {
-    fn drop(&mut self) {
-        self.tier.slots.lock().remove(|(id, _)| *id == self.id);
-    }
-}
-
-/// Resolves when a newer connection takes the slot.
-pub(super) type Eviction = oneshot::Receiver<()>;
 
 /// `[::]` accepts IPv4 too, whatever the system's default is.
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -258,6 +192,7 @@ mod tests {
     use super::super::SystemEnvironment;
     use super::*;
     use crate::runtime::input_queue::create_input_queues;
+    use crate::runtime::tier::MAX_CORE_BACKLOG;
 
     #[tokio::test]
     async fn handshakes_pause_while_the_backlog_of_the_core_is_full() {

@@ -1,34 +1,23 @@
-//! Prometheus metrics and the health endpoints. Every series is a total for the relay; none has a label that names a
+//! Prometheus metrics. Every series is a total for the relay; none has a label that names a
 //! member, phone, channel or peer.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use axum::Router;
-use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
-use axum::routing::get;
-use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge;
 use prometheus_client::registry::Registry;
 use selkie_protocol::{Directory, Epoch, RelayId};
-use tokio::net::TcpListener;
 
-use super::{RelayStatus, Shared};
+use super::RelayStatus;
 use crate::Counters;
-
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const MAX_CONNECTION_COUNT: usize = 64;
 
 type Gauge<T = u64> = gauge::Gauge<T, AtomicU64>;
 
 macro_rules! define_metrics {
     ($($name:ident: $type:ty = $help:literal,)*) => {
         pub(super) struct Metrics {
-            registry: Registry,
+            pub(super) registry: Registry,
             $(pub(super) $name: $type,)*
         }
 
@@ -113,29 +102,6 @@ impl Metrics {
 
 fn set_total(counter: &Counter, total: u64) {
     counter.inner().store(total, Ordering::Relaxed);
-}
-
-/// Serves on the core's thread, so `/health` stops answering if the core hangs.
-pub(super) async fn serve_metrics(shared: Arc<Shared>, listener: TcpListener) {
-    let router = Router::new()
-        .route("/metrics", get(get_metrics))
-        .route("/health", get(async || "ok\n"))
-        .route("/ready", get(get_readiness))
-        .with_state(shared);
-    selkie_registry::serve_http(listener, router, MAX_CONNECTION_COUNT).await;
-}
-
-async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    let mut text = String::new();
-    encode(&mut text, &shared.metrics.registry).expect("writing to a String cannot fail");
-    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
-}
-
-async fn get_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    match shared.metrics.ready.get() {
-        0 => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
-        _ => (StatusCode::OK, "ready\n"),
-    }
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ mod listener;
 mod member_credits;
 mod mesh;
 mod metrics;
+mod metrics_server;
 mod phone;
 mod phone_table;
 mod registry;
@@ -31,6 +32,7 @@ mod score_queue;
 mod shared;
 #[cfg(target_os = "linux")]
 mod syn_filter;
+mod tier;
 mod usage;
 
 use std::num::NonZeroUsize;
@@ -49,9 +51,9 @@ use self::driver::Driver;
 use self::first_start::FirstStartFile;
 use self::input_queue::{Input, create_input_queues};
 use self::lanes::Lanes;
-use self::listener::MAX_UNAUTHENTICATED_SOCKETS;
 use self::registry::RegistryHost;
 use self::shared::Shared;
+use self::tier::MAX_UNAUTHENTICATED_SOCKETS;
 use crate::chain::install_restore;
 use crate::common::task::Groth16Verifiers;
 use crate::{Config, Relay, RelaySetup, Services, read_key_file};
@@ -215,5 +217,5 @@ fn start_listeners(shared: &Arc<Shared>, [listener, metrics_listener]: [TcpListe
         shared.spawn(listener::start_handshakes(shared.clone(), tier.clone()));
     }
     shared.spawn(phone::grant_downloads(shared.clone()));
-    shared.spawn(metrics::serve_metrics(shared.clone(), metrics_listener));
+    shared.spawn(metrics_server::serve_metrics(shared.clone(), metrics_listener));
 }

@@ -13,15 +13,12 @@ use tokio::{
     time::timeout,
 };
 
-use super::{
-    Input, Shared,
-    cpu_meter::meter_future,
-    listener::{Eviction, Slot},
-};
+use super::cpu_meter::meter_future;
+use super::input_queue::Answer;
+use super::tier::{Eviction, Slot};
+use super::{Input, Shared};
 use crate::ConnectionId;
 
-/// Unauthenticated requests that wait for their share of bandwidth.
-pub(super) const MAX_WAITING_DOWNLOADS: usize = 256;
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bytes charged for an unauthenticated request until its answer's size is known: about one bucket of the tree.
 const RESERVED_BYTES: f64 = 40_000.0;
@@ -29,13 +26,6 @@ const RESERVED_BYTES: f64 = 40_000.0;
 const MAX_CPU_REFILL_DELAY: Duration = Duration::from_secs(2);
 
 type PhoneConnection = Connection<ServerStream<TcpStream>>;
-
-/// What the driver tells an unauthenticated connection's task about each frame that the proxy sends on it.
-pub(super) struct Answer {
-    pub(super) request_id: u64,
-    pub(super) frame_bytes: usize,
-    pub(super) is_admission: bool,
-}
 
 pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<TcpStream>, slot: Slot, eviction: Eviction) {
     let id = ConnectionId(slot.id);

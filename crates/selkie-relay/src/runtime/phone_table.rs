@@ -6,7 +6,7 @@ use selkie_protocol::wire::{ProxyFrame, proxy_frame};
 use selkie_transport::{FrameSender, abort_slowest_connections};
 use tokio::sync::mpsc;
 
-use super::phone::Answer;
+use super::input_queue::Answer;
 use crate::ConnectionId;
 
 /// Unsent and partly received frames of all phones together. Beyond it, the connections that hold the most are closed.

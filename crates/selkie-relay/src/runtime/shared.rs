@@ -13,20 +13,24 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
 use super::Environment;
-use super::chain_probe::{MAX_CONCURRENT_PROBES, MAX_WAITING_PROBES};
 use super::gate::Gate;
 use super::input_queue::InputQueues;
 use super::known_relays::KnownRelays;
-use super::listener::Tier;
 use super::member_credits::MemberCredits;
 use super::metrics::Metrics;
-use super::phone::MAX_WAITING_DOWNLOADS;
 use super::score_queue::ScoreQueue;
+use super::tier::Tier;
 use super::usage::UsageTable;
 use crate::Now;
 
 /// The part of the bandwidth budget that unauthenticated connections may use.
 const UNAUTHENTICATED_BANDWIDTH_SHARE: f64 = 0.25;
+/// Unauthenticated requests that wait for their share of bandwidth.
+const MAX_WAITING_DOWNLOADS: usize = 256;
+/// Anyone can dial, and each probe can buffer a snapshot.
+pub(super) const MAX_CONCURRENT_PROBES: usize = 4;
+/// Further connections wait by score, so that dialers which stay silent cannot take every permit that becomes free.
+pub(super) const MAX_WAITING_PROBES: usize = 32;
 
 /// Unlike `Instant`, this clock runs while the machine is suspended, so the network time does too.
 fn read_boot_time() -> Duration {

@@ -15,7 +15,6 @@ use super::registry::TestRegistry;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::stream::{SealedRequest, StreamKey};
-use crate::common::task::RoleCompletion;
 use crate::{Action, Now, ProofVerifier, Services};
 
 /// The step of the simulated time.
@@ -212,7 +211,7 @@ impl Cluster {
             match action {
                 Action::Send(peer, frame) => self.send_frame(index, self.indices[&peer], frame.body.unwrap()),
                 Action::Spawn(_, task) => {
-                    let RoleCompletion::Chain(completion) = task(services).0 else { unreachable!() };
+                    let completion = *task(services).0.downcast().unwrap();
                     chain.handle_completion(context, completion);
                     chain.flush(context);
                 }

@@ -12,7 +12,6 @@
 
 #[cfg(test)]
 mod cluster_tests;
-mod records;
 #[cfg(test)]
 mod tests;
 
@@ -20,9 +19,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use selkie_protocol::{Directory, Epoch, RelayId, Timestamp};
-
-pub(crate) use self::records::{ClockRecords, Completion};
-use crate::Now;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The time that a relay reports is moved this far toward its wall clock. A majority of wall clocks therefore steers
@@ -32,7 +28,7 @@ const MAX_WALL_CORRECTION_MS: i64 = 50;
 const MAX_STANDSTILL: Duration = Duration::from_secs(5);
 /// Clocks agree if they differ by at most this.
 pub(crate) const MAX_DISAGREEMENT_MS: u64 = 3000;
-const MAX_DISAGREEMENT: Duration = Duration::from_millis(MAX_DISAGREEMENT_MS);
+pub(crate) const MAX_DISAGREEMENT: Duration = Duration::from_millis(MAX_DISAGREEMENT_MS);
 /// With this many checked peers their median is trusted at once, and with fewer after [`SPARSE_SAMPLE_DELAY`].
 const SUFFICIENT_SAMPLE_COUNT: usize = 4;
 const SPARSE_SAMPLE_DELAY: Duration = Duration::from_secs(2);
@@ -45,6 +41,15 @@ const MIN_CONFIRMING_PEER_COUNT: usize = 2;
 const MIN_VOTER_COUNT: usize = 3;
 /// Replicas sign no checkpoint that is this far ahead of the network time.
 const MAX_CHECKPOINT_LEAD: Duration = Duration::from_secs(15);
+
+/// A reading of the machine's two clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Monotonic time since any fixed instant.
+    pub uptime: Duration,
+    /// The wall clock, which may be wrong and may jump.
+    pub wall_time: Timestamp,
+}
 
 /// The newest epochs that a relay has frozen before its start, and that it has opened. 0 stands for none.
 #[derive(Clone, Copy, Default)]

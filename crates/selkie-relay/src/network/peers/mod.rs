@@ -30,7 +30,6 @@ use self::peer::{
 use self::ping_round::PingRound;
 use self::table::PeerTable;
 use super::clock::ClockSample;
-use crate::roles::store::BusyTagNotices;
 
 /// A relay monitors this many reachable relays: those whose ids follow its own.
 const MONITORED_PEER_COUNT: usize = 3;
@@ -83,7 +82,6 @@ pub(crate) struct Peers {
     own_id: RelayId,
     /// What this relay says about itself.
     pub own_heartbeat: wire::Heartbeat,
-    pub busy_tags: BusyTagNotices,
     linked: PeerTable,
     /// Until when each slow link counts as such.
     slow_link_times: BTreeMap<RelayId, Duration>,
@@ -115,7 +113,6 @@ impl Peers {
         Self {
             own_id,
             own_heartbeat: wire::Heartbeat::default(),
-            busy_tags: BusyTagNotices::default(),
             linked: PeerTable::default(),
             slow_link_times: BTreeMap::new(),
             capabilities: Capabilities::default(),

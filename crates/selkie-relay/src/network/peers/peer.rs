@@ -6,7 +6,7 @@ use selkie_protocol::{DelayEstimator, Epoch, Rate, RelayId, Timestamp, TokenBuck
 
 use super::route_change::RouteChangeDetector;
 use crate::network::clock::{ClockSample, EpochFloor, MAX_DISAGREEMENT_MS};
-use crate::roles::store::{MAX_PRESSURE, find_limited_class};
+use crate::network::disk_pressure::{MAX_PRESSURE, find_limited_class};
 
 /// This relay needs its neighbors' state before it has traffic for them.
 pub(super) const NEIGHBOR_INTERVAL: Duration = Duration::from_millis(500);

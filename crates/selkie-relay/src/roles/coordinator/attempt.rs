@@ -4,20 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::reply;
-use selkie_protocol::{Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, WRITE_QUORUM, wire};
+use selkie_protocol::{Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, wire};
 
 use super::store_order::order_stores;
 use super::voting::Voting;
-use super::window::Priority;
-use super::writing::Writing;
+use super::writing::{Outcome, Writing};
 use crate::common::context::Context;
 use crate::common::stream::Responder;
 use crate::network::flow::{MAX_TRANSFER_TIME, MIN_LARGE_BYTES};
-
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// How an attempt ends: with receipts, which are a quorum only in an `Accepted`, or without any.
-pub type Outcome = Result<reply::Body, Rejection>;
+use crate::roles::shared::forwarding::Priority;
+use crate::roles::shared::stores::{ATTEMPT_TIMEOUT, compute_attempt_timeout, reject_timeout};
 
 pub enum Phase {
     /// This relay's validator has the proof. Nothing leaves the relay before its verdict.
@@ -51,16 +47,6 @@ pub struct Attempt {
     pub start_time: Duration,
     roster: Arc<Roster>,
     deadline: Duration,
-}
-
-/// While links are slow, the votes, the write and one hedge each take longer.
-pub(crate) fn compute_attempt_timeout(context: &Context) -> Duration {
-    ATTEMPT_TIMEOUT + 3 * context.peers.get_timeout_slack()
-}
-
-/// The code says that the message may still be stored.
-pub fn reject_timeout() -> Rejection {
-    Rejection::new(RejectionCode::Timeout, format!("the attempt ended without {WRITE_QUORUM} receipts"))
 }
 
 impl Attempt {

@@ -3,6 +3,7 @@
 mod attempt;
 mod byte_window;
 mod reserving;
+mod store_limits;
 mod store_order;
 mod voting;
 mod window;
@@ -18,21 +19,22 @@ use selkie_protocol::{
     require_field, wire,
 };
 
-use self::attempt::{Attempt, Outcome};
-pub(crate) use self::attempt::{compute_attempt_timeout, reject_timeout};
+use self::attempt::Attempt;
 use self::byte_window::ByteWindow;
 use self::reserving::ReservationRounds;
-pub(crate) use self::window::Priority;
+use self::store_limits::{BusyTagNotices, check_room};
 use self::window::Windows;
+use self::writing::Outcome;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::fair_queue::FairQueue;
 use crate::common::stream::{Responder, SealedRequest};
-pub(crate) use crate::common::tag_limiter::TagLimiter;
+use crate::common::tag_limiter::TagLimiter;
 use crate::common::timers::Timer;
 use crate::network::flow::MIN_LARGE_BYTES;
 use crate::roles::Role;
-use crate::roles::validator::{ValidProof, VoteRequest};
+use crate::roles::shared::forwarding::Priority;
+use crate::roles::shared::vote_request::{ValidProof, VoteRequest};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
 /// A request that has waited this long is refused unopened, except in a [burst](Priority::get_burst_limits).
@@ -58,6 +60,7 @@ pub(crate) struct Coordinator {
     windows: Windows,
     byte_window: ByteWindow,
     tag_limiter: TagLimiter,
+    pub busy_tags: BusyTagNotices,
     reservations: ReservationRounds,
     /// Certified nullifiers to report to each voter.
     notices: BTreeMap<(RelayId, Epoch), Vec<u8>>,
@@ -80,6 +83,7 @@ impl Coordinator {
             windows: Windows::new(),
             byte_window: ByteWindow::new(),
             tag_limiter: TagLimiter::default(),
+            busy_tags: BusyTagNotices::default(),
             reservations: ReservationRounds::default(),
             notices: BTreeMap::new(),
             notice_time: Duration::ZERO,
@@ -117,7 +121,7 @@ impl Coordinator {
                 self.reservations.start_round(context, chain, reservation, responder);
                 continue;
             }
-            match plan_attempt(context, chain, publish, priority) {
+            match plan_attempt(context, chain, &self.busy_tags, publish, priority) {
                 Ok((mut attempt, proof)) => {
                     attempt.has_uncounted_share = is_new_share(attempt.envelope.ballot());
                     let request = VoteRequest::new(context, *attempt.envelope.ballot(), proof);
@@ -262,6 +266,7 @@ impl Coordinator {
 fn plan_attempt(
     context: &mut Context,
     chain: &Chain,
+    busy_tags: &BusyTagNotices,
     publish: wire::Publish,
     priority: Priority,
 ) -> Result<(Attempt, MembershipProof), Rejection> {
@@ -271,8 +276,8 @@ fn plan_attempt(
         envelope.epoch().check_within(&context.now.open_epochs())?;
     }
     let roster = chain.get_roster(envelope.epoch())?.clone();
-    let rate_share = crate::roles::store::check_room(context, &roster, &envelope)?;
-    crate::roles::store::check_spare_rate(context, &roster, &envelope)?;
+    let rate_share = check_room(context, &roster, &envelope)?;
+    busy_tags.check_spare_rate(context, &roster, &envelope)?;
     let stores = roster.get_stores(envelope.tag().prefix());
     let backlogged_count = stores.ids().filter(|&store| context.peers.is_backlogged(store)).count();
     if backlogged_count > stores.size() - WRITE_QUORUM && envelope.payload().len() < MIN_LARGE_BYTES {

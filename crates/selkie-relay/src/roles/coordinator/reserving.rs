@@ -11,11 +11,12 @@ use selkie_protocol::wire::reply;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Rejection, RejectionCode, RelayId, Reservation, Roster, ShareDigest, SignatureChecker, wire};
 
-use super::{compute_attempt_timeout, reject_overload};
+use super::reject_overload;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::stream::Responder;
-use crate::roles::validator::{find_shared_group, send_validation};
+use crate::roles::shared::stores::compute_attempt_timeout;
+use crate::roles::shared::vote_request::{find_shared_group, send_validation};
 
 const MAX_OPEN_ROUNDS: usize = 1024;
 /// Added to the round trip for the fsync, before the remaining validators are asked.

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::common::context::Context;
 use crate::network::peers::Duty;
-use crate::roles::validator::send_validation;
+use crate::roles::shared::vote_request::send_validation;
 
 /// Each step along the group counts as this much round-trip time. Equally near validators are then always asked in the
 /// same order, which fills their batches.

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use selkie_protocol::{DelayEstimator, RelayId, wire};
+use selkie_protocol::{DelayEstimator, RelayId};
+
+use crate::roles::shared::forwarding::Priority;
 
 const MAX_ATTEMPTS: f64 = 2048.0;
 /// A window is at most twice the attempts under way plus this, which bounds the overshoot when a load sets in.
@@ -39,17 +41,6 @@ const RETRY_SHARE: f64 = 1.0 / 3.0;
 /// A hedge waits for the round trip, this long, and three times the recent processing delay of a vote.
 const MIN_HEDGE_SLACK: Duration = Duration::from_millis(60);
 
-/// The class of a publish request, in the order of service.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    /// A new message's first request.
-    First,
-    /// A message that was refused or delayed. Beyond their share, these use only capacity that delays no new message.
-    Retry,
-    /// A second request for a message that is probably under way.
-    Hedge,
-}
-
 impl Priority {
     pub const COUNT: usize = 3;
     pub const ALL: [Self; Self::COUNT] = [Self::First, Self::Retry, Self::Hedge];
@@ -77,16 +68,6 @@ impl Priority {
     /// Under overload almost every hedge is wasted work.
     fn get_min_size(self) -> f64 {
         if self == Self::Hedge { 2.0 } else { 8.0 }
-    }
-}
-
-impl From<&wire::StreamOpen> for Priority {
-    fn from(open: &wire::StreamOpen) -> Self {
-        match (open.is_low_priority, open.is_retry) {
-            (false, _) => Self::First,
-            (true, true) => Self::Retry,
-            (true, false) => Self::Hedge,
-        }
     }
 }
 

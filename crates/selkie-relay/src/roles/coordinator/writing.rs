@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use selkie_protocol::Rejection;
 use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::reply;
 use selkie_protocol::{DELAY_NOTICE_VALIDITY, MAX_STORE_BATCH_DELAY, MessageId, RelayId, WRITE_QUORUM, wire};
 
-use super::attempt::{Outcome, reject_timeout};
 use crate::common::context::Context;
 use crate::network::flow::Subject;
 use crate::network::peers::Duty;
+use crate::roles::shared::stores::reject_timeout;
 
 /// One entry store that refuses may be lying.
 const MAX_REFUSALS: usize = 2;
@@ -139,3 +141,6 @@ impl Writing {
         None
     }
 }
+
+/// How an attempt ends: with receipts, which are a quorum only in an `Accepted`, or without any.
+pub type Outcome = Result<reply::Body, Rejection>;

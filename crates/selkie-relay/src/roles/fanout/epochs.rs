@@ -10,7 +10,7 @@ use super::witness::Witness;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::entry::Entry;
-use crate::roles::store::MAX_FUTURE_EPOCHS;
+use crate::roles::shared::stores::MAX_FUTURE_EPOCHS;
 
 /// The first round of listings starts this long after the freeze, by when stores are usually complete.
 const ROUND_INTERVAL: Duration = Duration::from_secs(5);

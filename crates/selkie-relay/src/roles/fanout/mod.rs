@@ -40,7 +40,7 @@ use crate::common::stream::{SealedRequest, StreamKey};
 use crate::common::timers::Timer;
 use crate::network::flow::Subject;
 use crate::roles::Role;
-use crate::roles::store::CLOCK_SLACK;
+use crate::roles::shared::stores::CLOCK_SLACK;
 
 const MAX_QUEUED_REQUESTS: usize = 512;
 /// Each request costs an HPKE decryption, so a burst of them is spread over several flushes.

@@ -10,7 +10,7 @@ use super::epochs::Epochs;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::timers::Timer;
-use crate::roles::store::send_to_store;
+use crate::roles::shared::stores::send_to_store;
 
 /// A registration for a future epoch waits up to this long for others to the same store.
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(10);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use selkie_protocol::{RelayId, Roster, TagPrefix};
 
-use crate::roles::store::get_registration_share;
+use crate::roles::shared::stores::get_registration_share;
 
 /// How many of one subscription's prefixes each store has.
 pub(super) type Demand = BTreeMap<RelayId, u16>;

@@ -18,7 +18,7 @@ use crate::common::context::Context;
 use crate::common::entry::{Entry, MAX_PAGE_ENTRIES};
 use crate::common::timers::Timer;
 use crate::network::flow::Subject;
-use crate::roles::store::{MAX_LIST_PREFIXES, ShortDigest, send_to_store};
+use crate::roles::shared::stores::{MAX_LIST_PREFIXES, ShortDigest, send_to_store};
 
 /// How long an announced message may take to arrive by push.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);

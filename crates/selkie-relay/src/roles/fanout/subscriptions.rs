@@ -13,7 +13,7 @@ use super::shares::{Demand, Shares, compute_demand};
 use crate::common::context::Context;
 use crate::common::entry::Entry;
 use crate::common::stream::{Responder, StreamKey};
-use crate::roles::store::ShortDigest;
+use crate::roles::shared::stores::ShortDigest;
 
 /// The tags of all subscriptions of one epoch. A proxy can take at most as many as it leaves free.
 const MAX_EPOCH_TAGS: usize = 1 << 18;

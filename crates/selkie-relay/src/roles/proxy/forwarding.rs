@@ -13,12 +13,13 @@ use selkie_rln::Nullifier;
 use super::connection::{OpenRequest, Route};
 use super::limits::{
     MAX_CHARGED_DELIVERY_BYTES, MAX_HELD_BYTES, MAX_HELD_REQUEST_BYTES, MAX_HOLD_DURATION,
-    MAX_UNAUTHENTICATED_REQUESTS, MIN_COUNTED_REPLY_BYTES, create_quota_rejection, get_request_limits,
+    MAX_UNAUTHENTICATED_REQUESTS, create_quota_rejection,
 };
 use super::{ConnectionId, Proxy};
 use crate::common::context::Context;
 use crate::network::flow::{MIN_LARGE_BYTES, NOTICE_INTERVAL, Subject};
-use crate::roles::store::MAX_SHORT_READ_BYTES;
+use crate::roles::shared::forwarding::{MIN_COUNTED_REPLY_BYTES, cancel_stream, check_backlog, get_request_limits};
+use crate::roles::shared::stores::MAX_SHORT_READ_BYTES;
 
 /// Unsealed, these concern the phone's admission, which a target knows nothing about.
 const ADMISSION_CODES: [RejectionCode; 4] =
@@ -406,25 +407,6 @@ impl Proxy {
             self.record_accusation(context, nullifier, stream.path);
         }
     }
-}
-
-pub(crate) fn cancel_stream(context: &mut Context, target: RelayId, stream_id: u64) {
-    context.flow.cancel_frames(target, Subject::Stream(stream_id));
-    context.send(target, peer_frame::Body::StreamCancel(wire::StreamCancel { stream_id }));
-}
-
-/// Refuses a small message if the link to `peer` has a backlog. Flow control holds back a large one, whose refusal would only
-/// cost another upload.
-pub(crate) fn check_backlog(
-    context: &Context,
-    peer: RelayId,
-    kind: RequestKind,
-    sealed_bytes: usize,
-) -> Result<(), Rejection> {
-    if kind == RequestKind::Publish && sealed_bytes < MIN_LARGE_BYTES && context.peers.is_backlogged(peer) {
-        return Err(Rejection::new(RejectionCode::Overloaded, "a link toward the coordinator has a backlog"));
-    }
-    Ok(())
 }
 
 fn check_reachable(context: &Context, target: RelayId) -> Result<(), Rejection> {

@@ -8,6 +8,7 @@ use selkie_protocol::{
 use selkie_transport::FrameLimits;
 
 use crate::common::stream::MAX_REGULAR_REQUEST_BYTES;
+use crate::roles::shared::forwarding::get_request_limits;
 
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
@@ -54,9 +55,6 @@ pub(super) const MAX_DEFERRED_BYTES: usize = 8 * KIB;
 /// Relays in one `Watch`.
 pub(super) const MAX_WATCHED_RELAYS: usize = 128;
 
-/// A reply counts as at least this size, which bounds the number of replies.
-pub(crate) const MIN_COUNTED_REPLY_BYTES: usize = 256;
-
 const FRAME_RATE: Rate = Rate { per_second: 200.0, burst: 4000.0 };
 const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 30.0 };
 /// Requests, and the replies to everything but subscriptions.
@@ -68,37 +66,7 @@ const DELIVERY_RATE: Rate = Rate { per_second: MIB as f64, burst: 32.0 * MIB as 
 /// messages many times, and not one whose channels are busy.
 pub(super) const MAX_CHARGED_DELIVERY_BYTES: usize = 3 * MIB / 2;
 
-/// The limits for one kind of forwarded request.
-pub(crate) struct RequestLimits {
-    /// Open at once on a member's connection, held ones included.
-    pub(super) max_open: usize,
-    /// From the moment that the request is forwarded.
-    pub(crate) timeout: Duration,
-    pub(super) needs_admission: bool,
-    /// Of all the replies together.
-    pub(crate) max_reply_bytes: usize,
-    rate: Rate,
-}
-
 pub(super) const KIND_COUNT: usize = RequestKind::Registry as usize + 1;
-
-pub(crate) fn get_request_limits(kind: RequestKind) -> RequestLimits {
-    let (max_open, timeout_s, per_second, burst, needs_admission) = match kind {
-        RequestKind::Publish => (64, 30, 4.0, 200.0, true),
-        RequestKind::Subscribe => (64, 600, 1.0, 128.0, true),
-        RequestKind::Read => (64, 60, 20.0, 2000.0, true),
-        RequestKind::Tree => (32, 30, 2.0, 120.0, false),
-        RequestKind::Registry => (8, 60, 2.0, 60.0, false),
-        RequestKind::Unspecified => (0, 0, 0.0, 0.0, true),
-    };
-    RequestLimits {
-        max_open,
-        timeout: Duration::from_secs(timeout_s),
-        needs_admission,
-        max_reply_bytes: if kind == RequestKind::Subscribe { usize::MAX } else { MIB },
-        rate: Rate { per_second, burst },
-    }
-}
 
 /// The rate limits of one admission nullifier. They outlive its connections.
 pub(super) struct Quotas {

@@ -24,45 +24,19 @@ use selkie_rln::Nullifier;
 use self::admission::{Member, PendingAdmission};
 use self::connection::Connection;
 use self::forwarding::{HeldRequests, Stream};
-pub(crate) use self::forwarding::{cancel_stream, check_backlog};
 use self::hop_timeouts::HopTimeouts;
 use self::limits::{MAX_UNAUTHENTICATED_FRAMES, create_quota_rejection};
-pub(crate) use self::limits::{MIN_COUNTED_REPLY_BYTES, get_request_limits};
 use self::statistics::EpochTotals;
 use self::watch::Alerts;
-use crate::RelaySetup;
 use crate::chain::Chain;
 use crate::common::context::Context;
+use crate::common::event::{ClientAction, ClientEvent, ConnectionId};
 use crate::roles::Role;
 
 pub(crate) use self::admission::Completion;
 
 /// How often expired connections, streams and member records are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Names a phone's connection. The driver never reuses one. It links a phone's requests, so it cannot be printed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
-
-/// Something that happened on a phone's connection.
-#[allow(clippy::large_enum_variant)]
-pub enum ClientEvent {
-    /// The handshake has finished.
-    Connected(ConnectionId),
-    /// A frame has arrived. Frames of a closed connection are ignored.
-    Frame(ConnectionId, wire::ClientFrame),
-    /// The connection is gone. It need not be reported after [`ClientAction::Close`].
-    Disconnected(ConnectionId),
-}
-
-/// Something that the driver must do on a phone's connection.
-#[allow(clippy::large_enum_variant)]
-pub enum ClientAction {
-    /// Sends the frame, or closes the connection if it cannot.
-    Send(ConnectionId, wire::ProxyFrame),
-    /// Closes the connection after the frames that were sent before.
-    Close(ConnectionId),
-}
 
 #[derive(Default)]
 pub(crate) struct Proxy {
@@ -90,8 +64,8 @@ pub(crate) struct Proxy {
 }
 
 impl Proxy {
-    pub fn new(setup: &RelaySetup) -> Self {
-        Self { max_member_connections: setup.max_member_connections, ..Self::default() }
+    pub fn new(max_member_connections: usize) -> Self {
+        Self { max_member_connections, ..Self::default() }
     }
 
     pub fn handle_client_event(&mut self, context: &mut Context, chain: &Chain, event: ClientEvent) {

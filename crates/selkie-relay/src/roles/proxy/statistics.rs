@@ -5,7 +5,7 @@ use selkie_protocol::{Checkpoint, Epoch, wire};
 use crate::Counters;
 use crate::chain::Chain;
 use crate::common::context::Context;
-use crate::roles::store::find_limited_class;
+use crate::network::disk_pressure::find_limited_class;
 
 #[derive(Default)]
 pub(super) struct EpochTotals {

@@ -14,9 +14,8 @@ use super::markers::Marker;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::common::context::Context;
+use crate::roles::shared::stores::CLOCK_SLACK;
 
-/// A store takes writes from this long before validators open the epoch, because their clocks may be ahead of its own.
-pub(crate) const CLOCK_SLACK: Duration = Duration::from_secs(5);
 /// By this long after the clock check, peers have told a relay whether its disk lacks an earlier start.
 const FIRST_START_DELAY: Duration = Duration::from_secs(5);
 

@@ -34,7 +34,6 @@ mod write;
 use std::time::Duration;
 
 use rand::RngExt;
-use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message};
 use selkie_protocol::{Epoch, MIN_RELAY_COUNT, RelayId};
 use selkie_storage::{SegmentId, Storage, StorageError};
@@ -42,13 +41,10 @@ use selkie_storage::{SegmentId, Storage, StorageError};
 use self::archive::{LogHistory, RepairPlan};
 #[cfg(any(test, feature = "testing"))]
 pub use self::import::import_complete_epoch;
-pub(crate) use self::lifecycle::CLOCK_SLACK;
 use self::lifecycle::{Lifecycle, LifecycleStep};
 pub use self::log::scan_stored_messages;
-pub(crate) use self::read::lookup::MAX_LIST_PREFIXES;
 use self::read::lookup::{LogGeneration, Lookup, StoreView};
 use self::read::peer_reads::{PeerRead, PeerReads, RequesterRole};
-pub(crate) use self::read::phone_reads::MAX_SHORT_READ_BYTES;
 use self::read::phone_reads::PhoneReads;
 use self::repair::backfill::Backfill;
 use self::repair::fetcher::{Fetched, Fetcher, Listing};
@@ -62,12 +58,9 @@ use self::repair::rollbacks::{RollbackRecord, Rollbacks};
 use self::repair::scrubber::{self, Scrubber};
 use self::repair::start_state::StartState;
 use self::write::busy_tags::TagMeter;
-pub(crate) use self::write::busy_tags::{BusyTagNotices, check_spare_rate};
 use self::write::capacity::Capacity;
 pub use self::write::capacity::compute_sustained_rate;
-pub(crate) use self::write::capacity::{MAX_PRESSURE, check_room, find_limited_class};
 use self::write::notifier::{Notice, Notifier};
-pub(crate) use self::write::notifier::{ShortDigest, get_registration_share};
 use self::write::receipts::Receipts;
 use self::write::writer::{BatchResult, Writer};
 use self::write::writes::Replica;
@@ -81,9 +74,8 @@ use crate::common::timers::Timer;
 use crate::network::clock::EpochFloor;
 use crate::network::flow::Subject;
 use crate::roles::Role;
+use crate::roles::shared::stores::MAX_FUTURE_EPOCHS;
 
-/// A phone can subscribe this many epochs ahead.
-pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
 /// An intact store's reconciliation of an epoch counts as repair only from this long after the freeze.
 const ROUTINE_MERGE_TIME: Duration = Duration::from_secs(10);
 /// A custody report visits every unrecoverable epoch, so it is built at most this often.
@@ -130,14 +122,6 @@ pub(crate) struct Store {
     generation: LogGeneration,
     /// The earliest uptime of the next custody report.
     report_time: Duration,
-}
-
-pub(crate) fn send_to_store(context: &mut Context, store: RelayId, body: store_message::Body) {
-    context.send(store, wrap_store_message(body));
-}
-
-fn wrap_store_message(body: store_message::Body) -> Body {
-    Body::Store(wire::StoreMessage { body: Some(body) })
 }
 
 impl Store {
@@ -222,13 +206,11 @@ impl Store {
             Some(store_message::Body::RollbackNotice(notice)) => {
                 return self.rollbacks.handle_notice(context, chain, notice);
             }
-            Some(store_message::Body::BusyTags(notice)) => {
-                return context.peers.busy_tags.handle_notice(context.uptime, peer, &notice);
-            }
             Some(store_message::Body::InvalidatedEpochs(report)) => {
                 return self.invalidated_epochs.handle_report(peer, &report);
             }
-            None => return,
+            // The coordinator gets these.
+            Some(store_message::Body::BusyTags(_)) | None => return,
         };
         self.peer_reads.queue_request(context, chain, (peer, role), request, self.generation);
     }

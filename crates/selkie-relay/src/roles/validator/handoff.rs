@@ -13,14 +13,15 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, Evidence, Group, Rate, RelayId, TokenBucket, wire};
 use selkie_storage::compute_reread_delay;
 
+use super::Completion;
 use super::epoch_records::EpochRecords;
 use super::idle_peers::IdlePeers;
 use super::records::{HandoffProgress, MAX_PAGE_RECORDS, Record, RecordLog};
-use super::{Completion, send_validation};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::network::peers::SLOW_LINK_SLACK;
+use crate::roles::shared::vote_request::send_validation;
 
 /// A share is handed off if no certificate is reported for it within this time.
 const HANDOFF_DELAY: Duration = Duration::from_millis(1500);
@@ -200,7 +201,7 @@ impl Handoff {
         self.manage_backlogs(context, chain);
         self.mark_decided_epoch(context);
         let must_repeat = |peer| self.unmatched_handoffs.iter().any(|&(sender, _)| sender == peer);
-        self.idle_peers.handle_timeout(context, chain, must_repeat);
+        self.idle_peers.handle_timeout(context, chain, HANDOFF_IDLE_TIMEOUT, must_repeat);
         if let Some((&backlog_id, records)) = self.unwritten_records.first_key_value()
             && context.is_due(self.write_retry_time)
         {

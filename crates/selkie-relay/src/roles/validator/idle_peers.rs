@@ -8,7 +8,6 @@ use std::time::Duration;
 use selkie_protocol::RelayId;
 use selkie_storage::{SegmentId, Storage};
 
-use super::handoff::HANDOFF_IDLE_TIMEOUT;
 use super::{Completion, log_failure};
 use crate::Lane;
 use crate::chain::Chain;
@@ -28,7 +27,7 @@ pub fn load_idle_ids(storage: &Storage) -> BTreeSet<RelayId> {
 pub struct IdlePeers {
     /// The run time since which a peer has been able to hand off, and has not.
     start_times: BTreeMap<RelayId, Duration>,
-    /// The peers for which that has lasted [`HANDOFF_IDLE_TIMEOUT`].
+    /// The peers for which that has lasted the `idle_timeout` of [`Self::handle_timeout`].
     idle_ids: BTreeSet<RelayId>,
     stored_ids: BTreeSet<RelayId>,
     /// The earliest uptime of the next write; [`Duration::MAX`] while one runs.
@@ -52,7 +51,13 @@ impl IdlePeers {
     /// Times a peer once its own epochs or this relay's have closed, because it then gets no further share of a common
     /// epoch. A relay that stays does so too: the peer can stop long before this relay leaves. A peer for which
     /// `must_repeat` holds has a handoff that this relay could not match.
-    pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain, must_repeat: impl Fn(RelayId) -> bool) {
+    pub fn handle_timeout(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        idle_timeout: Duration,
+        must_repeat: impl Fn(RelayId) -> bool,
+    ) {
         let (directory, first_open_epoch) = (chain.get_directory(), *context.now.open_epochs().start());
         let has_departed = directory.get_relay(context.id).is_some_and(|relay| relay.has_departed(first_open_epoch));
         // A restore of the registry can undo a departure.
@@ -68,7 +73,7 @@ impl IdlePeers {
         let run_time = context.get_run_time();
         for peer in directory.relays().filter(|peer| has_departed || peer.has_departed(first_open_epoch)) {
             if can_hand_off(peer.id)
-                && run_time >= *self.start_times.entry(peer.id).or_insert(run_time) + HANDOFF_IDLE_TIMEOUT
+                && run_time >= *self.start_times.entry(peer.id).or_insert(run_time) + idle_timeout
                 && !must_repeat(peer.id)
             {
                 self.idle_ids.insert(peer.id);

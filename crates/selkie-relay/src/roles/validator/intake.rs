@@ -7,7 +7,7 @@ use std::time::Duration;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Hash, Rejection, RejectionCode, RelayId, wire};
 
-use super::{Completion, VoteRequest, send_validation};
+use super::Completion;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::common::attestations::{Attestations, Decision};
@@ -15,6 +15,7 @@ use crate::common::context::Context;
 use crate::common::fair_queue::FairQueue;
 use crate::common::pacer::{PROOF_SLOT, Pacer};
 use crate::common::timers::Timer;
+use crate::roles::shared::vote_request::{VoteRequest, send_validation};
 
 const MAX_QUEUED_REQUESTS: usize = 2048;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);

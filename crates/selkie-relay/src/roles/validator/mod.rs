@@ -11,16 +11,13 @@ mod peer_messages;
 mod records;
 mod recovery;
 mod repair;
-mod request;
 mod reservations;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
 
-use selkie_protocol::{
-    Ballot, Epoch, Evidence, Group, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, sign_vote, wire,
-};
+use selkie_protocol::{Ballot, Epoch, Evidence, Group, Rejection, RejectionCode, RelayId, Timestamp, sign_vote, wire};
 use selkie_rln::{Nullifier, Share};
 use selkie_storage::{Storage, StorageError};
 
@@ -35,12 +32,12 @@ use self::matching::{MatchedHandoff, Matching};
 use self::records::{HandoffProgress, Record};
 use self::recovery::Recovery;
 use self::repair::Repair;
-pub(crate) use self::request::{VoteRequest, find_shared_group, send_validation};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::timers::Timer;
 use crate::roles::Role;
+use crate::roles::shared::vote_request::{ValidProof, VoteRequest};
 
 pub(crate) enum Completion {
     Loaded(Timestamp, Result<StoredState, StorageError>),
@@ -58,14 +55,6 @@ pub(crate) enum Completion {
     Repaired(Epoch, Result<(), StorageError>),
     /// A deletion or marker that nothing waits for.
     Maintained(Result<(), StorageError>),
-}
-
-/// A proof from this relay's coordinator that is valid, and whose share exposes no offense.
-pub(crate) struct ValidProof {
-    pub ballot: Ballot,
-    pub proof: MembershipProof,
-    /// Whether this relay's vote is likely to follow, and not its refusal.
-    pub will_vote: bool,
 }
 
 /// What the validator tells the relay's other roles.
@@ -355,7 +344,7 @@ impl Role for Validator {
             self.handoff.handle_timeout(context, chain, &ledger.epochs);
             context.has_pending_handoffs = self.handoff.is_pending_after_departure(context, chain);
             self.handoff.store_progress(context, chain);
-            self.repair.handle_timeout(context, chain, ledger);
+            self.repair.handle_timeout(context, chain, |epoch| ledger.has_closed(epoch));
             self.recovery.send_requests(context, chain, &self.neighbors);
         } else if context.is_clock_checked
             && chain.get_roster(context.now.epoch()).is_ok()

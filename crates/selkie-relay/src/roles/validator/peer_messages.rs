@@ -8,10 +8,11 @@ use super::epoch_records::{EpochRecords, Insertion, Origin};
 use super::matching::{MatchedHandoff, ReceivedHandoff};
 use super::records::{MAX_PAGE_RECORDS, Record};
 use super::recovery::PAGES_PER_REQUEST;
-use super::{Validator, ValidatorEvent, VoteRequest, send_validation};
+use super::{Validator, ValidatorEvent};
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::timers::Timer;
+use crate::roles::shared::vote_request::{VoteRequest, send_validation};
 
 /// A peer merges at most three epochs at once, and announces its incarnation in a fourth.
 const MAX_PAGE_REQUESTS: usize = 4;

@@ -9,9 +9,9 @@ use selkie_protocol::{Epoch, Group, GroupId, RelayId, Reservation, Roster, wire}
 
 use super::incarnations::{ClaimOutcome, Incarnations};
 use super::records::{MAX_PAGE_RECORDS, Record};
-use super::send_validation;
 use crate::chain::Chain;
 use crate::common::context::Context;
+use crate::roles::shared::vote_request::send_validation;
 
 /// How soon a peer is asked again while its answer does not complete a quorum.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

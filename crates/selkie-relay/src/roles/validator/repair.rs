@@ -12,13 +12,13 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, Group, RelayId, Roster, wire};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
-use super::ledger::Ledger;
+use super::Completion;
 use super::records::{MAX_PAGE_RECORDS, Record, RecordLog};
 use super::recovery::MAX_MERGE_PAGES;
-use super::{Completion, send_validation};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::common::context::Context;
+use crate::roles::shared::vote_request::send_validation;
 
 /// Exists while a repair is unfinished, so that the next start repeats it.
 const MARKER: SegmentId = SegmentId { kind: "share-repair-v1", number: 0 };
@@ -140,7 +140,7 @@ impl Repair {
         Ok(!storage.list(MARKER.kind)?.is_empty())
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain, ledger: &Ledger) {
+    pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain, has_closed: impl Fn(Epoch) -> bool) {
         let first_epoch = (context.now - context.network.parameters().evidence_retention()).epoch();
         if (context.has_lost_disk || self.is_resumed) && !std::mem::replace(&mut self.has_started, true) {
             self.pending_epochs =
@@ -170,14 +170,20 @@ impl Repair {
             }
         }
         if context.uptime >= self.resume_time {
-            self.start_epoch(context, chain, ledger, first_epoch);
+            self.start_epoch(context, chain, has_closed, first_epoch);
         }
     }
 
     /// Starts on the closed epoch with the fewest attempts, newest first, that a reachable validator can add to.
-    fn start_epoch(&mut self, context: &mut Context, chain: &Chain, ledger: &Ledger, first_epoch: Epoch) {
+    fn start_epoch(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        has_closed: impl Fn(Epoch) -> bool,
+        first_epoch: Epoch,
+    ) {
         let Some(epochs) = &mut self.pending_epochs else { return };
-        let mut closed_epochs = Vec::from_iter(epochs.keys().rev().copied().filter(|&epoch| ledger.has_closed(epoch)));
+        let mut closed_epochs = Vec::from_iter(epochs.keys().rev().copied().filter(|&epoch| has_closed(epoch)));
         closed_epochs.sort_by_cached_key(|epoch| epochs[epoch].attempt_count);
         for epoch in closed_epochs {
             let roster = chain.get_roster(epoch).ok().filter(|_| epoch >= first_epoch);

@@ -12,10 +12,10 @@ use selkie_rln::Nullifier;
 use selkie_storage::{SegmentId, Storage, StorageError};
 use smallvec::SmallVec;
 
-use super::request::find_shared_group;
-use super::{Validator, log_failure, reject_disk_failure, reject_not_ready, send_validation};
+use super::{Validator, log_failure, reject_disk_failure, reject_not_ready};
 use crate::chain::Chain;
 use crate::common::context::Context;
+use crate::roles::shared::vote_request::{find_shared_group, send_validation};
 
 /// For each coordinator and epoch: four times a whole cell's peak. A reservation needs no proof.
 const MAX_RESERVATIONS: usize = 100_000;

@@ -1,6 +1,6 @@
 use super::Output::{Closed, Keepalive, Refusal, Reply, View};
 use super::*;
-use crate::roles::proxy::limits::get_request_limits;
+use crate::roles::shared::forwarding::get_request_limits;
 
 #[test]
 fn replies_return_to_their_request_until_the_last() {

@@ -13,6 +13,7 @@ use selkie_protocol::{
 use selkie_storage::{Location, Storage, StorageError};
 
 use crate::common::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
+use crate::roles::shared::stores::MAX_LIST_PREFIXES;
 use crate::roles::store::index::read_index;
 use crate::roles::store::log::read_message;
 use crate::roles::store::markers::Marker;
@@ -23,8 +24,6 @@ use crate::roles::store::repair::reconciler::{UnindexedEpochs, UnrecoverableEpoc
 
 /// The index headers and prefixes that one slice looks up.
 const SLICE_STEPS: usize = 256;
-/// The most prefixes in one `ListPrefixes`.
-pub(crate) const MAX_LIST_PREFIXES: usize = 4096;
 
 /// Identifies this store's logs. It changes whenever they may have lost records, which invalidates all cursors.
 #[derive(Clone, Copy, PartialEq, Eq)]

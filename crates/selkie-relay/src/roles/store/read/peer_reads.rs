@@ -14,10 +14,11 @@ use crate::common::context::Context;
 use crate::common::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES};
 use crate::common::fair_queue::FairQueue;
 use crate::network::flow::Subject;
+use crate::roles::shared::stores::wrap_store_message;
 use crate::roles::store::index::{IndexReader, read_index};
 use crate::roles::store::provenance::Provenance;
 use crate::roles::store::write::notifier::wrap_fanout_message;
-use crate::roles::store::{Completion, log, wrap_store_message};
+use crate::roles::store::{Completion, log};
 
 /// An honest relay has at most 64 requests outstanding as a store, and one as a fanout.
 const MAX_QUEUED_REQUESTS: usize = 1024;

@@ -9,6 +9,7 @@ use crate::Lane;
 use crate::common::context::Context;
 use crate::common::fair_queue::FairQueue;
 use crate::common::stream::{Responder, SealedRequest, StreamKey};
+use crate::roles::shared::stores::MAX_SHORT_READ_BYTES;
 use crate::roles::store::Completion;
 
 /// Reads that wait for a slice, started ones included.
@@ -16,7 +17,6 @@ const MAX_QUEUED_READS: usize = 256;
 /// Bounds the queue's memory.
 const MAX_QUEUED_LARGE_READS: usize = MAX_QUEUED_READS / 4;
 const MAX_REGULAR_READ_BYTES: usize = 64 * 1024;
-pub(crate) const MAX_SHORT_READ_BYTES: usize = 4096;
 
 /// Each proxy has one queue for each class.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

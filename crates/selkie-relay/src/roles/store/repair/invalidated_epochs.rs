@@ -19,8 +19,9 @@ use crate::Lane;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::timers::Timer;
+use crate::roles::shared::stores::{MAX_FUTURE_EPOCHS, send_to_store};
+use crate::roles::store::Completion;
 use crate::roles::store::log::read_first_message;
-use crate::roles::store::{Completion, MAX_FUTURE_EPOCHS, send_to_store};
 
 /// The epochs that start later than this after a restore's time are taken to have the restored chain's rosters.
 const MAX_RESTORE_DURATION: Duration = Duration::from_secs(24 * 3600);

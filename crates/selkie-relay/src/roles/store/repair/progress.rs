@@ -16,8 +16,9 @@ use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::entry::Entry;
 use crate::common::log_writer::{BackupRecords, LogWriter};
+use crate::roles::shared::stores::send_to_store;
+use crate::roles::store::Completion;
 use crate::roles::store::lifecycle::Lifecycle;
-use crate::roles::store::{Completion, send_to_store};
 
 const SEGMENT: PreservedSegment = PreservedSegment {
     segment: SegmentId { kind: "progress-marks-v1", number: 0 },

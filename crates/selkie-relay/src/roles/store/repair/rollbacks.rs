@@ -15,9 +15,10 @@ use super::start_state::StartState;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::log_writer::{BackupRecords, LogWriter};
+use crate::roles::shared::stores::send_to_store;
+use crate::roles::store::Completion;
 use crate::roles::store::lifecycle::Lifecycle;
 use crate::roles::store::provenance::RollbackNotices;
-use crate::roles::store::{Completion, send_to_store};
 
 const SEGMENT: PreservedSegment =
     PreservedSegment { segment: SegmentId { kind: "rollbacks-v1", number: 0 }, backup_kind: "rollbacks-v1-unreadable" };

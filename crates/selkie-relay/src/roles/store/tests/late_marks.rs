@@ -9,8 +9,8 @@ use selkie_storage::{Disk, MemoryDisk};
 
 use super::damage::is_listed_as_lost;
 use super::departures::{create_repaired_cluster, fail_reads_temporarily};
+use crate::roles::shared::stores::wrap_store_message;
 use crate::roles::store::repair::rollbacks::{MAX_NOTICES_PER_RELAY, hash_notice};
-use crate::roles::store::wrap_store_message;
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -7,8 +7,8 @@ use selkie_protocol::wire::{self, store_message};
 use selkie_protocol::{Directory, Epoch, MessageId, RelayId, Tag, is_prefix_complete, sign_restore};
 
 use super::phone::make_read;
+use crate::roles::shared::stores::wrap_store_message;
 use crate::roles::store::repair::invalidated_epochs::REPORT_TIMEOUT;
-use crate::roles::store::wrap_store_message;
 use crate::test_cluster::{Cluster, EPOCH, TAG};
 
 const SECOND: Duration = Duration::from_secs(1);

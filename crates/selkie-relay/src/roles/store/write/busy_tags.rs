@@ -3,27 +3,21 @@
 //! A channel's seats have its whole rate between them, so the other validators may only carry what failed seats leave.
 //! They cannot observe that, but each of the channel's stores counts all of its messages.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{COORDINATOR_SEATS, Envelope, Rejection, RejectionCode, RelayId, Roster, STORE_GROUP_SIZE, Tag};
+use selkie_protocol::{COORDINATOR_SEATS, STORE_GROUP_SIZE, Tag};
 
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::tag_limiter::TagLimiter;
 use crate::common::timers::Timer;
-use crate::roles::store::send_to_store;
+use crate::roles::shared::stores::{MAX_NOTICE_TAGS, send_to_store};
 
 /// At most one message per tag and interval counts as other traffic, which raises the limit.
 const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
-/// One notice can be 250 ms late.
-const NOTICE_VALIDITY: Duration = Duration::from_millis(750);
-/// More than a store can write at their limit.
-const MAX_NOTICE_TAGS: usize = 64;
-/// One store may lie.
-const MIN_REPORTING_STORES: usize = 2;
 
 /// A store's count of each tag's new messages.
 #[derive(Default)]
@@ -70,29 +64,6 @@ impl TagMeter {
             }
         }
     }
-}
-
-/// The last notice of each store, with the uptime at which it expires.
-#[derive(Default)]
-pub(crate) struct BusyTagNotices(BTreeMap<RelayId, (Duration, Vec<Tag>)>);
-
-impl BusyTagNotices {
-    pub fn handle_notice(&mut self, uptime: Duration, store: RelayId, notice: &wire::BusyTags) {
-        let tags = notice.tags.as_chunks().0.iter().take(MAX_NOTICE_TAGS).map(|&bytes| Tag::from(bytes));
-        self.0.insert(store, (uptime + NOTICE_VALIDITY, tags.collect()));
-    }
-}
-
-/// Refuses `envelope` if this relay has no seat in its cell, and its stores report that its channel is at the limit.
-pub(crate) fn check_spare_rate(context: &Context, roster: &Roster, envelope: &Envelope) -> Result<(), Rejection> {
-    let (tag, cell) = (envelope.tag(), roster.get_validators(&envelope.ballot().nullifier));
-    let is_seatless = roster.has_cells() && cell.get_index(context.id).is_some_and(|index| index >= COORDINATOR_SEATS);
-    let notices = roster.get_stores(tag.prefix()).ids().filter_map(|store| context.peers.busy_tags.0.get(&store));
-    let reports = notices.filter(|(expiry_time, tags)| context.uptime < *expiry_time && tags.contains(&tag));
-    if is_seatless && reports.count() >= MIN_REPORTING_STORES {
-        return Err(Rejection::new(RejectionCode::QuotaExceeded, "the channel exceeds its messages per second"));
-    }
-    Ok(())
 }
 
 #[cfg(test)]

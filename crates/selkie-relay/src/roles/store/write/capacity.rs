@@ -8,35 +8,19 @@
 //! The coordinator decides, before the vote: a certified message is delivered, and copied to all stores of its group,
 //! whichever of them refuse it.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use rand::RngExt;
-use selkie_protocol::{
-    EPOCH_DURATION, Envelope, Epoch, PAYLOAD_OVERHEAD_BYTES, Rejection, RejectionCode, Roster, SIZE_CLASSES, Timestamp,
-    WRITE_QUORUM, wire,
-};
+use selkie_protocol::{EPOCH_DURATION, Epoch, Rejection, Timestamp};
 use selkie_storage::{Location, Storage, StorageError};
 
 use crate::Lane;
 use crate::common::context::Context;
 use crate::common::entry::Entry;
+use crate::network::disk_pressure::{MAX_PRESSURE, PRESSURE_LIMITS, get_class_index, is_text, reject_class};
 use crate::roles::store::{Completion, log};
 
-/// The pressure of a full bucket.
-pub(crate) const MAX_PRESSURE: u32 = 1_000_000;
-/// For each size class, the pressure from which every message is refused.
-const PRESSURE_LIMITS: [u32; SIZE_CLASSES.len()] = [MAX_PRESSURE, 940_000, 750_000, 600_000, 470_000];
-/// Over this range below its limit, a class's refusals rise from none to all, so that acceptance does not oscillate.
-const PRESSURE_RAMP: u32 = 100_000;
 /// A store itself refuses this far above a limit, which only a coordinator that ignores heartbeats reaches.
 const PRESSURE_TOLERANCE: u32 = 50_000;
-const MAX_TEXT_BYTES: usize = 1024;
-/// Over this range, which ends where the refusals of texts begin, the limit on a channel's rate falls geometrically. The
-/// pressure settles where the busiest channels get the rate that the others leave.
-const RATE_LIMITING_PRESSURES: Range<u32> = PRESSURE_LIMITS[3]..PRESSURE_LIMITS[1] - PRESSURE_RAMP;
-/// About one message per second.
-const MIN_RATE_SHARE: f64 = 1.0 / 400.0;
 
 /// The shares of the disk that the drain rate fills in one retention, and that the bucket holds. The remaining eighth
 /// is for the relay's other roles and for repair.
@@ -98,7 +82,7 @@ impl Capacity {
         (self.budget_bytes - self.capacity_bytes).div_ceil(1_000_000)
     }
 
-    /// Refuses a write that [`check_room`] should have stopped.
+    /// Refuses a write that its coordinator should have stopped.
     pub fn check_write(&self, ciphertext_bytes: usize) -> Result<(), Rejection> {
         let class_index = get_class_index(ciphertext_bytes);
         let has_room = self.get_pressure() < PRESSURE_LIMITS[class_index] + PRESSURE_TOLERANCE;
@@ -131,70 +115,15 @@ pub fn compute_sustained_rate(capacity_bytes: u64, retention: Duration) -> f64 {
     capacity_bytes as f64 * SUSTAINED_SHARE / (retention + EXPIRY_DELAY).as_secs_f64()
 }
 
-/// Returns the smallest size class of which a store at `pressure` has messages refused.
-pub(crate) fn find_limited_class(pressure: u32) -> Option<usize> {
-    PRESSURE_LIMITS.iter().position(|&limit| pressure > limit - PRESSURE_RAMP).map(|index| SIZE_CLASSES[index])
-}
-
-/// Refuses a new message whose stores lack the room for its size class. Returns the share of the usual limit on a channel's
-/// rate that they allow.
-pub(crate) fn check_room(context: &mut Context, roster: &Roster, envelope: &Envelope) -> Result<f64, Rejection> {
-    let (stores, class_index) = (roster.get_stores(envelope.tag().prefix()), get_class_index(envelope.payload().len()));
-    let pressure = GroupPressure::new(stores.ids().filter_map(|store| context.peers.get_heartbeat(store)));
-    let has_room = pressure.has_room(class_index, &mut context.rng);
-    if has_room { Ok(pressure.compute_rate_share()) } else { Err(reject_class(class_index)) }
-}
-
-/// The pressures by which a group of stores is judged.
-struct GroupPressure {
-    /// The second highest, because one store may lie.
-    for_large_messages: u32,
-    /// At most that of the best write quorum: a few small disks fill up, but do not limit their groups.
-    for_texts: u32,
-}
-
-impl GroupPressure {
-    fn new<'a>(heartbeats: impl Iterator<Item = &'a wire::Heartbeat>) -> Self {
-        let mut stores = Vec::from_iter(heartbeats.map(|heartbeat| (heartbeat.disk_pressure, heartbeat.is_storing)));
-        stores.sort_unstable();
-        let for_large_messages = stores.iter().nth_back(1).map_or(0, |&(pressure, _)| pressure);
-        let last_of_quorum = stores.iter().filter(|(_, is_storing)| *is_storing).nth(WRITE_QUORUM - 1);
-        let for_texts = last_of_quorum.map_or(u32::MAX, |&(pressure, _)| pressure).min(for_large_messages);
-        Self { for_large_messages, for_texts }
-    }
-
-    fn has_room(&self, class_index: usize, rng: &mut impl RngExt) -> bool {
-        let pressure = if is_text(class_index) { self.for_texts } else { self.for_large_messages };
-        pressure < PRESSURE_LIMITS[class_index] - rng.random_range(0..PRESSURE_RAMP)
-    }
-
-    fn compute_rate_share(&self) -> f64 {
-        let Range { start, end } = RATE_LIMITING_PRESSURES;
-        MIN_RATE_SHARE.powf(f64::from(self.for_texts.clamp(start, end) - start) / f64::from(end - start))
-    }
-}
-
-fn is_text(class_index: usize) -> bool {
-    SIZE_CLASSES[class_index] <= MAX_TEXT_BYTES
-}
-
-fn get_class_index(ciphertext_bytes: usize) -> usize {
-    SIZE_CLASSES.partition_point(|&class| class + PAYLOAD_OVERHEAD_BYTES < ciphertext_bytes)
-}
-
-fn reject_class(class_index: usize) -> Rejection {
-    let detail = format!("the stores have no room for the size class of {} bytes", SIZE_CLASSES[class_index]);
-    Rejection::new(RejectionCode::StorageFull, detail)
-}
-
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
     use rand::rngs::SmallRng;
-    use selkie_protocol::{Parameters, STORE_GROUP_SIZE};
+    use selkie_protocol::{Parameters, SIZE_CLASSES, STORE_GROUP_SIZE, wire};
 
     use super::*;
     use crate::config::DEFAULT_DISK_BUDGET_MB;
+    use crate::network::disk_pressure::GroupPressure;
 
     const BUDGET_BYTES: u64 = DEFAULT_DISK_BUDGET_MB.get() as u64 * 1_000_000;
     const STEP: Duration = Duration::from_secs(60);

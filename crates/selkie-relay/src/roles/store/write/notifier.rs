@@ -15,10 +15,9 @@ use crate::common::context::Context;
 use crate::common::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use crate::common::timers::Timer;
 use crate::network::flow::{MIN_LARGE_BYTES, Subject};
+use crate::roles::shared::stores::{ShortDigest, get_registration_share};
 use crate::roles::store::open_index::OpenIndexes;
 
-/// Registrations in one epoch. Each relay of the roster gets an equal share.
-const MAX_EPOCH_REGISTRATIONS: usize = 1 << 20;
 /// Epochs with registrations of one fanout: two open ones, three ahead, and slack for clocks.
 const MAX_REGISTERED_EPOCHS: usize = 8;
 /// An announcement of a pushed message matters only if the push fails, so it waits this long for a packet to share.
@@ -26,9 +25,6 @@ const ANNOUNCE_DEFERRAL: Duration = Duration::from_millis(500);
 /// A replay sends each fanout one page in this interval.
 const REPLAY_INTERVAL: Duration = Duration::from_millis(20);
 const REPLAY_PAGE_ENTRIES: usize = 1024;
-
-/// The start of [`selkie_protocol::UncheckedMessage::compute_digest`].
-pub(crate) type ShortDigest = [u8; 16];
 
 /// How a message is announced once it is on disk.
 pub(crate) enum Notice {
@@ -64,11 +60,6 @@ impl EpochRegistrations {
             }
         }
     }
-}
-
-/// How many prefixes one fanout may register at one store in an epoch whose roster has `relay_count` relays.
-pub(crate) fn get_registration_share(relay_count: usize) -> usize {
-    MAX_EPOCH_REGISTRATIONS / relay_count
 }
 
 #[derive(Default)]

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::common::context::Context;
 use crate::network::flow::Subject;
-use crate::roles::coordinator::{compute_attempt_timeout, reject_timeout};
+use crate::roles::shared::stores::{compute_attempt_timeout, reject_timeout};
 
 const MAX_COLLECTIONS: usize = 16_384;
 

@@ -14,10 +14,11 @@ use crate::common::context::Context;
 use crate::common::entry::{Entry, MAX_PAGE_BYTES};
 use crate::common::group_commit::GroupCommit;
 use crate::common::pacer::WRITE_SLOT;
+use crate::roles::shared::stores::send_to_store;
+use crate::roles::store::Completion;
 use crate::roles::store::log::{self, Record};
 use crate::roles::store::markers::Marker;
 use crate::roles::store::open_index::OpenIndexes;
-use crate::roles::store::{Completion, send_to_store};
 
 /// Writes that wait for the next batch. Beyond either limit the store refuses.
 const MAX_QUEUED_BYTES: usize = 16 << 20;

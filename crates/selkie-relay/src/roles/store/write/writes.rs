@@ -21,8 +21,9 @@ use crate::common::attestations::Decision;
 use crate::common::context::Context;
 use crate::common::pacer::WRITE_SLOT;
 use crate::network::flow::{MIN_LARGE_BYTES, Subject};
+use crate::roles::shared::stores::wrap_store_message;
+use crate::roles::store::Store;
 use crate::roles::store::log::Record;
-use crate::roles::store::{Store, wrap_store_message};
 
 /// How long a write or an attestation waits for other frames to the same store.
 const REPLICATION_DEFERRAL: Duration = MAX_STORE_BATCH_DELAY.checked_sub(WRITE_SLOT).unwrap();

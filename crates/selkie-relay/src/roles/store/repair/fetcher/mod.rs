@@ -24,7 +24,8 @@ use crate::common::context::Context;
 use crate::common::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_ENTRIES, verify_messages};
 use crate::common::timers::Timer;
 use crate::network::flow::Subject;
-use crate::roles::store::{Completion, send_to_store};
+use crate::roles::shared::stores::send_to_store;
+use crate::roles::store::Completion;
 
 /// A transfer that has brought no message for this long counts as failed, and a request as lost. The largest message
 /// takes this long at 4.4 kbit/s, which is less than a relay's heartbeats need.

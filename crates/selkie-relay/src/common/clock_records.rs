@@ -10,9 +10,9 @@ use prost::Message;
 use selkie_protocol::{Directory, Epoch, Hash, RelayId, Timestamp, hash_parts, wire};
 use selkie_storage::{SegmentId, Storage};
 
-use super::MAX_DISAGREEMENT;
 use crate::Lane;
 use crate::common::context::Context;
+use crate::network::clock::MAX_DISAGREEMENT;
 
 /// Has one [`Record`].
 const SEGMENT: SegmentId = SegmentId { kind: "clock-v1", number: 0 };

@@ -89,3 +89,11 @@ pub fn find_shared_group<'a>(
 pub fn send_validation(context: &mut Context, relay_id: RelayId, body: Validation) {
     context.send(relay_id, Body::Validation(wire::ValidationMessage { body: Some(body) }));
 }
+
+/// A proof from this relay's coordinator that is valid, and whose share exposes no offense.
+pub struct ValidProof {
+    pub ballot: Ballot,
+    pub proof: MembershipProof,
+    /// Whether this relay's vote is likely to follow, and not its refusal.
+    pub will_vote: bool,
+}

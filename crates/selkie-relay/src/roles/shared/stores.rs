@@ -1,0 +1,49 @@
+//! What stores share with the coordinators, fanouts and proxies that call them.
+
+use std::time::Duration;
+
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, store_message};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, WRITE_QUORUM};
+
+use crate::common::context::Context;
+
+/// A phone can subscribe this many epochs ahead.
+pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
+/// A store takes writes from this long before validators open the epoch, because their clocks may be ahead of its own.
+pub(crate) const CLOCK_SLACK: Duration = Duration::from_secs(5);
+/// The most prefixes in one `ListPrefixes`.
+pub(crate) const MAX_LIST_PREFIXES: usize = 4096;
+/// A store serves one member's further reads above this size after the first of every other member.
+pub(crate) const MAX_SHORT_READ_BYTES: usize = 4096;
+/// The tags in one `BusyTags`: more than a store can write at their limit.
+pub(crate) const MAX_NOTICE_TAGS: usize = 64;
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Registrations in one epoch. Each relay of the roster gets an equal share.
+const MAX_EPOCH_REGISTRATIONS: usize = 1 << 20;
+
+/// The start of [`selkie_protocol::UncheckedMessage::compute_digest`].
+pub(crate) type ShortDigest = [u8; 16];
+
+/// How many prefixes one fanout may register at one store in an epoch whose roster has `relay_count` relays.
+pub(crate) fn get_registration_share(relay_count: usize) -> usize {
+    MAX_EPOCH_REGISTRATIONS / relay_count
+}
+
+/// While links are slow, the votes, the write and one hedge each take longer.
+pub(crate) fn compute_attempt_timeout(context: &Context) -> Duration {
+    ATTEMPT_TIMEOUT + 3 * context.peers.get_timeout_slack()
+}
+
+/// The code says that the message may still be stored.
+pub(crate) fn reject_timeout() -> Rejection {
+    Rejection::new(RejectionCode::Timeout, format!("the attempt ended without {WRITE_QUORUM} receipts"))
+}
+
+pub(crate) fn send_to_store(context: &mut Context, store: RelayId, body: store_message::Body) {
+    context.send(store, wrap_store_message(body));
+}
+
+pub(crate) fn wrap_store_message(body: store_message::Body) -> Body {
+    Body::Store(wire::StoreMessage { body: Some(body) })
+}
