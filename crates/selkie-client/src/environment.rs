@@ -27,7 +27,7 @@ pub struct Environment {
     pub network: Arc<Network>,
     /// Makes message and admission proofs.
     pub proofs: Arc<dyn ProofSource>,
-    /// Opens the byte streams to relays.
+    /// Opens the byte streams to relays and to the issuer.
     pub dialer: Arc<dyn Dialer>,
     /// The phone's own clock. It may be wrong: epochs follow the network's time.
     pub clock: Arc<dyn Clock>,
@@ -121,10 +121,15 @@ impl Clock for SystemClock {
 /// A pending [`Dialer::dial`].
 pub type DialFuture = Pin<Box<dyn Future<Output = io::Result<BoxedStream>> + Send>>;
 
-/// Opens byte streams to relays. The library runs TLS on them.
+/// Opens byte streams to relays and to the issuer. The library opens no other connection, and runs TLS on them.
 pub trait Dialer: Send + Sync {
     /// Connects to the relay that the directory or the network file lists at `address`, which is `host:port`.
     fn dial(&self, relay_id: RelayId, address: &str) -> DialFuture;
+
+    /// Connects to the issuer at `address`, which is `host:port`. By default it calls [`Self::dial`] with a `relay_id` of 0.
+    fn dial_issuer(&self, address: &str) -> DialFuture {
+        self.dial(RelayId(0), address)
+    }
 }
 
 /// Dials over TCP.

@@ -1,29 +1,40 @@
 //! An async client of the issuer's HTTP API.
 
+use std::io;
 use std::time::Duration;
 
-use reqwest::StatusCode;
-use reqwest::header::CONTENT_TYPE;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Bytes;
+use hyper::header::{CONTENT_TYPE, HOST};
+use hyper::{Request, StatusCode, Uri};
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::ServerName;
 use serde::Serialize;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
 
 use crate::api::{
     ErrorResponse, HOOK_FAILURE_REASON, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH,
 };
-use crate::{
-    BlindedVoucher, IssuerPublicKey, NetworkId, OwnerKey, Statement, Voucher, VoucherError, configure_http_client,
-};
+use crate::http::TLS_CONFIG;
+use crate::{BlindedVoucher, IssuerPublicKey, NetworkId, OwnerKey, Statement, Voucher, VoucherError};
 
-const MISSING_BODY_REASON: &str = "the response has no error body";
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
-/// Shorter than [`REQUEST_TIMEOUT`], so that the error tells whether a connection was established.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(14);
+/// For the connection, and again for the request.
+const TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_RESPONSE_BYTES: usize = 1 << 16;
 
 /// Why the issuer gave no voucher.
 #[derive(Debug, thiserror::Error)]
 pub enum IssuerError {
+    /// The network file's `issuer.url` is unusable.
+    #[error("the issuer's url {0:?} is not an http or https URL with a host")]
+    InvalidUrl(String),
     /// The request did not reach the issuer, or its response was unreadable.
     #[error("request to the issuer failed")]
-    Http(#[from] reqwest::Error),
+    Http(#[from] io::Error),
     /// The issuer answered with an error.
     #[error("issuer refused with status {status}: {reason}")]
     Refused { status: StatusCode, reason: String },
@@ -36,15 +47,10 @@ impl IssuerError {
     /// Returns whether the same request can succeed later.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Http(error) => !error.is_builder(),
-            Self::Refused { status, .. } => !status.is_client_error() || *status == StatusCode::TOO_MANY_REQUESTS,
-            Self::Voucher(_) => false,
+            Self::Http(_) => true,
+            Self::Refused { status, .. } => status.is_server_error() || *status == StatusCode::TOO_MANY_REQUESTS,
+            Self::InvalidUrl(_) | Self::Voucher(_) => false,
         }
-    }
-
-    /// Returns whether this is a refusal without the issuer's error body, as a reverse proxy sends.
-    pub fn is_from_proxy(&self) -> bool {
-        matches!(self, Self::Refused { reason, .. } if reason == MISSING_BODY_REASON)
     }
 
     /// Returns whether the issuer has said that it has not spent the credential on this voucher. Any other status 502
@@ -54,11 +60,14 @@ impl IssuerError {
     }
 }
 
-/// Obtains vouchers from one network's issuer. Clones share a connection pool.
+/// Obtains vouchers from one network's issuer, over a new connection for each request.
 #[derive(Clone)]
 pub struct IssuerClient {
-    http: reqwest::Client,
-    url: String,
+    url: Uri,
+    /// The URL's `host:port`.
+    address: String,
+    /// `None` for plain HTTP.
+    server_name: Option<ServerName<'static>>,
     issuer_key: IssuerPublicKey,
     network_id: NetworkId,
 }
@@ -66,39 +75,68 @@ pub struct IssuerClient {
 impl IssuerClient {
     /// Creates a client of the issuer that the network file describes with `url` and `issuer_key`.
     pub fn new(url: &str, issuer_key: &str, network_id: &NetworkId) -> Result<Self, IssuerError> {
-        Ok(Self {
-            http: configure_http_client().timeout(REQUEST_TIMEOUT).connect_timeout(CONNECT_TIMEOUT).build()?,
-            url: url.trim_end_matches('/').to_owned(),
-            issuer_key: issuer_key.parse()?,
-            network_id: *network_id,
-        })
+        let to_error = || IssuerError::InvalidUrl(url.into());
+        let url: Uri = url.parse().map_err(|_| to_error())?;
+        let host = url.host().ok_or_else(to_error)?;
+        let (default_port, server_name) = match url.scheme_str() {
+            Some("http") => (80, None),
+            Some("https") => (443, Some(host.trim_matches(['[', ']']).to_owned().try_into().map_err(|_| to_error())?)),
+            _ => return Err(to_error()),
+        };
+        let address = format!("{host}:{}", url.port_u16().unwrap_or(default_port));
+        Ok(Self { url, address, server_name, issuer_key: issuer_key.parse()?, network_id: *network_id })
     }
 
-    /// Fails if the issuer or its reverse proxy is unreachable. It posts an empty object, which the issuer refuses, because a
-    /// proxy need not pass any other method.
-    pub async fn check_connection(&self) -> Result<(), IssuerError> {
-        let request = self.http.post(format!("{}{VOUCHERS_PATH}", self.url)).header(CONTENT_TYPE, "application/json");
-        match request.body("{}").send().await.map(|response| response.status()) {
-            Err(error) if error.is_connect() || error.is_builder() => Err(error.into()),
-            Ok(status @ (StatusCode::BAD_GATEWAY | StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT)) => {
-                Err(IssuerError::Refused { status, reason: "the request has not reached the issuer".into() })
-            }
-            // A reverse proxy may drop an invalid request.
-            _ => Ok(()),
-        }
+    /// Calls `dial` with the issuer's `host:port`, and runs TLS on its stream if the URL asks for that.
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin, F: Future<Output = io::Result<S>>>(
+        &self,
+        dial: impl FnOnce(String) -> F,
+    ) -> Result<IssuerConnection<'_, S>, IssuerError> {
+        let stream = apply_timeout(async {
+            let stream = dial(self.address.clone()).await?;
+            Ok(match self.server_name.clone() {
+                Some(name) => Either::Right(TlsConnector::from(TLS_CONFIG.clone()).connect(name, stream).await?),
+                None => Either::Left(stream),
+            })
+        });
+        Ok(IssuerConnection { client: self, stream: stream.await? })
     }
 
-    /// Obtains the voucher of `owner_key`. Store the key first: with it, a retry does not use up `credential` again.
+    /// [`IssuerConnection::request_voucher`] over TCP.
     pub async fn request_voucher(
         &self,
         owner_key: &OwnerKey,
         credential: Option<&str>,
     ) -> Result<Voucher, IssuerError> {
-        let blinded = BlindedVoucher::new(&self.issuer_key, &self.network_id, owner_key)?;
+        self.connect(TcpStream::connect).await?.request_voucher(owner_key, credential).await
+    }
+
+    /// [`IssuerConnection::request_refund`] over TCP.
+    pub async fn request_refund(
+        &self,
+        withdrawn_key: &OwnerKey,
+        certificate: &[u8],
+        new_key: &OwnerKey,
+    ) -> Result<Voucher, IssuerError> {
+        self.connect(TcpStream::connect).await?.request_refund(withdrawn_key, certificate, new_key).await
+    }
+}
+
+/// A connection to the issuer or its reverse proxy, for one request.
+pub struct IssuerConnection<'a, S> {
+    client: &'a IssuerClient,
+    stream: Either<S, tokio_rustls::client::TlsStream<S>>,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> IssuerConnection<'_, S> {
+    /// Obtains the voucher of `owner_key`. Store the key first: with it, a retry does not use up `credential` again.
+    pub async fn request_voucher(self, owner_key: &OwnerKey, credential: Option<&str>) -> Result<Voucher, IssuerError> {
+        let IssuerClient { issuer_key, network_id, .. } = self.client;
+        let blinded = BlindedVoucher::new(issuer_key, network_id, owner_key)?;
         let request = IssueRequest {
             blinded_message: blinded.get_message().to_vec(),
             credential: credential.map(str::to_owned),
-            network_id: Some(hex::encode(self.network_id)),
+            network_id: Some(hex::encode(network_id)),
         };
         self.post_request(VOUCHERS_PATH, &request, &blinded).await
     }
@@ -106,34 +144,72 @@ impl IssuerClient {
     /// Exchanges the stake of `withdrawn_key` for the voucher of `new_key`. Store `new_key` first: the issuer pays
     /// the refund to no other.
     pub async fn request_refund(
-        &self,
+        self,
         withdrawn_key: &OwnerKey,
         certificate: &[u8],
         new_key: &OwnerKey,
     ) -> Result<Voucher, IssuerError> {
-        let blinded = BlindedVoucher::new(&self.issuer_key, &self.network_id, new_key)?;
+        let IssuerClient { issuer_key, network_id, .. } = self.client;
+        let blinded = BlindedVoucher::new(issuer_key, network_id, new_key)?;
         let blinded_message = blinded.get_message();
         let request = RefundRequest {
             blinded_message: blinded_message.to_vec(),
             certificate: certificate.to_vec(),
-            signature: withdrawn_key.sign_statement(&self.network_id, Statement::Refund { blinded_message }).to_vec(),
+            signature: withdrawn_key.sign_statement(network_id, Statement::Refund { blinded_message }).to_vec(),
         };
         self.post_request(REFUNDS_PATH, &request, &blinded).await
     }
 
     async fn post_request(
-        &self,
+        self,
         path: &str,
-        request: &impl Serialize,
+        content: &impl Serialize,
         blinded: &BlindedVoucher,
     ) -> Result<Voucher, IssuerError> {
-        let response = self.http.post(format!("{}{path}", self.url)).json(request).send().await?;
-        let status = response.status();
+        let url = &self.client.url;
+        let request = Request::post(format!("{}{path}", url.path().trim_end_matches('/')))
+            .header(HOST, url.authority().map_or("", |authority| authority.as_str()))
+            .header(CONTENT_TYPE, "application/json")
+            .body(Full::from(serde_json::to_vec(content).map_err(io::Error::from)?))
+            .map_err(|_| IssuerError::InvalidUrl(url.to_string()))?;
+        let (status, body) = apply_timeout(exchange_request(self.stream, request)).await?;
         if !status.is_success() {
-            let body = response.json::<ErrorResponse>().await;
-            let reason = body.map_or_else(|_| MISSING_BODY_REASON.to_owned(), |body| body.error);
+            let body = serde_json::from_slice::<ErrorResponse>(&body);
+            let reason = body.map_or_else(|_| "the response has no error body".to_owned(), |body| body.error);
             return Err(IssuerError::Refused { status, reason });
         }
-        Ok(blinded.finalize(&response.json::<IssueResponse>().await?.blind_signature)?)
+        let response: IssueResponse = serde_json::from_slice(&body).map_err(io::Error::from)?;
+        Ok(blinded.finalize(&response.blind_signature)?)
     }
+}
+
+/// Sends `request` and returns the response's status and body. The body of a refusal is empty if it is unreadable.
+async fn exchange_request(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    request: Request<Full<Bytes>>,
+) -> io::Result<(StatusCode, Bytes)> {
+    let handshake = hyper::client::conn::http1::handshake(TokioIo::new(stream));
+    let (mut sender, connection) = handshake.await.map_err(io::Error::other)?;
+    let receive_response = async {
+        let response = sender.send_request(request).await.map_err(io::Error::other)?;
+        let status = response.status();
+        match Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await {
+            Ok(body) => Ok((status, body.to_bytes())),
+            Err(error) if status.is_success() => Err(io::Error::other(error)),
+            Err(_) => Ok((status, Bytes::new())),
+        }
+    };
+    // The end of the connection ends the response too, with any error.
+    let run_connection = async {
+        _ = connection.await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = receive_response => result,
+        result = run_connection => result,
+    }
+}
+
+async fn apply_timeout<T>(operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(TIMEOUT, operation).await?
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
 
-static TLS_CONFIG: LazyLock<ClientConfig> = LazyLock::new(|| {
+pub(crate) static TLS_CONFIG: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
     let mut roots = RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
@@ -13,6 +13,7 @@ static TLS_CONFIG: LazyLock<ClientConfig> = LazyLock::new(|| {
         .expect("the default provider supports the default versions")
         .with_root_certificates(roots)
         .with_no_client_auth()
+        .into()
 });
 
 /// Starts an HTTP client that trusts Mozilla's root certificates, which are built in, and those of the system.
@@ -20,5 +21,5 @@ static TLS_CONFIG: LazyLock<ClientConfig> = LazyLock::new(|| {
 /// The default of `reqwest` fails on a system without CA certificates, even for plain HTTP, and panics on Android
 /// unless the app has given it the JVM.
 pub fn configure_http_client() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().tls_backend_preconfigured(TLS_CONFIG.clone())
+    reqwest::Client::builder().tls_backend_preconfigured(ClientConfig::clone(&TLS_CONFIG))
 }

@@ -10,7 +10,7 @@ mod issuer_key;
 mod owner;
 mod voucher;
 
-pub use client::{IssuerClient, IssuerError};
+pub use client::{IssuerClient, IssuerConnection, IssuerError};
 pub use http::configure_http_client;
 pub use issuer_key::{IssuerPublicKey, IssuerSecretKey};
 pub use owner::{OwnerKey, OwnerPublicKey, Statement};

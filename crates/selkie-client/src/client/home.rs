@@ -221,7 +221,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn home_takes_another_network_unless_it_may_hold_a_stake() {
+    async fn home_takes_another_network_unless_it_holds_a_stake() {
         use Membership::{Active, Unregistered};
         for (membership, credential) in
             [(None, None), (Some(Unregistered), None), (Some(Unregistered), Some("code")), (Some(Active), None)]
@@ -235,117 +235,13 @@ mod tests {
                 client.update_store(|store| store.save_member(&Member::new(identity.clone(), membership, 0))).unwrap();
                 client.update_store(|store| store.reserve_credential(&identity, credential)).unwrap();
             }
-            let has_stake = membership == Some(Active) || credential.is_some();
+            let has_stake = membership == Some(Active);
             let is_refused = matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork));
             assert_eq!(is_refused, has_stake, "membership = {membership:?}, credential = {credential:?}");
             let reopened = Client::open(home.path()).unwrap();
             assert_eq!(reopened.environment().network.id, Network::load(&paths[usize::from(!has_stake)]).unwrap().id);
             assert_eq!(reopened.list_channels().unwrap(), ["friends"]);
         }
-    }
-
-    fn set_issuer(path: &Path, address: std::net::SocketAddr) {
-        let pem = include_str!("../../../selkie-registry/fixtures/test-issuer.pem");
-        let mut file = Network::load(path).unwrap().file;
-        file.issuer.url = format!("http://{address}");
-        file.issuer.public_key = selkie_voucher::IssuerSecretKey::from_pem(pem).unwrap().get_public_key().to_string();
-        std::fs::write(path, Network::new(file).unwrap().to_toml()).unwrap();
-    }
-
-    /// Registers through a reverse proxy that answers with `statuses`, and calls again after a 403 or 409. Returns whether each
-    /// request had the credential, and whether the home then refuses another network.
-    async fn register_through_proxy(statuses: &[u16]) -> (Vec<bool>, bool) {
-        use tokio::io::{AsyncReadExt, AsyncWriteExt};
-        let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let paths = write_two_networks(source.path());
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        set_issuer(&paths[0], listener.local_addr().unwrap());
-        let (client, mut has_credential) = (Client::create(home.path(), &paths[0]).unwrap(), Vec::new());
-        let answer_requests = async {
-            for status in statuses {
-                let (mut stream, mut request) = (listener.accept().await.unwrap().0, Vec::new());
-                while !request.ends_with(b"}") {
-                    assert!(stream.read_buf(&mut request).await.unwrap() > 0);
-                    assert!(request.starts_with(b"POST"), "a proxy need not pass another method");
-                }
-                has_credential.push(String::from_utf8_lossy(&request).contains("credential"));
-                let body = if *status == 409 { r#"{"error":"the issuer's own refusal"}"# } else { "" };
-                let response = format!("HTTP/1.1 {status} Status\r\nconnection: close\r\n\r\n{body}");
-                stream.write_all(response.as_bytes()).await.unwrap();
-            }
-        };
-        let register_while_forbidden = async {
-            loop {
-                let result = client.register(Some("code")).await;
-                let text = format!("{result:?}");
-                assert!(text.contains("status: 403") || text.contains("status: 409"), "result = {text}");
-            }
-        };
-        tokio::select! {
-            () = register_while_forbidden => {}
-            () = answer_requests => {}
-        }
-        (has_credential, matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork)))
-    }
-
-    #[tokio::test]
-    async fn retries_of_a_registration_use_one_request_of_a_rate_limit_each() {
-        assert_eq!(register_through_proxy(&[400, 503, 503]).await, (vec![false, true, true], true));
-    }
-
-    #[tokio::test]
-    async fn registration_that_a_rate_limit_has_forbidden_is_repeated_without_a_check() {
-        assert_eq!(register_through_proxy(&[400, 403, 503]).await.0, [false, true, true]);
-    }
-
-    #[tokio::test]
-    async fn home_takes_another_network_after_its_issuer_has_refused_a_code_and_gone_down() {
-        assert_eq!(register_through_proxy(&[400, 409, 502, 502]).await, (vec![false, true, false, false], false));
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: the home refuses another network")]
-    async fn known_issue_home_keeps_a_network_whose_proxy_has_refused_a_code_and_gone_down() {
-        let is_refused = register_through_proxy(&[400, 403, 502, 502]).await.1;
-        assert!(!is_refused, "known issue: the home refuses another network");
-    }
-
-    /// The refusal has the shape of the issuer's error body.
-    #[tokio::test]
-    #[should_panic(expected = "known issue: the repeated call checks again")]
-    async fn known_issue_each_registration_uses_two_requests_of_a_rate_limit_that_answers_in_json() {
-        assert!(register_through_proxy(&[400, 409, 400]).await.0[2], "known issue: the repeated call checks again");
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: the first request has no credential")]
-    async fn known_issue_first_registration_uses_two_requests_of_a_rate_limit() {
-        assert!(register_through_proxy(&[400]).await.0[0], "known issue: the first request has no credential");
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: the home refuses another network")]
-    async fn known_issue_home_keeps_a_network_whose_proxy_reports_an_outage_with_another_status() {
-        assert!(!register_through_proxy(&[521, 521]).await.1, "known issue: the home refuses another network");
-    }
-
-    #[tokio::test]
-    async fn home_takes_another_network_after_its_issuer_was_down_behind_a_proxy() {
-        assert_eq!(register_through_proxy(&[502, 503, 504, 502]).await, (vec![false; 4], false));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn home_takes_another_network_after_its_issuer_has_refused_every_connection() {
-        let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let paths = write_two_networks(source.path());
-        // The socket never listens.
-        let socket = tokio::net::TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        set_issuer(&paths[0], socket.local_addr().unwrap());
-        let result = Client::create(home.path(), &paths[0]).unwrap().register(Some("code")).await;
-        assert!(matches!(&result, Err(Error::Issuer(cause)) if cause.is_retryable()), "{result:?}");
-        let is_refused = matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork));
-        assert!(!is_refused, "a credential that has never left binds the home");
     }
 
     #[tokio::test]

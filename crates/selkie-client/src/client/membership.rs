@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
 use selkie_protocol::{Directory, EPOCH_DURATION, MAX_CHECKPOINT_LAG, Network, Rejection, RejectionCode, Timestamp};
-use selkie_voucher::{IssuerClient, IssuerError, Statement, Voucher};
+use selkie_voucher::{IssuerClient, IssuerConnection, IssuerError, Statement, Voucher};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -20,7 +20,7 @@ use crate::identity::Backup;
 use crate::progress::Downloads;
 use crate::store::{CacheKey, Member, Transition};
 use crate::tree::BucketVersion;
-use crate::{Error, Identity, Membership, RegistryAnswer, Result, Session, Store};
+use crate::{BoxedStream, Error, Identity, Membership, RegistryAnswer, Result, Session, Store};
 
 /// After this long another relay is asked too. A registration usually takes one checkpoint interval.
 const HEDGE_DELAY: Duration = Duration::from_millis(2500);
@@ -184,24 +184,18 @@ impl Client {
     /// Returns the signature of the voucher of `identity`, and stores it before anything else can fail.
     async fn obtain_voucher(&self, identity: &Identity, credential: Option<&str>) -> Result<Vec<u8>> {
         let (key, issuer) = (CacheKey::VoucherSignature, self.create_issuer_client()?);
-        // A stored credential counts as spent, and so binds the home to its keys and its network.
-        retry_request(|| async {
-            // A check in each call could take the only request that a proxy's rate limit allows.
-            let has_proxy_refused =
-                self.read_store(|store| store.load_cached(CacheKey::HasProxyRefused))? == Some(true);
-            if credential.is_some() && !has_proxy_refused && !self.read_store(Store::may_hold_stake)? {
-                issuer.check_connection().await?;
-            }
-            Ok(())
-        })
-        .await?;
         // A refusal shows that a credential is unspent only if no other call is sending it.
         let claim = self.shared.claims.wait_for_claim(ClaimKey::VOUCHER_REQUEST);
         let _claim = timeout(VOUCHER_CLAIM_TIMEOUT, claim).await.ok().transpose()?;
         loop {
             let last_credential = Mutex::new(None);
             let result = retry_request(|| async {
-                // Before any attempt, another call can have stored the voucher or replaced the credential.
+                if let Some(signature) = self.read_store(|store| store.load_voucher(identity, key))? {
+                    return Ok(signature);
+                }
+                // A stored credential counts as spent, so one that cannot leave is not stored.
+                let connection = self.connect_to_issuer(&issuer).await?;
+                // Meanwhile another call can have stored the voucher or replaced the credential.
                 let reserved = match self.update_store(|store| match store.load_voucher(identity, key)? {
                     Some(signature) => Ok(ControlFlow::Break(signature)),
                     None => store.reserve_credential(identity, credential).map(ControlFlow::Continue),
@@ -211,7 +205,7 @@ impl Client {
                 };
                 last_credential.lock().await.clone_from(&reserved);
                 let Voucher { signature, .. } =
-                    issuer.request_voucher(&identity.owner_key, reserved.as_deref()).await?;
+                    connection.request_voucher(&identity.owner_key, reserved.as_deref()).await?;
                 self.update_store(|store| store.save_voucher(identity, key, &signature)).map(|()| signature)
             })
             .await;
@@ -219,9 +213,6 @@ impl Client {
             let reserved = last_credential.into_inner();
             let is_unspent = matches!(&error, Error::Issuer(cause) if cause.is_credential_unspent());
             let Some(refused) = reserved.as_deref().filter(|_| is_unspent) else { return Err(error) };
-            if matches!(&error, Error::Issuer(cause) if cause.is_from_proxy()) {
-                self.update_store(|store| store.save_cached(CacheKey::HasProxyRefused, &true))?;
-            }
             self.update_store(|store| store.release_credential(refused))?;
             if credential.is_none_or(|offered| offered == refused) {
                 return Err(error);
@@ -238,7 +229,8 @@ impl Client {
         let certificate = self.fetch_refund_certificate(&member.identity).await?;
         let issuer = self.create_issuer_client()?;
         let Voucher { signature, .. } = retry_request(|| async {
-            Ok(issuer.request_refund(&member.identity.owner_key, &certificate, &successor.owner_key).await?)
+            let connection = self.connect_to_issuer(&issuer).await?;
+            Ok(connection.request_refund(&member.identity.owner_key, &certificate, &successor.owner_key).await?)
         })
         .await?;
         self.update_store(|store| store.save_voucher(&member.identity, key, &signature)).map(|()| signature)
@@ -404,6 +396,10 @@ impl Client {
 
     pub(super) fn sign_statement(&self, identity: &Identity, statement: Statement) -> Bytes {
         Bytes::copy_from_slice(&identity.owner_key.sign_statement(&self.environment().network.id.0, statement))
+    }
+
+    async fn connect_to_issuer<'a>(&self, issuer: &'a IssuerClient) -> Result<IssuerConnection<'a, BoxedStream>> {
+        Ok(issuer.connect(|address| self.environment().dialer.dial_issuer(&address)).await?)
     }
 
     fn create_issuer_client(&self) -> Result<IssuerClient> {

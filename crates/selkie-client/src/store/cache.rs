@@ -30,8 +30,6 @@ pub(crate) enum CacheKey {
     SkippedEndEpoch,
     /// See [`Store::load_rollback_counts`].
     RollbackCounts,
-    /// Whether the issuer's reverse proxy has refused a request for a voucher.
-    HasProxyRefused,
 }
 
 impl CacheKey {
@@ -48,7 +46,6 @@ impl CacheKey {
             Self::BackupSequence => "backup_sequence",
             Self::SkippedEndEpoch => "skipped_end_epoch",
             Self::RollbackCounts => "rollback_counts_v1",
-            Self::HasProxyRefused => "has_proxy_refused",
         }
     }
 }

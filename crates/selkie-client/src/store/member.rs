@@ -48,7 +48,7 @@ impl Store {
             let Identity { secret, owner_key } = &member.identity;
             if let Some(stored) = self.load_member()?.filter(|stored| stored.identity.secret != *secret) {
                 match stored.membership {
-                    Membership::Unregistered if self.may_hold_stake()? => return Err(Error::RegistrationUnfinished),
+                    Membership::Unregistered if self.may_hold_voucher()? || self.load_credential()?.is_some() => return Err(Error::RegistrationUnfinished),
                     Membership::Unregistered => {}
                     _ if stored.identity.derive_successor().secret == *secret => {}
                     _ => return Err(Error::IdentityExists),
@@ -108,22 +108,39 @@ impl Store {
         })
     }
 
-    /// Returns the credential to send for the voucher of `identity`: one whose earlier request got no answer, or else
-    /// `offered`, which is stored first.
+    /// Returns the credential to send for the voucher of `identity`: one whose earlier request to this network's issuer
+    /// got no answer, or else `offered`, which is stored first.
     pub(crate) fn reserve_credential(&self, identity: &Identity, offered: Option<&str>) -> Result<Option<String>> {
-        let sql = "UPDATE member SET credential = coalesce(credential, ?) WHERE secret = ? RETURNING credential";
-        self.query_optional(sql, (offered, identity.secret.expose_bytes()), |row| row.get(0))?
-            .ok_or(Error::IdentityExists)
+        self.run_transaction(|| {
+            if !self.holds_identity(identity)? {
+                return Err(Error::IdentityExists);
+            }
+            if let Some(offered) = offered {
+                self.execute("INSERT OR IGNORE INTO credentials VALUES (?, ?)", (self.network_id.0, offered))?;
+            }
+            self.load_credential()
+        })
+    }
+
+    fn load_credential(&self) -> Result<Option<String>> {
+        let sql = "SELECT credential FROM credentials WHERE network_id = ?";
+        self.query_optional(sql, [self.network_id.0], |row| row.get(0))
+    }
+
+    fn holds_identity(&self, identity: &Identity) -> Result<bool> {
+        Ok(self.load_member()?.is_some_and(|member| member.identity.secret == identity.secret))
     }
 
     /// Forgets `credential`, which the issuer has not spent on this identity.
     pub(crate) fn release_credential(&self, credential: &str) -> Result<()> {
-        self.execute("UPDATE member SET credential = NULL WHERE credential = ?", [credential]).map(drop)
+        let sql = "DELETE FROM credentials WHERE network_id = ? AND credential = ?";
+        self.execute(sql, (self.network_id.0, credential)).map(drop)
     }
 
     /// Stores the signature of a voucher under `key`, if the home still holds `identity`.
     pub(crate) fn save_voucher(&self, identity: &Identity, key: CacheKey, signature: &Vec<u8>) -> Result<()> {
-        if self.execute("UPDATE member SET credential = NULL WHERE secret = ?", [identity.secret.expose_bytes()])? > 0 {
+        if self.holds_identity(identity)? {
+            self.execute("DELETE FROM credentials WHERE network_id = ?", [self.network_id.0])?;
             self.save_cached(key, signature)?;
         }
         Ok(())
@@ -131,18 +148,15 @@ impl Store {
 
     /// Returns the signature under `key`, if the home still holds `identity`.
     pub(crate) fn load_voucher(&self, identity: &Identity, key: CacheKey) -> Result<Option<Vec<u8>>> {
-        self.run_transaction(|| match self.load_member()? {
-            Some(member) if member.identity.secret == identity.secret => self.load_cached(key),
-            _ => Ok(None),
-        })
+        self.run_transaction(|| if self.holds_identity(identity)? { self.load_cached(key) } else { Ok(None) })
     }
 
-    /// Moves the database to `network_id`, with its keys and channels. Fails if it has used its network, or may hold a
-    /// stake in it. Other open stores of the file can then neither write nor load the member.
+    /// Moves the database to `network_id`, with its keys, channels and credentials. Fails if it has used its network, or
+    /// may hold a voucher of it. Other open stores of the file can then neither write nor load the member.
     pub(crate) fn change_network(self, network_id: &NetworkId) -> Result<()> {
         self.run_transaction(|| {
             let has_stake = match self.load_member()? {
-                Some(member) => member.membership != Membership::Unregistered || self.may_hold_stake()?,
+                Some(member) => member.membership != Membership::Unregistered || self.may_hold_voucher()?,
                 None => false,
             };
             // A predecessor of an unregistered member can have left these.
@@ -157,8 +171,9 @@ impl Store {
         })
     }
 
-    pub(crate) fn may_hold_stake(&self) -> Result<bool> {
-        Ok(self.query_value("SELECT credential IS NOT NULL OR has_unknown_credential FROM member", [])?
+    /// Whether the home has a voucher, or has made a request for one that it cannot repeat.
+    fn may_hold_voucher(&self) -> Result<bool> {
+        Ok(self.query_value("SELECT has_unknown_credential FROM member", [])?
             || self.load_cached::<Vec<u8>>(CacheKey::VoucherSignature)?.is_some())
     }
 

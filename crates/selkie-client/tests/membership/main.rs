@@ -1,5 +1,6 @@
 //! The membership calls of several homes against a model of the registry.
 
+mod issuer;
 mod network;
 mod registry;
 mod restore;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use selkie_client::{BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Membership};
+use selkie_client::{BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Membership, TcpDialer};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, registry_request, registry_response, reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, RequestKind, Timestamp, open_request};
@@ -27,7 +27,7 @@ const DATABASE_FILE: &str = "client.sqlite";
 /// The paused clock jumps to the next timer while the issuer's socket is ready, so a timer must always be near.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 
-static ISSUER_KEY: LazyLock<IssuerSecretKey> = LazyLock::new(|| {
+pub static ISSUER_KEY: LazyLock<IssuerSecretKey> = LazyLock::new(|| {
     IssuerSecretKey::from_pem(include_str!("../../../selkie-registry/fixtures/test-issuer.pem")).unwrap()
 });
 
@@ -224,6 +224,10 @@ impl Dialer for Network {
         let (client_end, relay_end) = tokio::io::duplex(1 << 16);
         tokio::spawn(self.clone().serve_connection(relay_id, relay_end));
         Box::pin(async { Ok(Box::new(client_end) as BoxedStream) })
+    }
+
+    fn dial_issuer(&self, address: &str) -> DialFuture {
+        TcpDialer.dial_issuer(address)
     }
 }
 

@@ -191,12 +191,13 @@ async fn registration_spends_no_second_code_whenever_another_process_stores_the_
         network.heal_cut(false);
         // The other process has reserved `code`, and awaits the issuer's answer.
         home.execute_sql(&format!(
-            "UPDATE member SET credential = '{code}'; UPDATE cache SET name = 'in_flight' WHERE name = 'voucher_signature'"
+            "INSERT INTO credentials SELECT network_id, '{code}' FROM device;
+             UPDATE cache SET name = 'in_flight' WHERE name = 'voucher_signature'"
         ));
         let (path, call_count) = (home.directory.path().join("client.sqlite"), AtomicU32::new(0));
         let store_voucher = move || {
             if call_count.fetch_add(1, Ordering::Relaxed) == call_index {
-                let sql = "UPDATE member SET credential = NULL;
+                let sql = "DELETE FROM credentials;
                            UPDATE OR REPLACE cache SET name = 'voucher_signature' WHERE name = 'in_flight'";
                 rusqlite::Connection::open(&path).unwrap().execute_batch(sql).unwrap();
             }
