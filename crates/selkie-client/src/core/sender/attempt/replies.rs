@@ -1,0 +1,206 @@
+//! What the replies to an attempt's requests mean, and when its next request follows.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, reply};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, RetryClass, Timestamp, WRITE_QUORUM};
+
+use super::{Attempt, Request};
+use crate::core::context::Context;
+use crate::core::requests::{Reply, Requests};
+use crate::core::sender::backlog::{Backlog, Turn};
+use crate::core::sender::reservation_state::ReservationOutcome;
+use crate::core::sender::sending::BLOCKED_VIEW_INTERVAL;
+use crate::error::{make_retryable, reject_unexpected_reply};
+
+/// This many refusals as unreachable add no backoff. Each rules out a path, and costs no verification.
+const MAX_PROMPT_REROUTES: u32 = 3;
+const RETRY_DELAYS: Range<Duration> = Duration::from_millis(60)..Duration::from_secs(2);
+const STORAGE_FULL_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(32);
+
+/// What a reply means for the message.
+pub enum Outcome {
+    Undecided,
+    /// With the time that the request took.
+    Accepted(Duration),
+    /// The reachable stores have the message, and are too few for an acceptance.
+    PartlyStored,
+    /// A relay has refused the message as overload.
+    Deferred,
+    /// The channel is over its limit.
+    ChannelLimited,
+    /// The stores have no room for the message's size class.
+    StorageFull,
+    /// The proof's root is too old. The same id can carry a new proof.
+    StaleRoot,
+    /// Another device of the member has reserved or used the nullifier.
+    Conflict,
+    /// Two coordinators agree that this envelope cannot succeed.
+    Refused(Rejection),
+}
+
+/// A final refusal that one lying relay can have written, so that others must confirm it with the same code.
+pub(super) struct SuspectRefusal {
+    code: RejectionCode,
+    /// The relays that can have written its first occurrence.
+    author_ids: Vec<RelayId>,
+    request_count: u32,
+}
+
+impl Attempt {
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        backlog: &mut Backlog,
+        Request { sent_time, turn, second_hop, .. }: Request,
+        mut reply: Reply,
+    ) -> Outcome {
+        self.unanswered.take_if(|_| reply.forwarder.is_none());
+        let checker = &context.environment.cache.signatures;
+        match self.reservation.decide_reservation(&self.credentials, &self.envelope, &self.roster, checker, &reply) {
+            Some(ReservationOutcome::Granted) => {
+                self.restart_requests(context, requests, reply.target);
+                self.reservation_hop = second_hop;
+                backlog.record_reservation(turn);
+                return Outcome::Undecided;
+            }
+            Some(ReservationOutcome::Conflict) => return Outcome::Conflict,
+            Some(ReservationOutcome::NoQuorum) => {
+                reply.body = Err(Rejection::new(RejectionCode::NoQuorum, "the reservation lacks a quorum of grants"));
+            }
+            None => {}
+        }
+        let rejection = match reply.body {
+            Ok(body) => match (self.verify_receipts(context, &body), body) {
+                (Ok(()), reply::Body::PartlyStored(partial)) => {
+                    return self.handle_partial_result(context, requests, backlog, turn, &partial);
+                }
+                (Ok(()), _) => {
+                    backlog.record_progress(context, turn);
+                    return Outcome::Accepted(context.now.duration_since(sent_time));
+                }
+                (Err(rejection), _) => {
+                    requests.cancel_request(context, reply.request_id);
+                    requests.connections.avoid_relay(context.now, reply.target);
+                    make_retryable(rejection)
+                }
+            },
+            Err(rejection) => rejection,
+        };
+        tracing::debug!(%rejection, "publish request failed");
+        // A coordinator's sealed `QuotaExceeded` concerns one channel, so the phone's other messages need not wait.
+        let is_proxy_quota = rejection.code == RejectionCode::QuotaExceeded && reply.forwarder.is_some();
+        if rejection.code == RejectionCode::Overloaded || is_proxy_quota {
+            return self.handle_overload(context, backlog, turn);
+        }
+        self.failure_count += 1;
+        let is_path_failure = rejection.code == RejectionCode::Unreachable && reply.forwarder.is_some();
+        self.reroute_count = (self.reroute_count + u32::from(is_path_failure)).min(MAX_PROMPT_REROUTES);
+        self.next_send_time = context.get_retry_time(self.failure_count - self.reroute_count, RETRY_DELAYS);
+        match rejection.code {
+            RejectionCode::StaleRoot if reply.forwarder.is_none() => {
+                backlog.record_progress(context, turn);
+                if self.failure_count > 1 {
+                    return Outcome::StaleRoot;
+                }
+            }
+            RejectionCode::StorageFull if reply.forwarder.is_none() => {
+                backlog.record_progress(context, turn);
+                self.next_send_time = context.get_retry_time(self.failure_count, STORAGE_FULL_DELAYS);
+                return Outcome::StorageFull;
+            }
+            RejectionCode::QuotaExceeded => return Outcome::ChannelLimited,
+            RejectionCode::NoQuorum => {
+                self.no_quorum_count += 1;
+                requests.view_mut().invalidate();
+            }
+            RejectionCode::Unreachable => self.planned_turn = Some(Turn::Replacement),
+            RejectionCode::WrongRelay | RejectionCode::NotReady => requests.view_mut().invalidate(),
+            code if code == RejectionCode::NullifierUsed || code.retry_class() == RetryClass::Never => {
+                let forwarders = [reply.forwarder, reply.forwarder.and(second_hop)];
+                let author_ids: Vec<_> = forwarders.into_iter().flatten().chain([reply.target]).collect();
+                if self.confirm_refusal(code, author_ids) {
+                    return Outcome::Refused(rejection);
+                }
+            }
+            _ => {}
+        }
+        Outcome::Undecided
+    }
+
+    /// Makes the next request a first one, to `coordinator_id`, which has granted the reservation.
+    fn restart_requests(&mut self, context: &mut Context, requests: &mut Requests, coordinator_id: RelayId) {
+        self.cancel_requests(context, requests);
+        let mut coordinators = self.roster.list_coordinators(&self.envelope.ballot().nullifier);
+        self.coordinator_index = coordinators.position(|relay| relay.id == coordinator_id).unwrap_or(0);
+        self.unresolved_count = 0;
+        (self.request_count, self.failure_count, self.reroute_count, self.no_quorum_count) = (0, 0, 0, 0);
+        (self.next_send_time, self.planned_turn, self.suspect_refusal) = (Timestamp(0), Some(Turn::First), None);
+    }
+
+    /// Too few receipts are a failure like any other, unless the view explains them.
+    fn handle_partial_result(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        backlog: &mut Backlog,
+        turn: Turn,
+        partial: &wire::PartlyStored,
+    ) -> Outcome {
+        let stores = self.get_groups().stores;
+        let store_count = requests.connections.get_view().map_or(stores.size(), |view| view.count_reachable(stores));
+        let is_sufficient = partial.is_sufficient(store_count);
+        if is_sufficient && store_count < WRITE_QUORUM {
+            backlog.record_progress(context, turn);
+        } else {
+            requests.view_mut().invalidate();
+        }
+        self.failure_count += 1;
+        // If subscribers have the message, its next request can wait for the new view.
+        let view_delay = if is_sufficient { BLOCKED_VIEW_INTERVAL } else { Duration::ZERO };
+        self.next_send_time = context.get_retry_time(self.failure_count, RETRY_DELAYS).max(context.now + view_delay);
+        if is_sufficient { Outcome::PartlyStored } else { Outcome::Undecided }
+    }
+
+    fn handle_overload(&mut self, context: &mut Context, backlog: &mut Backlog, turn: Turn) -> Outcome {
+        // A refusal that takes longer than an acceptance should has waited in other queues too.
+        let is_prompt = self.request_count == 1 && context.now < self.next_send_time;
+        if turn == Turn::First && is_prompt && backlog.take_diversion(context) {
+            (self.next_send_time, self.planned_turn) = (Timestamp(0), Some(Turn::Diversion));
+            return Outcome::Undecided;
+        }
+        if self.requests.is_empty() {
+            self.next_send_time = Timestamp(0);
+        } else if turn == Turn::Hedge {
+            // Hedges are refused well below the capacity, and the earlier request is still under way.
+            return Outcome::Undecided;
+        }
+        backlog.record_overload(context, turn);
+        Outcome::Deferred
+    }
+
+    /// Records a final refusal that one of `author_ids` has written, and returns whether it confirms an earlier one.
+    fn confirm_refusal(&mut self, code: RejectionCode, author_ids: Vec<RelayId>) -> bool {
+        let Some(suspect) = self.suspect_refusal.as_mut().filter(|suspect| suspect.code == code) else {
+            self.suspect_refusal = Some(SuspectRefusal { code, author_ids, request_count: 1 });
+            return false;
+        };
+        suspect.request_count += 1;
+        let is_confirmed = author_ids.iter().all(|relay_id| !suspect.author_ids.contains(relay_id));
+        if is_confirmed {
+            self.unresolved_count -= suspect.request_count;
+        }
+        is_confirmed
+    }
+
+    fn verify_receipts(&self, context: &Context, body: &reply::Body) -> Result<(), Rejection> {
+        let checker = &context.environment.cache.signatures;
+        match body {
+            reply::Body::Accepted(accepted) => accepted.verify_receipts(&self.envelope, &self.roster, checker),
+            reply::Body::PartlyStored(partial) => partial.verify_receipts(&self.envelope, &self.roster, checker),
+            _ => Err(reject_unexpected_reply()),
+        }
+    }
+}
