@@ -163,7 +163,12 @@ impl Script<'_> {
 
     fn build_admission(&self) -> wire::ClientFrame {
         let nullifier = Bytes::from(vec![self.request_count as u8 % 16; 32]);
-        let admit = wire::Admit { hour: self.cluster.get_time().hour(), nullifier, proof: self.build_proof(&[1; 32]) };
+        let admit = wire::Admit {
+            hour: self.cluster.get_time().hour(),
+            nullifier,
+            proof: self.build_proof(&[1; 32]),
+            ..Default::default()
+        };
         wire::ClientFrame { request_id: 0, body: Some(client_frame::Body::Admit(admit)) }
     }
 

@@ -136,5 +136,10 @@ impl Claim {
 }
 
 pub(crate) fn build_admit(hour: u64, (nullifier, proof): (Nullifier, wire::MembershipProof)) -> wire::Admit {
-    wire::Admit { hour, nullifier: Bytes::copy_from_slice(nullifier.as_bytes()), proof: Some(proof) }
+    wire::Admit {
+        hour,
+        nullifier: Bytes::copy_from_slice(nullifier.as_bytes()),
+        proof: Some(proof),
+        keeps_other_devices: false,
+    }
 }

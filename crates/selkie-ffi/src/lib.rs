@@ -183,7 +183,7 @@ impl Client {
         Ok(self.0.get_status()?.into())
     }
 
-    /// Returns why the latest attempt to connect has failed, or nothing once one has succeeded. The library keeps trying.
+    /// Returns why the latest attempt to connect has failed or was refused, if it was. The library keeps trying.
     pub fn get_dial_error(&self) -> Option<String> {
         self.0.get_dial_error().map(|error| error.to_string())
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_client::Client;
+use selkie_client::{Client, Error};
 
 /// The wait if no relay can be dialed.
 pub const MIN_NETWORK_WAIT: Duration = Duration::from_secs(3);
@@ -19,7 +19,8 @@ pub async fn wait_for_network(
 ) -> selkie_client::Result<bool> {
     let wait_until_offline = async {
         tokio::time::sleep(timeout.max(MIN_NETWORK_WAIT)).await;
-        while client.get_dial_error().is_none() || client.get_status().is_ok_and(|status| status.is_connected) {
+        let has_failed_dial = || matches!(client.get_dial_error(), Some(Error::Transport(_)));
+        while !has_failed_dial() || client.get_status().is_ok_and(|status| status.is_connected) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     };

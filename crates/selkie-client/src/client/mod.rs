@@ -391,10 +391,11 @@ impl Client {
         Ok(Status { is_connected, is_subscribed, ..state.core.get_status(self.shared.get_time())? })
     }
 
-    /// Returns why this process's latest dial has failed, for example for a lack of file descriptors or of a route, or `None`
-    /// once one has succeeded. The library keeps dialing.
+    /// Returns why this process's latest dial has failed, for example for a lack of file descriptors or of a route. If it
+    /// has succeeded but no relay admits the phone, returns the last refusal. The library keeps dialing.
     pub fn get_dial_error(&self) -> Option<Error> {
-        self.shared.lock_state().dial_error.clone()
+        let state = self.shared.lock_state();
+        state.dial_error.clone().or_else(|| state.core.get_admission_refusal().cloned().map(Error::Refused))
     }
 
     /// Returns the bytes of membership tree data that this process has received for its proofs.

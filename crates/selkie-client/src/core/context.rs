@@ -54,6 +54,8 @@ pub struct Context {
     pub revision: u64,
     /// Set from [`ClientCore::request_catch_up`](super::ClientCore::request_catch_up) until a round has served it.
     pub is_catch_up_requested: bool,
+    /// Drawn once, so that a relay rarely sees two devices of a member present one admission nullifier.
+    pub first_admission_slot: u16,
     pub running_proof_count: usize,
     pub last_id: u64,
 }

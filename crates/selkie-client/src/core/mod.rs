@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use selkie_protocol::{Directory, Network, RelayInfo, Timestamp, wire};
+use selkie_protocol::{ADMISSION_LIMIT, Directory, Network, Rejection, RelayInfo, Timestamp, wire};
 use selkie_rln::Witness;
 
 use self::catch_up::RequestProgress;
@@ -158,6 +158,7 @@ impl ClientCore {
             busy_period: Default::default(),
             revision: 0,
             is_catch_up_requested: false,
+            first_admission_slot: u16::from(seed[0]) % ADMISSION_LIMIT,
             running_proof_count: 0,
             last_id: 0,
         };
@@ -244,6 +245,11 @@ impl ClientCore {
     /// Whether the core pauses after a failure of its store or prover.
     pub(crate) fn has_failed(&self) -> bool {
         self.failure.is_some()
+    }
+
+    /// Returns why the last relay has refused the phone, while none admits it.
+    pub fn get_admission_refusal(&self) -> Option<&Rejection> {
+        self.online.as_ref()?.requests.connections.get_admission_refusal()
     }
 
     /// Returns how the driver carries out an [`Action::Connect`] at a flooded relay.

@@ -82,6 +82,9 @@ impl Online {
         }
         roots.follow_restore(context, &mut self.requests)?;
         self.reload_channels(context, mailbox)?;
+        if self.requests.connections.is_network_full() {
+            context.revision += context.store.defer_pending()?;
+        }
         loop {
             self.requests.start_pass(context);
             self.dispatch_replies(context, roots, mailbox)?;

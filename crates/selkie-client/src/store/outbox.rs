@@ -87,6 +87,11 @@ impl Store {
         Ok(())
     }
 
+    /// Marks every pending message as deferred, and returns how many were not.
+    pub(crate) fn defer_pending(&self) -> Result<u64> {
+        Ok(self.execute("UPDATE outbox SET is_deferred = TRUE WHERE is_pending AND NOT is_deferred", [])? as u64)
+    }
+
     pub(crate) fn record_receipt(&self, uid: MessageUid) -> Result<()> {
         self.execute("UPDATE outbox SET has_receipt = TRUE, is_deferred = FALSE WHERE uid = ?", [uid.0]).map(drop)
     }

@@ -1,5 +1,6 @@
 //! The client's state machine against real relays with scripted lies, in virtual time.
 
+mod admission;
 mod catch_up_request;
 mod chain;
 mod channels;

@@ -105,6 +105,7 @@ pub struct Relays {
     pub subscribes: Vec<Seen<wire::Subscribe>>,
     pub witness_requests: Vec<Seen<wire::Subscribe>>,
     pub reads: Vec<Seen<wire::Read>>,
+    pub admits: Vec<(RelayId, wire::Admit)>,
     pub tree_requests: Vec<Seen<wire::GetTree>>,
     pub low_priority_count: usize,
     /// Those of low priority that are no hedges.
@@ -159,6 +160,7 @@ impl Relays {
             subscribes,
             witness_requests: Vec::new(),
             reads,
+            admits: Vec::new(),
             tree_requests: Vec::new(),
             low_priority_count: 0,
             retry_count: 0,
@@ -196,6 +198,7 @@ impl Relays {
         self.chain.advance(&self.test, now);
         if let Some(client_frame::Body::Admit(admit)) = &mut frame.body {
             replace_root(&mut admit.proof);
+            self.admits.push((self.proxies[&connection_id], admit.clone()));
         }
         self.send_input(Input::Frame(connection_id, frame));
     }

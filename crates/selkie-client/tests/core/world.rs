@@ -13,7 +13,7 @@ use selkie_client::{
 };
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{Envelope, Epoch, NetworkFile, RelayId, Timestamp, UPLOAD_REPORT_BYTES, wire};
-use selkie_rln::{Nullifier, PROOF_BYTES, Proof, PublicInputs, Witness};
+use selkie_rln::{IdentitySecret, Nullifier, PROOF_BYTES, Proof, PublicInputs, Witness};
 use tempfile::TempDir;
 
 use crate::chain::Chain;
@@ -71,6 +71,7 @@ pub struct World {
     pub core: ClientCore,
     pub relays: Relays,
     pub invite: Invite,
+    pub secret: IdentitySecret,
     pub rng: StdRng,
     pub costs: Costs,
     /// Added to each frame that the phone receives.
@@ -111,6 +112,7 @@ impl World {
         let (home, now) = (tempfile::tempdir().unwrap(), Timestamp(START_TIME.0.strict_add_signed(clock_skew_ms)));
         let mut core = open_core(&home, &environment, &mut rng, now);
         let chain = Chain::new(identity.secret.compute_commitment().into(), START_TIME - Duration::from_secs(120));
+        let secret = identity.secret.clone();
         core.adopt_identity(now, identity, 0).unwrap();
         core.join_channel(now, CHANNEL, &invite).unwrap();
         let (relays, tasks, costs) =
@@ -120,6 +122,7 @@ impl World {
             core,
             relays,
             invite,
+            secret,
             rng,
             costs,
             queue_delay: Duration::ZERO,

@@ -1,10 +1,14 @@
 //! Admission proofs. One serves every connection to a relay in an hour, so each is kept in the store.
+//!
+//! A member has [`ADMISSION_LIMIT`] slots at each relay. A device that finds one in use by another device proves the next,
+//! and goes to another relay if all are.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Rejection, RejectionCode, RetryClass, Timestamp};
+use selkie_protocol::{ADMISSION_LIMIT, Rejection, RejectionCode, RetryClass, Timestamp};
 use selkie_rln::IdentitySecret;
 
 use super::proxy::Proxy;
@@ -15,8 +19,6 @@ use crate::core::roots::Roots;
 use crate::proof::{Claim, build_admit};
 use crate::timing::DelayEstimator;
 
-/// One process at a time connects for a home, so the other slot stays free for tools.
-const ADMISSION_SLOT: u16 = 0;
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(2);
 /// After this many refusals in a row, another relay is tried.
@@ -34,11 +36,14 @@ pub struct Admission {
     request: Option<AdmitRequest>,
     refusal_count: u32,
     retry_time: Timestamp,
+    /// Those that the relay has reported as in use.
+    used_nullifiers: Vec<Bytes>,
 }
 
 struct AdmitRequest {
     id: RequestId,
     sent_time: Timestamp,
+    nullifier: Bytes,
 }
 
 impl Admission {
@@ -46,9 +51,13 @@ impl Admission {
         self.request.as_ref().is_some_and(|request| request.id == request_id)
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.refusal_count >= MAX_REFUSALS
+    }
+
     /// Whether the proxy refuses this phone or gives no verdict.
     pub fn has_failed(&self, context: &mut Context, round_trip: DelayEstimator) -> bool {
-        self.refusal_count >= MAX_REFUSALS
+        self.is_refused()
             || self.request.as_ref().is_some_and(|request| {
                 context.is_timed_out(request.sent_time + round_trip.get_mean() + VERDICT_TIMEOUT)
             })
@@ -67,6 +76,7 @@ impl Proxy {
     /// Sends this hour's stored proof, and returns whether there is one.
     pub fn send_stored_admission(&mut self, context: &mut Context) -> Result<bool> {
         let admit = context.store.load_admission(self.relay.id, context.get_network_time().hour())?;
+        let admit = admit.filter(|admit| !self.admission.used_nullifiers.contains(&admit.nullifier));
         Ok(admit.map(|admit| self.send_admit(context, admit)).is_some())
     }
 
@@ -79,20 +89,30 @@ impl Proxy {
     ) -> Result<()> {
         let hour = context.get_network_time().hour();
         let admission = &self.admission;
-        if admission.is_granted || admission.request.is_some() || !context.is_due(admission.retry_time) {
+        if admission.is_granted
+            || admission.request.is_some()
+            || admission.is_refused()
+            || !context.is_due(admission.retry_time)
+        {
             return Ok(());
         }
         if self.admission.job.is_none() && !self.send_stored_admission(context)? {
             let Some(path) = roots.require_admission_path(context) else { return Ok(()) };
             let scope = context.environment.network.id.derive_admission_scope(self.relay.id, hour);
-            self.admission.job =
-                context.start_proof(Claim::for_admission(&path, &scope, ADMISSION_SLOT), secret, &path)?;
+            let first_slot = context.first_admission_slot;
+            let is_free = |&slot: &u16| {
+                let nullifier = || secret.compute_nullifier(&scope.external_nullifier, slot);
+                self.admission.used_nullifiers.iter().all(|used| used[..] != nullifier().as_bytes()[..])
+            };
+            let slot = (first_slot..ADMISSION_LIMIT).chain(0..first_slot).find(is_free).unwrap_or(first_slot);
+            self.admission.job = context.start_proof(Claim::for_admission(&path, &scope, slot), secret, &path)?;
             self.admission.job_hour = hour;
         }
         if let Some((claim, prepared)) = ProofJob::take_prepared(&mut self.admission.job) {
             let hour = self.admission.job_hour;
             let scope = context.environment.network.id.derive_admission_scope(self.relay.id, hour);
             let admit = build_admit(hour, claim.finish_proof(secret, prepared, scope.x));
+            let admit = wire::Admit { keeps_other_devices: true, ..admit };
             context.store.save_admission(self.relay.id, &admit)?;
             self.send_admit(context, admit);
         }
@@ -110,7 +130,14 @@ impl Proxy {
         rejection: &Rejection,
     ) -> Result<()> {
         let admission = &mut self.admission;
-        admission.request = None;
+        let request = admission.request.take();
+        if rejection.code == RejectionCode::AdmissionInUse {
+            admission.used_nullifiers.extend(request.map(|request| request.nullifier));
+            if admission.used_nullifiers.len() >= ADMISSION_LIMIT.into() {
+                admission.refusal_count = MAX_REFUSALS;
+            }
+            return Ok(());
+        }
         admission.refusal_count += 1;
         admission.retry_time = context.get_retry_time(admission.refusal_count + 1, RETRY_DELAYS);
         let is_final = rejection.code.retry_class() == RetryClass::Never;
@@ -129,7 +156,8 @@ impl Proxy {
 
     fn send_admit(&mut self, context: &mut Context, admit: wire::Admit) {
         self.admission.hour = admit.hour;
+        let nullifier = admit.nullifier.clone();
         let id = self.start_request(context, client_frame::Body::Admit(admit));
-        self.admission.request = Some(AdmitRequest { id, sent_time: context.now });
+        self.admission.request = Some(AdmitRequest { id, sent_time: context.now, nullifier });
     }
 }

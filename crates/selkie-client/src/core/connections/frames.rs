@@ -54,6 +54,7 @@ impl Connections {
                 if proxy.is_admitted() {
                     (self.failed_dial_count, self.redial_time) = (0, context.now);
                 }
+                self.refusals.clear_cause();
                 self.is_spread_stale = true;
             }
             proxy_frame::Body::Alert(_) => {
@@ -61,7 +62,17 @@ impl Connections {
                 self.view.invalidate();
             }
             proxy_frame::Body::Refusal(refusal) if proxy.admission.is_awaiting(request_id) => {
-                return proxy.handle_admission_refusal(context, roots, &refusal.into()).map(|()| None);
+                let rejection = refusal.into();
+                proxy.handle_admission_refusal(context, roots, &rejection)?;
+                if proxy.admission.is_refused() && !self.is_admitted() {
+                    self.refusals.record_cause(rejection);
+                    context.revision += 1;
+                }
+            }
+            // A copy of this home has the same stored proof. With one of its own, this device is not replaced again.
+            proxy_frame::Body::Refusal(refusal) if refusal.code() == RejectionCode::AdmissionInUse => {
+                context.store.remove_admission(proxy.relay.id)?;
+                self.fail_proxy(context, connection_id)
             }
             proxy_frame::Body::Refusal(refusal) if refusal.code() == RejectionCode::NotAdmitted => {
                 self.fail_proxy(context, connection_id)

@@ -17,7 +17,7 @@ mod watch;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, RelayId, RelayInfo, RequestKind, Timestamp};
+use selkie_protocol::{Epoch, Rejection, RelayId, RelayInfo, RequestKind, Timestamp};
 use selkie_rln::IdentitySecret;
 
 use self::minority::MajoritySearch;
@@ -90,6 +90,16 @@ impl Connections {
 
     pub fn is_admitted(&self) -> bool {
         self.proxies.iter().any(Proxy::is_admitted)
+    }
+
+    /// Returns why the last relay has refused the phone, while none admits it.
+    pub fn get_admission_refusal(&self) -> Option<&Rejection> {
+        self.refusals.cause()
+    }
+
+    /// Whether one relay after another has refused the phone as overload.
+    pub fn is_network_full(&self) -> bool {
+        self.refusals.is_network_full()
     }
 
     pub fn list_proxies(&self) -> impl Iterator<Item = &Proxy> {

@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{RelayId, RelayInfo, Timestamp};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, RelayInfo, Timestamp};
 
 use super::outage::REGION_FAILURE_COUNT;
 
 /// At the longest redial delay of an active phone, this covers [`REGION_FAILURE_COUNT`] dials in each of ten regions.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(120);
+/// After this many full relays in a row the network counts as full. One full region causes fewer.
+const FULL_NETWORK_REFUSAL_COUNT: usize = 2 * REGION_FAILURE_COUNT;
 
 type AttemptTimes = BTreeMap<RelayId, (Timestamp, Arc<RelayInfo>)>;
 
@@ -21,12 +23,33 @@ pub struct AdmissionRefusals {
     refusals: AttemptTimes,
     /// These rank like refusals, or an unreachable relay would always precede one that has refused.
     outage_dials: AttemptTimes,
+    /// The last refusal since the phone was admitted anywhere.
+    cause: Option<Rejection>,
+    /// Those refusals that were for overload.
+    overload_count: usize,
 }
 
 impl AdmissionRefusals {
     pub fn record_refusal(&mut self, now: Timestamp, relay: Arc<RelayInfo>) {
         self.outage_dials.remove(&relay.id);
         self.refusals.insert(relay.id, (now, relay));
+    }
+
+    pub fn record_cause(&mut self, rejection: Rejection) {
+        self.overload_count += usize::from(rejection.code == RejectionCode::Overloaded);
+        self.cause = Some(rejection);
+    }
+
+    pub fn clear_cause(&mut self) {
+        (self.cause, self.overload_count) = (None, 0);
+    }
+
+    pub fn cause(&self) -> Option<&Rejection> {
+        self.cause.as_ref()
+    }
+
+    pub fn is_network_full(&self) -> bool {
+        self.overload_count >= FULL_NETWORK_REFUSAL_COUNT
     }
 
     /// Has no effect unless a refusal is on record.

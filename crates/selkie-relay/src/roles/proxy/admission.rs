@@ -48,6 +48,7 @@ struct Claim {
     nullifier: Nullifier,
     hour: u64,
     admit_hash: Hash,
+    keeps_other_devices: bool,
 }
 
 pub(super) struct PendingAdmission {
@@ -74,9 +75,15 @@ impl Proxy {
         }
         check_hour(admit.hour, context.now)?;
         let nullifier = Nullifier::from_bytes(&admit.nullifier)?;
-        let claim =
-            Claim { id, request_id, nullifier, hour: admit.hour, admit_hash: hash_bytes(&admit.encode_to_vec()) };
-        self.check_eligibility(chain, &nullifier)?;
+        let claim = Claim {
+            id,
+            request_id,
+            nullifier,
+            hour: admit.hour,
+            admit_hash: hash_bytes(&admit.encode_to_vec()),
+            keeps_other_devices: admit.keeps_other_devices,
+        };
+        self.check_eligibility(chain, &claim)?;
         if self.members.get(&nullifier).is_some_and(|member| member.admit_hash == claim.admit_hash) {
             return self.admit_member(context, &claim);
         }
@@ -127,7 +134,7 @@ impl Proxy {
             let Some(connection) = self.connections.get_mut(&claim.id) else { continue };
             let backlog = connection.backlog.take().unwrap_or_default();
             let result = if is_valid {
-                self.check_eligibility(chain, &claim.nullifier).and_then(|()| self.admit_member(context, &claim))
+                self.check_eligibility(chain, &claim).and_then(|()| self.admit_member(context, &claim))
             } else {
                 Err(Rejection::new(RejectionCode::BadProof, "the admission proof does not verify"))
             };
@@ -168,9 +175,9 @@ impl Proxy {
         self.members.get_mut(self.connections.get(&id)?.member.as_ref()?)
     }
 
-    fn check_eligibility(&self, chain: &Chain, nullifier: &Nullifier) -> Result<(), Rejection> {
-        let member = self.members.get(nullifier);
-        if chain.is_admission_blocked(nullifier) {
+    fn check_eligibility(&self, chain: &Chain, claim: &Claim) -> Result<(), Rejection> {
+        let member = self.members.get(&claim.nullifier);
+        if chain.is_admission_blocked(&claim.nullifier) {
             return Err(Rejection::new(RejectionCode::Slashed, "the member is slashed"));
         }
         if member.is_some_and(|member| member.is_banned) {
@@ -180,6 +187,11 @@ impl Proxy {
             return Err(create_overload(MAX_MEMBER_RECORDS, "admissions in one hour"));
         }
         let replaces_connection = member.is_some_and(|member| member.connection.is_some());
+        // A device keeps its proof for the hour, so only its own reconnection has the same bytes.
+        let is_other_device = member.is_some_and(|member| member.admit_hash != claim.admit_hash);
+        if replaces_connection && is_other_device && claim.keeps_other_devices {
+            return Err(create_in_use_rejection());
+        }
         if !replaces_connection && self.member_connection_count >= self.max_member_connections {
             return Err(create_overload(self.max_member_connections, "member connections"));
         }
@@ -188,7 +200,7 @@ impl Proxy {
 
     /// Binds the verified claim's nullifier to its connection, and closes the connection that had it.
     fn admit_member(&mut self, context: &mut Context, claim: &Claim) -> Result<(), Rejection> {
-        let &Claim { id, request_id, nullifier, hour, admit_hash } = claim;
+        let &Claim { id, request_id, nullifier, hour, admit_hash, .. } = claim;
         let create_member = || Member {
             quotas: Quotas::new(),
             connection: None,
@@ -198,11 +210,12 @@ impl Proxy {
             admit_hash,
         };
         let member = self.members.entry(nullifier).or_insert_with(create_member);
-        member.admit_hash = admit_hash;
         if !member.quotas.admissions.try_take(context.uptime, 1.0) {
             return Err(create_quota_rejection("the member reconnects too often".into()));
         }
+        member.admit_hash = admit_hash;
         if let Some(previous_id) = member.connection {
+            self.send_frame(context, previous_id, 0, Body::Refusal(create_in_use_rejection().into()));
             self.close_connection(context, previous_id);
         }
         self.members.entry(nullifier).and_modify(|member| member.connection = Some(id));
@@ -223,6 +236,10 @@ fn check_hour(hour: u64, now: Timestamp) -> Result<(), Rejection> {
         return Ok(());
     }
     Err(Rejection::new(RejectionCode::BadEpoch, format!("hour {hour} is outside accepted_hours {accepted_hours:?}")))
+}
+
+fn create_in_use_rejection() -> Rejection {
+    Rejection::new(RejectionCode::AdmissionInUse, "another device of the member has this connection slot at the relay")
 }
 
 fn create_overload(maximum: usize, subject: &str) -> Rejection {

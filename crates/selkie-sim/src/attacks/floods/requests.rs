@@ -50,7 +50,12 @@ impl RequestFactory {
     /// An Admit that passes every check but the proof's, until `edit` changes it.
     pub fn forge_admit(&self, edit: impl FnOnce(&mut wire::Admit)) -> Request {
         let nullifier = draw_scalar().to_vec().into();
-        let mut admit = wire::Admit { hour: self.get_time().hour(), nullifier, proof: Some(self.forge_proof()) };
+        let mut admit = wire::Admit {
+            hour: self.get_time().hour(),
+            nullifier,
+            proof: Some(self.forge_proof()),
+            ..Default::default()
+        };
         edit(&mut admit);
         Request(client_frame::Body::Admit(admit), None)
     }

@@ -79,8 +79,26 @@ fn reconnect_replaces_the_old_connection_without_a_verification() {
     let mut harness = Harness::new();
     let old_connection = harness.connect_member(1);
     harness.connect_member(1);
-    assert_eq!(harness.take_outputs(old_connection), [Closed]);
+    assert_eq!(harness.take_outputs(old_connection), [Refusal(RejectionCode::AdmissionInUse), Closed]);
     assert_eq!(harness.get_relay().get_counters().verified_proofs, 1);
+}
+
+#[test]
+fn other_device_gets_a_slot_only_once_it_is_free() {
+    let mut harness = Harness::new();
+    let make_device_admit = |device_index: u8| {
+        make_admit(1, |admit| {
+            admit.keeps_other_devices = true;
+            admit.proof.as_mut().unwrap().y = vec![device_index; 32].into();
+        })
+    };
+    let [first, second, reconnected] = [(); 3].map(|()| harness.connect_phone());
+    assert_eq!(harness.send_request(first, make_device_admit(1)), [Admitted]);
+    assert_eq!(harness.send_request(second, make_device_admit(2)), [Refusal(RejectionCode::AdmissionInUse)]);
+    assert_eq!(harness.take_outputs(first), []);
+    assert_eq!(harness.send_request(reconnected, make_device_admit(1)), [Admitted]);
+    harness.disconnect_phone(reconnected);
+    assert_eq!(harness.send_request(second, make_device_admit(2)), [Admitted]);
 }
 
 #[test]

@@ -243,7 +243,8 @@ fn make_frame_event(id: ConnectionId, request_id: u64, body: client_frame::Body)
 /// A valid Admit, until `edit` changes it.
 fn make_admit(member_index: u8, edit: impl FnOnce(&mut wire::Admit)) -> client_frame::Body {
     let proof = wire::MembershipProof { proof: VALID_PROOF.to_vec().into(), root: get_root(), y: vec![1; 32].into() };
-    let mut admit = wire::Admit { hour: HOUR, nullifier: vec![member_index; 32].into(), proof: Some(proof) };
+    let mut admit =
+        wire::Admit { hour: HOUR, nullifier: vec![member_index; 32].into(), proof: Some(proof), ..Default::default() };
     edit(&mut admit);
     client_frame::Body::Admit(admit)
 }

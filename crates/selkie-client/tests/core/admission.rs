@@ -1,0 +1,97 @@
+//! Admissions at relays that are full, or that other devices of the member use.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use selkie_client::ConnectionId;
+use selkie_protocol::wire::{self, client_frame};
+use selkie_protocol::{ADMISSION_LIMIT, RejectionCode, RelayId};
+
+use crate::world::World;
+
+const SETTLING_TIME: Duration = Duration::from_secs(15);
+/// Above every id of the phone's core, which therefore ignores the frames of these connections.
+const FIRST_DEVICE_CONNECTION_ID: u64 = 1 << 32;
+
+/// Opens a connection of another device, which sends `admit`.
+fn connect_device(world: &mut World, relay_id: RelayId, admit: wire::Admit) -> ConnectionId {
+    let id = ConnectionId(FIRST_DEVICE_CONNECTION_ID + world.relays.admits.len() as u64);
+    let frame = wire::ClientFrame { request_id: 1, body: Some(client_frame::Body::Admit(admit)) };
+    world.relays.open_connection(id, relay_id);
+    world.relays.handle_frame(world.time, id, frame);
+    id
+}
+
+/// Suspends the phone, and lets other devices take the slots for which `is_taken` holds, by relay index and slot.
+fn occupy_slots(world: &mut World, is_taken: impl Fn(usize, u16) -> bool) -> Vec<ConnectionId> {
+    world.core.suspend(world.time);
+    world.run_for(Duration::from_secs(1));
+    let (test, mut admit, mut ids) = (world.relays.test.clone(), world.relays.admits[0].1.clone(), Vec::new());
+    admit.proof.as_mut().unwrap().y = vec![1; 32].into();
+    for (index, relay_id) in test.list_relay_ids().enumerate() {
+        let scope = test.network.id.derive_admission_scope(relay_id, admit.hour);
+        for slot in (0..ADMISSION_LIMIT).filter(|&slot| is_taken(index, slot)) {
+            let nullifier = world.secret.compute_nullifier(&scope.external_nullifier, slot).as_bytes().to_vec().into();
+            ids.push(connect_device(world, relay_id, wire::Admit { nullifier, ..admit.clone() }));
+        }
+    }
+    world.run_for(Duration::from_secs(1));
+    world.core.resume(world.time);
+    ids
+}
+
+#[test]
+fn device_takes_the_free_slots_and_evicts_no_other() {
+    for seed in 0..4 {
+        let mut world = World::connect(5, seed);
+        // Four other devices with two connections each.
+        let device_ids = occupy_slots(&mut world, |index, slot| ![(1, 0), (4, 1)].contains(&(index, slot)));
+        let id = world.send("hello");
+        world.run_for(2 * SETTLING_TIME);
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+        assert!(device_ids.iter().all(|id| world.relays.proxies.contains_key(id)), "seed {seed}");
+        let admit_count = world.relays.admits.len();
+        world.run_for(SETTLING_TIME);
+        assert_eq!((world.relays.admits.len(), world.relays.proxies.len()), (admit_count, 10), "seed {seed}");
+    }
+}
+
+#[test]
+fn device_without_a_free_slot_is_told_so() {
+    let mut world = World::connect(5, 1);
+    let device_ids = occupy_slots(&mut world, |_, _| true);
+    world.run_for(SETTLING_TIME);
+    assert_eq!(world.core.get_admission_refusal().unwrap().code, RejectionCode::AdmissionInUse);
+    assert!(device_ids.iter().all(|id| world.relays.proxies.contains_key(id)));
+}
+
+#[test]
+fn phone_stops_using_a_proof_that_a_copy_of_its_home_has_used() {
+    let mut world = World::connect(5, 1);
+    let (relay_id, admit) = world.relays.admits[0].clone();
+    let proof_count = world.costs.proof_count;
+    connect_device(&mut world, relay_id, admit);
+    world.run_for(SETTLING_TIME);
+    assert_eq!(world.costs.proof_count, proof_count + 1);
+    // With only that relay left, the phone proves again.
+    world.relays.full = world.relays.test.list_relay_ids().filter(|&other_id| other_id != relay_id).collect();
+    world.restart_phone();
+    let admit_count = world.relays.admits.len();
+    world.run_for(SETTLING_TIME);
+    let proven_ids = BTreeSet::from_iter(world.relays.admits[admit_count..].iter().map(|(relay_id, _)| *relay_id));
+    assert!(proven_ids.contains(&relay_id));
+    assert_eq!(world.costs.proof_count, proof_count + 1 + proven_ids.len() - 2, "two proofs are stored");
+}
+
+#[test]
+fn phone_that_finds_every_relay_full_is_told_so() {
+    let mut world = World::new(5, 1, 0);
+    world.relays.full = world.relays.test.list_relay_ids().collect();
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.core.get_admission_refusal().unwrap().code, RejectionCode::Overloaded);
+    assert!(world.core.is_deferred(id).unwrap());
+    world.relays.full.clear();
+    world.run_for(SETTLING_TIME);
+    assert_eq!((world.core.get_admission_refusal(), world.list_accepted(&[id]).len()), (None, 1));
+}
