@@ -252,6 +252,7 @@ impl RaftLogStorage<Types> for LogStore {
         self.write_records(vec![Record::Vote(*vote)]).await
     }
 
+    /// Returns only after the fsync, which openraft permits. A replica then reports, applies and signs nothing that a crash can take.
     async fn append<I: IntoIterator<Item = Entry, IntoIter: Send> + Send>(
         &mut self,
         entries: I,

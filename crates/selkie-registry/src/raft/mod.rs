@@ -112,6 +112,8 @@ pub fn make_config() -> openraft::Config {
         // A replica with an old disk may have less than it once acknowledged. Its recovery is what makes that safe.
         allow_log_reversion: Some(true),
         backoff: Some("100ms 100ms".into()),
+        // The receiver's download outlasts this, and openraft asks again until it is done.
+        install_snapshot_timeout: 4000,
         max_payload_entries: MAX_ENTRIES_PER_MESSAGE as u64,
         // A failure inside openraft's snapshot builder stops the node, so the replica saves snapshots itself.
         snapshot_policy: openraft::SnapshotPolicy::Never,

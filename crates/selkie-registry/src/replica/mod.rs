@@ -22,6 +22,7 @@ mod recovery;
 mod relocation_limiter;
 mod replacement;
 mod signer;
+mod signing_record;
 mod single_flight;
 mod snapshots;
 mod submission;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use selkie_protocol::{Directory, Rejection, RelayId, Timestamp};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Host;
 use super::broadcast_limiter::BroadcastLimiter;
@@ -26,6 +26,7 @@ use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
 use super::relocation_limiter::RelocationLimiter;
 use super::signer::{Head, Signer};
+use super::signing_record::SigningRecord;
 use super::single_flight::SingleFlight;
 use crate::codec;
 use crate::raft::log_store::LogStore;
@@ -36,7 +37,7 @@ use crate::state::{
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// The wait before Raft starts again after a storage error.
+/// The wait before Raft starts again, or a write is repeated, after a storage error.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the timeouts that grow with the duration of a write.
 pub const MAX_WRITE_DURATION: Duration = Duration::from_secs(2);
@@ -54,6 +55,7 @@ pub struct Node {
     /// One snapshot is downloaded at a time.
     pub download_lock: tokio::sync::Mutex<()>,
     pub signer: Mutex<Signer>,
+    pub signing_record: SigningRecord,
     pub head: watch::Sender<Option<Head>>,
     pub replay_cache: ReplayCache,
     pub confirmations: Mutex<Confirmations>,
@@ -80,6 +82,7 @@ impl Node {
             peers: Arc::new(Peers::new(host.id, host.outbound.clone())),
             log,
             signer: Mutex::new(Signer::new(config.keys.clone(), &network)),
+            signing_record: SigningRecord::open(storage.clone())?,
             machine: StateMachine::open(network, storage, config.bulk_load_file.as_deref())?,
             raft: watch::Sender::new(None),
             recovery: Recovery::new(),
@@ -336,9 +339,14 @@ impl Node {
     async fn sign_checkpoints(&self) -> Infallible {
         let mut applied = self.machine.applied.subscribe();
         loop {
-            let height = applied.borrow().registry.get_height();
+            let cuts = self.read_registry(|registry| registry.get_cuts().clone());
+            let height = cuts.back().map_or(0, |cut| cut.checkpoint.height);
             self.advance_signer();
-            applied.wait_for(|applied| applied.registry.get_height() != height).await.ok();
+            if let Err(error) = self.signing_record.record_chain(&cuts, self.get_signed_height()).await {
+                tracing::error!(%error, height, "cannot record the checkpoint, so this replica does not sign it yet");
+            }
+            self.advance_signer();
+            timeout(RESTART_DELAY, applied.wait_for(|applied| applied.registry.get_height() != height)).await.ok();
         }
     }
 
@@ -373,9 +381,10 @@ impl Node {
         }
         let relay_height = self.host.get_chain_height();
         let accepted_height = self.compare_checkpoints(&cuts);
+        let signable_height = self.signing_record.get_signable_height(&cuts, self.get_signed_height());
         // The lock is held while sending, so that the relay gets the checkpoints in order.
         let mut signer = self.signer.lock();
-        let progress = signer.advance(&cuts, self.host.get_time(), relay_height, accepted_height);
+        let progress = signer.advance(&cuts, self.host.get_time(), relay_height, accepted_height, signable_height);
         if progress.is_restored {
             self.head.send_replace(None);
         }

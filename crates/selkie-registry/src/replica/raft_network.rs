@@ -1,4 +1,7 @@
 //! openraft's RPCs, as calls between replicas. An answer that fails a check counts as none.
+//!
+//! Only `full_snapshot` takes its timeout from `RPCOption`. openraft derives the others from the heartbeat interval and the
+//! election timeout, which suit neither a long round trip nor a slow disk, and it cancels no call when they end.
 
 use std::io;
 use std::sync::Arc;
@@ -28,8 +31,6 @@ const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 const EMPTY_PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Enough for a link of 100 kbit/s.
 const TIMEOUT_PER_ENTRY: Duration = Duration::from_millis(40);
-/// The receiver's download outlasts this, and openraft asks again until it is done.
-const INSTALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the timeout of a call that carries `entry_count` log entries, or as many of them as fit in a message.
 pub fn compute_page_timeout(entry_count: usize) -> Duration {
@@ -179,12 +180,12 @@ impl RaftNetworkV2<Types> for RaftLink {
         vote: Vote,
         _: Snapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let request = PeerRequest::CatchUp { vote, purged: self.node.log.read_log().purged };
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            response = self.node.peers.call_peer(self.target, request, INSTALL_TIMEOUT) => match response {
+            response = self.node.peers.call_peer(self.target, request, option.soft_ttl()) => match response {
                 PeerResponse::CaughtUp => Ok(SnapshotResponse::new(vote)),
                 _ => Err(self.make_error().into()),
             },

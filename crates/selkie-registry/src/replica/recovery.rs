@@ -209,6 +209,9 @@ impl Node {
             }
             sleep(ROUND_INTERVAL).await;
         }
+        if self.recovery.is_forced() {
+            self.signing_record.forget_chain();
+        }
         *self.recovery.reported_membership.lock() = None;
         self.recovery.has_ended.store(true, Ordering::Relaxed);
     }

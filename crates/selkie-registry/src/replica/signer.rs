@@ -137,14 +137,15 @@ impl Signer {
         self.unverified.extend(batch.map(|item| ((item.height, from), item.signatures)));
     }
 
-    /// Signs and completes what it can. The replica's own relay holds the chain up to `relay_height` already, and the
-    /// other replicas let this one sign up to `accepted_height`.
+    /// Signs and completes what it can. The replica's own relay holds the chain up to `relay_height` already. The
+    /// other replicas let this one sign up to `accepted_height`, and its own earlier signatures up to `signable_height`.
     pub fn advance(
         &mut self,
         cuts: &VecDeque<Arc<Cut>>,
         now: Timestamp,
         relay_height: u64,
         accepted_height: u64,
+        signable_height: u64,
     ) -> Progress {
         let (Some(first), Some(last)) = (cuts.front(), cuts.back()) else { return Progress::default() };
         let (first_height, last_height) = (first.checkpoint.height, last.checkpoint.height);
@@ -168,7 +169,8 @@ impl Signer {
             |cut: &&Arc<Cut>| (now - CLOCK_TOLERANCE..=now + CLOCK_TOLERANCE).contains(&cut.checkpoint.time);
         let timely_height = cuts.iter().rfind(is_timely).map_or(0, |cut| cut.checkpoint.height);
         let first_new_height = (self.endorsed_height + 1).max(self.next_height);
-        self.endorsed_height = self.endorsed_height.max(timely_height.max(published_height).min(accepted_height));
+        self.endorsed_height =
+            self.endorsed_height.max(timely_height.max(published_height).min(accepted_height)).min(signable_height);
         let own_signatures = self.list_signatures(first_new_height);
         Progress { own_signatures, signed_cuts: std::iter::from_fn(|| self.complete_next()).collect(), is_restored }
     }

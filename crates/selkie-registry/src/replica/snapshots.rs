@@ -3,6 +3,7 @@
 //! All replicas save the same snapshot after the same entry: every 10,000 entries, or less often for a large state.
 //!
 //! - `registry-log-0.seg` has the vote, and the log from 30,000 entries before the snapshot.
+//! - `registry-signed-v1-0.seg` has the highest checkpoint that the replica may have signed.
 //! - `registry-state-0.seg` has the hash of the snapshot's manifest, which has the hash of every block.
 //! - Each `registry-block-N.seg` has up to 254 KiB of the tree or of the member tables. Snapshots share the blocks that
 //!   have not changed.

@@ -204,7 +204,7 @@ async fn signer_signs_a_restored_chain_below_the_revoked_one_and_never_returns()
     let mut signer = Signer::new(Arc::new(cluster.get_keys(0)), &cluster.network);
     let mut list_signed_heights = |cuts: &VecDeque<Arc<Cut>>| {
         let height = cuts.back().unwrap().checkpoint.height;
-        let signatures = signer.advance(cuts, cluster.get_time(), height, height).own_signatures;
+        let signatures = signer.advance(cuts, cluster.get_time(), height, height, height).own_signatures;
         Vec::from_iter(signatures.iter().map(|item| item.height))
     };
     assert_eq!(list_signed_heights(&revoked), [2]);

@@ -8,10 +8,12 @@ use futures_util::future::join_all;
 use openraft::raft::AppendEntriesRequest;
 use openraft::{EntryPayload, LogIdOptionExt};
 use selkie_protocol::sign_checkpoint;
+use selkie_protocol::wire::registry_message;
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
-use crate::raft::{Command, Entry, LogId, Types};
+use super::forks::send_body;
+use crate::raft::{Command, Entry, LogId, Types, Vote};
 use crate::replica::messages::{CheckpointId, CheckpointSignatures, Message, PeerRequest};
 use crate::replica::node::Node;
 use crate::state::Registry;
@@ -73,19 +75,31 @@ async fn split_followers_at(
     let height = node.get_signed_height() + 1;
     let serve_follower = async |position: usize| {
         sleep(Duration::from_millis(delays_ms[position])).await;
-        let (follower, request) =
-            (cluster.get_node(followers[position]), appends[usize::from(position >= first_count)].clone());
-        let request = Message::Request { id: FORGED_CALL_ID, request: PeerRequest::Append(request) };
-        node.peers.send_message(follower.host.id, &request);
-        cluster.wait_until("the follower cuts", || follower.read_registry(Registry::get_height) == height).await;
-        let cut = follower.read_registry(|registry| registry.get_cuts().back().unwrap().clone());
-        let signer_index = cut.directory.replicas().ids().position(|id| id == node.host.id).unwrap() as u32;
-        let signature = sign_checkpoint(&cluster.get_keys(leader), &cluster.network.id, &cut.encoded);
-        let signatures = CheckpointSignatures { height, signatures: vec![(signer_index, signature)] };
-        node.peers.send_message(follower.host.id, &Message::Signatures(vec![signatures]));
+        commit_and_sign(cluster, leader, followers[position], &appends[usize::from(position >= first_count)], height)
+            .await;
     };
     join_all((0..followers.len()).map(&serve_follower)).await;
     sleep(5 * SECOND).await;
+}
+
+/// Sends `append` to `follower`, and then the leader's signature on the checkpoint at `height` that the follower computes.
+async fn commit_and_sign(
+    cluster: &Cluster,
+    leader: usize,
+    follower: usize,
+    append: &AppendEntriesRequest<Types>,
+    height: u64,
+) {
+    send_append(cluster, leader, follower, append.clone());
+    let (node, follower) = (cluster.get_node(leader), cluster.get_node(follower));
+    cluster
+        .wait_until("the follower has the checkpoint", || follower.read_registry(Registry::get_height) == height)
+        .await;
+    let cut = follower.read_registry(|registry| registry.get_cuts().back().unwrap().clone());
+    let signer_index = cut.directory.replicas().ids().position(|id| id == node.host.id).unwrap() as u32;
+    let signature = sign_checkpoint(&cluster.get_keys(leader), &cluster.network.id, &cut.encoded);
+    let signatures = CheckpointSignatures { height, signatures: vec![(signer_index, signature)] };
+    node.peers.send_message(follower.host.id, &Message::Signatures(vec![signatures]));
 }
 
 /// Returns whether two of `followers` hold a majority's signatures on different checkpoints of one height.
@@ -218,6 +232,44 @@ async fn leader_signs_one_chain_with_followers_that_cannot_hear_each_other() {
         let has_two_chains = has_two_signed_chains(&cluster, &followers);
         assert_eq!(has_two_chains, replica_count == 5, "{replica_count} replicas, first_count {first_count}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_that_restarts_signs_no_second_chain() {
+    let (cluster, leader, followers) = start_cluster_of(6).await;
+    let (node, restarted) = (cluster.get_node(leader), followers[2]);
+    let appends = [1, 2].map(|seed| make_append(&cluster, &node, &TestMember::new(seed)));
+    let height = node.get_signed_height() + 1;
+    // No relay passes on the first chain.
+    cluster.isolate_relays(0..6);
+    cluster.cut_links(&followers[..2], &followers[3..]);
+    join_all(followers[..3].iter().map(|&index| commit_and_sign(&cluster, leader, index, &appends[0], height))).await;
+    cluster
+        .wait_until("the first chain is signed", || cluster.get_node(followers[0]).get_signed_height() == height)
+        .await;
+
+    // The leader hides the first chain's entries from the follower's recovery, and then replaces them.
+    cluster.cut_links(&followers[..2], &[restarted]);
+    cluster.kill_relay(restarted);
+    cluster.start_relay(restarted);
+    (6..9).for_each(|from| send_body(&cluster, from, restarted, registry_message::Body::ConfirmedHeight(height - 1)));
+    cluster.wait_until("the follower runs", || cluster.is_running(restarted)).await;
+    let first_id = appends[1].entries[0].log_id;
+    let conflicting_id = LogId::new(Vote::new(0, 0).leader_id, first_id.index);
+    let conflict = AppendEntriesRequest {
+        prev_log_id: Some(conflicting_id),
+        entries: Vec::new(),
+        leader_commit: None,
+        ..appends[1]
+    };
+    send_append(&cluster, leader, restarted, conflict);
+    sleep(SECOND).await;
+    join_all(followers[2..].iter().map(|&index| commit_and_sign(&cluster, leader, index, &appends[1], height))).await;
+    let get_last_hash =
+        |index| cluster.get_node(index).read_registry(|registry| registry.get_cuts().back().unwrap().checkpoint.hash);
+    assert_ne!(get_last_hash(restarted), get_last_hash(followers[0]), "the leader has not replaced the entries");
+    sleep(5 * SECOND).await;
+    assert!(followers[2..].iter().all(|&index| cluster.get_node(index).get_signed_height() < height));
 }
 
 #[tokio::test(start_paused = true)]

@@ -177,7 +177,7 @@ async fn download_finishes_although_every_few_seconds_bring_a_new_snapshot() {
     for index in 0..5 {
         let files = cluster.get_disk(index).list_files().unwrap();
         let block_count = cluster.get_node(index).machine.snapshots.list_current_blocks().len();
-        assert_eq!(files.len(), block_count + 2, "replica {index} has unused files: {files:?}");
+        assert_eq!(files.len(), block_count + 3, "replica {index} has unused files: {files:?}");
     }
 }
 
