@@ -35,6 +35,10 @@ pub struct Environment {
     pub region: Option<String>,
     /// Whether a message's payload stays in the database after it was read or accepted.
     pub keeps_history: bool,
+    /// Whether `prepare` also reserves the message's id, which saves its send a round trip of about 250 ms. Turn it off
+    /// if the process's memory can be snapshotted and run twice: with a lying proxy, both runs could spend one id.
+    /// See `journal/reservations.md`.
+    pub uses_placeholders: bool,
     /// Public values that were verified already.
     pub cache: Arc<SharedCache>,
 }
@@ -59,6 +63,7 @@ impl Environment {
             clock: Arc::new(SystemClock),
             region: None,
             keeps_history: true,
+            uses_placeholders: true,
             cache: Arc::default(),
         }
     }
@@ -80,7 +85,13 @@ impl Environment {
             static WARNING: Once = Once::new();
             WARNING.call_once(|| tracing::warn!(%error, "cannot use a relay"));
         }
-        Ok(ProxyConnection { frames: Connection::new(result?, FrameLimits::PHONE), read_flag: read_flag.clone() })
+        let stream = result?;
+        let exporter = crate::TlsExporter(selkie_transport::derive_exporter(&stream)?);
+        Ok(ProxyConnection {
+            frames: Connection::new(stream, FrameLimits::PHONE),
+            exporter,
+            read_flag: read_flag.clone(),
+        })
     }
 }
 

@@ -46,7 +46,7 @@ pub use selkie_transport::{BoxedStream, ByteStream};
 
 pub use self::client::{ClaimedMessage, Client};
 pub use self::code::CodeError;
-pub use self::core::{Action, ClientCore, ConnectionId, Connectivity, Event, ProofId};
+pub use self::core::{Action, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter};
 pub use self::environment::{Clock, DialFuture, Dialer, Environment, SharedCache, SystemClock, TcpDialer};
 pub use self::error::{Error, Result};
 pub use self::identity::Identity;

@@ -28,6 +28,7 @@ impl ReadFlag {
 
 /// An authenticated connection to a proxy.
 pub struct ProxyConnection {
+    pub exporter: crate::TlsExporter,
     pub frames: Connection<ClientStream<BoxedStream>>,
     pub read_flag: ReadFlag,
 }

@@ -68,7 +68,10 @@ impl Phone {
     ) {
         let Some(&connection_id) = self.connections.get(&number) else { return };
         let event = match packet {
-            Packet::Open => Event::Connected(connection_id),
+            Packet::Open => {
+                let exporter = selkie_protocol::hash_parts("simulated exporter", &[&number.to_le_bytes()]);
+                Event::Connected(connection_id, selkie_client::TlsExporter(exporter))
+            }
             Packet::Proxy(frame) => Event::Frame(connection_id, frame),
             _ => {
                 self.connections.remove(&number);

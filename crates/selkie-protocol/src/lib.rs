@@ -32,6 +32,7 @@ mod signature_checker;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod text_file;
+mod ticket;
 mod time;
 mod token_bucket;
 mod toml_file;
@@ -86,6 +87,7 @@ pub use roster::Roster;
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use signature_checker::SignatureChecker;
 pub use text_file::{decode_text, read_text_file};
+pub use ticket::{TICKET_HASH_BYTES, Ticket};
 pub use time::{EPOCH_DURATION, Epoch, Timestamp};
 pub use token_bucket::{Rate, TokenBucket};
 pub use toml_file::parse_toml;

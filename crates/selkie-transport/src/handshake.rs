@@ -157,6 +157,12 @@ async fn run_client_handshake<S: AsyncRead + AsyncWrite + Unpin>(
     Ok(stream)
 }
 
+/// Returns the TLS exporter of `stream`: a secret that both ends share, and that no other connection has.
+pub fn derive_exporter<S>(stream: &ClientStream<S>) -> Result<[u8; 32], TransportError> {
+    let result = stream.get_ref().1.export_keying_material([0; 32], b"EXPORTER-selkie-placeholder", None);
+    Ok(result.map_err(io::Error::other)?)
+}
+
 /// Returns the protocol version of an established connection.
 pub fn get_negotiated_version(state: &CommonState) -> Option<u32> {
     Some(Protocol::parse(state.alpn_protocol()?)?.1)

@@ -21,7 +21,9 @@ pub use alpn::Protocol;
 pub use connection::Connection;
 pub use error::TransportError;
 pub use frame::{FrameDecoder, FrameLimits, encode_frame};
-pub use handshake::{ClientStream, Endpoint, Remote, ServerStream, connect_as_phone, get_negotiated_version};
+pub use handshake::{
+    ClientStream, Endpoint, Remote, ServerStream, connect_as_phone, derive_exporter, get_negotiated_version,
+};
 pub use raw_key::PublicKey;
 pub use send_queue::{FrameClass, FrameSender, abort_slowest_connections};
 pub use socket::create_socket;

@@ -27,7 +27,7 @@ const MAX_CLOCK_STEP: Duration = Duration::from_secs(2);
 
 #[allow(clippy::large_enum_variant)]
 enum Input {
-    Connected(ConnectionId, FrameSender),
+    Connected(ConnectionId, FrameSender, crate::TlsExporter),
     DialFailed(ConnectionId, Error),
     Event(Event),
 }
@@ -232,10 +232,10 @@ impl Driver {
 
     fn convert_input(&mut self, state: &mut State, input: Input) -> Event {
         match input {
-            Input::Connected(connection_id, sender) => {
+            Input::Connected(connection_id, sender, exporter) => {
                 self.connections.entry(connection_id).and_modify(|connection| connection.1 = Some(sender));
                 self.set_dial_error(state, None);
-                Event::Connected(connection_id)
+                Event::Connected(connection_id, exporter)
             }
             Input::DialFailed(connection_id, error) => {
                 self.set_dial_error(state, Some(error));
@@ -307,7 +307,7 @@ async fn run_connection(
             return;
         }
     };
-    let _ = inputs.send(Input::Connected(connection_id, connection.frames.sender().clone())).await;
+    let _ = inputs.send(Input::Connected(connection_id, connection.frames.sender().clone(), connection.exporter)).await;
     let report_progress = || _ = inputs.try_send(Input::Event(Event::Progress(connection_id)));
     while let Some(frame) = connection.receive_frame(report_progress).await {
         let _ = inputs.send(Input::Event(Event::Frame(connection_id, frame))).await;

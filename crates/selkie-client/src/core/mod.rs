@@ -58,6 +58,11 @@ const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// A secret of one connection, from `selkie_transport::derive_exporter`. No other connection of the member may have the
+/// same, in any copy of the process.
+#[derive(Clone, Copy)]
+pub struct TlsExporter(pub [u8; 32]);
+
 /// Pairs an [`Action::PrepareProof`] with its [`Event::ProofPrepared`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProofId(pub u64);
@@ -69,7 +74,7 @@ pub(crate) struct RequestId(u64);
 #[allow(clippy::large_enum_variant)]
 pub enum Event {
     /// The handshake has succeeded.
-    Connected(ConnectionId),
+    Connected(ConnectionId, TlsExporter),
     /// A frame has arrived.
     Frame(ConnectionId, wire::ProxyFrame),
     /// A part of a frame has arrived.

@@ -58,7 +58,9 @@ impl Online {
 
     pub fn handle_event(&mut self, context: &mut Context, roots: &mut Roots, event: Event) -> Result<()> {
         match event {
-            Event::Connected(connection_id) => self.requests.connections.handle_connected(context, connection_id)?,
+            Event::Connected(connection_id, exporter) => {
+                self.requests.connections.handle_connected(context, connection_id, exporter)?
+            }
             Event::Frame(connection_id, frame) => self.requests.handle_frame(context, roots, connection_id, frame)?,
             Event::Disconnected(connection_id) => self.requests.connections.fail_proxy(context, connection_id),
             Event::ProofPrepared(proof_id, result) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use selkie_protocol::wire::{self, client_frame, proxy_frame, reply};
 use selkie_protocol::{
-    DELAY_NOTICE_VALIDITY, Rejection, RejectionCode, RelayId, RelayInfo, ReplyOpener, RequestKind, Timestamp,
+    DELAY_NOTICE_VALIDITY, Rejection, RejectionCode, RelayId, RelayInfo, ReplyOpener, RequestKind, Ticket, Timestamp,
     seal_request,
 };
 
@@ -51,8 +51,8 @@ pub enum Schedule {
     Immediate,
     /// At once, and through this second hop, which hides the proxy from the target.
     Via(RelayId),
-    /// A message, and the second hop from which its coordinator gets it.
-    Publish(Priority, Option<RelayId>),
+    /// A message, the second hop from which its coordinator gets it, and the ticket of the placeholder that it spends.
+    Publish(Priority, Option<RelayId>, Option<Ticket>),
     /// The proxy holds the request until this network time.
     Held(Timestamp),
 }
@@ -185,9 +185,9 @@ impl Requests {
         match (sealed, self.connections.find_proxy_mut(route.connection_id)) {
             (Ok((sealed, opener)), Some(proxy)) => {
                 let read_hop = if let Schedule::Via(relay_id) = schedule { Some(relay_id) } else { None };
-                let (priority, second_hop) = match schedule {
-                    Schedule::Publish(priority, second_hop) => (priority, second_hop),
-                    _ => (Priority::First, None),
+                let (priority, second_hop, ticket) = match schedule {
+                    Schedule::Publish(priority, second_hop, ticket) => (priority, second_hop, ticket),
+                    _ => (Priority::First, None, None),
                 };
                 let forward = wire::Forward {
                     relay_id: read_hop.unwrap_or(target).0,
@@ -198,6 +198,7 @@ impl Requests {
                     release_time_ms: if let Schedule::Held(release_time) = schedule { release_time.0 } else { 0 },
                     is_low_priority: priority != Priority::First,
                     is_retry: priority == Priority::Retry,
+                    ticket: ticket.map(Ticket::to_wire),
                 };
                 proxy.send_forward(context, request_id, forward);
                 self.open.insert(

@@ -13,6 +13,7 @@ mod lying_proxy;
 mod many_channels;
 mod overload;
 mod partition;
+mod placeholders;
 mod privacy;
 mod quota;
 mod relays;

@@ -99,6 +99,9 @@ pub struct Relays {
     pub reservation_answer: Option<reply::Body>,
     /// Changes the real answer to a reservation, given its coordinator.
     pub tamper_reservation: Box<dyn Fn(RelayId, wire::Reserved) -> reply::Body>,
+    /// Every proxy accepts a ticket however often it comes.
+    pub ignores_tickets: bool,
+    pub drops_echoes: bool,
     pub stale_root: Option<MerkleRoot>,
     pub publishes: Vec<Seen<(Envelope, MerkleRoot)>>,
     pub reservations: Vec<Seen<wire::Reservation>>,
@@ -154,6 +157,8 @@ impl Relays {
             default_verdict: Verdict::Accept,
             reservation_answer: None,
             tamper_reservation: Box::new(|_, reserved| reply::Body::Reserved(reserved)),
+            ignores_tickets: false,
+            drops_echoes: false,
             stale_root: None,
             publishes,
             reservations: Vec::new(),
@@ -199,6 +204,14 @@ impl Relays {
         if let Some(client_frame::Body::Admit(admit)) = &mut frame.body {
             replace_root(&mut admit.proof);
             self.admits.push((self.proxies[&connection_id], admit.clone()));
+        }
+        if let Some(
+            client_frame::Body::Ticket(ticket)
+            | client_frame::Body::Forward(wire::Forward { ticket: Some(ticket), .. }),
+        ) = &mut frame.body
+            && self.ignores_tickets
+        {
+            ticket.placeholder_hash = ticket.signal_hash.clone();
         }
         self.send_input(Input::Frame(connection_id, frame));
     }
@@ -272,6 +285,7 @@ impl Relays {
         };
         match (frame.as_mut().and_then(|frame| frame.body.as_mut()), self.withholding_proxy) {
             (Some(proxy_frame::Body::View(view)), _) => *view = self.build_view(now, proxy),
+            (Some(proxy_frame::Body::Echo(_)), _) if self.drops_echoes => return,
             (Some(body @ proxy_frame::Body::Admitted(_)), _) if self.full.contains(&proxy) => {
                 *body = proxy_frame::Body::Refusal(Rejection::new(RejectionCode::Overloaded, "scripted").into());
             }

@@ -9,10 +9,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use selkie_client::{
     Action, Client, ClientCore, ConnectionId, Environment, Event, Identity, Invite, MessageUid, PreparedProof,
-    ProofSource, RegistryTask, Result, SendState, Store,
+    ProofSource, RegistryTask, Result, SendState, Store, TlsExporter,
 };
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::{Envelope, Epoch, NetworkFile, RelayId, Timestamp, UPLOAD_REPORT_BYTES, wire};
+use selkie_protocol::{Envelope, Epoch, NetworkFile, RelayId, Timestamp, UPLOAD_REPORT_BYTES, hash_parts, wire};
 use selkie_rln::{IdentitySecret, Nullifier, PROOF_BYTES, Proof, PublicInputs, Witness};
 use tempfile::TempDir;
 
@@ -82,7 +82,8 @@ pub struct World {
     /// The `request_id` of the phone's latest message.
     pub last_publish_id: u64,
     pub clock_skew_ms: i64,
-    environment: Environment,
+    /// That of the next start.
+    pub environment: Environment,
     pub home: TempDir,
     tasks: BTreeMap<(Timestamp, u64), Task>,
     task_count: u64,
@@ -367,7 +368,8 @@ impl World {
             Action::Connect(_, relay) if self.relays.paused.contains(&relay.id) => {}
             Action::Connect(id, relay) => {
                 self.relays.open_connection(id, relay.id);
-                self.schedule(4 * self.link.one_way_delay, Task::Phone(Event::Connected(id)));
+                let exporter = TlsExporter(hash_parts("simulated exporter", &[&self.task_count.to_le_bytes()]));
+                self.schedule(4 * self.link.one_way_delay, Task::Phone(Event::Connected(id, exporter)));
             }
             Action::Send(id, frame) => {
                 if let Some(wire::client_frame::Body::Forward(forward)) = &frame.body

@@ -8,7 +8,7 @@ use super::views::list_recent_views;
 use super::{Connections, Proxy};
 use crate::core::context::Context;
 use crate::core::roots::Roots;
-use crate::core::{ConnectionId, RequestId};
+use crate::core::{ConnectionId, RequestId, TlsExporter};
 use crate::timing::DelayEstimator;
 use crate::{NetworkView, Result};
 
@@ -16,11 +16,16 @@ use crate::{NetworkView, Result};
 const MAX_UNREADY_COUNT: u32 = 25;
 
 impl Connections {
-    pub fn handle_connected(&mut self, context: &mut Context, connection_id: ConnectionId) -> Result<()> {
+    pub fn handle_connected(
+        &mut self,
+        context: &mut Context,
+        connection_id: ConnectionId,
+        exporter: TlsExporter,
+    ) -> Result<()> {
         self.adopt_majority_dial(context, connection_id);
         let directory = self.view.directory().clone();
         let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
-        proxy.handle_connected(context.now);
+        proxy.handle_connected(context.now, exporter);
         proxy.send_probe(context, Some(directory));
         proxy.send_stored_admission(context).map(drop)
     }
@@ -38,6 +43,10 @@ impl Connections {
         (proxy.last_frame_time, proxy.unanswered_bytes) = (context.now, 0);
         proxy.finish_transfers(context.now, request_id);
         if let Some(probe) = proxy.probe.take_if(|probe| probe.request_id == request_id) {
+            if proxy.has_skipped_echo(request_id) {
+                self.fail_proxy(context, connection_id);
+                return Ok(None);
+            }
             let sample = context.now.duration_since(probe.sent_time);
             // A probe that has waited behind a transfer says nothing about the path.
             match (context.now < context.busy_period.0, &proxy.view) {
@@ -57,6 +66,7 @@ impl Connections {
                 self.refusals.clear_cause();
                 self.is_spread_stale = true;
             }
+            proxy_frame::Body::Echo(echo) => proxy.handle_echo(&echo),
             proxy_frame::Body::Alert(_) => {
                 proxy.has_alerted = true;
                 self.view.invalidate();

@@ -10,6 +10,7 @@ mod proxy;
 mod refusals;
 mod rotation;
 mod spread;
+mod tickets;
 mod transfers;
 mod views;
 mod watch;
@@ -226,6 +227,7 @@ impl Connections {
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {
             let is_watched = !context.is_idle() && proxy.forwards.values().any(|&kind| kind == RequestKind::Subscribe);
             if proxy.flush_time < silence_start
+                || proxy.owes_echo()
                 || context.is_due(proxy.flush_time + KEEPALIVE_INTERVAL)
                 || (is_watched && context.is_due(proxy.last_frame_time + ACTIVE_PROBE_INTERVAL))
             {

@@ -10,10 +10,11 @@ use selkie_protocol::wire::{self, client_frame};
 use selkie_protocol::{Directory, RelayInfo, RequestKind, Timestamp};
 
 use super::admission::Admission;
+use super::tickets::SentTicket;
 use super::transfers::Transfers;
 use crate::NetworkView;
 use crate::core::context::{BusyPeriod, Context};
-use crate::core::{Action, ConnectionId, RequestId};
+use crate::core::{Action, ConnectionId, RequestId, TlsExporter};
 use crate::timing::DelayEstimator;
 use crate::view::ClockOffset;
 
@@ -39,6 +40,9 @@ pub struct Proxy {
     pub relay: Arc<RelayInfo>,
     pub view: Option<NetworkView>,
     pub admission: Admission,
+    /// Set by the handshake, which precedes the admission.
+    pub exporter: TlsExporter,
+    pub(super) tickets: Vec<SentTicket>,
     /// Over the probes. Before the first, that of the handshake or the estimate that the dial was given.
     pub round_trip: DelayEstimator,
     /// For the handshake, and again for the first view, unless the round trip is long.
@@ -95,6 +99,8 @@ impl Proxy {
             relay,
             view: None,
             admission: Admission::default(),
+            exporter: TlsExporter([0; 32]),
+            tickets: Vec::new(),
             round_trip: DelayEstimator::new(round_trip),
             connect_timeout,
             transfers: Transfers::default(),
@@ -174,7 +180,8 @@ impl Proxy {
     }
 
     /// Takes the handshake as the first measurement of the path.
-    pub fn handle_connected(&mut self, now: Timestamp) {
+    pub fn handle_connected(&mut self, now: Timestamp, exporter: TlsExporter) {
+        self.exporter = exporter;
         let dial_time = std::mem::replace(&mut self.last_frame_time, now);
         self.round_trip = DelayEstimator::new(now.duration_since(dial_time) / (DIAL_ROUND_TRIP_COUNT - 1));
     }

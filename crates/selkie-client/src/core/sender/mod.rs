@@ -7,6 +7,7 @@
 
 mod attempt;
 mod backlog;
+mod placeholders;
 mod reservation_state;
 mod sending;
 mod slots;
@@ -18,14 +19,13 @@ use std::time::Duration;
 use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, SIZE_CLASSES, Timestamp};
 use selkie_rln::IdentitySecret;
 
-use self::attempt::{Attempt, Outcome};
+use self::attempt::{Attempt, Latencies, Outcome};
 use self::backlog::Backlog;
 use self::sending::{BLOCKED_VIEW_INTERVAL, Pass, Sending};
 use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
 use super::requests::{Reply, Requests};
 use super::roots::Roots;
-use crate::timing::DelayEstimator;
 use crate::{Membership, NetworkView, Result};
 
 /// How much of the outbox is in memory, for each size class. Several epochs' worth, so that blocked channels hold up
@@ -54,8 +54,7 @@ pub struct Sender {
     prepare_expiry_times: VecDeque<Timestamp>,
     last_use_time: Option<Timestamp>,
     root_prefetch_lead: Duration,
-    /// From a request to its acceptance.
-    latency: DelayEstimator,
+    latencies: Latencies,
 }
 
 impl Sender {
@@ -71,7 +70,7 @@ impl Sender {
             prepare_expiry_times: VecDeque::new(),
             last_use_time: None,
             root_prefetch_lead: ROOT_PREFETCH_LEAD.start,
-            latency: DelayEstimator::default(),
+            latencies: Latencies::default(),
         }
     }
 
@@ -99,12 +98,13 @@ impl Sender {
         let Some(view) = requests.connections.get_view() else { return Ok(()) };
         if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
             self.rotate_tables(context)?;
+            self.check_reservations(context, requests);
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
             roots.check_roots(context, requests, &view.checkpoint, current.epoch);
             let (repeats, others): (Vec<_>, Vec<_>) =
                 self.queue.iter_mut().partition(|sending| sending.outgoing.has_receipt);
             let unbound = others.iter().filter(|sending| sending.attempt.is_none() && !sending.has_id(current));
-            let spare_id_count = current.list_free().count().saturating_sub(unbound.count());
+            let spare_id_count = current.list_unbound().count().saturating_sub(unbound.count());
             let (backlog, secret) = (&mut self.backlog, &self.secret);
             let pass = &mut Pass {
                 context,
@@ -117,6 +117,7 @@ impl Sender {
                 repeat_id_count: 0,
                 full_class_index: usize::MAX,
             };
+            self.previous.iter_mut().chain([&mut *current]).for_each(|table| pass.drop_lost_placeholders(table));
             for sending in others {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;
             }
@@ -131,15 +132,35 @@ impl Sender {
                 (sending.outgoing.has_receipt, sending.attempt.as_ref().map(|attempt| attempt.next_send_time))
             });
             for sending in queue {
-                pass.advance_attempt(sending, self.latency.get_timeout())?;
+                pass.advance_attempt(sending, &self.latencies)?;
             }
             let suspect_cell = self.queue.iter().find_map(|sending| sending.find_suspect_cell(pass.context.now));
-            let spare_count = self.prepare_expiry_times.len().max(suspect_cell.is_some().into());
-            (0..spare_count).try_for_each(|_| pass.prepare_spare_proof(current, suspect_cell))?;
+            let announced_count = self.prepare_expiry_times.len();
+            for _ in 0..announced_count.max(suspect_cell.is_some().into()) {
+                pass.prepare_spare_proof(current, suspect_cell, announced_count > 0)?;
+            }
+            for table in self.previous.iter_mut().chain([&mut *current]) {
+                pass.advance_placeholders(table, &self.latencies)?;
+            }
             current.release_slots();
         }
         self.prefetch_root(context, requests, roots, &view);
         Ok(())
+    }
+
+    /// Notes the grants and echoes that have arrived, and ends the attempts whose placeholders are lost.
+    fn check_reservations(&mut self, context: &mut Context, requests: &mut Requests) {
+        for sending in &mut self.queue {
+            let Some(attempt) = &mut sending.attempt else { continue };
+            let (epoch, message_id) = (attempt.epoch(), attempt.id.message_id);
+            let tables = self.current.iter_mut().chain(&mut self.previous).filter(|table| table.epoch == epoch);
+            if attempt.poll_grant(requests) {
+                tables.for_each(|table| table.record_grant(message_id));
+            } else if attempt.has_lost_connection(context.now, requests) {
+                tables.for_each(|table| table.record_conflict(message_id));
+                sending.end_attempt(context, requests);
+            }
+        }
     }
 
     pub fn handle_reply(
@@ -149,20 +170,26 @@ impl Sender {
         roots: &mut Roots,
         reply: Reply,
     ) -> Result<()> {
+        self.check_reservations(context, requests);
+        let Some(reply) = self.current.iter_mut().chain(&mut self.previous).try_fold(reply, |reply, table| {
+            table.handle_placeholder_reply(context, requests, &mut self.backlog, &mut self.latencies, reply)
+        }) else {
+            return Ok(());
+        };
         let Some((index, attempt, request)) = self.queue.iter_mut().enumerate().find_map(|(index, sending)| {
             let attempt = sending.attempt.as_mut()?;
             attempt.take_request(reply.request_id).map(|request| (index, attempt, request))
         }) else {
             return Ok(());
         };
-        let (epoch, message_id, root) = (attempt.envelope.epoch(), attempt.message_id(), attempt.get_root());
-        let outcome = attempt.handle_reply(context, requests, &mut self.backlog, request, reply);
+        let (epoch, message_id, root) = (attempt.epoch(), attempt.id.message_id, attempt.get_root());
+        let outcome = attempt.handle_reply(context, requests, &mut self.backlog, &mut self.latencies, request, reply);
         let sending = &mut self.queue[index];
-        if matches!(outcome, Outcome::Accepted(_) | Outcome::StaleRoot | Outcome::Conflict | Outcome::Refused(_)) {
+        if matches!(outcome, Outcome::Accepted | Outcome::StaleRoot | Outcome::Conflict | Outcome::Refused(_)) {
             sending.end_attempt(context, requests);
         }
         match outcome {
-            Outcome::Undecided => {}
+            Outcome::Undecided | Outcome::PlaceholderGranted(_) => {}
             Outcome::PartlyStored if sending.outgoing.has_receipt => {}
             Outcome::PartlyStored => {
                 context.store.record_receipt(sending.outgoing.uid)?;
@@ -182,15 +209,14 @@ impl Sender {
                 sending.lacks_room = true;
                 sending.defer_message(context)?;
             }
-            Outcome::Accepted(latency) => {
+            Outcome::Accepted => {
                 context.store.accept_message(sending.outgoing.uid, epoch, context.environment.keeps_history)?;
-                self.latency.record_sample(latency);
                 self.remove_message(context, index);
             }
             Outcome::StaleRoot => {
                 roots.discard_paths();
                 // After a partition the whole backlog has this root, and each refusal would discard the new paths again.
-                let is_stale = |attempt: &Attempt| attempt.get_root() == root;
+                let is_stale = |attempt: &Attempt| attempt.get_root() == root && !attempt.has_placeholder();
                 let stale = self.queue.iter_mut().filter(|other| other.attempt.as_ref().is_some_and(is_stale));
                 stale.for_each(|other| other.end_attempt(context, requests));
                 self.current.iter_mut().filter(|table| table.epoch == epoch).for_each(SlotTable::release_slots);

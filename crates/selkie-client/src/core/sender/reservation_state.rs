@@ -1,51 +1,112 @@
 //! When a share may leave the phone: once a vote quorum of the nullifier's validators has granted its reservation.
 //!
 //! The store's bindings cannot show what another device, a copy or a snapshot has sent. Two quorums share an honest
-//! validator, so of two reservations of one id at least one learns of the other. `journal/reservations.md` has the
-//! alternatives.
+//! validator, so of two reservations of one id at least one learns of the other.
+//!
+//! 1. If the message exists, the process reserves its signal. Otherwise it reserves a *placeholder*, which it derives from
+//!    the TLS exporter of one connection. A random one would repeat in a memory snapshot.
+//! 2. A consistent quorum of grants without another authentic digest lets the share leave. After a conflict the process
+//!    tries another id.
+//! 3. A placeholder lives in memory. It is never renewed, released or stored.
+//! 4. It is spent once, with a ticket on its own connection. Only the proxy's echo allows other connections.
+//!
+//! `reservation_model.rs` in the protocol's tests checks these rules. `journal/reservations.md` has the alternatives.
 
 use std::collections::BTreeSet;
 
-use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{Ballot, Envelope, Reservation, Roster, ShareDigest, SignatureChecker, VALIDATOR_GROUP_SIZE};
-use selkie_rln::IdentitySecret;
+use selkie_protocol::{
+    Epoch, Hash, Reservation, Roster, ShareDigest, SignatureChecker, Ticket, VALIDATOR_GROUP_SIZE, hash_parts,
+    take_prefix, wire,
+};
+use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Signal};
 
-use crate::PreparedProof;
-use crate::core::requests::Reply;
-use crate::proof::Claim;
+use crate::core::ConnectionId;
+use crate::core::connections::Proxy;
+
+/// How far an attempt has come toward the right to reveal its share.
+#[derive(Clone, Copy)]
+pub enum ReservationState {
+    /// The cell is asked to reserve the message's signal.
+    SignalRequested,
+    /// The cell is asked to reserve a placeholder, because there is no message yet.
+    PlaceholderRequested(Placeholder),
+    /// The share may leave with a ticket, once, on the placeholder's connection.
+    PlaceholderHeld(Placeholder),
+    /// The ticket has left, and nothing else does until its echo.
+    PlaceholderSpent(ConnectionId, Ticket),
+    /// The share may leave on any connection.
+    Granted,
+}
+
+impl ReservationState {
+    pub fn is_requested(self) -> bool {
+        matches!(self, Self::SignalRequested | Self::PlaceholderRequested(_))
+    }
+
+    /// Returns the connection without which the reservation is lost.
+    pub fn get_connection_id(self) -> Option<ConnectionId> {
+        match self {
+            Self::PlaceholderRequested(placeholder) | Self::PlaceholderHeld(placeholder) => {
+                Some(placeholder.connection_id)
+            }
+            Self::PlaceholderSpent(connection_id, _) => Some(connection_id),
+            Self::SignalRequested | Self::Granted => None,
+        }
+    }
+}
+
+/// Stands for the signal of a message that does not exist yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Placeholder {
+    pub connection_id: ConnectionId,
+    value: Hash,
+}
+
+impl Placeholder {
+    pub fn derive_ticket(&self, epoch: Epoch, x: Signal) -> Ticket {
+        Ticket {
+            epoch,
+            placeholder_hash: take_prefix(&hash_parts("selkie ticket v1", &[&self.value])),
+            signal_hash: take_prefix(&hash_parts("selkie ticket signal v1", &[&self.value, x.as_bytes()])),
+        }
+    }
+}
 
 /// What a reply means for a reservation.
 pub enum ReservationOutcome {
-    /// The share may leave.
     Granted,
-    /// Another device of the member has reserved or used the nullifier.
+    /// Another device or connection of the member has reserved the id.
     Conflict,
     /// The reply lacks the grants of a vote quorum.
     NoQuorum,
 }
 
-/// Whether an attempt's share exists. Only a checked quorum of grants leads to `Granted`.
-pub enum ReservationState {
-    /// The proof is prepared first, or the time between the two requests would show the phone's proving time.
-    Requested(Option<Box<dyn PreparedProof>>),
-    Granted(wire::MembershipProof),
-}
-
-/// What an attempt needs to reserve its id and to prove its share.
-pub struct Credentials {
-    pub claim: Claim,
+/// One message id of one epoch, and the secret that reserves it.
+pub struct ReservableId {
     pub secret: IdentitySecret,
+    pub epoch: Epoch,
+    pub external_nullifier: ExternalNullifier,
+    pub message_id: u16,
+    pub nullifier: Nullifier,
 }
 
-impl Credentials {
-    fn build_reservation(&self, envelope: &Envelope) -> Reservation {
-        let Ballot { epoch, nullifier, x } = *envelope.ballot();
-        let digest = ShareDigest::compute(&self.secret, &self.claim.external_nullifier, self.claim.message_id, x);
-        Reservation { epoch, nullifier, digest }
+impl ReservableId {
+    pub fn derive_placeholder(&self, proxy: &Proxy) -> Placeholder {
+        let parts = [&self.secret.expose_bytes()[..], self.nullifier.as_bytes(), &proxy.exporter.0];
+        Placeholder { connection_id: proxy.connection_id, value: hash_parts("selkie placeholder v1", &parts) }
+    }
+
+    pub fn reserve_placeholder(&self, placeholder: &Placeholder) -> Reservation {
+        self.reserve_signal(Signal::derive("selkie placeholder signal v1", &[&placeholder.value]))
+    }
+
+    pub fn reserve_signal(&self, x: Signal) -> Reservation {
+        let digest = ShareDigest::compute(&self.secret, &self.external_nullifier, self.message_id, x);
+        Reservation { epoch: self.epoch, nullifier: self.nullifier, digest }
     }
 
     /// Returns `None` if a list of digests is malformed.
-    fn check_grants(
+    pub fn check_grants(
         &self,
         reservation: Reservation,
         roster: &Roster,
@@ -59,8 +120,9 @@ impl Credentials {
             digests.extend(ShareDigest::decode_list(&grant.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
         }
         digests.remove(&reservation.digest);
-        let Claim { external_nullifier: ref scope, message_id, .. } = self.claim;
-        Some(if digests.iter().any(|other| other.is_authentic(&self.secret, scope, message_id)) {
+        let is_authentic =
+            |other: &ShareDigest| other.is_authentic(&self.secret, &self.external_nullifier, self.message_id);
+        Some(if digests.iter().any(is_authentic) {
             ReservationOutcome::Conflict
         } else if reservation
             .select_quorum(grants, roster)
@@ -70,44 +132,5 @@ impl Credentials {
         } else {
             ReservationOutcome::NoQuorum
         })
-    }
-}
-
-impl ReservationState {
-    pub fn is_granted(&self) -> bool {
-        matches!(self, Self::Granted(_))
-    }
-
-    /// Returns the reservation of `envelope`, or once that is granted the message itself.
-    pub fn build_request(&self, credentials: &Credentials, envelope: &Envelope) -> wire::Publish {
-        match self {
-            Self::Requested(_) => {
-                let reservation = Some(credentials.build_reservation(envelope).to_wire());
-                wire::Publish { reservation, ..Default::default() }
-            }
-            Self::Granted(proof) => {
-                wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof.clone()), reservation: None }
-            }
-        }
-    }
-
-    /// Returns `None` unless `reply` answers a reservation that is still needed.
-    pub fn decide_reservation(
-        &mut self,
-        credentials: &Credentials,
-        envelope: &Envelope,
-        roster: &Roster,
-        checker: &SignatureChecker,
-        reply: &Reply,
-    ) -> Option<ReservationOutcome> {
-        let (Self::Requested(prepared), Ok(reply::Body::Reserved(reserved))) = (&mut *self, &reply.body) else {
-            return None;
-        };
-        let outcome = credentials.check_grants(credentials.build_reservation(envelope), roster, checker, reserved)?;
-        if matches!(outcome, ReservationOutcome::Granted) {
-            let Credentials { claim, secret } = credentials;
-            *self = Self::Granted(claim.finish_proof(secret, prepared.take()?, envelope.ballot().x).1);
-        }
-        Some(outcome)
     }
 }

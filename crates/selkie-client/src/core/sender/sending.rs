@@ -7,10 +7,10 @@ use bytes::Bytes;
 use selkie_protocol::{Envelope, Epoch, Group, MESSAGE_LIMIT, Roster, Tag, Timestamp, WRITE_QUORUM};
 use selkie_rln::{IdentitySecret, Signal};
 
-use super::attempt::{Attempt, Groups};
+use super::attempt::{Attempt, Groups, Latencies, Message};
 use super::backlog::{Backlog, Turn};
-use super::reservation_state::Credentials;
-use super::slots::{Slot, SlotState, SlotTable};
+use super::reservation_state::ReservationState;
+use super::slots::{Readiness, Slot, SlotState, SlotTable};
 use crate::core::context::{Context, ProofJob};
 use crate::core::requests::Requests;
 use crate::core::roots::Roots;
@@ -97,9 +97,7 @@ impl Sending {
 
     /// Whether an id of `table` is bound to this message.
     pub fn has_id(&self, table: &SlotTable) -> bool {
-        self.draft
-            .as_ref()
-            .is_some_and(|draft| table.slots.iter().any(|slot| slot.state == SlotState::Bound(*draft.x.as_bytes())))
+        self.draft.as_ref().is_some_and(|draft| table.slots.iter().any(|slot| slot.is_bound_to(&draft.x)))
     }
 
     /// Returns the validators of a new message whose request has failed. They may turn out to have no quorum.
@@ -152,7 +150,7 @@ impl Sending {
             && self.abandoned.is_none_or(|(epoch, _)| epoch != current.epoch)
             && pass.spare_id_count > usize::from(MESSAGE_LIMIT / 2)
         {
-            self.abandoned = Some((attempt.envelope.epoch(), attempt.message_id()));
+            self.abandoned = Some((attempt.epoch(), attempt.id.message_id));
             self.end_attempt(pass.context, pass.requests);
         }
     }
@@ -172,9 +170,10 @@ impl Sending {
         let can_take_id =
             if self.outgoing.has_receipt { pass.repeat_id_count > 0 } else { !has_id || pass.spare_id_count > 0 };
         let is_usable = |slot: &Slot| {
-            slot.can_carry(&draft.x)
-                && (can_take_id || !slot.is_free())
-                && (!is_prepared_only || slot.rank_proof() == 0)
+            let is_ready = slot.rank_proof() == 0
+                && slot.rank_reservation(pass.context.now, &pass.requests.connections) <= Readiness::Free
+                && !matches!(slot.state, SlotState::PlaceholderRequested(_));
+            (slot.is_bound_to(&draft.x) || (can_take_id && slot.is_unbound())) && (is_ready || !is_prepared_only)
         };
         let rank = |slot: &Slot| is_usable(slot).then(|| pass.rank_slot(roster, &draft, slot, self.abandoned))?;
         let Some(index) = table.choose_slot(rank) else {
@@ -183,7 +182,7 @@ impl Sending {
             }
             return Ok(());
         };
-        if table.slots[index].is_free() {
+        if table.slots[index].is_unbound() {
             pass.repeat_id_count -= usize::from(self.outgoing.has_receipt);
             pass.spare_id_count -= usize::from(!self.outgoing.has_receipt && has_id);
         }
@@ -196,7 +195,7 @@ impl Sending {
         } else if pass.requests.connections.is_admitted() {
             let validators = roster.get_validators(&table.slots[index].nullifier);
             let groups = Groups::new(roster, validators, roster.get_stores(draft.tag.prefix()));
-            self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
+            self.attempt = pass.bind_slot(table, index, draft, roster, self)?;
             if self.attempt.is_none() && groups.is_strict && !self.is_in_backlog(pass.context.now) {
                 // A missing proxy is dialed while the message's proof is being prepared.
                 pass.requests.connections.require_proxy_outside(
@@ -230,7 +229,7 @@ impl Sending {
 
 impl Pass<'_> {
     /// Sends the next request of `sending` if it is due.
-    pub fn advance_attempt(&mut self, sending: &mut Sending, usual_latency: Duration) -> Result<()> {
+    pub fn advance_attempt(&mut self, sending: &mut Sending, latencies: &Latencies) -> Result<()> {
         let is_in_backlog = sending.is_in_backlog(self.context.now);
         let Some(attempt) = &mut sending.attempt else { return Ok(()) };
         let Some(turn) = attempt.get_due_turn(self.context, self.requests, self.backlog, is_in_backlog) else {
@@ -238,8 +237,7 @@ impl Pass<'_> {
         };
         if !self.has_stores(attempt.get_groups().stores, &sending.outgoing) {
             self.wait_for_view(&sending.outgoing);
-        } else if attempt.send_next(self.context, self.requests, self.view, turn, usual_latency)? && turn == Turn::Paced
-        {
+        } else if attempt.send_next(self.context, self.requests, self.view, turn, latencies)? && turn == Turn::Paced {
             self.backlog.record_paced_request(self.context);
         }
         Ok(())
@@ -259,7 +257,7 @@ impl Pass<'_> {
     /// kept for new messages become free `release_lead` before the end of the epoch.
     pub fn allot_repeat_ids(&mut self, table: &SlotTable, repeat_count: usize, release_lead: Duration) {
         let Some(roster) = self.view.get_roster(table.epoch).ok().filter(|_| repeat_count > 0) else { return };
-        let free_slots = table.list_free().filter(|slot| !slot.is_claimed);
+        let free_slots = table.list_unbound().filter(|slot| !slot.is_claimed);
         let has_quorum = |slot: &&Slot| self.view.has_vote_quorum(roster.get_validators(&slot.nullifier));
         let usable_count = free_slots.clone().filter(has_quorum).count();
         let is_cut_off = usable_count < free_slots.count();
@@ -273,7 +271,7 @@ impl Pass<'_> {
 
     /// Whether another nullifier or the next epoch has a better chance than a further request.
     fn should_abandon(&mut self, attempt: &Attempt, outgoing: &Outgoing) -> bool {
-        let (epoch, groups) = (attempt.envelope.epoch(), attempt.get_groups());
+        let (epoch, groups) = (attempt.epoch(), attempt.get_groups());
         let network_time = self.context.get_network_time();
         let lacks_stores = !self.has_stores(groups.stores, outgoing);
         let lacks_quorum =
@@ -292,7 +290,7 @@ impl Pass<'_> {
 
     /// Orders the ids that `draft` can use, or returns `None` if the id's validators have no quorum.
     ///
-    /// The order must not depend on the proxies: nullifiers are stored, and a bias would outlast the epoch.
+    /// The order must not depend on which relays are proxies: nullifiers are stored, and a bias would outlast the epoch.
     fn rank_slot(
         &self,
         roster: &Roster,
@@ -302,17 +300,31 @@ impl Pass<'_> {
     ) -> Option<impl Ord + use<>> {
         let is_abandoned = abandoned == Some((draft.epoch, slot.message_id));
         let has_quorum = self.view.has_vote_quorum(roster.get_validators(&slot.nullifier));
-        has_quorum.then_some((is_abandoned, slot.is_free(), slot.rank_proof()))
+        has_quorum.then_some((
+            is_abandoned,
+            slot.rank_reservation(self.context.now, &self.requests.connections),
+            slot.rank_proof(),
+        ))
     }
 
     /// Starts an attempt once its proof is prepared. The binding is on disk before the share exists.
     fn bind_slot(
         &mut self,
-        slot: &mut Slot,
+        table: &mut SlotTable,
+        index: usize,
         draft: Draft,
         roster: &Arc<Roster>,
         sending: &Sending,
     ) -> Result<Option<Attempt>> {
+        let (id, slot) = (table.get_reservable_id(self.secret, index), &mut table.slots[index]);
+        let (reservation, coordinator_id) = match slot.state {
+            SlotState::PlaceholderRequested(_) => return Ok(None),
+            SlotState::PlaceholderHeld(placeholder, coordinator_id) => {
+                (ReservationState::PlaceholderHeld(placeholder), Some(coordinator_id))
+            }
+            SlotState::Granted(_) => (ReservationState::Granted, None),
+            _ => (ReservationState::SignalRequested, None),
+        };
         let Some((claim, prepared)) = ProofJob::take_prepared(&mut slot.job) else { return Ok(None) };
         if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, sending.outgoing.uid)? {
             slot.state = SlotState::Foreign;
@@ -320,19 +332,30 @@ impl Pass<'_> {
             return Ok(None);
         }
         slot.state = SlotState::Bound(*draft.x.as_bytes());
-        let credentials = Credentials { claim, secret: self.secret.clone() };
-        let envelope = Envelope::new(draft.epoch, draft.tag, draft.ciphertext, slot.nullifier)?;
-        Ok(Some(Attempt::new(envelope, credentials, prepared, roster.clone())))
+        let message =
+            Message::new(Envelope::new(draft.epoch, draft.tag, draft.ciphertext, slot.nullifier)?, claim, prepared);
+        let mut attempt = Attempt::new(id, Some(message), reservation, roster.clone());
+        coordinator_id.into_iter().for_each(|coordinator_id| attempt.set_coordinator(coordinator_id));
+        Ok(Some(attempt))
     }
 
-    /// Keeps a proof ready for a message that does not exist yet, or for one that may have to leave `suspect_cell`.
-    pub fn prepare_spare_proof(&mut self, table: &mut SlotTable, suspect_cell: Option<Group>) -> Result<()> {
+    /// Keeps a proof ready for a message that may have to leave `suspect_cell`. If it `is_announced` instead, by a call to
+    /// `prepare`, it also gets a placeholder.
+    pub fn prepare_spare_proof(
+        &mut self,
+        table: &mut SlotTable,
+        suspect_cell: Option<Group>,
+        is_announced: bool,
+    ) -> Result<()> {
         let Ok(roster) = self.view.get_roster(table.epoch) else { return Ok(()) };
         let index = table.choose_slot(|slot| {
-            let cell = slot.is_free().then(|| roster.get_validators(&slot.nullifier))?;
+            let cell = slot.is_unbound().then(|| roster.get_validators(&slot.nullifier))?;
             let is_suspect = suspect_cell.is_some_and(|suspect| suspect.ids().eq(cell.ids()));
-            (!is_suspect && self.view.has_vote_quorum(cell)).then(|| slot.rank_proof())
+            (!is_suspect && self.view.has_vote_quorum(cell))
+                .then(|| (slot.rank_reservation(self.context.now, &self.requests.connections), slot.rank_proof()))
         });
-        index.map_or(Ok(()), |index| table.claim_slot(self.context, self.roots, self.secret, index))
+        let Some(index) = index else { return Ok(()) };
+        table.claim_slot(self.context, self.roots, self.secret, index)?;
+        if is_announced { self.request_placeholder(table, index, roster) } else { Ok(()) }
     }
 }

@@ -6,10 +6,13 @@
 use std::cmp::Reverse;
 
 use rand::seq::SliceRandom;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT};
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, RelayId, Timestamp};
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Signal};
 
+use super::attempt::Attempt;
+use super::reservation_state::{Placeholder, ReservableId};
 use crate::Result;
+use crate::core::connections::Connections;
 use crate::core::context::{Context, ProofJob};
 use crate::core::roots::Roots;
 use crate::proof::Claim;
@@ -23,14 +26,32 @@ pub struct SlotTable {
 }
 
 /// What this device knows of an id.
-#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SlotState {
     /// Another device can have it, which only a reservation shows.
     Free,
+    PlaceholderRequested(Box<Attempt>),
+    /// With the coordinator that has brought the grants.
+    PlaceholderHeld(Placeholder, RelayId),
+    /// This process has given up its placeholder, which can have reached the cell.
+    Abandoned,
     /// The store has bound it to this encoded signal.
     Bound([u8; 32]),
-    /// Another device or process has it.
+    /// The share of this bound signal needs no further reservation.
+    Granted([u8; 32]),
+    /// Another device, process or connection has it.
     Foreign,
+}
+
+/// Best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Readiness {
+    Bound,
+    Held,
+    Requested,
+    Free,
+    /// A placeholder whose proxy or cell is late.
+    Late,
+    Doubtful,
 }
 
 pub struct Slot {
@@ -43,13 +64,29 @@ pub struct Slot {
 }
 
 impl Slot {
-    pub fn is_free(&self) -> bool {
-        self.state == SlotState::Free
+    /// Whether it can still take any message.
+    pub fn is_unbound(&self) -> bool {
+        !matches!(self.state, SlotState::Bound(_) | SlotState::Granted(_) | SlotState::Foreign)
     }
 
-    /// Whether this id can be reserved for `x`.
-    pub fn can_carry(&self, x: &Signal) -> bool {
-        self.is_free() || self.state == SlotState::Bound(*x.as_bytes())
+    pub fn is_bound_to(&self, x: &Signal) -> bool {
+        matches!(&self.state, SlotState::Bound(bound) | SlotState::Granted(bound) if bound == x.as_bytes())
+    }
+
+    /// Orders slots by how soon a share could leave, apart from its proof.
+    pub fn rank_reservation(&self, now: Timestamp, connections: &Connections) -> Readiness {
+        match &self.state {
+            SlotState::Granted(_) | SlotState::Bound(_) => Readiness::Bound,
+            SlotState::PlaceholderHeld(placeholder, _)
+                if connections.find_proxy(placeholder.connection_id).is_some_and(|proxy| !proxy.is_overdue(now)) =>
+            {
+                Readiness::Held
+            }
+            SlotState::PlaceholderRequested(attempt) if !attempt.has_failed_request() => Readiness::Requested,
+            SlotState::Free => Readiness::Free,
+            SlotState::PlaceholderHeld(..) | SlotState::PlaceholderRequested(_) => Readiness::Late,
+            SlotState::Abandoned | SlotState::Foreign => Readiness::Doubtful,
+        }
     }
 
     /// Orders slots by how soon their proof is ready.
@@ -59,7 +96,7 @@ impl Slot {
 
     /// Whether this device uses the id, or is about to.
     fn is_own(&self) -> bool {
-        matches!(self.state, SlotState::Bound(_)) || self.job.is_some()
+        !matches!(self.state, SlotState::Free | SlotState::Foreign) || self.job.is_some()
     }
 }
 
@@ -80,15 +117,15 @@ impl SlotTable {
         Ok(Self { epoch, external_nullifier, slots })
     }
 
-    pub fn list_free(&self) -> impl Iterator<Item = &Slot> + Clone {
-        self.slots.iter().filter(|slot| slot.is_free())
+    pub fn list_unbound(&self) -> impl Iterator<Item = &Slot> + Clone {
+        self.slots.iter().filter(|slot| slot.is_unbound())
     }
 
     /// Returns the index of the unclaimed slot that `rank` allows and puts first. Among equals it is the one that another
     /// device is the least likely to have.
     pub fn choose_slot<K: Ord>(&self, rank: impl Fn(&Slot) -> Option<K>) -> Option<usize> {
         let rank_position = |slot: &Slot| {
-            let foreign_distance = self.find_distance(slot, |other| other.state == SlotState::Foreign);
+            let foreign_distance = self.find_distance(slot, |other| matches!(other.state, SlotState::Foreign));
             (self.find_distance(slot, Slot::is_own), Reverse(foreign_distance))
         };
         let candidates = self.slots.iter().enumerate().filter(|(_, slot)| !slot.is_claimed);
@@ -103,7 +140,27 @@ impl SlotTable {
         differences.map(|difference| difference.min(MESSAGE_LIMIT - difference)).min()
     }
 
-    /// Takes `message_id` out of use, because another device has it.
+    pub fn get_reservable_id(&self, secret: &IdentitySecret, index: usize) -> ReservableId {
+        let (&Self { epoch, external_nullifier, .. }, Slot { message_id, nullifier, .. }) = (self, &self.slots[index]);
+        ReservableId {
+            secret: secret.clone(),
+            epoch,
+            external_nullifier,
+            message_id: *message_id,
+            nullifier: *nullifier,
+        }
+    }
+
+    /// Notes that the share of the signal to which `message_id` is bound may leave on any connection.
+    pub fn record_grant(&mut self, message_id: u16) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.message_id == message_id) {
+            if let SlotState::Bound(x) = slot.state {
+                slot.state = SlotState::Granted(x);
+            }
+        }
+    }
+
+    /// Takes `message_id` out of use, because another device or connection has it.
     pub fn record_conflict(&mut self, message_id: u16) {
         for slot in self.slots.iter_mut().filter(|slot| slot.message_id == message_id) {
             (slot.state, slot.job) = (SlotState::Foreign, None);

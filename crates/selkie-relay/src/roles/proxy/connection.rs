@@ -9,6 +9,7 @@ use selkie_protocol::{Rejection, RelayId, RequestKind, Timestamp, wire};
 use selkie_rln::Nullifier;
 
 use super::limits::{MAX_DEFERRED_BYTES, MAX_UNAUTHENTICATED_AGE, MEMBER_IDLE_TIMEOUT, UNAUTHENTICATED_IDLE_TIMEOUT};
+use super::tickets::SpentTickets;
 use super::{ClientAction, ConnectionId};
 use crate::common::context::Context;
 
@@ -35,6 +36,7 @@ pub(super) struct Connection {
     /// By request id.
     pub(super) requests: BTreeMap<u64, OpenRequest>,
     pub(super) watch: wire::Watch,
+    pub(super) tickets: SpentTickets,
     pub(super) frame_count: usize,
     pub(super) last_activity_time: Duration,
     /// From this uptime on, the proxy may warn of a liar again.
@@ -53,6 +55,7 @@ impl Connection {
             backlog: None,
             requests: BTreeMap::new(),
             watch: wire::Watch::default(),
+            tickets: SpentTickets::default(),
             frame_count: 0,
             last_activity_time: uptime,
             next_warning_time: uptime,

@@ -11,6 +11,7 @@ mod limits;
 mod statistics;
 #[cfg(test)]
 mod tests;
+mod tickets;
 mod view;
 mod watch;
 
@@ -110,6 +111,11 @@ impl Proxy {
             }
             // A refusal would seem to end the open request with this id.
             _ if connection.requests.contains_key(&request_id) => return self.close_connection(context, id),
+            Some(
+                client_frame::Body::Ticket(ref ticket)
+                | client_frame::Body::Forward(wire::Forward { ticket: Some(ref ticket), .. }),
+            ) if !connection.spend_ticket(context, request_id, ticket) => return self.close_connection(context, id),
+            Some(client_frame::Body::Ticket(_)) => return,
             Some(client_frame::Body::GetView(request)) => self.send_view(context, chain, id, request_id, &request),
             Some(client_frame::Body::GetStatistics(_)) => {
                 let statistics = self.totals.build_statistics(context, chain);

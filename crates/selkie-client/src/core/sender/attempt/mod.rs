@@ -1,29 +1,40 @@
-//! One envelope under one nullifier, sent with the same bytes to one coordinator after another.
+//! The requests under one id: first its reservation, then one envelope, each with the same bytes to one coordinator after
+//! another. A placeholder's attempt ends with the reservation.
 
 mod replies;
+mod reserving;
 mod routing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Envelope, Epoch, MAX_STORE_BATCH_DELAY, RelayId, RequestKind, Roster, Timestamp};
+use selkie_protocol::{Envelope, Epoch, MAX_STORE_BATCH_DELAY, RelayId, RequestKind, Roster, Ticket, Timestamp};
 use selkie_rln::MerkleRoot;
 
 pub use self::replies::Outcome;
 use self::replies::SuspectRefusal;
+pub use self::reserving::Message;
 pub use self::routing::Groups;
 use super::backlog::{Backlog, Turn};
-use super::reservation_state::{Credentials, ReservationState};
+use super::reservation_state::{ReservableId, ReservationState};
 use crate::core::RequestId;
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 use crate::core::requests::{Priority, Requests, Route, Schedule};
-use crate::{NetworkView, PreparedProof, Result};
+use crate::timing::DelayEstimator;
+use crate::{NetworkView, Result};
 
 /// Added to the round trips for verification and two fsyncs, before the message also goes to the next coordinator.
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const MAX_HEDGED_REQUESTS: usize = 3;
+/// What recent requests took.
+#[derive(Default)]
+pub struct Latencies {
+    reservation: DelayEstimator,
+    message: DelayEstimator,
+}
+
 /// An open request.
 pub struct Request {
     id: RequestId,
@@ -33,9 +44,10 @@ pub struct Request {
 }
 
 pub struct Attempt {
-    pub envelope: Envelope,
+    pub id: ReservableId,
+    /// `None` for a placeholder.
+    message: Option<Message>,
     pub roster: Arc<Roster>,
-    credentials: Credentials,
     reservation: ReservationState,
     /// Oldest first.
     requests: Vec<Request>,
@@ -61,16 +73,11 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(
-        envelope: Envelope,
-        credentials: Credentials,
-        prepared: Box<dyn PreparedProof>,
-        roster: Arc<Roster>,
-    ) -> Self {
+    pub fn new(id: ReservableId, message: Option<Message>, reservation: ReservationState, roster: Arc<Roster>) -> Self {
         Self {
-            credentials,
-            reservation: ReservationState::Requested(Some(prepared)),
-            envelope,
+            id,
+            message,
+            reservation,
             roster,
             requests: Vec::new(),
             request_count: 0,
@@ -88,23 +95,40 @@ impl Attempt {
         }
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.id.epoch
+    }
+
+    pub fn envelope(&self) -> Option<&Envelope> {
+        self.message.as_ref().map(|message| &message.envelope)
+    }
+
+    /// A placeholder has no stores yet, so its cell stands for both groups.
     pub fn get_groups(&self) -> Groups<'_> {
-        let validators = self.roster.get_validators(&self.envelope.ballot().nullifier);
-        Groups::new(&self.roster, validators, self.roster.get_stores(self.envelope.tag().prefix()))
+        let validators = self.roster.get_validators(&self.id.nullifier);
+        let stores = self.envelope().map_or(validators, |envelope| self.roster.get_stores(envelope.tag().prefix()));
+        Groups::new(&self.roster, validators, stores)
     }
 
     /// Returns the epoch and the root of the proof.
-    pub fn get_root(&self) -> (Epoch, MerkleRoot) {
-        (self.envelope.epoch(), self.credentials.claim.root)
-    }
-
-    pub fn message_id(&self) -> u16 {
-        self.credentials.claim.message_id
+    pub fn get_root(&self) -> Option<(Epoch, MerkleRoot)> {
+        self.message.as_ref().map(|message| (self.epoch(), message.claim.root))
     }
 
     /// Whether a request that can still be stored has carried the share.
     pub fn has_unresolved_share(&self) -> bool {
-        self.reservation.is_granted() && self.unresolved_count > 0
+        self.message.as_ref().is_some_and(|message| message.proof.is_some()) && self.unresolved_count > 0
+    }
+
+    /// Returns the envelope, unless the next request is a reservation.
+    fn get_next_envelope(&self) -> Option<&Envelope> {
+        self.envelope().filter(|_| !self.reservation.is_requested())
+    }
+
+    /// Makes `coordinator_id`, which has brought the grants, the target of the next request.
+    pub fn set_coordinator(&mut self, coordinator_id: RelayId) {
+        let mut coordinators = self.roster.list_coordinators(&self.id.nullifier);
+        self.coordinator_index = coordinators.position(|relay| relay.id == coordinator_id).unwrap_or(0);
     }
 
     pub fn has_open_request(&self) -> bool {
@@ -134,6 +158,10 @@ impl Attempt {
         backlog: &Backlog,
         is_in_backlog: bool,
     ) -> Option<Turn> {
+        if matches!(self.reservation, ReservationState::PlaceholderSpent(..)) {
+            return None;
+        }
+        let byte_count = self.get_next_envelope().map_or(0, |envelope| envelope.payload().len());
         let open_id = self.requests.last().map(|request| request.id);
         let turn = match (self.planned_turn, open_id) {
             _ if is_in_backlog || backlog.is_paced(self.request_count) => Turn::Paced,
@@ -143,7 +171,7 @@ impl Attempt {
             (None, None) => Turn::Retry,
         };
         let is_due = requests.is_request_due(context, open_id, self.next_send_time)
-            && requests.has_upload_capacity(context.now, self.envelope.payload().len());
+            && requests.has_upload_capacity(context.now, byte_count);
         (is_due && (turn != Turn::Paced || backlog.is_send_due(context))).then_some(turn)
     }
 
@@ -153,17 +181,16 @@ impl Attempt {
         }
     }
 
-    /// Sends the message to the next coordinator, and returns whether a proxy could take it. `usual_latency` is what
-    /// recent messages took, with a margin.
+    /// Sends the next request to the next coordinator, and returns whether it has left.
     pub fn send_next(
         &mut self,
         context: &mut Context,
         requests: &mut Requests,
         view: &NetworkView,
         turn: Turn,
-        usual_latency: Duration,
+        latencies: &Latencies,
     ) -> Result<bool> {
-        let coordinators: Vec<_> = self.roster.list_coordinators(&self.envelope.ballot().nullifier).cloned().collect();
+        let coordinators: Vec<_> = self.roster.list_coordinators(&self.id.nullifier).cloned().collect();
         let get_coordinator = |index: usize| &coordinators[index % coordinators.len()];
         let Some(proxy) = self.choose_proxy(context, requests, view, get_coordinator(self.coordinator_index).id)?
         else {
@@ -171,6 +198,10 @@ impl Attempt {
         };
         let (proxy_id, connection_id, proxy_round_trip) =
             (proxy.relay.id, proxy.connection_id, proxy.round_trip.get_mean());
+        let ticket = self.spend_placeholder(context, requests, connection_id);
+        if ticket.is_none() && matches!(self.reservation, ReservationState::PlaceholderSpent(..)) {
+            return Ok(false);
+        }
         let index = (self.coordinator_index..self.coordinator_index + coordinators.len())
             .min_by_key(|&index| {
                 let relay_id = get_coordinator(index).id;
@@ -186,23 +217,35 @@ impl Attempt {
         let previous = self.unanswered.filter(|&(relay_id, _)| relay_id == proxy_id);
         self.unanswered = Some((proxy_id, previous.map_or(1, |(_, count)| count + 1)));
         let second_hop = self.draw_second_hop(context, requests, &route.target);
-        self.open_request(context, requests, &route, second_hop.as_ref().map(|relay| relay.id), turn);
+        self.open_request(context, requests, &route, second_hop.as_ref().map(|relay| relay.id), ticket, turn);
 
-        // The votes and the write take up to three more one-way trips. The payload crosses two links before it is copied.
+        // Grants take a round trip, and votes and the write up to three one-way trips. A payload crosses two links before it
+        // is copied, and waits for the stores' batches.
+        let longest_round_trip = view.get_longest_round_trip();
+        let (cell_time, transfer_time, batch_delay, usual_latency) = match self.get_next_envelope() {
+            None => (longest_round_trip, Duration::ZERO, Duration::ZERO, latencies.reservation),
+            Some(envelope) => (
+                longest_round_trip * 3 / 2,
+                envelope.estimate_transfer_time(),
+                MAX_STORE_BATCH_DELAY,
+                latencies.message,
+            ),
+        };
         let second_hop_time = second_hop.map_or(Duration::ZERO, |relay| {
             let is_detour = relay.region != route.target.region;
-            self.envelope.estimate_transfer_time() + view.get_round_trip(&relay.region) * u32::from(is_detour)
+            transfer_time + view.get_round_trip(&relay.region) * u32::from(is_detour)
         });
         let path_time = proxy_round_trip
             + second_hop_time
             + view.get_round_trip(&route.target.region)
-            + view.get_longest_round_trip() * 3 / 2
-            + 2 * self.envelope.estimate_transfer_time();
+            + cell_time
+            + 2 * transfer_time;
         // A paced request's hedge would displace another phone's retry.
         let min_delay = if turn == Turn::Paced { SLOW_ANSWER_TIMEOUT } else { context.get_min_hedge_delay() };
         // Later hedges follow a failure, and do not wait for the stores' batches.
-        let margin = if self.requests.len() == 1 { HEDGE_MARGIN + MAX_STORE_BATCH_DELAY } else { HEDGE_MARGIN };
-        let hedge_delay = (path_time + margin).max(usual_latency).max(min_delay) * self.requests.len() as u32;
+        let margin = HEDGE_MARGIN + batch_delay * u32::from(self.requests.len() == 1);
+        let hedge_delay =
+            (path_time + margin).max(usual_latency.get_timeout()).max(min_delay) * self.requests.len() as u32;
         self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY.max(2 * path_time));
         context.wake_at(self.next_send_time);
         Ok(true)
@@ -214,6 +257,7 @@ impl Attempt {
         requests: &mut Requests,
         route: &Route,
         second_hop: Option<RelayId>,
+        ticket: Option<Ticket>,
         turn: Turn,
     ) {
         if !self.requests.is_empty() {
@@ -229,9 +273,12 @@ impl Attempt {
             Turn::Hedge => Priority::Hedge,
             Turn::Diversion | Turn::Retry | Turn::Paced => Priority::Retry,
         };
-        let schedule = Schedule::Publish(priority, second_hop);
-        let publish = self.reservation.build_request(&self.credentials, &self.envelope);
+        let schedule = Schedule::Publish(priority, second_hop, ticket);
+        let publish = self.build_request();
         let id = requests.send_request(context, route, RequestKind::Publish, &publish, schedule);
+        if let Some((ticket, proxy)) = ticket.zip(requests.connections.find_proxy_mut(route.connection_id)) {
+            proxy.expect_echo(context, ticket);
+        }
         // The probe shares the request's packet, and exposes a silent proxy long before an acceptance is late.
         if turn != Turn::Paced && !context.is_overloaded() {
             requests.probe_request_proxy(context, id);

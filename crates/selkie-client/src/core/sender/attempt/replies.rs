@@ -6,11 +6,11 @@ use std::time::Duration;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, RetryClass, Timestamp, WRITE_QUORUM};
 
-use super::{Attempt, Request};
+use super::{Attempt, Latencies, Request};
 use crate::core::context::Context;
 use crate::core::requests::{Reply, Requests};
 use crate::core::sender::backlog::{Backlog, Turn};
-use crate::core::sender::reservation_state::ReservationOutcome;
+use crate::core::sender::reservation_state::{Placeholder, ReservationOutcome, ReservationState};
 use crate::core::sender::sending::BLOCKED_VIEW_INTERVAL;
 use crate::error::{make_retryable, reject_unexpected_reply};
 
@@ -22,8 +22,8 @@ const STORAGE_FULL_DELAYS: Range<Duration> = Duration::from_millis(500)..Duratio
 /// What a reply means for the message.
 pub enum Outcome {
     Undecided,
-    /// With the time that the request took.
-    Accepted(Duration),
+    PlaceholderGranted(Placeholder),
+    Accepted,
     /// The reachable stores have the message, and are too few for an acceptance.
     PartlyStored,
     /// A relay has refused the message as overload.
@@ -54,16 +54,22 @@ impl Attempt {
         context: &mut Context,
         requests: &mut Requests,
         backlog: &mut Backlog,
+        latencies: &mut Latencies,
         Request { sent_time, turn, second_hop, .. }: Request,
         mut reply: Reply,
     ) -> Outcome {
         self.unanswered.take_if(|_| reply.forwarder.is_none());
-        let checker = &context.environment.cache.signatures;
-        match self.reservation.decide_reservation(&self.credentials, &self.envelope, &self.roster, checker, &reply) {
+        let latency = context.now.duration_since(sent_time);
+        match self.decide_reservation(context, &reply) {
             Some(ReservationOutcome::Granted) => {
+                latencies.reservation.record_sample(latency);
                 self.restart_requests(context, requests, reply.target);
                 self.reservation_hop = second_hop;
                 backlog.record_reservation(turn);
+                if let ReservationState::PlaceholderRequested(placeholder) = self.reservation {
+                    return Outcome::PlaceholderGranted(placeholder);
+                }
+                self.reservation = ReservationState::Granted;
                 return Outcome::Undecided;
             }
             Some(ReservationOutcome::Conflict) => return Outcome::Conflict,
@@ -79,7 +85,8 @@ impl Attempt {
                 }
                 (Ok(()), _) => {
                     backlog.record_progress(context, turn);
-                    return Outcome::Accepted(context.now.duration_since(sent_time));
+                    latencies.message.record_sample(latency);
+                    return Outcome::Accepted;
                 }
                 (Err(rejection), _) => {
                     requests.cancel_request(context, reply.request_id);
@@ -130,11 +137,17 @@ impl Attempt {
         Outcome::Undecided
     }
 
+    /// Returns `None` unless `reply` answers a reservation that is still needed.
+    fn decide_reservation(&self, context: &Context, reply: &Reply) -> Option<ReservationOutcome> {
+        let Ok(reply::Body::Reserved(reserved)) = &reply.body else { return None };
+        let checker = &context.environment.cache.signatures;
+        self.id.check_grants(self.build_reservation()?, &self.roster, checker, reserved)
+    }
+
     /// Makes the next request a first one, to `coordinator_id`, which has granted the reservation.
     fn restart_requests(&mut self, context: &mut Context, requests: &mut Requests, coordinator_id: RelayId) {
         self.cancel_requests(context, requests);
-        let mut coordinators = self.roster.list_coordinators(&self.envelope.ballot().nullifier);
-        self.coordinator_index = coordinators.position(|relay| relay.id == coordinator_id).unwrap_or(0);
+        self.set_coordinator(coordinator_id);
         self.unresolved_count = 0;
         (self.request_count, self.failure_count, self.reroute_count, self.no_quorum_count) = (0, 0, 0, 0);
         (self.next_send_time, self.planned_turn, self.suspect_refusal) = (Timestamp(0), Some(Turn::First), None);
@@ -197,9 +210,10 @@ impl Attempt {
 
     fn verify_receipts(&self, context: &Context, body: &reply::Body) -> Result<(), Rejection> {
         let checker = &context.environment.cache.signatures;
+        let envelope = self.envelope().ok_or_else(reject_unexpected_reply)?;
         match body {
-            reply::Body::Accepted(accepted) => accepted.verify_receipts(&self.envelope, &self.roster, checker),
-            reply::Body::PartlyStored(partial) => partial.verify_receipts(&self.envelope, &self.roster, checker),
+            reply::Body::Accepted(accepted) => accepted.verify_receipts(envelope, &self.roster, checker),
+            reply::Body::PartlyStored(partial) => partial.verify_receipts(envelope, &self.roster, checker),
             _ => Err(reject_unexpected_reply()),
         }
     }

@@ -50,9 +50,9 @@ impl Attempt {
         let reservation_hop = self.reservation_hop.take();
         let (Groups { validators, stores, .. }, now) =
             (Some(self.get_groups()).filter(|groups| groups.is_strict)?, context.now);
-        let hop_ids = list_second_hops(requests.view().directory(), self.envelope.epoch());
+        let hop_ids = list_second_hops(requests.view().directory(), self.epoch());
         let is_retry = self.has_failed_request();
-        let second_hop = draw_relay(requests.view().directory(), self.envelope.epoch(), &mut context.rng, |relay| {
+        let second_hop = draw_relay(requests.view().directory(), self.epoch(), &mut context.rng, |relay| {
             let is_outside_cell_regions = validators.members().all(|member| member.region != relay.region);
             let distance = (relay.region != coordinator.region, is_outside_cell_regions);
             let health = (requests.connections.is_avoided(now, relay.id), self.second_hop_counts.get(&relay.id));
@@ -102,12 +102,16 @@ impl Attempt {
             .last()
             .and_then(|request| requests.find_request_proxy(request.id))
             .map(|proxy| proxy.relay.id);
-        let connection_id = requests.connections.choose_epoch_proxy(context, self.envelope.epoch(), |proxy| {
+        let placeholder_id = self.reservation.get_connection_id();
+        let connection_id = requests.connections.choose_epoch_proxy(context, self.epoch(), |proxy| {
             let overlap_count = groups.count_overlaps(proxy);
             let is_suspect = [late_proxy, withholder].contains(&Some(proxy.relay.id));
             // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
-            let rank = (is_suspect, proxy.relay.id == coordinator_id, overlap_count);
-            let is_excluded = needs_outside_proxy && (overlap_count > 0 || is_isolated(proxy));
+            let is_other = placeholder_id.is_some_and(|connection_id| connection_id != proxy.connection_id);
+            let rank = (is_suspect, proxy.relay.id == coordinator_id, overlap_count, is_other);
+            // A placeholder's grant is of no use without its connection, and would only make the id's loss certain.
+            let is_excluded = (needs_outside_proxy && (overlap_count > 0 || is_isolated(proxy)))
+                || (is_other && self.reservation.is_requested());
             (proxy.is_admitted() && !proxy.is_overdue(now) && !is_excluded).then_some(rank)
         });
         Ok(connection_id.and_then(|connection_id| requests.connections.find_proxy(connection_id)))

@@ -1,0 +1,114 @@
+//! Takes an attempt through the states of its reservation.
+
+use std::sync::Arc;
+
+use selkie_protocol::{Envelope, Reservation, Roster, Ticket, Timestamp, wire};
+
+use super::Attempt;
+use crate::core::ConnectionId;
+use crate::core::connections::MIN_UPLOAD_BYTES;
+use crate::core::context::Context;
+use crate::core::requests::Requests;
+use crate::core::sender::reservation_state::{ReservableId, ReservationState};
+use crate::proof::Claim;
+use crate::{NetworkView, PreparedProof, Result};
+
+/// An attempt's envelope and proof. The share is computed only when the first request carries it.
+pub struct Message {
+    pub(super) envelope: Envelope,
+    pub(super) claim: Claim,
+    prepared: Option<Box<dyn PreparedProof>>,
+    pub(super) proof: Option<wire::MembershipProof>,
+}
+
+impl Message {
+    pub fn new(envelope: Envelope, claim: Claim, prepared: Box<dyn PreparedProof>) -> Self {
+        Self { envelope, claim, prepared: Some(prepared), proof: None }
+    }
+}
+
+impl Attempt {
+    /// Returns `None` while no proxy could carry a message of `id`.
+    pub fn for_placeholder(
+        context: &mut Context,
+        requests: &mut Requests,
+        view: &NetworkView,
+        id: ReservableId,
+        roster: &Arc<Roster>,
+    ) -> Result<Option<Self>> {
+        let coordinator_id = roster.list_coordinators(&id.nullifier).next().expect("a group is not empty").id;
+        let attempt = Self::new(id, None, ReservationState::SignalRequested, roster.clone());
+        let Some(proxy) = attempt.choose_proxy(context, requests, view, coordinator_id)? else { return Ok(None) };
+        let reservation = ReservationState::PlaceholderRequested(attempt.id.derive_placeholder(proxy));
+        Ok(Some(Self { reservation, ..attempt }))
+    }
+
+    /// Returns the reservation that the attempt's requests ask for, if they do.
+    pub(super) fn build_reservation(&self) -> Option<Reservation> {
+        match &self.reservation {
+            ReservationState::SignalRequested => Some(self.id.reserve_signal(self.envelope()?.ballot().x)),
+            ReservationState::PlaceholderRequested(placeholder) => Some(self.id.reserve_placeholder(placeholder)),
+            _ => None,
+        }
+    }
+
+    /// Returns the reservation, or once that is granted the message itself.
+    pub(super) fn build_request(&mut self) -> wire::Publish {
+        let reservation = self.build_reservation().map(|reservation| reservation.to_wire());
+        let Some(message) = self.message.as_mut().filter(|_| reservation.is_none()) else {
+            return wire::Publish { reservation, ..Default::default() };
+        };
+        if let Some(prepared) = message.prepared.take() {
+            let x = message.envelope.ballot().x;
+            message.proof = Some(message.claim.finish_proof(&self.id.secret, prepared, x).1);
+        }
+        wire::Publish { envelope: Some(message.envelope.to_wire()), proof: message.proof.clone(), reservation: None }
+    }
+
+    /// Spends a held placeholder on a message that is about to take `connection_id`, and returns the ticket for its frame.
+    ///
+    /// If that is another connection, the ticket leaves alone, and the message must wait for the echo. So must an upload,
+    /// which would otherwise lose its id whenever it stalls.
+    pub(super) fn spend_placeholder(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        connection_id: ConnectionId,
+    ) -> Option<Ticket> {
+        let (ReservationState::PlaceholderHeld(placeholder), envelope) = (self.reservation, self.envelope()?) else {
+            return None;
+        };
+        let ticket = placeholder.derive_ticket(envelope.epoch(), envelope.ballot().x);
+        let is_alone = connection_id != placeholder.connection_id || envelope.payload().len() >= MIN_UPLOAD_BYTES;
+        self.reservation = ReservationState::PlaceholderSpent(placeholder.connection_id, ticket);
+        if !is_alone {
+            return Some(ticket);
+        }
+        requests.connections.find_proxy_mut(placeholder.connection_id)?.send_ticket(context, ticket);
+        None
+    }
+
+    /// Takes the echo of the attempt's ticket, and returns whether the share may leave on any connection.
+    pub fn poll_grant(&mut self, requests: &mut Requests) -> bool {
+        if let ReservationState::PlaceholderSpent(connection_id, ticket) = self.reservation
+            && requests.connections.find_proxy_mut(connection_id).is_some_and(|proxy| proxy.take_echo(&ticket))
+        {
+            self.reservation = ReservationState::Granted;
+        }
+        matches!(self.reservation, ReservationState::Granted)
+    }
+
+    /// Whether ending the attempt would lose its id.
+    pub fn has_placeholder(&self) -> bool {
+        self.reservation.get_connection_id().is_some()
+    }
+
+    /// Whether the placeholder's connection has ended, or is silent while another answers.
+    pub fn has_lost_connection(&self, now: Timestamp, requests: &Requests) -> bool {
+        let connections = &requests.connections;
+        self.reservation.get_connection_id().is_some_and(|connection_id| {
+            let proxy = connections.find_proxy(connection_id);
+            proxy.is_none_or(|proxy| proxy.is_overdue(now) && connections.is_stalled(now, proxy))
+        })
+    }
+}

@@ -1,0 +1,119 @@
+//! Reserves ids for the messages that `prepare` has announced, so that those take no extra round trip.
+//!
+//! A placeholder is an optimization, and never retried for long. One whose connection ends costs its id until the next
+//! epoch.
+
+use std::sync::Arc;
+
+use selkie_protocol::Roster;
+
+use super::attempt::{Attempt, Latencies, Outcome};
+use super::backlog::{Backlog, Turn};
+use super::sending::Pass;
+use super::slots::{SlotState, SlotTable};
+use crate::Result;
+use crate::core::context::Context;
+use crate::core::requests::{Reply, Requests};
+
+/// An epoch's placeholders that are unspent or lost. No series of lost connections costs more ids.
+const MAX_RISKED_IDS: usize = 4;
+
+impl Pass<'_> {
+    /// Requests a placeholder for the slot at `index` once its proof is prepared. An earlier request would show the cell
+    /// the proving time whenever the message follows at once.
+    pub fn request_placeholder(&mut self, table: &mut SlotTable, index: usize, roster: &Arc<Roster>) -> Result<()> {
+        let slot = &table.slots[index];
+        if self.context.environment.uses_placeholders
+            && matches!(slot.state, SlotState::Free)
+            && slot.rank_proof() == 0
+            && table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count() < MAX_RISKED_IDS
+            && !self.context.is_overloaded()
+            && self.requests.view().has_opened(self.context.now, table.epoch)
+        {
+            let id = table.get_reservable_id(self.secret, index);
+            if let Some(attempt) = Attempt::for_placeholder(self.context, self.requests, self.view, id, roster)? {
+                table.slots[index].state = SlotState::PlaceholderRequested(Box::new(attempt));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives up the placeholders that no message will be able to spend.
+    pub fn drop_lost_placeholders(&mut self, table: &mut SlotTable) {
+        for slot in &mut table.slots {
+            let is_lost = match &slot.state {
+                SlotState::PlaceholderRequested(attempt) => {
+                    attempt.has_lost_connection(self.context.now, self.requests)
+                        || attempt.is_stalled(self.context.now, self.requests)
+                        || !self.view.has_vote_quorum(attempt.get_groups().validators)
+                }
+                SlotState::PlaceholderHeld(placeholder, _) => {
+                    self.requests.connections.find_proxy(placeholder.connection_id).is_none()
+                }
+                _ => false,
+            };
+            if is_lost {
+                slot.state.abandon_placeholder(self.context, self.requests);
+            }
+        }
+    }
+
+    /// Sends the requests for placeholders that are due.
+    pub fn advance_placeholders(&mut self, table: &mut SlotTable, latencies: &Latencies) -> Result<()> {
+        for slot in &mut table.slots {
+            let SlotState::PlaceholderRequested(attempt) = &mut slot.state else { continue };
+            match attempt.get_due_turn(self.context, self.requests, self.backlog, false) {
+                None => {}
+                Some(Turn::Paced) => {
+                    slot.state.abandon_placeholder(self.context, self.requests);
+                    self.context.wake_at(self.context.now);
+                }
+                Some(turn) => _ = attempt.send_next(self.context, self.requests, self.view, turn, latencies)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl SlotTable {
+    /// Returns `reply` unless it answers the request for one of this table's placeholders.
+    pub fn handle_placeholder_reply(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        backlog: &mut Backlog,
+        latencies: &mut Latencies,
+        reply: Reply,
+    ) -> Option<Reply> {
+        for slot in &mut self.slots {
+            let SlotState::PlaceholderRequested(attempt) = &mut slot.state else { continue };
+            let Some(request) = attempt.take_request(reply.request_id) else { continue };
+            let coordinator_id = reply.target;
+            match attempt.handle_reply(context, requests, backlog, latencies, request, reply) {
+                Outcome::Undecided => {}
+                Outcome::PlaceholderGranted(placeholder) => {
+                    slot.state = SlotState::PlaceholderHeld(placeholder, coordinator_id);
+                }
+                Outcome::Conflict => {
+                    attempt.cancel_requests(context, requests);
+                    (slot.state, slot.job) = (SlotState::Foreign, None);
+                }
+                _ => slot.state.abandon_placeholder(context, requests),
+            }
+            return None;
+        }
+        Some(reply)
+    }
+}
+
+impl SlotState {
+    fn has_unspent_placeholder(&self) -> bool {
+        matches!(self, Self::PlaceholderRequested(_) | Self::PlaceholderHeld(..) | Self::Abandoned)
+    }
+
+    fn abandon_placeholder(&mut self, context: &mut Context, requests: &mut Requests) {
+        if let Self::PlaceholderRequested(mut attempt) = std::mem::replace(self, Self::Abandoned) {
+            attempt.cancel_requests(context, requests);
+        }
+    }
+}

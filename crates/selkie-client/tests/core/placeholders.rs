@@ -1,0 +1,171 @@
+//! Ids that are reserved before their messages exist. The scripted relays fail the test if two envelopes have one nullifier.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, MESSAGE_LIMIT};
+
+use crate::relays::Verdict;
+use crate::world::World;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn prepare_message(world: &mut World) {
+    world.core.prepare(world.time);
+    world.run_for(SECOND);
+}
+
+/// Returns the epoch in which `text` is accepted within `timeout`.
+fn send_text(world: &mut World, text: &str, timeout: Duration) -> Option<Epoch> {
+    let id = world.send(text);
+    world.run_for(timeout);
+    world.list_accepted(&[id]).pop()
+}
+
+/// Runs `run_process` in a process, and then in a clone of its memory and disk from just after `start_process`.
+///
+/// The core is deterministic, so a second world yields that clone. It has the same connections and random numbers, and no
+/// TLS sequence number stops its frames.
+fn run_in_both_clones(
+    relay_count: usize,
+    seed: u64,
+    start_process: impl Fn(&mut World),
+    run_process: impl Fn(&mut World, &str),
+) -> World {
+    let [mut world, mut clone] = [(); 2].map(|()| World::connect(relay_count, seed));
+    start_process(&mut world);
+    start_process(&mut clone);
+    run_process(&mut world, "original");
+    std::mem::swap(&mut world.core, &mut clone.core);
+    std::mem::swap(&mut world.home, &mut clone.home);
+    run_process(&mut world, "clone");
+    world
+}
+
+#[test]
+fn prepared_messages_use_the_whole_quota_with_one_reservation_each() {
+    for relay_count in [9, 20] {
+        let mut world = World::connect(relay_count, 1);
+        let epoch = world.time.epoch();
+        for count in 1..=usize::from(MESSAGE_LIMIT) {
+            prepare_message(&mut world);
+            assert_eq!(world.relays.reservations.len(), count);
+            assert_eq!(send_text(&mut world, "hello", SECOND / 2), Some(epoch));
+            assert_eq!((world.relays.reservations.len(), world.relays.publishes.len()), (count, count));
+        }
+    }
+}
+
+#[test]
+fn placeholder_outlasts_its_proof_and_serves_an_unprepared_message() {
+    let mut world = World::connect(9, 1);
+    let epoch = world.time.epoch();
+    (0..8).for_each(|_| prepare_message(&mut world));
+    let ids = world.send_many(20);
+    world.run_for(5 * SECOND);
+    assert_eq!((world.list_accepted(&ids), world.relays.reservations.len()), (vec![epoch; 20], 20));
+}
+
+#[test]
+fn memory_clones_with_one_placeholder_reveal_one_share() {
+    for (relay_count, seed) in [(9, 0), (9, 1), (9, 2), (20, 0), (20, 1), (20, 2)] {
+        let world = run_in_both_clones(relay_count, seed, prepare_message, |world, text| {
+            assert!(send_text(world, text, 5 * SECOND).is_some(), "{relay_count} relays, seed {seed}");
+        });
+        assert_eq!(world.relays.publishes.len(), 2);
+    }
+}
+
+#[test]
+fn memory_clones_on_new_connections_derive_different_placeholders() {
+    run_in_both_clones(
+        9,
+        1,
+        |_| {},
+        |world, text| {
+            world.core.handle_network_change(world.time);
+            world.run_for(2 * SECOND);
+            prepare_message(world);
+            assert!(send_text(world, text, 3 * SECOND).is_some());
+        },
+    );
+}
+
+#[test]
+fn without_placeholders_memory_clones_are_safe_from_a_proxy_that_ignores_tickets() {
+    let start_process = |world: &mut World| {
+        world.environment.uses_placeholders = false;
+        world.restart_phone();
+        world.run_for(2 * SECOND);
+        prepare_message(world);
+        assert!(world.relays.reservations.is_empty());
+    };
+    run_in_both_clones(9, 1, start_process, |world, text| {
+        world.relays.ignores_tickets = true;
+        assert!(send_text(world, text, 5 * SECOND).is_some());
+    });
+}
+
+/// The limit in `docs/guarantees.md`. It also shows that the clones of these tests do share their placeholder.
+#[test]
+#[should_panic(expected = "the phone has revealed its secret")]
+fn proxy_that_ignores_tickets_lets_memory_clones_spend_one_placeholder() {
+    run_in_both_clones(9, 1, prepare_message, |world, text| {
+        world.relays.ignores_tickets = true;
+        send_text(world, text, 5 * SECOND);
+    });
+}
+
+#[test]
+fn message_without_an_echo_takes_another_id_and_is_delivered_once() {
+    for seed in 0..6 {
+        let mut world = World::connect(9, seed);
+        prepare_message(&mut world);
+        (world.relays.drops_echoes, world.relays.verdicts) = (true, vec![Verdict::StoreWithoutAnswer]);
+        assert!(send_text(&mut world, "once", 3 * SECOND).is_some(), "seed {seed}");
+        let nullifiers = world.relays.publishes.iter().map(|seen| seen.content.0.ballot().nullifier);
+        assert_eq!(BTreeSet::from_iter(nullifiers).len(), world.relays.publishes.len(), "seed {seed}");
+        assert_eq!(world.relays.reservations.len(), 2, "seed {seed}");
+        assert_eq!(world.take_texts(), ["once"], "seed {seed}");
+    }
+}
+
+#[test]
+fn lost_connections_cost_at_most_four_ids_of_an_epoch() {
+    let mut world = World::connect(9, 1);
+    let epoch = world.time.epoch();
+    prepare_message(&mut world);
+    for _ in 0..10 {
+        world.core.handle_network_change(world.time);
+        world.run_for(2 * SECOND);
+    }
+    let ids = world.send_many(20);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.list_accepted(&ids), [epoch; 16]);
+    world.run_until(epoch.end_time() + 5 * SECOND);
+    assert_eq!(world.list_accepted(&ids).len(), 20);
+}
+
+#[test]
+fn placeholder_that_has_not_reached_its_cell_costs_no_id() {
+    let mut world = World::connect(9, 1);
+    let epoch = world.time.epoch();
+    world.relays.pauses_next_carrier = true;
+    prepare_message(&mut world);
+    world.run_for(5 * SECOND);
+    let ids = world.send_many(20);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.list_accepted(&ids), [epoch; 20]);
+}
+
+#[test]
+fn newer_root_reuses_a_spent_placeholder_without_a_second_reservation() {
+    let mut world = World::connect(9, 1);
+    prepare_message(&mut world);
+    world.relays.verdicts = vec![Verdict::Refuse(selkie_protocol::RejectionCode::StaleRoot); 2];
+    assert!(send_text(&mut world, "hello", 3 * SECOND).is_some());
+    assert_eq!(
+        (world.relays.reservations.len(), world.relays.publishes.len(), world.get_remaining_quota()),
+        (1, 3, 19)
+    );
+}
