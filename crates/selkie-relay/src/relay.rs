@@ -26,6 +26,7 @@ use crate::roles::fanout::Fanout;
 use crate::roles::proxy::Proxy;
 use crate::roles::second_hop::SecondHop;
 use crate::roles::shared::forwarding::Priority;
+use crate::roles::shared::status::Status;
 use crate::roles::store::Store;
 use crate::roles::validator::{Validator, ValidatorEvent};
 use crate::{Action, Counters, Event, Now};
@@ -53,6 +54,7 @@ pub struct Relay {
     local_time: Now,
     /// As of the last flush.
     conditions: Conditions,
+    status: Status,
     chain: Chain,
     proxy: Proxy,
     coordinator: Coordinator,
@@ -83,10 +85,9 @@ impl Relay {
         let mut context = Context::new(setup.network.clone(), setup.keys.clone(), setup.random_seed, now);
         let chain = Chain::load(&mut context, storage)?;
         let validator = Validator::load(&mut context, storage, setup.verifier_threads)?;
-        // The validator clears it once it has read its backlogs.
-        context.has_pending_handoffs = true;
         let store = Store::load(&mut context, storage)?;
         let (clock_records, lease) = (ClockRecords::load(context.id, storage), setup.network.parameters().lease());
+        let status = Status { store: store.get_status().clone(), has_replica_failed: false };
         Ok(Self {
             clock: NetworkClock::new(
                 context.id,
@@ -98,7 +99,8 @@ impl Relay {
             clock_records,
             local_time: now,
             conditions: Conditions::default(),
-            proxy: Proxy::new(setup.max_member_connections),
+            proxy: Proxy::new(setup.max_member_connections, status.clone()),
+            status,
             coordinator: Coordinator::new(),
             validator,
             store,
@@ -146,34 +148,36 @@ impl Relay {
 
     /// Whether the relay has a checkpoint, votes, stores and reaches another relay, and its replica has not failed.
     pub fn is_ready(&self) -> bool {
-        self.context.is_ready()
+        self.context.peers.is_ready() && !self.status.has_replica_failed
     }
 
     /// Records whether an error or a conflict has stopped the relay's registry replica.
     pub fn set_replica_failure(&mut self, has_failed: bool) {
-        self.context.has_replica_failed = has_failed;
+        if std::mem::replace(&mut self.status.has_replica_failed, has_failed) != has_failed {
+            self.proxy.set_status(self.status.clone());
+        }
     }
 
     /// The number of epochs, frozen or open, for which the store lacks messages or cannot tell yet. It is zero only if
     /// the relay counts as a full copy, so that another one can be taken down. For a departed relay it is one while
     /// its shares are needed, and otherwise zero.
     pub fn get_repair_backlog(&self) -> u64 {
-        self.context.repair_backlog_epochs
+        self.status.store.repair_backlog_epochs
     }
 
     #[cfg(test)]
     pub(crate) fn get_blocked_epochs(&self) -> u64 {
-        self.context.blocked_epochs
+        self.status.store.blocked_epochs
     }
 
     #[cfg(test)]
     pub(crate) fn get_rollback_ranges(&self) -> &[wire::RollbackRange] {
-        &self.context.rollback_ranges
+        &self.status.store.rollback_ranges
     }
 
     /// Which epochs the store has completed for its present and future groups, and how many it cannot complete.
     pub fn get_custody(&self) -> &wire::CustodyReport {
-        &self.context.custody
+        &self.status.store.custody
     }
 
     /// Totals since the start.
@@ -232,19 +236,19 @@ impl Relay {
         self.set_time(now);
         match event {
             Event::LinkUp(peer) => {
-                self.context.peers.handle_link_up(peer, now.uptime);
+                self.context.peers.get_writable().handle_link_up(peer, now.uptime);
                 self.chain.handle_link_up(&mut self.context, peer);
                 self.for_each_role(|role, context, chain| role.handle_link_up(context, chain, peer));
             }
             Event::LinkDown(peer) => {
-                self.context.peers.handle_link_down(peer);
+                self.context.peers.get_writable().handle_link_down(peer);
                 self.context.flow.handle_link_down(peer);
                 self.chain.handle_link_down(peer);
                 self.for_each_role(|role, context, chain| role.handle_link_down(context, chain, peer));
                 self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
             }
             Event::Frame(peer, frame) => {
-                self.context.peers.record_frame(peer, now.uptime);
+                self.context.peers.get_writable().record_frame(peer, now.uptime);
                 if let Some(body) = frame.body {
                     self.handle_frame(peer, body);
                 }
@@ -252,7 +256,7 @@ impl Relay {
             Event::Client(event) => self.proxy.handle_client_event(&mut self.context, &self.chain, event),
             Event::Completed(completion) => self.handle_completion(completion),
         }
-        self.route_validator_events();
+        self.route_role_events();
     }
 
     /// Starts the work that the events since the last call have queued. Batches grow because events accumulate while
@@ -265,7 +269,7 @@ impl Relay {
             while let Some(body) = self.context.loopback.pop_front() {
                 self.handle_frame(self.context.id, body);
             }
-            self.route_validator_events();
+            self.route_role_events();
             self.chain.flush(&mut self.context);
             let spare_capacity = self.validator.get_spare_capacity();
             let is_new_share = |ballot: &_| self.validator.count_shares(ballot) == 0;
@@ -274,17 +278,17 @@ impl Relay {
                 self.validator.submit(&mut self.context, &self.chain, request);
             }
             self.for_each_role(|role, context, chain| role.flush(context, chain));
-            self.route_validator_events();
+            self.route_role_events();
             self.flush_large_frames();
             if self.context.loopback.is_empty() {
                 break;
             }
         }
         self.update_heartbeat();
-        for (peer, sequence) in self.context.peers.take_due_pings() {
+        for (peer, sequence) in self.context.peers.get_writable().take_due_pings() {
             self.context.send(peer, Body::Ping(self.make_heartbeat(sequence)));
         }
-        for (peer, report) in self.context.peers.take_due_reports() {
+        for (peer, report) in self.context.peers.get_writable().take_due_reports() {
             self.context.send(peer, report);
         }
         self.context.set_timer(Timer::Peers, self.context.peers.poll_timeout());
@@ -351,7 +355,7 @@ impl Relay {
         let (previous_time, wall_time) = (self.context.now, self.local_time.wall_time);
         self.set_time(self.local_time);
         if [previous_time, wall_time].iter().all(|time| time.0.abs_diff(self.context.now.0) > MAX_DISAGREEMENT_MS) {
-            self.context.resume_time = self.context.now;
+            self.store.handle_clock_jump(self.context.now);
         }
         self.clock_records.handle_timeout(&mut self.context, self.clock.opened_epoch, wall_time);
         let (_, next_second) = find_slot(self.context.uptime, self.context.now, Duration::from_secs(1));
@@ -389,25 +393,43 @@ impl Relay {
             (Timer::Fanout, &mut self.fanout),
             (Timer::SecondHop, &mut self.second_hop),
         ];
+        let mut has_store_status = false;
         for (timer, role) in roles {
             if context.take_timer(timer) {
                 role.handle_timeout(context, chain);
+                has_store_status |= matches!(timer, Timer::Store);
             }
         }
+        if has_store_status {
+            self.update_status();
+        }
+    }
+
+    fn update_status(&mut self) {
+        self.status.store = self.store.get_status().clone();
+        // The relays that stay report whether they need a departed relay's messages.
+        let own_entry = self.chain.get_directory().get_relay(self.context.id);
+        if own_entry.is_some_and(|relay| relay.has_departed(self.context.now.epoch())) {
+            self.status.store.repair_backlog_epochs = self.validator.has_pending_handoffs().into();
+        }
+        self.proxy.set_status(self.status.clone());
     }
 
     fn detect_failures(&mut self) {
         let get_region = |relay_id| self.chain.get_directory().get_relay(relay_id).map(|relay| &relay.region);
         let own_region = get_region(self.context.id);
         let is_near = |relay_id| get_region(relay_id) == own_region;
-        for peer in self.context.peers.handle_timeout(self.context.uptime, self.validator.get_neighbors(), is_near) {
+        for peer in self.context.peers.get_writable().handle_timeout(
+            self.context.uptime,
+            self.validator.get_neighbors(),
+            is_near,
+        ) {
             self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
         }
     }
 
     fn update_heartbeat(&mut self) {
-        self.context.may_lack_chain_head = self.chain.may_lack_head();
-        self.context.peers.own_heartbeat = wire::Heartbeat {
+        self.context.peers.get_writable().own_heartbeat = wire::Heartbeat {
             is_clock_checked: self.clock.is_checked(),
             chain_height: self.chain.get_height(),
             is_voting: self.validator.is_voting(&self.context, &self.chain),
@@ -430,19 +452,19 @@ impl Relay {
         match body {
             Body::Ping(heartbeat) => {
                 let sequence = heartbeat.sequence;
-                context.peers.handle_ping(peer, heartbeat);
+                context.peers.get_writable().handle_ping(peer, heartbeat);
                 self.context.send(peer, Body::Pong(self.make_heartbeat(sequence)));
             }
             Body::FailureReport(report) => {
-                context.peers.handle_report(peer, &report, context.uptime);
+                context.peers.get_writable().handle_report(peer, &report, context.uptime);
                 if let Some((liar_id, roster)) = report.liar_id.zip(chain.get_roster(context.now.epoch()).ok()) {
-                    context.liars.handle_report(context.uptime, roster, peer, RelayId(liar_id));
+                    context.liars.get_writable().handle_report(context.uptime, roster, peer, RelayId(liar_id));
                 }
             }
             Body::Pong(heartbeat) => {
                 self.detect_stall(peer);
                 let context = &mut self.context;
-                context.peers.handle_pong(peer, heartbeat, context.uptime);
+                context.peers.get_writable().handle_pong(peer, heartbeat, context.uptime);
                 if !context.is_clock_checked {
                     context.trigger_timer(Timer::Clock);
                 }
@@ -485,16 +507,25 @@ impl Relay {
             Validation::VoteRefusal(wire::VoteRefusal { ballot, refusal }) => {
                 self.coordinator.handle_answer(&mut self.context, peer, ballot, Err(refusal.unwrap_or_default().into()))
             }
+            Validation::ReservationAnswer(answer) => {
+                self.coordinator.handle_reservation_answer(&self.context, peer, answer);
+                Ok(())
+            }
             body => self.validator.handle_message(&mut self.context, &self.chain, peer, body),
         }
     }
 
-    fn route_validator_events(&mut self) {
+    fn route_role_events(&mut self) {
         for event in self.validator.take_events() {
             match event {
                 ValidatorEvent::ProofVerified(valid) => self.coordinator.handle_valid_proof(&mut self.context, valid),
                 ValidatorEvent::Offense(evidence) => self.chain.report_evidence(&mut self.context, evidence),
             }
+        }
+        // Either role can be the first that peers show the loss to.
+        if self.validator.has_lost_disk() != self.store.has_lost_disk() {
+            self.validator.handle_disk_loss();
+            self.store.handle_disk_loss();
         }
     }
 

@@ -94,24 +94,33 @@ fn find_cycles(mut imports: BTreeMap<ItemPath, BTreeSet<ItemPath>>) -> Vec<Strin
     }
 }
 
-fn read_relay_imports() -> BTreeMap<ItemPath, BTreeSet<ItemPath>> {
-    find_sibling_imports(&read_modules(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), &[]))
+fn read_relay_modules() -> BTreeMap<ItemPath, String> {
+    read_modules(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), &[])
 }
 
 #[test]
 fn only_a_module_and_its_descendants_import_each_other() {
-    let cycles = find_cycles(read_relay_imports());
+    let cycles = find_cycles(find_sibling_imports(&read_relay_modules()));
     assert!(cycles.is_empty(), "{cycles:#?}");
 }
 
 #[test]
 fn no_role_imports_another() {
     let roles = Vec::from_iter(
-        read_relay_imports().into_iter().filter(|(module, _)| module.len() == 2 && module[0] == "roles"),
+        find_sibling_imports(&read_relay_modules())
+            .into_iter()
+            .filter(|(module, _)| module.len() == 2 && module[0] == "roles"),
     );
     assert!(!roles.is_empty());
     for (role, siblings) in roles {
         assert!(siblings.iter().all(|sibling| sibling[1] == "shared"), "{role:?} imports {siblings:?}");
+    }
+}
+
+#[test]
+fn only_the_router_changes_the_state_of_the_peers() {
+    for (module, _) in read_relay_modules().iter().filter(|(_, code)| code.contains(".get_writable(")) {
+        assert_eq!(module[0], "relay", "{module:?} calls get_writable");
     }
 }
 

@@ -79,6 +79,7 @@ pub(crate) struct Chain {
     gateway: Gateway,
     budgets: PeerBudgets,
     is_caught_up: bool,
+    conflict_height: Option<u64>,
     blocked_admissions: Vec<Nullifier>,
 }
 
@@ -99,6 +100,7 @@ impl Chain {
             gateway: Gateway::new(&context.network),
             budgets: PeerBudgets::default(),
             is_caught_up: false,
+            conflict_height: None,
             blocked_admissions: Vec::new(),
         })
     }
@@ -106,6 +108,11 @@ impl Chain {
     /// The height of the newest checkpoint, or 0.
     pub fn get_height(&self) -> u64 {
         self.follower.get_height()
+    }
+
+    /// The height of a signed checkpoint that this relay's chain cannot have, as of the last flush.
+    pub fn get_conflict_height(&self) -> Option<u64> {
+        self.conflict_height
     }
 
     /// See [`Follower::may_lack_head`].
@@ -299,7 +306,7 @@ impl Chain {
             context.spawn(Lane::Chain, |_| Completion::Hashing(batch.compute_nullifiers()));
         }
         self.is_caught_up = self.compute_is_caught_up(context);
-        context.conflict_height = self.follower.conflicts.find_height(context);
+        self.conflict_height = self.follower.conflicts.find_height(context);
         self.follower.fetch_updates(context);
         self.follower.start_write(context);
         self.evidence.start_write(context);

@@ -1,6 +1,7 @@
 //! What all roles share: identity, time, randomness, peer health and the queue of actions.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +41,25 @@ impl Counters {
     }
 }
 
+/// State that the roles read, and that only [`Context`] and [`crate::Relay`] change.
+pub(crate) struct ReadOnly<T>(T);
+
+impl<T> ReadOnly<T> {
+    /// Not for the roles or the chain, as `tests/architecture.rs` checks.
+    pub fn get_writable(&mut self) -> &mut T {
+        &mut self.0
+    }
+}
+
+impl<T> Deref for ReadOnly<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// No field passes a value from one role to another: [`crate::Relay`] does that, with their events and statuses.
 pub(crate) struct Context {
     pub id: RelayId,
     pub keys: Arc<RelayKeys>,
@@ -48,47 +68,21 @@ pub(crate) struct Context {
     pub now: Timestamp,
     /// False until `now` rests on a majority of the roster's clocks. Freeze and delete nothing before that.
     pub is_clock_checked: bool,
-    /// The last time to which `now` has jumped without the wall clock, or 0. The network can have stood still there.
-    pub resume_time: Timestamp,
-    /// Set once a peer has shown a start of this relay that its disk does not know of.
-    pub has_lost_disk: bool,
-    /// Asks the store's writer to probe the disk, because a repair has failed on it.
-    pub needs_disk_probe: bool,
-    /// Whether the last batch or probe of the store's writer has failed.
-    pub has_write_failed: bool,
-    /// The store's [`crate::Relay::get_repair_backlog`] at its last timeout.
-    pub repair_backlog_epochs: u64,
-    /// The store's [`crate::Relay::get_custody`].
-    pub custody: wire::CustodyReport,
-    /// As `View.rollback_ranges`.
-    pub rollback_ranges: Vec<wire::RollbackRange>,
-    /// The epochs of the repair backlog that wait only for one unreachable relay. The statistics leave them out.
-    pub blocked_epochs: u64,
-    /// The relay has left the roster, and still has shares to hand off. That adds one epoch to its repair backlog.
-    pub has_pending_handoffs: bool,
-    /// The height of a signed checkpoint that this relay's chain cannot have, as of the last flush.
-    pub conflict_height: Option<u64>,
-    /// Whether an unreadable file can hold a later checkpoint than the heartbeat's `chain_height`.
-    pub may_lack_chain_head: bool,
-    /// Whether an error or a conflict has stopped the relay's registry replica.
-    pub has_replica_failed: bool,
     /// Monotonic time, for timeouts.
     pub uptime: Duration,
     pub pauses: Pauses,
     pub rng: ChaCha12Rng,
-    pub peers: Peers,
+    pub peers: ReadOnly<Peers>,
     pub flow: Flow,
     pub checker: Arc<SignatureChecker>,
     pub counters: Counters,
     pub actions: VecDeque<Action>,
     /// Frames from one role to another of the same relay.
     pub loopback: VecDeque<Body>,
-    /// Each with its validator, until the coordinator's next flush.
-    pub reservation_answers: Vec<(RelayId, wire::ReservationAnswer)>,
     /// For each peer, the frames that wait for another frame, and the uptime at which they leave without one.
     deferred: BTreeMap<RelayId, (Vec<Body>, Duration)>,
     pub timers: Timers,
-    pub liars: Liars,
+    pub liars: ReadOnly<Liars>,
     lateness: Lateness,
 }
 
@@ -101,31 +95,18 @@ impl Context {
             network,
             now: now.wall_time,
             is_clock_checked: false,
-            resume_time: Timestamp(0),
-            has_lost_disk: false,
-            needs_disk_probe: false,
-            has_write_failed: false,
-            repair_backlog_epochs: 1,
-            custody: wire::CustodyReport::default(),
-            rollback_ranges: Vec::new(),
-            blocked_epochs: 0,
-            has_pending_handoffs: false,
-            conflict_height: None,
-            may_lack_chain_head: false,
-            has_replica_failed: false,
             uptime: now.uptime,
             pauses: Pauses::default(),
             rng: ChaCha12Rng::from_seed(random_seed),
-            peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),
+            peers: ReadOnly(Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed)))),
             flow: Flow::new(),
             checker: Arc::new(SignatureChecker::with_tables()),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
-            reservation_answers: Vec::new(),
             deferred: BTreeMap::new(),
             timers: Timers::new(),
-            liars: Liars::default(),
+            liars: ReadOnly(Liars::default()),
             lateness: Lateness::default(),
         }
     }
@@ -133,10 +114,6 @@ impl Context {
     /// The uptime without pauses, for a timeout whose expiry is a verdict about a peer.
     pub fn get_run_time(&self) -> Duration {
         self.pauses.get_run_time(self.uptime)
-    }
-
-    pub fn is_ready(&self) -> bool {
-        self.peers.is_ready() && !self.has_replica_failed
     }
 
     /// Sends a frame to any relay, this one included. Without a link the frame is dropped.
@@ -185,7 +162,7 @@ impl Context {
     fn queue_frame(&mut self, relay_id: RelayId, body: Body) {
         if relay_id == self.id && !matches!(body, Body::Registry(_)) {
             self.loopback.push_back(body);
-        } else if relay_id == self.id || self.peers.record_send(relay_id, &body, self.uptime) {
+        } else if relay_id == self.id || self.peers.0.record_send(relay_id, &body, self.uptime) {
             self.actions.push_back(Action::Send(relay_id, wire::PeerFrame { body: Some(body) }));
         }
     }
@@ -233,12 +210,17 @@ impl Context {
 
     /// Has everything from `relay_id` checked from now on, and tells the other relays.
     pub fn record_lie(&mut self, relay_id: RelayId) {
-        if relay_id != self.id && self.liars.record_lie(self.uptime, relay_id) {
+        if relay_id != self.id && self.liars.0.record_lie(self.uptime, relay_id) {
             let report = wire::FailureReport { relay_ids: Vec::new(), liar_id: Some(relay_id.0) };
             for peer in Vec::from_iter(self.peers.list_reachable().chain([self.id])) {
                 self.send(peer, Body::FailureReport(report.clone()));
             }
         }
+    }
+
+    /// Has `relay_id` pinged at once, because an answer from it is overdue.
+    pub fn probe_link(&mut self, relay_id: RelayId) {
+        self.peers.0.probe_link(relay_id);
     }
 
     /// Notes that a message has waited for `relay_id`, and has then succeeded without its part.

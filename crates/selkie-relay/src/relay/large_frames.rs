@@ -13,7 +13,7 @@ impl Relay {
         let (sequence, uptime_ms) = (fragment.sequence, self.context.uptime.as_millis() as u64);
         self.context.send(peer, Body::Acknowledgement(wire::Acknowledgement { sequence, uptime_ms }));
         if fragment.is_first {
-            self.context.peers.extend_pong_timeout(peer);
+            self.context.peers.get_writable().extend_pong_timeout(peer);
         }
         if let Some(body) = self.context.flow.handle_fragment(peer, fragment)? {
             self.handle_frame(peer, body);
@@ -38,7 +38,11 @@ impl Relay {
     /// Runs after each pong of `peer`.
     pub(super) fn detect_route_change(&mut self, peer: RelayId) {
         let has_backlog = self.context.flow.count_queued_bytes() > 0;
-        if self.context.peers.detect_route_change(peer, self.context.flow.is_window_limited(peer), has_backlog) {
+        if self.context.peers.get_writable().detect_route_change(
+            peer,
+            self.context.flow.is_window_limited(peer),
+            has_backlog,
+        ) {
             self.context.flow.handle_route_change(peer);
         }
     }
@@ -74,7 +78,7 @@ impl Relay {
     /// Postpones the timeouts that wait for `subjects` on the link to `peer`, in either direction. If few links are slow,
     /// the timeouts stay: another relay is then faster, or `peer` lies.
     fn handle_delays(&mut self, peer: RelayId, subjects: &[Subject]) {
-        self.context.peers.record_delayed_frame(peer, self.context.uptime);
+        self.context.peers.get_writable().record_delayed_frame(peer, self.context.uptime);
         if !self.context.peers.are_links_slow() {
             return;
         }

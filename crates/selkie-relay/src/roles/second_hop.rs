@@ -254,9 +254,13 @@ mod tests {
     fn create_context() -> Context {
         let (test, now) = (TestNetwork::new(5), Now { uptime: Duration::ZERO, wall_time: Timestamp(0) });
         let mut context = Context::new(test.network.clone(), test.relay_keys[0].clone().into(), [0; 32], now);
-        (1..=PEER_COUNT).for_each(|id| context.peers.handle_link_up(RelayId(id), now.uptime));
-        for (peer, sequence) in context.peers.take_due_pings() {
-            context.peers.handle_pong(peer, wire::Heartbeat { sequence, ..Default::default() }, now.uptime);
+        (1..=PEER_COUNT).for_each(|id| context.peers.get_writable().handle_link_up(RelayId(id), now.uptime));
+        for (peer, sequence) in context.peers.get_writable().take_due_pings() {
+            context.peers.get_writable().handle_pong(
+                peer,
+                wire::Heartbeat { sequence, ..Default::default() },
+                now.uptime,
+            );
         }
         context
     }

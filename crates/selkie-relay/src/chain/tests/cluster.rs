@@ -103,7 +103,7 @@ impl Cluster {
         let storage = Storage::new(self.disks[index].clone()).unwrap();
         let chain = Chain::load(&mut context, &storage).unwrap();
         for &peer in self.indices.keys().filter(|&&peer| peer != context.id) {
-            context.peers.handle_link_up(peer, self.uptime);
+            context.peers.get_writable().handle_link_up(peer, self.uptime);
         }
         Node { context, chain, services: Services { storage, verifier: Box::new(NoVerifier) } }
     }
@@ -120,7 +120,7 @@ impl Cluster {
         let (id, uptime) = (self.nodes[index].context.id, self.uptime);
         for node in self.nodes.iter_mut().filter(|node| node.context.id != id) {
             node.chain.handle_link_down(id);
-            node.context.peers.handle_link_up(id, uptime);
+            node.context.peers.get_writable().handle_link_up(id, uptime);
         }
     }
 
@@ -192,14 +192,14 @@ impl Cluster {
         let mut neighbors: Vec<_> = next_ids.take(14).map(|(&relay_id, _)| relay_id).collect();
         neighbors.sort();
         let Node { context, chain, .. } = &mut self.nodes[index];
-        context.peers.own_heartbeat = make_heartbeat(context, chain, 0);
-        context.peers.handle_timeout(self.uptime, &neighbors, |_| false);
+        context.peers.get_writable().own_heartbeat = make_heartbeat(context, chain, 0);
+        context.peers.get_writable().handle_timeout(self.uptime, &neighbors, |_| false);
         chain.handle_timeout(context);
         chain.flush(context);
-        for (peer, sequence) in context.peers.take_due_pings() {
+        for (peer, sequence) in context.peers.get_writable().take_due_pings() {
             context.send(peer, Body::Ping(make_heartbeat(context, chain, sequence)));
         }
-        for (peer, report) in context.peers.take_due_reports() {
+        for (peer, report) in context.peers.get_writable().take_due_reports() {
             context.send(peer, report);
         }
         self.run_actions(index);
@@ -229,14 +229,14 @@ impl Cluster {
     fn deliver_frame(&mut self, from: usize, to: usize, body: Body) {
         let peer = self.nodes[from].context.id;
         let Node { context, chain, .. } = &mut self.nodes[to];
-        context.peers.record_frame(peer, self.uptime);
+        context.peers.get_writable().record_frame(peer, self.uptime);
         match body {
             Body::Ping(heartbeat) => {
-                context.peers.handle_ping(peer, heartbeat.clone());
+                context.peers.get_writable().handle_ping(peer, heartbeat.clone());
                 context.send(peer, Body::Pong(make_heartbeat(context, chain, heartbeat.sequence)));
             }
-            Body::FailureReport(report) => context.peers.handle_report(peer, &report, self.uptime),
-            Body::Pong(heartbeat) => context.peers.handle_pong(peer, heartbeat, self.uptime),
+            Body::FailureReport(report) => context.peers.get_writable().handle_report(peer, &report, self.uptime),
+            Body::Pong(heartbeat) => context.peers.get_writable().handle_pong(peer, heartbeat, self.uptime),
             Body::Chain(message) => chain.handle_message(context, peer, message),
             Body::StreamReply(reply) => _ = self.replies.insert(reply.stream_id, reply.body.unwrap()),
             Body::Registry(message) => self.handle_registry_message(from, to, message.body.unwrap()),

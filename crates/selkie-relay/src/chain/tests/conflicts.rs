@@ -57,7 +57,7 @@ fn no_relay_takes_the_other_of_two_chains_and_the_replicas_hear_of_the_conflict(
         cluster.run_for(30 * SECOND);
         assert_eq!(list_head_hashes(&cluster), head_hashes, "real_count {real_count}, fork_count {fork_count}");
         for index in 0..REPLICA_COUNT {
-            assert!(cluster.nodes[index].context.conflict_height.is_some(), "relay {index} reports no conflict");
+            assert!(cluster.nodes[index].chain.get_conflict_height().is_some(), "relay {index} reports no conflict");
             assert!(cluster.conflict_heights.contains_key(&index), "replica {index} has heard of no conflict");
         }
     }
@@ -77,7 +77,7 @@ fn second_checkpoint_at_one_height_is_a_conflict_only_with_a_majoritys_signature
     cluster.deliver_chain_message(7, 1, to_head(&other));
     cluster.deliver_chain_message(7, 2, chain_message::Body::Update(other));
     cluster.run_for(SECOND);
-    assert_eq!([0, 1, 2].map(|index| cluster.nodes[index].context.conflict_height), [None, Some(1), Some(1)]);
+    assert_eq!([0, 1, 2].map(|index| cluster.nodes[index].chain.get_conflict_height()), [None, Some(1), Some(1)]);
     assert_eq!(cluster.conflict_heights, [(1, 1), (2, 1)].into());
 }
 
@@ -92,7 +92,7 @@ fn conflict_is_found_after_a_restore_whose_time_is_in_the_future() {
     let directory = directory.encode_to_vec();
     let update = wire::ChainUpdate { directory: directory.clone().into(), ..cluster.registry.make_update(time, false) };
     for time_ms in [time.0, time.0 + 1] {
-        assert_eq!(cluster.nodes[0].context.conflict_height, None);
+        assert_eq!(cluster.nodes[0].chain.get_conflict_height(), None);
         let checkpoint = wire::Checkpoint::decode(update.checkpoint.clone().unwrap().checkpoint).unwrap();
         let directory_hash = hash_bytes(&directory).to_vec().into();
         let encoded =
@@ -107,7 +107,7 @@ fn conflict_is_found_after_a_restore_whose_time_is_in_the_future() {
         );
         cluster.run_for(SECOND);
     }
-    assert_eq!(cluster.nodes[0].context.conflict_height, Some(2));
+    assert_eq!(cluster.nodes[0].chain.get_conflict_height(), Some(2));
 }
 
 /// Lets the relay `index` probe relay 7, as if its directory lacked it. Returns whether there was an answer.

@@ -204,6 +204,15 @@ impl Coordinator {
         Ok(())
     }
 
+    pub fn handle_reservation_answer(
+        &mut self,
+        context: &Context,
+        validator: RelayId,
+        answer: wire::ReservationAnswer,
+    ) {
+        self.reservations.handle_answer(context, validator, answer);
+    }
+
     pub fn handle_write_result(
         &mut self,
         context: &mut Context,

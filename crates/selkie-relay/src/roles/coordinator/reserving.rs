@@ -125,13 +125,14 @@ impl ReservationRounds {
         self.0.insert(request_id, round);
     }
 
+    pub fn handle_answer(&mut self, context: &Context, validator: RelayId, answer: wire::ReservationAnswer) {
+        if let Some(round) = self.0.get_mut(&answer.request_id) {
+            round.handle_answer(&context.checker, validator, answer);
+        }
+    }
+
     /// Answers the phones whose rounds have a quorum, or can no longer get one.
     pub fn finish_rounds(&mut self, context: &mut Context) {
-        for (validator, answer) in context.reservation_answers.drain(..) {
-            if let Some(round) = self.0.get_mut(&answer.request_id) {
-                round.handle_answer(&context.checker, validator, answer);
-            }
-        }
         let is_finished = |&request_id: &u64, round: &mut Round| {
             if round.has_quorum {
                 return true;

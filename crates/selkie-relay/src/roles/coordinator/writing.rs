@@ -54,7 +54,7 @@ impl Writing {
     fn send_write(&mut self, context: &mut Context, attester: Option<RelayId>, hedge_slack: Duration) {
         let Some(&entry_store) = self.stores.get(self.entry_count) else { return };
         if context.peers.are_links_slow() || self.entry_count > 0 {
-            self.stores[..=self.entry_count].iter().for_each(|&store| context.peers.probe_link(store));
+            self.stores[..=self.entry_count].iter().for_each(|&store| context.probe_link(store));
         }
         self.entry_count += 1;
         let message = Some(self.message.clone());

@@ -150,7 +150,7 @@ impl Proxy {
     /// Their streams stay open for a verdict, because the second hop may only be late.
     pub(super) fn refuse_unconfirmed_messages(&mut self, context: &mut Context) {
         while let Some(key) = self.hop_timeouts.pop_expired(context, |key| self.streams.contains_key(key)) {
-            context.peers.probe_link(key.0);
+            context.probe_link(key.0);
             if let Some((id, request_id)) = self.streams.get_mut(&key).and_then(|stream| stream.requester.take()) {
                 self.refuse_request(context, id, request_id, create_unreachable(key.0));
             }

@@ -33,6 +33,7 @@ use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::event::{ClientAction, ClientEvent, ConnectionId};
 use crate::roles::Role;
+use crate::roles::shared::status::Status;
 
 pub(crate) use self::admission::Completion;
 
@@ -55,7 +56,8 @@ pub(crate) struct Proxy {
     held_requests: HeldRequests,
     hop_timeouts: HopTimeouts,
     quorum_alerts: view::QuorumAlerts,
-    /// The context's `rollback_ranges` at the last sweep.
+    status: Status,
+    /// The `rollback_ranges` at the last sweep.
     alerted_ranges: Vec<wire::RollbackRange>,
     /// The part of a view that is the same for every phone. Dropped at each timeout.
     cached_view: Option<wire::View>,
@@ -65,8 +67,12 @@ pub(crate) struct Proxy {
 }
 
 impl Proxy {
-    pub fn new(max_member_connections: usize) -> Self {
-        Self { max_member_connections, ..Self::default() }
+    pub fn new(max_member_connections: usize, status: Status) -> Self {
+        Self { max_member_connections, status, ..Self::default() }
+    }
+
+    pub fn set_status(&mut self, status: Status) {
+        self.status = status;
     }
 
     pub fn handle_client_event(&mut self, context: &mut Context, chain: &Chain, event: ClientEvent) {
@@ -118,7 +124,7 @@ impl Proxy {
             Some(client_frame::Body::Ticket(_)) => return,
             Some(client_frame::Body::GetView(request)) => self.send_view(context, chain, id, request_id, &request),
             Some(client_frame::Body::GetStatistics(_)) => {
-                let statistics = self.totals.build_statistics(context, chain);
+                let statistics = self.totals.build_statistics(context, chain, &self.status);
                 return connection.send_frame(context, request_id, proxy_frame::Body::Statistics(statistics));
             }
             Some(client_frame::Body::Admit(admit)) => self.start_admission(context, chain, id, request_id, &admit),

@@ -6,6 +6,7 @@ use crate::Counters;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::network::disk_pressure::find_limited_class;
+use crate::roles::shared::status::Status;
 
 #[derive(Default)]
 pub(super) struct EpochTotals {
@@ -28,7 +29,7 @@ impl EpochTotals {
         }
     }
 
-    pub(super) fn build_statistics(&self, context: &Context, chain: &Chain) -> wire::Statistics {
+    pub(super) fn build_statistics(&self, context: &Context, chain: &Chain, status: &Status) -> wire::Statistics {
         let head = chain.get_signed_head().and_then(|signed| Checkpoint::decode(&signed.checkpoint).ok());
         let (heartbeat, Self { previous, current, .. }) = (&context.peers.own_heartbeat, self);
         let rejections = current.rejections.iter().map(|(&code, total)| wire::RejectionCount {
@@ -37,14 +38,14 @@ impl EpochTotals {
         });
         wire::Statistics {
             version: env!("CARGO_PKG_VERSION").into(),
-            is_ready: context.is_ready(),
+            is_ready: context.peers.is_ready() && !status.has_replica_failed,
             chain_height: heartbeat.chain_height,
             chain_time_ms: head.as_ref().map(|head| head.time.0),
             is_at_conditional_restore: head.is_some_and(|head| head.restore_kind == wire::RestoreKind::Conditional),
-            repair_backlog_epochs: context.repair_backlog_epochs.saturating_sub(context.blocked_epochs),
-            may_lack_chain_head: context.may_lack_chain_head,
-            custody: Some(context.custody.clone()),
-            conflict_height: context.conflict_height,
+            repair_backlog_epochs: status.store.repair_backlog_epochs.saturating_sub(status.store.blocked_epochs),
+            may_lack_chain_head: chain.may_lack_head(),
+            custody: Some(status.store.custody.clone()),
+            conflict_height: chain.get_conflict_height(),
             blocking_relay_id: chain.get_blocking_relay_id().map(|id| id.0),
             accepted_messages: current.accepted_messages - previous.accepted_messages,
             deliveries: current.deliveries - previous.deliveries,

@@ -57,8 +57,9 @@ impl Proxy {
 
     /// Alerts the admitted phones to new `rollback_ranges`, which they would otherwise get only with their next view.
     pub(super) fn send_rollback_alerts(&mut self, context: &mut Context) {
-        if self.alerted_ranges != context.rollback_ranges {
-            let previous_ranges = std::mem::replace(&mut self.alerted_ranges, context.rollback_ranges.clone());
+        if self.alerted_ranges != self.status.store.rollback_ranges {
+            let previous_ranges =
+                std::mem::replace(&mut self.alerted_ranges, self.status.store.rollback_ranges.clone());
             if self.alerted_ranges.iter().any(|range| !previous_ranges.contains(range)) {
                 self.alert_members(context);
             }
@@ -85,7 +86,7 @@ impl Proxy {
         };
         let mut view = self.cached_view.get_or_insert_with(|| describe_peers(context, chain)).clone();
         view.time_ms = context.now.0;
-        view.rollback_ranges.clone_from(&context.rollback_ranges);
+        view.rollback_ranges.clone_from(&self.status.store.rollback_ranges);
         view.checkpoint = Some(checkpoint.clone());
         if request.directory_hash != directory.hash()[..] {
             view.directory = directory.encoded().clone();

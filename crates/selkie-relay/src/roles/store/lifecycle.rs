@@ -21,6 +21,10 @@ const FIRST_START_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Lifecycle {
     start_uptime: Duration,
+    /// The last time to which the clock has jumped without the wall clock, or 0. The network can have stood still there.
+    pub resume_time: Timestamp,
+    /// Set once a peer has shown that the disk at this start lacked something from an earlier one.
+    pub is_loss_detected: bool,
     /// The uptime of the first timeout with a checked clock.
     check_uptime: Option<Duration>,
     was_disk_empty: bool,
@@ -67,6 +71,8 @@ impl Lifecycle {
         Ok(Self {
             backup_lengths: loaded_epochs.iter().filter_map(describe_backup).collect(),
             start_uptime: context.uptime,
+            resume_time: Timestamp(0),
+            is_loss_detected: false,
             check_uptime: None,
             was_disk_empty: newest_indexed_epoch.is_none() && storage.list(LOG_KIND)?.is_empty(),
             last_lost_epoch: Marker::LOST.list_epochs(storage)?.pop_last(),
@@ -82,7 +88,7 @@ impl Lifecycle {
     }
 
     fn get_start_time(&self, context: &Context) -> Timestamp {
-        (context.now - (context.uptime - self.start_uptime)).max(context.resume_time)
+        (context.now - (context.uptime - self.start_uptime)).max(self.resume_time)
     }
 
     /// The last epoch that an earlier process can have written to.
@@ -93,7 +99,7 @@ impl Lifecycle {
     /// Notes a loss of the disk once peers have shown it, on the disk too, so that a restart does not hide it.
     /// The loss precedes the start, however late they show it.
     pub fn record_loss(&mut self, context: &mut Context) {
-        if context.has_lost_disk && context.is_clock_checked && !std::mem::replace(&mut self.has_recorded_loss, true) {
+        if self.is_loss_detected && context.is_clock_checked && !std::mem::replace(&mut self.has_recorded_loss, true) {
             self.record_lost_epochs(context, self.get_start_epoch(context));
         }
     }
@@ -152,7 +158,7 @@ impl Lifecycle {
             Some(LogHistory::Lost)
         } else {
             // A validator votes only once a quorum has compared its incarnation.
-            let is_compared = context.peers.own_heartbeat.is_voting && !self.was_disk_empty && !context.has_lost_disk;
+            let is_compared = context.peers.own_heartbeat.is_voting && !self.was_disk_empty && !self.is_loss_detected;
             (is_compared || self.has_heard_peers(context)).then_some(LogHistory::Unknown)
         }
     }

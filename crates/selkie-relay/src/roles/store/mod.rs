@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Epoch, MIN_RELAY_COUNT, RelayId};
+use selkie_protocol::{Epoch, MIN_RELAY_COUNT, RelayId, Timestamp};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use self::archive::{LogHistory, RepairPlan};
@@ -74,6 +74,7 @@ use crate::common::timers::Timer;
 use crate::network::clock::EpochFloor;
 use crate::network::flow::Subject;
 use crate::roles::Role;
+use crate::roles::shared::status::StoreStatus;
 use crate::roles::shared::stores::MAX_FUTURE_EPOCHS;
 
 /// An intact store's reconciliation of an epoch counts as repair only from this long after the freeze.
@@ -120,6 +121,7 @@ pub(crate) struct Store {
     rollbacks: Rollbacks,
     invalidated_epochs: InvalidatedEpochs,
     generation: LogGeneration,
+    status: StoreStatus,
     /// The earliest uptime of the next custody report.
     report_time: Duration,
 }
@@ -158,8 +160,26 @@ impl Store {
             scrubber: Scrubber::default(),
             invalidated_epochs: InvalidatedEpochs::default(),
             generation,
+            status: StoreStatus { repair_backlog_epochs: 1, ..StoreStatus::default() },
             report_time: Duration::ZERO,
         })
+    }
+
+    pub fn get_status(&self) -> &StoreStatus {
+        &self.status
+    }
+
+    pub fn has_lost_disk(&self) -> bool {
+        self.lifecycle.is_loss_detected
+    }
+
+    pub fn handle_disk_loss(&mut self) {
+        self.lifecycle.is_loss_detected = true;
+    }
+
+    /// The network time has jumped to `time` without the wall clock.
+    pub fn handle_clock_jump(&mut self, time: Timestamp) {
+        self.lifecycle.resume_time = time;
     }
 
     /// The newest epochs that the store has frozen and opened.
@@ -416,6 +436,9 @@ fn can_register(context: &Context, epoch: Epoch) -> bool {
 
 impl Role for Store {
     fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
+        if let Some(ranges) = self.rollbacks.take_changed_ranges() {
+            self.status.rollback_ranges = ranges;
+        }
         self.rollbacks.handle_timeout(context, &mut self.lifecycle);
         self.reopen_affected_epochs();
         self.lifecycle.record_opening(context, chain);
@@ -430,31 +453,26 @@ impl Role for Store {
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));
         self.notifier.handle_timeout(context, &self.writer.indexes);
         self.backfill.handle_timeout(context, chain, &self.lifecycle, &mut self.fetcher);
-        self.reconciler.schedule.handle_timeout(context);
+        self.reconciler.schedule.handle_timeout(context, self.writer.has_failed());
         self.reconciler.advance_jobs(context, &mut self.fetcher);
         self.reconcile_epochs(context, chain);
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.handle_timeout(context, &holdings);
         self.scrubber.start_check(context, self.lifecycle.get_retained_epochs());
-        // The relays that stay report whether they need a departed relay's messages.
-        let own_entry = chain.get_directory().get_relay(context.id);
-        context.repair_backlog_epochs = if own_entry.is_some_and(|relay| relay.has_departed(context.now.epoch())) {
-            context.has_pending_handoffs.into()
-        } else {
-            self.count_backlog_epochs(context)
-        };
+        self.status.repair_backlog_epochs = self.count_backlog_epochs(context);
         // Without a checked clock, the lifecycle has not scheduled the epochs for this directory.
         if context.is_clock_checked && context.uptime >= self.report_time {
             self.report_time = context.uptime + CUSTODY_REPORT_INTERVAL;
             let end_epoch = self.lifecycle.get_retained_epochs().end;
-            context.blocked_epochs = self.reconciler.count_blocked_epochs(|peer| context.peers.is_reachable(peer));
-            context.custody = self.reconciler.report_custody(chain.get_directory().hash(), end_epoch);
+            self.status.blocked_epochs = self.reconciler.count_blocked_epochs(|peer| context.peers.is_reachable(peer));
+            self.status.custody = self.reconciler.report_custody(chain.get_directory().hash(), end_epoch);
         }
     }
 
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
         self.notifier.send_pushes(context);
         self.tag_meter.send_notices(context, chain);
+        self.writer.needs_probe |= std::mem::take(&mut self.reconciler.needs_disk_probe);
         self.writer.start_batch(context);
         self.progress_marks.start_write(context, chain);
         self.rollbacks.start_write(context);

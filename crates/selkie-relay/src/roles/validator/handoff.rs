@@ -275,10 +275,7 @@ impl Handoff {
 
     /// Stores who has acknowledged the backlogs that remain after the handover, or a restart would wait for all again.
     pub fn store_progress(&mut self, context: &mut Context, chain: &Chain) {
-        if context.has_pending_handoffs
-            || !has_closed_last_epoch(context, chain)
-            || context.uptime < self.progress_write_time
-        {
+        if !has_closed_last_epoch(context, chain) || context.uptime < self.progress_write_time {
             return;
         }
         for (&backlog_id @ (epoch, log), backlog) in &mut self.backlogs {

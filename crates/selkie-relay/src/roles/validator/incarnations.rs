@@ -40,6 +40,8 @@ pub struct Incarnations {
     pub is_dirty: bool,
     /// Whether this start's claim is on disk. If a peer knew it earlier, the next start would take that for a rollback.
     pub is_stored: bool,
+    /// Set once a peer has shown a start of this relay that its disk does not know of.
+    pub has_lost_disk: bool,
     rewrite_time: Duration,
     /// Whether a read error at the start explains a missing claim. Only the store's progress marks then show a rollback.
     was_unreadable: bool,
@@ -55,6 +57,7 @@ impl Incarnations {
             claims: stored.map(|claim| (RelayId(claim.relay_id), claim)).collect(),
             is_dirty: true,
             is_stored: false,
+            has_lost_disk: false,
             was_unreadable,
             rewrite_time: context.uptime + SCRUB_INTERVAL,
         };
@@ -119,7 +122,7 @@ impl Incarnations {
             return ClaimOutcome::NumberKept;
         }
         if is_own {
-            context.has_lost_disk |= !self.was_unreadable;
+            self.has_lost_disk |= !self.was_unreadable;
             self.claim_number(context, claim.number + 1);
             return ClaimOutcome::Renumbered;
         }

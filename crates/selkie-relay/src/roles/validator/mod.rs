@@ -73,6 +73,7 @@ pub(crate) struct Validator {
     early_merge_requests: Vec<(RelayId, wire::MergeRequest)>,
     recovery: Recovery,
     handoff: Handoff,
+    has_pending_handoffs: bool,
     /// The relays that share a group with this one in an open epoch or the next, sorted by id.
     neighbors: Vec<RelayId>,
     /// The chain height and epoch for which `neighbors` was computed.
@@ -103,6 +104,7 @@ impl Validator {
             early_merge_requests: Vec::new(),
             recovery: Recovery::new(Incarnations::load(context, storage)?),
             handoff: Handoff::default(),
+            has_pending_handoffs: true,
             neighbors: Vec::new(),
             neighbors_version: Default::default(),
             matching: Matching::default(),
@@ -121,6 +123,19 @@ impl Validator {
 
     pub fn has_unloaded_shares(&self) -> bool {
         self.ledger.is_none()
+    }
+
+    /// Whether the relay has left the roster and still has shares to hand off, or has not read its backlogs yet.
+    pub fn has_pending_handoffs(&self) -> bool {
+        self.has_pending_handoffs
+    }
+
+    pub fn has_lost_disk(&self) -> bool {
+        self.recovery.incarnations.has_lost_disk
+    }
+
+    pub fn handle_disk_loss(&mut self) {
+        self.recovery.incarnations.has_lost_disk = true;
     }
 
     pub fn take_events(&mut self) -> Vec<ValidatorEvent> {
@@ -239,7 +254,7 @@ impl Validator {
 
     fn start(&mut self, context: &Context, mut stored: StoredState, load_time: Timestamp) {
         self.recovery.start(context);
-        self.repair.is_resumed = stored.has_unfinished_repair;
+        self.repair.is_needed = stored.has_unfinished_repair;
         self.handoff.resume(std::mem::take(&mut stored.backlog_ids));
         self.handoff.idle_peers = IdlePeers::new(std::mem::take(&mut stored.idle_peer_ids));
         for (epoch, record) in stored.undecided.drain(..) {
@@ -342,8 +357,11 @@ impl Role for Validator {
         if let Some(ledger) = &mut self.ledger {
             ledger.expire_epochs(context);
             self.handoff.handle_timeout(context, chain, &ledger.epochs);
-            context.has_pending_handoffs = self.handoff.is_pending_after_departure(context, chain);
-            self.handoff.store_progress(context, chain);
+            self.has_pending_handoffs = self.handoff.is_pending_after_departure(context, chain);
+            if !self.has_pending_handoffs {
+                self.handoff.store_progress(context, chain);
+            }
+            self.repair.is_needed |= self.recovery.incarnations.has_lost_disk;
             self.repair.handle_timeout(context, chain, |epoch| ledger.has_closed(epoch));
             self.recovery.send_requests(context, chain, &self.neighbors);
         } else if context.is_clock_checked

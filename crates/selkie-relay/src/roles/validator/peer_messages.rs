@@ -37,7 +37,7 @@ fn decode_shared_records(
 }
 
 impl Validator {
-    /// Handles everything but votes and refusals, which are for the coordinator. An error blames `peer`.
+    /// Handles everything but votes, refusals and the answers to reservations, which are for the coordinator. An error blames `peer`.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
@@ -70,7 +70,6 @@ impl Validator {
             Validation::MergeRequest(request) => self.handle_merge_request(context, chain, peer, request)?,
             Validation::MergePage(page) => self.handle_merge_page(context, chain, peer, &page)?,
             Validation::ReservationRequest(request) => self.handle_reservation(context, chain, peer, request)?,
-            Validation::ReservationAnswer(answer) => context.reservation_answers.push((peer, answer)),
             Validation::RepairRequest(request) => self.repair.handle_request(context, chain, peer, request),
             Validation::RepairPage(page) => {
                 let request = require_field("request", page.request)?;
@@ -78,7 +77,7 @@ impl Validator {
                 self.repair.handle_page(peer, request, records, &page);
                 context.trigger_timer(Timer::Validator);
             }
-            Validation::Vote(_) | Validation::VoteRefusal(_) => {}
+            Validation::Vote(_) | Validation::VoteRefusal(_) | Validation::ReservationAnswer(_) => {}
         }
         Ok(())
     }

@@ -121,8 +121,8 @@ impl EpochRepair {
 
 #[derive(Default)]
 pub struct Repair {
-    /// Whether the start has found [`MARKER`].
-    pub is_resumed: bool,
+    /// Whether the start has found [`MARKER`], or peers have shown a loss of the disk.
+    pub is_needed: bool,
     has_started: bool,
     /// `None` unless a repair is running.
     pending_epochs: Option<BTreeMap<Epoch, PendingEpoch>>,
@@ -142,7 +142,7 @@ impl Repair {
 
     pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain, has_closed: impl Fn(Epoch) -> bool) {
         let first_epoch = (context.now - context.network.parameters().evidence_retention()).epoch();
-        if (context.has_lost_disk || self.is_resumed) && !std::mem::replace(&mut self.has_started, true) {
+        if self.is_needed && !std::mem::replace(&mut self.has_started, true) {
             self.pending_epochs =
                 Some(first_epoch.through(context.now.epoch()).map(|epoch| (epoch, PendingEpoch::default())).collect());
             self.resume_time = context.uptime + START_DELAY;

@@ -93,6 +93,8 @@ enum MergeResult {
 #[derive(Default)]
 pub(crate) struct Reconciler {
     pub schedule: Schedule,
+    /// Set when a job has failed on the disk, until the writer has been asked to probe it.
+    pub needs_disk_probe: bool,
     jobs: BTreeMap<Epoch, Job>,
     /// Epochs whose index must be rebuilt. Each stays here until that has succeeded.
     pub damaged_epochs: BTreeSet<Epoch>,
@@ -378,7 +380,7 @@ impl Reconciler {
     pub fn finish_job(&mut self, context: &mut Context, epoch: Epoch, has_succeeded: bool) {
         let Some(mut job) = self.jobs.remove(&epoch) else { return };
         // Only the writer's probes show when the disk recovers, which ends the delay of the retry.
-        context.needs_disk_probe |= !has_succeeded || job.has_disk_failed;
+        self.needs_disk_probe |= !has_succeeded || job.has_disk_failed;
         let has_failed = !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty();
         let is_complete = !has_failed && job.unrecoverable.group_ids.is_empty();
         let was_unrecoverable = self.unrecoverable_epochs.contains_key(&epoch);

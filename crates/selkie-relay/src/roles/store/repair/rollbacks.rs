@@ -51,7 +51,7 @@ pub(crate) struct Rollbacks {
     pub notices: RollbackNotices,
     /// The epochs of new notices, which the reconciler has yet to examine again.
     pub affected_epochs: Vec<RangeInclusive<Epoch>>,
-    /// Whether the context's `rollback_ranges` may differ from those of `notices`.
+    /// Whether the ranges of `notices` may have changed since [`Self::take_changed_ranges`].
     has_stale_ranges: bool,
     first_retained_epoch: Epoch,
     writer: LogWriter<RollbackRecord>,
@@ -130,11 +130,13 @@ impl Rollbacks {
         wire::LogSource { relay_id: context.id.0, boot_nonce: if is_revocable { self.start.boot_nonce } else { 0 } }
     }
 
+    /// Returns `View.rollback_ranges`, if they may have changed since the last call.
+    pub fn take_changed_ranges(&mut self) -> Option<Vec<wire::RollbackRange>> {
+        std::mem::take(&mut self.has_stale_ranges).then(|| self.notices.list_ranges(self.first_retained_epoch))
+    }
+
     /// Corrects this start's epoch once the clock is checked, and records a loss of the disk before it once peers have shown that.
     pub fn handle_timeout(&mut self, context: &mut Context, lifecycle: &mut Lifecycle) {
-        if std::mem::take(&mut self.has_stale_ranges) {
-            context.rollback_ranges = self.notices.list_ranges(self.first_retained_epoch);
-        }
         if !context.is_clock_checked {
             return;
         }
@@ -144,7 +146,7 @@ impl Rollbacks {
             self.writer.request_rewrite();
         }
         lifecycle.record_loss(context);
-        if context.has_lost_disk && std::mem::take(&mut self.has_reported_logs) {
+        if lifecycle.is_loss_detected && std::mem::take(&mut self.has_reported_logs) {
             self.revoke_starts(context, self.earlier_starts.len(), self.start.last_epoch);
         }
     }
@@ -160,7 +162,7 @@ impl Rollbacks {
         if mark.boot_nonce == self.start.boot_nonce {
             return;
         }
-        let is_behind = !context.has_lost_disk && self.start.is_behind_mark(lifecycle, mark);
+        let is_behind = !lifecycle.is_loss_detected && self.start.is_behind_mark(lifecycle, mark);
         // If a rollback has erased the start that signed `mark`, only the epochs tell which starts have followed.
         let later_starts =
             self.earlier_starts.iter().enumerate().rev().take_while(|(_, start)| start.boot_nonce != mark.boot_nonce);
@@ -175,7 +177,7 @@ impl Rollbacks {
                 epoch = mark.epoch.max(mark.log_epoch),
                 "data_directory lacks an index or a message that this relay has stored"
             );
-            context.has_lost_disk |= is_behind;
+            lifecycle.is_loss_detected |= is_behind;
             if let Some((start_index, last_epoch)) = first_rolled_back {
                 lifecycle.record_lost_epochs(context, Epoch(last_epoch));
                 self.revoke_starts(context, start_index, last_epoch);

@@ -64,8 +64,8 @@ impl Schedule {
     }
 
     /// Ends the delays that are over.
-    pub fn handle_timeout(&mut self, context: &mut Context) {
-        if context.has_write_failed {
+    pub fn handle_timeout(&mut self, context: &mut Context, has_write_failed: bool) {
+        if has_write_failed {
             self.track_failing_stores(context, BTreeSet::new());
         }
         let returned_peers = self.awaited_peers.extract_if(.., |&peer| context.peers.is_reachable(peer));

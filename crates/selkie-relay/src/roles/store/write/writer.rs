@@ -55,6 +55,8 @@ pub(crate) struct Writer {
     /// The batch that is being synced.
     syncing: Vec<Write>,
     group_commit: GroupCommit,
+    /// Has the next batch probe the disk, even without a write.
+    pub needs_probe: bool,
 }
 
 /// Tells an entry store that this store will not sign a statement.
@@ -90,7 +92,7 @@ impl Writer {
     pub fn load(storage: &Storage, epochs: impl Iterator<Item = Epoch>) -> Result<Self, StorageError> {
         let (indexes, states, queued, syncing) = Default::default();
         let group_commit = GroupCommit::new(WRITE_SLOT, PROBE_INTERVAL);
-        let mut writer = Self { indexes, states, queued, queued_bytes: 0, syncing, group_commit };
+        let mut writer = Self { indexes, states, queued, queued_bytes: 0, syncing, needs_probe: false, group_commit };
         for epoch in epochs {
             log::scan_log(storage, epoch, |entry, _| writer.record_durable(epoch, entry, Duration::ZERO))?;
         }
@@ -138,9 +140,14 @@ impl Writer {
         self.queued.push(write);
     }
 
+    /// Whether the last batch or probe has failed.
+    pub fn has_failed(&self) -> bool {
+        self.group_commit.has_failed()
+    }
+
     /// Starts the next batch if it is due and none is running.
     pub fn start_batch(&mut self, context: &mut Context) {
-        if !self.group_commit.try_start(context, !self.queued.is_empty() || context.needs_disk_probe) {
+        if !self.group_commit.try_start(context, !self.queued.is_empty() || self.needs_probe) {
             return;
         }
         std::mem::swap(&mut self.queued, &mut self.syncing);
@@ -151,7 +158,7 @@ impl Writer {
                 batch.entry(write.epoch).or_default().push(record.clone());
             }
         }
-        let needs_probe = std::mem::take(&mut context.needs_disk_probe) || self.group_commit.has_failed();
+        let needs_probe = std::mem::take(&mut self.needs_probe) || self.group_commit.has_failed();
         context.spawn(Lane::Messages, move |services| {
             let probe_error = needs_probe.then(|| probe_disk(&services.storage)).and_then(Result::err);
             let append = |(epoch, records): (Epoch, Vec<_>)| (epoch, append_batch(&services.storage, epoch, &records));
@@ -179,7 +186,6 @@ impl Writer {
             _ => {}
         }
         self.group_commit.finish_write(context, failure.is_none());
-        context.has_write_failed = failure.is_some();
         let (mut stored, mut durable) = (Vec::with_capacity(self.syncing.len()), BTreeMap::<RelayId, Vec<Hash>>::new());
         for Write { receipt, epoch, prefix, id, first_copy } in std::mem::take(&mut self.syncing) {
             if let Some((_, notice)) = first_copy {

@@ -1,0 +1,23 @@
+//! What the other roles have last reported about the relay, which the proxy shows to phones and operators.
+
+use selkie_protocol::wire;
+
+/// The store's state at its last timeout.
+#[derive(Clone, Default)]
+pub(crate) struct StoreStatus {
+    /// See [`crate::Relay::get_repair_backlog`].
+    pub repair_backlog_epochs: u64,
+    /// The epochs of the repair backlog that wait only for one unreachable relay. The statistics leave them out.
+    pub blocked_epochs: u64,
+    /// See [`crate::Relay::get_custody`].
+    pub custody: wire::CustodyReport,
+    /// As `View.rollback_ranges`.
+    pub rollback_ranges: Vec<wire::RollbackRange>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Status {
+    pub store: StoreStatus,
+    /// Whether an error or a conflict has stopped the relay's registry replica.
+    pub has_replica_failed: bool,
+}
