@@ -485,11 +485,10 @@ impl Role for Store {
             notices: self.rollbacks.notices.clone(),
             roster_reports: self.invalidated_epochs.peer_reports.clone(),
             indexed_end_epoch: self.lifecycle.indexed_end_epoch,
-            damaged_epochs: &self.lifecycle.damaged_epochs | &self.reconciler.damaged_epochs,
+            damaged_epochs: self.lifecycle.damaged_epochs.clone(),
             directory: chain.get_directory().clone(),
             open_indexes: self.writer.indexes.clone(),
-            unindexed_epochs: self.reconciler.unindexed_epochs.clone(),
-            unrecoverable_epochs: self.reconciler.unrecoverable_epochs.clone(),
+            defects: self.reconciler.states.get_snapshot(),
         };
         self.peer_reads.start_slice(context, get_view);
         self.phone_reads.start_slice(context, self.generation, get_view);

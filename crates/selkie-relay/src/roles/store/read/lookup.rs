@@ -19,8 +19,8 @@ use crate::roles::store::log::read_message;
 use crate::roles::store::markers::Marker;
 use crate::roles::store::open_index::OpenIndexes;
 use crate::roles::store::provenance::RollbackNotices;
+use crate::roles::store::repair::epoch_states::DefectsSnapshot;
 use crate::roles::store::repair::invalidated_epochs::{PeerReports, RosterState, find_changed_roster, is_certified};
-use crate::roles::store::repair::reconciler::{UnindexedEpochs, UnrecoverableEpochs};
 
 /// The index headers and prefixes that one slice looks up.
 const SLICE_STEPS: usize = 256;
@@ -44,15 +44,14 @@ impl LogGeneration {
 pub(crate) struct StoreView {
     pub directory: Arc<Directory>,
     pub open_indexes: OpenIndexes,
-    pub unindexed_epochs: UnindexedEpochs,
-    pub unrecoverable_epochs: UnrecoverableEpochs,
+    pub defects: DefectsSnapshot,
     pub lost_end_epoch: Epoch,
     pub store_id: RelayId,
     pub notices: RollbackNotices,
     pub roster_reports: PeerReports,
     /// The store has indexed its epochs before this one.
     pub indexed_end_epoch: Epoch,
-    /// The epochs whose logs have lost records. An index on disk overrides this with its coverage.
+    /// The epochs whose logs had lost records at the start. An index on disk overrides this with its coverage.
     pub damaged_epochs: BTreeSet<Epoch>,
 }
 
@@ -159,13 +158,18 @@ impl Lookup {
         changed_roster: Option<&Roster>,
     ) -> Result<bool, StorageError> {
         // The marker covers a repair that has removed the index since `view` was taken.
-        let is_damaged = || view.damaged_epochs.contains(&epoch) || Marker::DAMAGED.is_set(storage, epoch);
+        let defects = view.defects.get(&epoch);
+        let is_damaged = || {
+            view.damaged_epochs.contains(&epoch)
+                || defects.is_some_and(|defects| defects.is_damaged)
+                || Marker::DAMAGED.is_set(storage, epoch)
+        };
         if let Some(index) = view.open_indexes.get(&epoch) {
             let list_entries = |first, max_count| Ok((index.list_entries(first, max_count), Completeness::Incomplete));
             return self.search_prefixes(storage, end_index, changed_roster, list_entries).map(|()| is_damaged());
         }
         let Some(roster) = view.directory.get_roster(epoch) else { return Ok(false) };
-        let unrecoverable = view.unrecoverable_epochs.get(&epoch);
+        let unrecoverable = defects.and_then(|defects| defects.unrecoverable.as_ref());
         let mut is_lost = false;
         let result = read_index(storage, epoch, |index| {
             self.search_prefixes(storage, end_index, changed_roster, |first, max_count| {

@@ -293,7 +293,8 @@ fn list_unindexed_group(
     first: Entry,
     max_bytes: usize,
 ) -> Option<(Provenance, wire::GroupPage)> {
-    let (provenance, roster) = (view.unindexed_epochs.get(&epoch)?, view.directory.get_roster(epoch)?);
+    let (provenance, roster) =
+        (view.defects.get(&epoch)?.unindexed_provenance.as_ref()?, view.directory.get_roster(epoch)?);
     let is_included = |entry: &Entry| *entry >= first && roster.get_stores(entry.prefix).id() == group_id;
     let entries = view.open_indexes.get(&epoch).map_or_else(Vec::new, |index| index.list_sorted(is_included));
     Some((provenance.clone(), make_group_page(&entries, max_bytes / Entry::BYTES)))

@@ -1,6 +1,7 @@
 //! Finds what the store lacks or has lost, and copies it from other stores.
 
 pub(super) mod backfill;
+pub(super) mod epoch_states;
 pub(super) mod fetcher;
 pub(super) mod holdings;
 pub(super) mod invalidated_epochs;

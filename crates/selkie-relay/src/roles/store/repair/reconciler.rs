@@ -2,7 +2,6 @@
 //! lost disk and taking over from a departed relay are all the same job.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +9,7 @@ use selkie_protocol::wire::Coverage;
 use selkie_protocol::{CertifiedMessage, Epoch, GroupId, RelayId, wire};
 use selkie_storage::StorageError;
 
+use super::epoch_states::{Defects, EpochState, EpochStates, UnrecoverableGroups};
 use super::fetcher::{Fetcher, Listing, TransferState};
 use super::rollbacks::Rollbacks;
 use super::schedule::Schedule;
@@ -39,24 +39,19 @@ const RELINK_TIME: Duration = Duration::from_secs(15);
 /// It also counts as unrecoverable after this much run time without progress, because disk faults and pauses can recur.
 const UNRECOVERABLE_TIMEOUT: Duration = Duration::from_secs(45);
 
-/// The groups of an epoch that no merge of all reachable stores could complete.
-#[derive(Clone, Default, PartialEq)]
-pub(crate) struct UnrecoverableGroups {
-    pub group_ids: BTreeSet<GroupId>,
-    /// The holders that could not be merged.
-    missing_ids: BTreeSet<RelayId>,
+enum Phase {
+    /// A task reads or builds the index, and finds the incomplete groups.
+    Indexing,
+    /// The plan has the groups whose merges have not ended.
+    Merging(RepairPlan),
+    /// A task writes the result of the merges to the index.
+    Recording,
 }
-
-pub(crate) type UnrecoverableEpochs = Arc<BTreeMap<Epoch, UnrecoverableGroups>>;
-
-/// The frozen epochs whose index the disk has refused, and the coverage of their entries in memory.
-pub(crate) type UnindexedEpochs = Arc<BTreeMap<Epoch, Provenance>>;
 
 /// One attempt to complete an epoch.
 struct Job {
     frozen: FrozenEpoch,
-    /// The groups that are being merged. `None` while the index is being written, before and after that.
-    plan: Option<RepairPlan>,
+    phase: Phase,
     new_coverages: Vec<(GroupId, Provenance)>,
     /// Whether a group keeps [`Coverage::Lost`].
     has_lost_group: bool,
@@ -96,19 +91,7 @@ pub(crate) struct Reconciler {
     /// Set when a job has failed on the disk, until the writer has been asked to probe it.
     pub needs_disk_probe: bool,
     jobs: BTreeMap<Epoch, Job>,
-    /// Epochs whose index must be rebuilt. Each stays here until that has succeeded.
-    pub damaged_epochs: BTreeSet<Epoch>,
-    /// The epochs whose incomplete groups are all unrecoverable. Each is retried until it expires.
-    pub unrecoverable_epochs: UnrecoverableEpochs,
-    pub unindexed_epochs: UnindexedEpochs,
-    /// The run time since which merges of all custodians have neither completed an epoch nor added to it.
-    stall_times: BTreeMap<Epoch, Duration>,
-    /// The epochs whose last job has merged every holder but this one.
-    blocked_epochs: BTreeMap<Epoch, RelayId>,
-    /// The incomplete epochs that no handover waits for.
-    merged_epochs: BTreeSet<Epoch>,
-    /// The added epochs that have had no plan since, and so may lack an index.
-    unplanned_epochs: BTreeSet<Epoch>,
+    pub states: EpochStates,
 }
 
 /// Merges all of the group's other stores at once, and returns the result as soon as it is known.
@@ -161,35 +144,38 @@ fn poll_merge(
 
 impl Reconciler {
     pub fn get_plan(&self, epoch: Epoch) -> Option<&RepairPlan> {
-        self.jobs.get(&epoch)?.plan.as_ref()
+        match &self.jobs.get(&epoch)?.phase {
+            Phase::Merging(plan) => Some(plan),
+            Phase::Indexing | Phase::Recording => None,
+        }
     }
 
     /// Counts the frozen epochs that are incomplete but not unrecoverable, or have not been examined yet.
     pub fn count_pending_epochs(&self) -> usize {
         let running_count = self.jobs.keys().filter(|&&epoch| !self.schedule.contains(epoch)).count();
-        (self.schedule.len() + running_count).saturating_sub(self.unrecoverable_epochs.len())
+        (self.schedule.len() + running_count).saturating_sub(self.states.list_unrecoverable().count())
     }
 
     /// Counts the pending epochs that lack only an unreachable relay, if that is the same one for all. The store has
     /// whatever the others hold of them, and counts as a surviving copy.
     pub fn count_blocked_epochs(&self, is_reachable: impl Fn(RelayId) -> bool) -> u64 {
-        let is_blocked = |&(epoch, &peer): &(&Epoch, &RelayId)| {
-            !is_reachable(peer) && !self.unrecoverable_epochs.contains_key(epoch)
-        };
-        let peers = Vec::from_iter(self.blocked_epochs.iter().filter(is_blocked).map(|(_, &peer)| peer));
+        let recoverable = self.states.list_states().filter(|(_, state)| state.defects.unrecoverable.is_none());
+        let holders = recoverable.filter_map(|(_, state)| state.blocking_holder);
+        let peers = Vec::from_iter(holders.filter(|&peer| !is_reachable(peer)));
         if peers.iter().all(|&peer| peer == peers[0]) { peers.len() as u64 } else { 0 }
     }
 
     /// Reports the progress with the epochs before `end_epoch`, which must all have been scheduled for `directory_hash`.
     pub fn report_custody(&self, directory_hash: &[u8], end_epoch: Epoch) -> wire::CustodyReport {
-        let is_awaited =
-            |epoch: &Epoch| !self.unrecoverable_epochs.contains_key(epoch) && !self.merged_epochs.contains(epoch);
+        let is_awaited = |&epoch: &Epoch| {
+            self.states.get_state(epoch).is_none_or(|state| state.defects.unrecoverable.is_none() && !state.is_merged)
+        };
         let first_epochs = [self.schedule.list_epochs().find(is_awaited), self.jobs.keys().copied().find(is_awaited)];
-        let missing_ids = self.unrecoverable_epochs.values().flat_map(|groups| &groups.missing_ids);
+        let missing_ids = self.states.list_unrecoverable().flat_map(|groups| &groups.missing_ids);
         wire::CustodyReport {
             directory_hash: Bytes::copy_from_slice(directory_hash),
             complete_end_epoch: first_epochs.into_iter().flatten().fold(end_epoch, Epoch::min).0,
-            unrecoverable_epochs: self.unrecoverable_epochs.len() as u64,
+            unrecoverable_epochs: self.states.list_unrecoverable().count() as u64,
             missing_relay_ids: BTreeSet::from_iter(missing_ids).into_iter().map(|id| id.0).collect(),
         }
     }
@@ -197,11 +183,10 @@ impl Reconciler {
     /// Has `epochs` examined again, because they are newly frozen, damaged, or may have new custodians.
     pub fn add_epochs(&mut self, epochs: impl IntoIterator<Item = Epoch>) {
         for epoch in epochs {
-            self.set_unrecoverable(epoch, None);
-            self.unplanned_epochs.insert(epoch);
-            self.stall_times.remove(&epoch);
-            self.merged_epochs.remove(&epoch);
-            self.blocked_epochs.remove(&epoch);
+            self.states.update_state(epoch, |state| {
+                let defects = Defects { unrecoverable: None, ..std::mem::take(&mut state.defects) };
+                *state = EpochState { defects, is_unplanned: true, ..EpochState::default() };
+            });
             self.jobs.entry(epoch).and_modify(|job| job.is_outdated = true);
             self.schedule.add_epochs([epoch]);
         }
@@ -209,22 +194,7 @@ impl Reconciler {
 
     pub fn remove_expired(&mut self, first_retained_epoch: Epoch) {
         self.schedule.remove_expired(first_retained_epoch);
-        self.stall_times.retain(|&epoch, _| epoch >= first_retained_epoch);
-        self.blocked_epochs.retain(|&epoch, _| epoch >= first_retained_epoch);
-        self.merged_epochs.retain(|&epoch| epoch >= first_retained_epoch);
-        self.unplanned_epochs.retain(|&epoch| epoch >= first_retained_epoch);
-        Arc::make_mut(&mut self.unrecoverable_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
-        Arc::make_mut(&mut self.unindexed_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
-    }
-
-    fn set_unrecoverable(&mut self, epoch: Epoch, groups: Option<UnrecoverableGroups>) {
-        if self.unrecoverable_epochs.get(&epoch) != groups.as_ref() {
-            let epochs = Arc::make_mut(&mut self.unrecoverable_epochs);
-            match groups {
-                Some(groups) => epochs.insert(epoch, groups),
-                None => epochs.remove(&epoch),
-            };
-        }
+        self.states.remove_expired(first_retained_epoch);
     }
 
     pub fn is_pending(&self, epoch: Epoch) -> bool {
@@ -232,7 +202,7 @@ impl Reconciler {
     }
 
     pub fn get_log_history(&self, context: &Context, lifecycle: &Lifecycle, epoch: Epoch) -> Option<LogHistory> {
-        if self.damaged_epochs.contains(&epoch) {
+        if self.states.get_state(epoch).is_some_and(|state| state.defects.is_damaged) {
             // An intact log can still turn out to be rolled back.
             lifecycle.get_log_history(context, epoch).map(|_| LogHistory::Damaged)
         } else {
@@ -264,7 +234,7 @@ impl Reconciler {
                 return self.schedule.add_epochs([epoch]);
             };
             let Ok(roster) = chain.get_roster(epoch) else {
-                self.unplanned_epochs.remove(&epoch);
+                self.states.update_state(epoch, |state| state.is_unplanned = false);
                 continue;
             };
             let frozen = FrozenEpoch {
@@ -280,7 +250,7 @@ impl Reconciler {
             };
             let job = Job {
                 frozen: frozen.clone(),
-                plan: None,
+                phase: Phase::Indexing,
                 new_coverages: Vec::new(),
                 has_lost_group: false,
                 merged_group_ids: Vec::new(),
@@ -296,7 +266,10 @@ impl Reconciler {
                 failure_count,
             };
             self.jobs.insert(epoch, job);
-            let first_unplanned_epoch = self.unplanned_epochs.iter().copied().find(|&other| other != epoch);
+            let first_unplanned_epoch = self
+                .states
+                .list_states()
+                .find_map(|(other, state)| (state.is_unplanned && other != epoch).then_some(other));
             let indexed_end_epoch =
                 first_unplanned_epoch.into_iter().fold(lifecycle.get_retained_epochs().end, Epoch::min);
             context.spawn(Lane::Archive, move |services| {
@@ -312,13 +285,13 @@ impl Reconciler {
     }
 
     pub fn handle_plan(&mut self, context: &mut Context, epoch: Epoch, was_damaged: bool, plan: RepairPlan) {
-        self.unplanned_epochs.remove(&epoch);
-        Arc::make_mut(&mut self.unindexed_epochs).remove(&epoch);
-        if was_damaged {
-            self.damaged_epochs.remove(&epoch);
-        }
+        self.states.update_state(epoch, |state| {
+            state.is_unplanned = false;
+            state.defects.unindexed_provenance = None;
+            state.defects.is_damaged &= !was_damaged;
+        });
         match self.jobs.get_mut(&epoch) {
-            Some(job) if !plan.groups.is_empty() => job.plan = Some(plan),
+            Some(job) if !plan.groups.is_empty() => job.phase = Phase::Merging(plan),
             _ => self.finish_job(context, epoch, !plan.has_unread_backup),
         }
     }
@@ -332,7 +305,7 @@ impl Reconciler {
             Some(LogHistory::Lost) => Provenance::new(Coverage::Lost),
             Some(LogHistory::Damaged) | None => return,
         };
-        Arc::make_mut(&mut self.unindexed_epochs).insert(epoch, provenance);
+        self.states.update_state(epoch, |state| state.defects.unindexed_provenance = Some(provenance));
     }
 
     /// Collects the merges that have ended, and records the result of the jobs that have none left.
@@ -356,7 +329,9 @@ impl Reconciler {
 
     /// Starts to append those of the fetched `messages` that the epoch's job lacks, whichever request they answer.
     pub fn append_messages(&mut self, context: &mut Context, epoch: Epoch, mut messages: Vec<CertifiedMessage>) {
-        let Some(Job { plan: Some(plan), running_append_count, .. }) = self.jobs.get_mut(&epoch) else { return };
+        let Some(Job { phase: Phase::Merging(plan), running_append_count, .. }) = self.jobs.get_mut(&epoch) else {
+            return;
+        };
         messages.retain(|message| plan.stored_ids.insert(message.envelope().id()));
         if !messages.is_empty() {
             *running_append_count += 1;
@@ -381,52 +356,7 @@ impl Reconciler {
         let Some(mut job) = self.jobs.remove(&epoch) else { return };
         // Only the writer's probes show when the disk recovers, which ends the delay of the retry.
         self.needs_disk_probe |= !has_succeeded || job.has_disk_failed;
-        let has_failed = !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty();
-        let is_complete = !has_failed && job.unrecoverable.group_ids.is_empty();
-        let was_unrecoverable = self.unrecoverable_epochs.contains_key(&epoch);
-        if is_complete || job.has_copied || job.failed_sources.iter().any(|&id| !context.peers.is_reachable(id)) {
-            self.stall_times.remove(&epoch);
-        }
-        let (is_stalled, run_time) = (!(is_complete || has_failed || job.is_outdated), context.get_run_time());
-        let is_relinking = context.pauses.has_recent_pause(context.uptime, RELINK_TIME);
-        let is_unrecoverable = is_stalled
-            && (was_unrecoverable
-                || job.failure_count >= UNRECOVERABLE_RETRIES && !is_relinking
-                || run_time >= *self.stall_times.entry(epoch).or_insert(run_time) + UNRECOVERABLE_TIMEOUT);
-        if is_stalled && !is_unrecoverable {
-            // A postponed verdict must not wait for the longest backoff.
-            job.failure_count = job.failure_count.min(UNRECOVERABLE_RETRIES);
-        }
-        job.failed_sources.extend(&job.unrecoverable.missing_ids);
-        let list_sources = || BTreeSet::from_iter(job.failed_sources.iter().map(RelayId::to_string));
-        if has_failed && job.failure_count == STALL_WARNING_RETRIES {
-            tracing::warn!(%epoch, failed_sources = ?list_sources(), "the epoch is still incomplete");
-        } else if is_unrecoverable && !was_unrecoverable {
-            let failed_sources = list_sources();
-            tracing::warn!(%epoch, ?failed_sources, "the epoch is unrecoverable: too many stores have left or lost it");
-        }
-        if is_unrecoverable && !job.unrecorded_group_ids.is_empty() {
-            let group_ids = job.unrecorded_group_ids.into_iter().map(u64::from);
-            context.spawn(Lane::Archive, move |services| {
-                Completion::MarkerWritten(Marker::UNRECOVERABLE.append_values(&services.storage, epoch, group_ids))
-            });
-        }
-        // A custodian that is down was merged before the epoch became unrecoverable, so its absence changes nothing.
-        // Nor does a failure of this store's disk.
-        if !has_failed {
-            self.set_unrecoverable(epoch, is_unrecoverable.then_some(job.unrecoverable));
-        }
-        let has_only_failed_sources = has_failed && has_succeeded && !job.has_disk_failed;
-        if has_only_failed_sources && !job.is_outdated && !job.needs_leavers {
-            self.merged_epochs.insert(epoch);
-        } else {
-            self.merged_epochs.remove(&epoch);
-        }
-        let only_source = job.failed_sources.first().filter(|first| job.failed_sources.iter().all(|id| id == *first));
-        match only_source.filter(|_| has_only_failed_sources && !job.is_outdated && !job.has_lost_group) {
-            Some(&peer) => self.blocked_epochs.insert(epoch, peer),
-            None => self.blocked_epochs.remove(&epoch),
-        };
+        let is_complete = self.states.update_state(epoch, |state| job.record_result(context, state, has_succeeded));
         if !is_complete {
             let failure_count = if job.has_copied { 0 } else { job.failure_count };
             self.schedule.delay_epoch(context, epoch, failure_count, job.failed_sources);
@@ -439,9 +369,9 @@ impl Reconciler {
         let is_damage = matches!(error, StorageError::Corrupt { .. });
         if !is_damage {
             tracing::debug!(%epoch, %error, "store operation failed");
-        } else if self.damaged_epochs.insert(epoch) {
+        } else if !self.states.update_state(epoch, |state| std::mem::replace(&mut state.defects.is_damaged, true)) {
             tracing::warn!(%epoch, %error, "the store will repair the epoch from its peers");
-            Arc::make_mut(&mut self.unindexed_epochs).remove(&epoch);
+            self.states.update_state(epoch, |state| state.defects.unindexed_provenance = None);
             if epoch < lifecycle.get_first_open_epoch() {
                 self.add_epochs([epoch]);
             }
@@ -453,7 +383,7 @@ impl Reconciler {
 impl Job {
     /// Returns true once, when all merges and appends have ended.
     fn poll_merges(&mut self, context: &Context, fetcher: &mut Fetcher) -> bool {
-        let Some(plan) = &mut self.plan else { return false };
+        let Phase::Merging(plan) = &mut self.phase else { return false };
         if self.has_disk_failed {
             // The merges have counted the messages of the failed append as stored.
             plan.groups.clear();
@@ -495,7 +425,11 @@ impl Job {
             }
             false
         });
-        self.plan.take_if(|plan| plan.groups.is_empty() && self.running_append_count == 0).is_some()
+        let has_ended = plan.groups.is_empty() && self.running_append_count == 0;
+        if has_ended {
+            self.phase = Phase::Recording;
+        }
+        has_ended
     }
 
     /// Starts to write the result of the merges to the index. Returns false if there is nothing to write.
@@ -513,5 +447,51 @@ impl Job {
             });
         }
         has_progress
+    }
+
+    /// Updates the epoch's `state` at the end of the job, and returns whether the epoch is complete.
+    fn record_result(&mut self, context: &mut Context, state: &mut EpochState, has_succeeded: bool) -> bool {
+        let epoch = self.frozen.epoch;
+        let has_failed = !has_succeeded || self.has_disk_failed || !self.failed_sources.is_empty();
+        let is_complete = !has_failed && self.unrecoverable.group_ids.is_empty();
+        let was_unrecoverable = state.defects.unrecoverable.is_some();
+        if is_complete || self.has_copied || self.failed_sources.iter().any(|&id| !context.peers.is_reachable(id)) {
+            state.stall_time = None;
+        }
+        let (is_stalled, run_time) = (!(is_complete || has_failed || self.is_outdated), context.get_run_time());
+        let is_relinking = context.pauses.has_recent_pause(context.uptime, RELINK_TIME);
+        let is_unrecoverable = is_stalled
+            && (was_unrecoverable
+                || self.failure_count >= UNRECOVERABLE_RETRIES && !is_relinking
+                || run_time >= *state.stall_time.get_or_insert(run_time) + UNRECOVERABLE_TIMEOUT);
+        if is_stalled && !is_unrecoverable {
+            // A postponed verdict must not wait for the longest backoff.
+            self.failure_count = self.failure_count.min(UNRECOVERABLE_RETRIES);
+        }
+        self.failed_sources.extend(&self.unrecoverable.missing_ids);
+        let list_sources = || BTreeSet::from_iter(self.failed_sources.iter().map(RelayId::to_string));
+        if has_failed && self.failure_count == STALL_WARNING_RETRIES {
+            tracing::warn!(%epoch, failed_sources = ?list_sources(), "the epoch is still incomplete");
+        } else if is_unrecoverable && !was_unrecoverable {
+            let failed_sources = list_sources();
+            tracing::warn!(%epoch, ?failed_sources, "the epoch is unrecoverable: too many stores have left or lost it");
+        }
+        if is_unrecoverable && !self.unrecorded_group_ids.is_empty() {
+            let group_ids = std::mem::take(&mut self.unrecorded_group_ids).into_iter().map(u64::from);
+            context.spawn(Lane::Archive, move |services| {
+                Completion::MarkerWritten(Marker::UNRECOVERABLE.append_values(&services.storage, epoch, group_ids))
+            });
+        }
+        // A custodian that is down was merged before the epoch became unrecoverable, so its absence changes nothing.
+        // Nor does a failure of this store's disk.
+        if !has_failed {
+            state.defects.unrecoverable = is_unrecoverable.then(|| self.unrecoverable.clone());
+        }
+        let has_only_failed_sources = has_failed && has_succeeded && !self.has_disk_failed;
+        state.is_merged = has_only_failed_sources && !self.is_outdated && !self.needs_leavers;
+        let only_source = self.failed_sources.first().filter(|first| self.failed_sources.iter().all(|id| id == *first));
+        state.blocking_holder =
+            only_source.filter(|_| has_only_failed_sources && !self.is_outdated && !self.has_lost_group).copied();
+        is_complete
     }
 }

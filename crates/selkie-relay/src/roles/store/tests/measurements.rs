@@ -61,8 +61,7 @@ fn measure_lookup_of_a_day_of_50_channels() {
         damaged_epochs: Default::default(),
         directory: network.network.genesis.clone(),
         open_indexes: BTreeMap::new(),
-        unindexed_epochs: Default::default(),
-        unrecoverable_epochs: Default::default(),
+        defects: Default::default(),
     };
     for _ in 0..3 {
         let (start_time, mut slice_count, mut listed_count) = (Instant::now(), 0, 0);
