@@ -436,7 +436,6 @@ impl Relay {
             is_storing: self.store.is_storing(&self.context) && !self.chain.is_disk_failing(),
             disk_pressure: self.store.capacity.get_pressure(),
             disk_shortfall_mb: self.store.capacity.get_shortfall_mb(),
-            forwards_messages: true,
             has_unloaded_shares: self.validator.has_unloaded_shares(),
             ..wire::Heartbeat::default()
         };

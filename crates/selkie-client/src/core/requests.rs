@@ -190,9 +190,8 @@ impl Requests {
                     _ => (Priority::First, None, None),
                 };
                 let forward = wire::Forward {
-                    relay_id: read_hop.unwrap_or(target).0,
-                    next_relay_id: read_hop.map(|_| target.0),
-                    second_hop_id: second_hop.map(|relay_id| relay_id.0),
+                    relay_id: target.0,
+                    second_hop_id: second_hop.or(read_hop).map(|relay_id| relay_id.0),
                     kind: kind.into(),
                     sealed,
                     release_time_ms: if let Schedule::Held(release_time) = schedule { release_time.0 } else { 0 },

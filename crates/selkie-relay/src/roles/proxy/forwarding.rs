@@ -27,15 +27,12 @@ const ADMISSION_CODES: [RejectionCode; 4] =
 
 const LIAR_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The relay to which the proxy sends a request, and the request's `relay_id`. They differ for a message with a second hop.
+/// The relay to which the proxy sends a request, and the request's `relay_id`. They differ for a request with a second hop.
 pub(super) type Path = [RelayId; 2];
 
 fn get_path(context: &Context, forward: &wire::Forward) -> Path {
-    // A relay of an earlier build would refuse the message for good.
-    let can_forward = |id| context.peers.get_heartbeat(RelayId(id)).is_none_or(|state| state.forwards_messages);
-    let second_hop_id = forward
-        .second_hop_id
-        .filter(|&id| forward.kind() == RequestKind::Publish && id != context.id.0 && can_forward(id));
+    let can_have_hop = matches!(forward.kind(), RequestKind::Publish | RequestKind::Read);
+    let second_hop_id = forward.second_hop_id.filter(|&id| can_have_hop && id != context.id.0);
     [second_hop_id.unwrap_or(forward.relay_id), forward.relay_id].map(RelayId)
 }
 
@@ -116,7 +113,9 @@ impl Proxy {
         self.check_open_requests(id, kind)?;
         let is_held = kind == RequestKind::Subscribe && release_time > context.now;
         let path = get_path(context, &forward);
-        for relay_id in path.into_iter().filter(|_| !is_held) {
+        // A second hop can reach a store that the proxy cannot.
+        let checked_count = if kind == RequestKind::Read { 1 } else { 2 };
+        for relay_id in path.into_iter().take(checked_count).filter(|_| !is_held) {
             // Before the quota: a phone's search for a live target costs it nothing.
             check_reachable(context, relay_id)?;
             self.warn_of_liar(context, id, kind, relay_id)?;
@@ -304,7 +303,7 @@ impl Proxy {
     fn open_stream(&mut self, context: &mut Context, id: ConnectionId, request_id: u64, forward: wire::Forward) {
         let (path @ [target, _], kind, stream_id) =
             (get_path(context, &forward), forward.kind(), context.rng.next_u64());
-        let hop_deadline = (path[0] != path[1])
+        let hop_deadline = (kind == RequestKind::Publish && path[0] != path[1])
             .then(|| self.hop_timeouts.start_timeout(context, (target, stream_id), forward.sealed.len()));
         let stream = Stream {
             requester: Some((id, request_id)),
@@ -337,10 +336,7 @@ impl Proxy {
             is_from_member,
             is_low_priority: is_low_priority || is_further_read,
             is_retry,
-            next_relay_id: match kind {
-                RequestKind::Read => forward.next_relay_id,
-                _ => (path[0] != path[1]).then_some(forward.relay_id),
-            },
+            next_relay_id: (path[0] != path[1]).then_some(forward.relay_id),
         };
         context.send_payload(target, Subject::Stream(stream_id), peer_frame::Body::StreamOpen(open));
     }

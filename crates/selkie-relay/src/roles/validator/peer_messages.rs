@@ -177,7 +177,7 @@ impl Validator {
             let page = self.recovery.make_page(context.id, peer, request.clone(), roster, records, reservations);
             let is_continued = !page.is_last && page_number < page_count;
             request.cursor = page.next_cursor;
-            request.reservation_cursor = request.reservation_cursor.map(|_| page.next_reservation_cursor);
+            request.reservation_cursor = page.next_reservation_cursor;
             send_validation(context, peer, Validation::MergePage(wire::MergePage { is_continued, ..page }));
             if !is_continued {
                 break;

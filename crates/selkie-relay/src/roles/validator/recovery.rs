@@ -136,7 +136,7 @@ impl Recovery {
             merge.unanswered_count += 1;
             let cursor = if Some(epoch) > self.last_merge_epoch { END_CURSOR } else { merge.cursor };
             let incarnation = self.incarnations.get_claim(context.id).cloned();
-            let reservation_cursor = (cursor != END_CURSOR).then_some(merge.reservation_cursor);
+            let reservation_cursor = if cursor == END_CURSOR { END_CURSOR } else { merge.reservation_cursor };
             let request = wire::MergeRequest { incarnation, epoch: epoch.0, cursor, reservation_cursor };
             send_validation(context, peer, Validation::MergeRequest(request));
         }
@@ -163,7 +163,7 @@ impl Recovery {
         let is_shared = |nullifier: &_| roster.get_validators(nullifier).contains(peer);
         let (records, next_cursor, has_last_record) =
             select_page(records, request.cursor, MAX_PAGE_RECORDS, |record| is_shared(&record.nullifier));
-        let (cursor, max_count) = (request.reservation_cursor.unwrap_or(END_CURSOR), MAX_PAGE_RECORDS - records.len());
+        let (cursor, max_count) = (request.reservation_cursor, MAX_PAGE_RECORDS - records.len());
         let (reservations, next_reservation_cursor, has_last_reservation) =
             select_page(reservations, cursor, max_count, |reservation| is_shared(&reservation.nullifier));
         let groups = roster.list_cells_of(own_id);
@@ -209,11 +209,10 @@ impl Recovery {
         self.informed_peers.insert(peer);
 
         let peer_number = find_claim(peer)?.number;
-        let merge = self.merges.get_mut(&(epoch, peer)).filter(|merge| {
-            // Earlier releases echo no `reservation_cursor`.
-            merge.cursor == request.cursor
-                && request.reservation_cursor.is_none_or(|cursor| cursor == merge.reservation_cursor)
-        })?;
+        let merge = self
+            .merges
+            .get_mut(&(epoch, peer))
+            .filter(|merge| merge.cursor == request.cursor && merge.reservation_cursor == request.reservation_cursor)?;
         let has_progress = merge.cursor != 0 || merge.reservation_cursor != 0;
         if std::mem::replace(&mut merge.peer_number, peer_number) != peer_number && has_progress {
             *merge = Merge { full_page_count: merge.full_page_count, ..Merge::default() };

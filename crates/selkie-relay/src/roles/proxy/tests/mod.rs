@@ -46,8 +46,6 @@ struct Harness {
     /// Selects the relay to which requests are forwarded.
     target_index: usize,
     silent_peers: BTreeSet<RelayId>,
-    /// The index of a peer that does not set `forwards_messages`.
-    outdated_peer: Option<usize>,
     outputs: BTreeMap<ConnectionId, Vec<Output>>,
     opened_streams: Vec<wire::StreamOpen>,
     cancelled_streams: Vec<u64>,
@@ -64,8 +62,7 @@ impl Model for Harness {
         let (Node::Relay(peer), Packet::Peer(frame)) = (route.receiver, packet) else { return };
         match frame.body.unwrap() {
             peer_frame::Body::Ping(ping) if !self.silent_peers.contains(&self.get_relay_id(peer)) => {
-                let pong = wire::Heartbeat { forwards_messages: self.outdated_peer != Some(peer), ..ping };
-                self.inner.send_frame(peer, PROXY, wire::PeerFrame { body: Some(peer_frame::Body::Pong(pong)) });
+                self.inner.send_frame(peer, PROXY, wire::PeerFrame { body: Some(peer_frame::Body::Pong(ping)) });
             }
             peer_frame::Body::StreamOpen(open) => self.opened_streams.push(open),
             peer_frame::Body::StreamCancel(cancel) => self.cancelled_streams.push(cancel.stream_id),
@@ -101,7 +98,6 @@ impl Harness {
         (1..relay_count).for_each(|peer| inner.link_relays(PROXY, peer));
         let mut harness = Self {
             inner,
-            outdated_peer: None,
             network,
             head_hash: [0; 32],
             next_id: 0,

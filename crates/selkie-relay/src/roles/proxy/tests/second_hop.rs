@@ -35,13 +35,15 @@ fn proxy_that_is_the_second_hop_sends_what_any_second_hop_would() {
 }
 
 #[test]
-fn message_bypasses_a_second_hop_of_an_earlier_build() {
-    let mut harness = Harness { outdated_peer: Some(1), ..Harness::new() };
-    harness.run_for(Duration::from_secs(1));
+fn read_names_its_second_hop_as_a_message_does_and_needs_no_confirmation() {
+    let mut harness = Harness::new();
     let member = harness.connect_member(1);
-    assert_eq!(publish_message(&mut harness, member, [1, 2]), []);
-    assert_eq!(harness.opened_streams[0].next_relay_id, None);
-    harness.target_index = 2;
+    let [second_hop_id, relay_id] = [1, 2].map(|index| harness.get_relay_id(index).0);
+    let (kind, second_hop_id) = (RequestKind::Read.into(), Some(second_hop_id));
+    let forward = wire::Forward { relay_id, second_hop_id, kind, ..Default::default() };
+    assert_eq!(harness.send_request(member, client_frame::Body::Forward(forward)), []);
+    assert_eq!(harness.opened_streams[0].next_relay_id, Some(relay_id));
+    harness.run_for(Duration::from_secs(1));
     harness.reply_to_stream(true, false);
     assert_eq!(harness.take_outputs(member), [Reply(harness.next_id)]);
 }
