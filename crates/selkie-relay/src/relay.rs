@@ -16,8 +16,9 @@ use selkie_storage::{Storage, StorageError};
 use crate::chain::{Chain, Probe};
 use crate::common::clock_records::ClockRecords;
 use crate::common::context::Context;
+use crate::common::read_pacer::ReadPacer;
 use crate::common::stream::{SealedRequest, StreamKey};
-use crate::common::timers::{TIMER_RESOLUTION, Timer, find_slot};
+use crate::common::timers::{Timer, find_slot};
 use crate::network::clock::{ChainHead, ClockSample, EpochFloor, MAX_DISAGREEMENT_MS, NetworkClock};
 use crate::network::flow::Subject;
 use crate::roles::Role;
@@ -52,6 +53,7 @@ pub struct Relay {
     clock: NetworkClock,
     clock_records: ClockRecords,
     local_time: Now,
+    read_pacer: ReadPacer,
     /// As of the last flush.
     conditions: Conditions,
     status: Status,
@@ -98,6 +100,7 @@ impl Relay {
             ),
             clock_records,
             local_time: now,
+            read_pacer: ReadPacer::default(),
             conditions: Conditions::default(),
             proxy: Proxy::new(setup.max_member_connections, status.clone()),
             status,
@@ -195,10 +198,11 @@ impl Relay {
         self.context.timers.find_next_expiry(self.context.uptime, self.context.now)
     }
 
-    /// The uptime until which the driver lets frames accumulate after a flush, so that they share a wake-up, and their
-    /// answers a packet. It is never later than [`Relay::poll_timeout`].
-    pub fn get_next_read_time(&self) -> Duration {
-        find_slot(self.context.uptime, self.context.now, TIMER_RESOLUTION).1
+    /// Takes the `duration` of the driver's work since it last woke, and returns the uptime until which it lets frames
+    /// accumulate, so that they share a wake-up, and their answers a packet. That is never after [`Relay::poll_timeout`].
+    pub fn finish_round(&mut self, duration: Duration) -> Duration {
+        let slot = self.read_pacer.record_round(self.context.uptime, duration);
+        find_slot(self.context.uptime, self.context.now, slot).1
     }
 
     #[cfg(any(test, feature = "testing"))]

@@ -184,8 +184,12 @@ fn run_burst(model: &mut impl Model, relay: usize) {
     model.start_work(Work::Flush);
     run_work(model, relay, |process, now| {
         process.relay.flush(now);
-        (process.sleep_end_time, process.timeout) = (process.relay.get_next_read_time(), process.relay.poll_timeout());
+        process.timeout = process.relay.poll_timeout();
     });
+    let harness = model.get_harness();
+    let duration = harness.get_cpu_idle_time(relay) - harness.now();
+    let process = harness.get_process(relay);
+    process.sleep_end_time = process.relay.finish_round(duration);
 }
 
 /// Runs and charges `work`, and carries out the actions that it has queued.

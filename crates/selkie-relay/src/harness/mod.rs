@@ -45,7 +45,7 @@ pub enum Work<'a> {
 
 /// Simulated hosts, connections and time. A relay is named by its index, and `T` is the type of the model's timers.
 pub struct Harness<T> {
-    /// Whether frames wait for [`crate::Relay::get_next_read_time`], as in the runtime. If not, each is a burst of its own.
+    /// Whether frames wait for [`crate::Relay::finish_round`], as in the runtime. If not, each is a burst of its own.
     pub paces_reads: bool,
     timer_resolution: Duration,
     start_time: Timestamp,

@@ -5,6 +5,7 @@ use selkie_storage::{MemoryDisk, Storage};
 
 use super::*;
 use crate::Services;
+use crate::common::read_pacer::IDLE_READ_SLOT;
 
 const RELAY: usize = 0;
 const PEER: usize = 1;
@@ -77,7 +78,7 @@ impl Model for Pinger {
 fn frames_that_follow_a_wake_up_share_the_next_one() {
     let mut pinger = Pinger::start();
     pinger.send_pings(3);
-    assert_eq!(pinger.pongs, [(0, Duration::ZERO), (1, TIMER_RESOLUTION), (2, TIMER_RESOLUTION)]);
+    assert_eq!(pinger.pongs, [(0, Duration::ZERO), (1, IDLE_READ_SLOT), (2, IDLE_READ_SLOT)]);
 }
 
 #[test]

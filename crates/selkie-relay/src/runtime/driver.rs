@@ -68,13 +68,14 @@ impl Driver {
         let (mut buffer, mut maintenance_time) = (Vec::new(), Duration::ZERO);
         loop {
             let delay = self.relay.poll_timeout().min(maintenance_time).saturating_sub(self.shared.get_uptime());
-            let input_count = tokio::select! {
+            let burst = tokio::select! {
                 biased;
-                mut burst = receivers.receive_burst(&mut buffer) => {
-                    burst.try_fold(0, |count, input| self.handle_input(input).map(|()| count + 1))?
-                }
-                () = async { if !delay.is_zero() { sleep(delay).await } } => 0,
+                burst = receivers.receive_burst(&mut buffer) => Some(burst),
+                () = async { if !delay.is_zero() { sleep(delay).await } } => None,
             };
+            let start_time = self.shared.get_uptime();
+            let input_count =
+                burst.into_iter().flatten().try_fold(0, |count, input| self.handle_input(input).map(|()| count + 1))?;
             if self.shared.get_uptime() >= maintenance_time {
                 maintenance_time = self.shared.get_uptime() + MAINTENANCE_INTERVAL;
                 self.run_maintenance();
@@ -84,9 +85,10 @@ impl Driver {
             self.registry.set_network_time(self.relay.get_time(), now.uptime);
             self.perform_queued_actions();
             run_ready_tasks().await;
+            let read_time = self.relay.finish_round(self.shared.get_uptime() - start_time);
             if input_count < MIN_FULL_BURST && !receivers.has_backlog() {
                 // The sockets are not watched meanwhile. A worker's result unparks the thread.
-                std::thread::park_timeout(self.relay.get_next_read_time().saturating_sub(self.shared.get_uptime()));
+                std::thread::park_timeout(read_time.saturating_sub(self.shared.get_uptime()));
             }
             tokio::task::yield_now().await;
         }
