@@ -16,6 +16,7 @@ mod catch_up;
 mod connections;
 mod context;
 mod failover;
+mod hubs;
 mod mailbox;
 mod online;
 mod operations;

@@ -64,7 +64,7 @@ pub struct Connections {
     /// Until then the phone opens only the proxies that it needs at once.
     standby_time: Timestamp,
     /// When the phone went online, or last changed its network.
-    pub arrival_time: Timestamp,
+    arrival_time: Timestamp,
     /// Whether the proxies are to alert the phone when an unreachable relay returns.
     pub awaits_returning_relay: bool,
 }

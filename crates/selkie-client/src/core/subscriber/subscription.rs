@@ -67,8 +67,6 @@ pub struct Subscription {
     confirmation_deadline: Option<Timestamp>,
     /// By when the fanout of a held request must have confirmed. The proxy holds that reply back too.
     held_deadline: Option<Timestamp>,
-    /// When the last request for a fanout left.
-    fanout_request_time: Timestamp,
     /// The fanouts in a row that have missed one of these deadlines.
     timeout_count: u32,
     /// Decided once [`COMPLETION_TIMEOUT`] has passed.
@@ -124,7 +122,6 @@ impl Subscription {
             witness,
             confirmation_deadline,
             held_deadline,
-            fanout_request_time: Timestamp(0),
             timeout_count: 0,
             completion_extension: None,
             has_invalid_delivery,
@@ -276,11 +273,7 @@ impl Subscription {
         let route = match role {
             Role::Fanout => {
                 let exclusions = Exclusions { counterpart: self.witness.target, used_relays, second_hop_ids };
-                // A change of the phone's network is no failure, and can happen in every epoch.
-                let is_urgent =
-                    self.fanout_request_time > requests.connections.arrival_time && self.epoch == network_time.epoch();
-                let route = draw_fanout(context, requests, proxy, exclusions, &self.degraded_fanouts, is_urgent)?;
-                self.fanout_request_time = now;
+                let route = draw_fanout(context, requests, proxy, exclusions, &self.degraded_fanouts)?;
                 let round_trip = proxy.round_trip.get_mean()
                     + view.get_round_trip(&route.target.region)
                     + view.get_longest_round_trip();

@@ -3,21 +3,19 @@
 //! A store sees which fanouts register a tag. If each were in its phone's region, the counts per region would identify a
 //! group channel in every epoch. The draws therefore ignore the phone's region.
 //!
-//! A fanout that fails during its epoch is replaced in a hub, one of the few regions with the most coordinators. Deliveries
-//! are waiting, and messages pass the hubs anyway. All phones draw from the same hubs. See `journal/fanout-regions.md`.
+//! Fanouts are in the hubs, which messages pass anyway. See `journal/fanout-regions.md`.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rand::RngExt;
-use selkie_protocol::{COORDINATOR_SEATS, Epoch, RelayId, RelayInfo, Roster, Timestamp};
+use selkie_protocol::{Epoch, RelayId, Timestamp};
 
 use crate::core::connections::{MIN_SEPARATING_ROSTER, Proxy};
 use crate::core::context::Context;
+use crate::core::hubs::list_hubs;
 use crate::core::requests::{Requests, Route};
 use crate::view::draw_relay;
 
-const MAX_HUB_COUNT: usize = 3;
 /// The share of draws in which a coordinator is a candidate. Coordinators limit the network's capacity, and with this
 /// weight they serve fewer subscriptions than the average relay.
 const COORDINATOR_WEIGHT: f64 = 0.25;
@@ -66,51 +64,34 @@ pub fn has_spare_fanout(
     relays.len() < MIN_SEPARATING_ROSTER || unused.count() > RESERVED_RELAY_COUNT
 }
 
-fn list_coordinators(roster: &Roster) -> BTreeMap<RelayId, &RelayInfo> {
-    let seats = roster.list_cells().flat_map(|cell| cell.members().take(COORDINATOR_SEATS));
-    seats.map(|relay| (relay.id, &**relay)).collect()
-}
-
-fn list_hubs<'a>(coordinators: impl Iterator<Item = &'a RelayInfo>) -> Vec<&'a str> {
-    let mut seat_counts = BTreeMap::<&str, usize>::new();
-    for relay in coordinators {
-        *seat_counts.entry(&relay.region).or_default() += 1;
-    }
-    let mut regions = Vec::from_iter(seat_counts.keys().copied());
-    regions.sort_by_key(|region| Reverse(seat_counts[region]));
-    regions.truncate(MAX_HUB_COUNT);
-    regions
-}
-
-/// Draws among the relays of all regions or, if `is_urgent`, of the hubs. `degraded_fanouts` are a last resort.
+/// Draws among the relays of the hubs. `degraded_fanouts` are a last resort.
 pub fn draw_fanout(
     context: &mut Context,
     requests: &Requests,
     proxy: &Proxy,
     exclusions: Exclusions,
     degraded_fanouts: &[RelayId],
-    is_urgent: bool,
 ) -> Option<Route> {
     let (now, epoch) = (context.now, context.get_network_time().epoch());
     let roster = requests.view().directory().get_roster(epoch);
-    let mut coordinators = roster.map(|roster| list_coordinators(roster)).unwrap_or_default();
-    let hubs = list_hubs(coordinators.values().copied());
-    coordinators.retain(|_, _| !context.rng.random_bool(COORDINATOR_WEIGHT));
+    let hubs = roster.map(|roster| list_hubs(roster)).unwrap_or_default();
+    let coordinator_ids = roster.into_iter().flat_map(|roster| {
+        roster.relays().iter().map(|relay| relay.id).filter(|&relay_id| roster.is_coordinator(relay_id))
+    });
+    let skipped_ids = BTreeSet::from_iter(coordinator_ids.filter(|_| !context.rng.random_bool(COORDINATOR_WEIGHT)));
     let target = draw_relay(requests.view().directory(), epoch, &mut context.rng, |relay| {
         let is_excluded = (
             exclusions.counterpart == Some(relay.id),
             degraded_fanouts.contains(&relay.id),
             exclusions.used_relays.rank_relay(relay.id),
         );
-        let is_detour = is_urgent && !hubs.contains(&relay.region.as_str());
-        let is_skipped = coordinators.contains_key(&relay.id);
         let rank = (
             requests.connections.is_avoided(now, relay.id),
             is_excluded,
             exclusions.second_hop_ids.contains(&relay.id),
-            is_detour,
             requests.connections.is_proxy(relay.id),
-            is_skipped,
+            !hubs.contains(relay.region.as_str()),
+            skipped_ids.contains(&relay.id),
         );
         (relay.id != proxy.relay.id).then_some(rank)
     })?;
