@@ -27,9 +27,9 @@ struct Arguments {
     /// Cut Europe or Asia-Pacific off for ten minutes instead, and check the deadlines of delivery on both sides.
     #[arg(long, conflicts_with_all = ["tamper", "replicas"])]
     zone_cut: bool,
-    /// Wake each phone before each send, so that it reserves its nullifiers.
+    /// Call `prepare` before each send, so that ids are reserved ahead of their messages.
     #[arg(long, conflicts_with = "replicas")]
-    reservations: bool,
+    prepare: bool,
     /// Print each fault, send, lie and frame to standard error.
     #[arg(long)]
     trace: bool,
@@ -46,7 +46,7 @@ fn group_violations(violations: &[String]) -> impl Iterator<Item = (&String, usi
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, tamper, replicas, zone_cut, reservations, trace } = Arguments::parse();
+    let Arguments { seed, count, tamper, replicas, zone_cut, prepare, trace } = Arguments::parse();
     if trace {
         tracing_subscriber::fmt()
             .with_env_filter("selkie=debug")
@@ -68,7 +68,7 @@ fn main() -> ExitCode {
         _ => Scenario::generate,
     };
     let generate_scenario =
-        |seed| if reservations { generate_scenario(seed).require_reservations() } else { generate_scenario(seed) };
+        |seed| if prepare { generate_scenario(seed).prepare_messages() } else { generate_scenario(seed) };
     let run_seed = |seed| {
         let outcome = std::panic::catch_unwind(|| {
             if replicas { run_replicas(seed) } else { run_scenario(&generate_scenario(seed), trace) }

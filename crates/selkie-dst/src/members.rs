@@ -40,6 +40,12 @@ impl World<'_> {
         self.phones[index].perform_actions(&mut self.harness);
     }
 
+    pub fn prepare_message(&mut self, phone: usize) {
+        let now = self.phones[phone].read_clock(&self.harness);
+        self.phones[phone].core.prepare(now);
+        self.phones[phone].perform_actions(&mut self.harness);
+    }
+
     pub fn send_message(&mut self, phone: usize, channel: usize) -> Option<MessageUid> {
         let is_long = self.streams.get_rng("payload length", phone).random_bool(0.05);
         let (now, payload) = (self.phones[phone].read_clock(&self.harness), vec![0; if is_long { 5000 } else { 50 }]);

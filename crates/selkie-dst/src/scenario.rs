@@ -7,6 +7,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use selkie_harness::LEASE_EPOCHS;
+use selkie_sim::plan::derive_rng;
 use selkie_sim::relay::LieMode;
 use selkie_sim::world::{RegionIndex, select_region};
 use selkie_storage::DiskFault;
@@ -19,6 +20,7 @@ pub const REPLICA_COUNT: usize = 5;
 /// Sends, attacks and faults start in this interval.
 const FIRST_STEP_MS: u64 = 3_000;
 const LAST_STEP_MS: u64 = 90_000;
+const MAX_PREPARE_LEAD: Duration = Duration::from_millis(FIRST_STEP_MS);
 /// The design tolerates two lost disks beside a liar.
 const MAX_LOST_DISKS: usize = 2;
 
@@ -87,7 +89,10 @@ pub enum Step {
         phone: usize,
         channel: usize,
     },
-    /// The phone notices a jump of its clock, so it reserves its nullifiers in the open epochs.
+    Prepare {
+        phone: usize,
+    },
+    /// The phone notices a jump of its clock.
     Wake {
         phone: usize,
     },
@@ -139,11 +144,13 @@ impl Scenario {
         Self::draw_scenario(seed, LieMode::General)
     }
 
-    /// Wakes each phone just before each of its sends, so that the messages need reservations.
-    pub fn require_reservations(mut self) -> Self {
+    /// Has the app call `prepare` before each send, so that ids are reserved ahead of their messages. Some phones sleep between the two.
+    pub fn prepare_messages(mut self) -> Self {
+        let mut rng = derive_rng(self.seed, "preparation", 0);
         for (time, step) in std::mem::take(&mut self.steps) {
             if let Step::Send { phone, .. } | Step::Zone(ZoneStep::Send { phone, .. }) = step {
-                self.steps.push((time, Step::Wake { phone }));
+                self.steps.push((time - rng.random_range(Duration::ZERO..MAX_PREPARE_LEAD), Step::Prepare { phone }));
+                self.steps.extend(rng.random_bool(0.25).then_some((time, Step::Wake { phone })));
             }
             self.steps.push((time, step));
         }

@@ -223,6 +223,7 @@ impl<'a> World<'a> {
         self.trace(format_args!("{step:?}"));
         match *step {
             Step::Send { phone, channel } => _ = self.send_message(phone, channel),
+            Step::Prepare { phone } => self.prepare_message(phone),
             Step::Wake { phone } => self.phones[phone].handle_event(&mut self.harness, selkie_client::Event::Woken),
             Step::Attack(ref attack) => self.run_attack(attack),
             Step::Zone(step) => self.take_zone_step(step),

@@ -138,9 +138,8 @@ impl World<'_> {
                 .count()
         };
         let scope = self.test.network.id.derive_external_nullifier(epoch);
-        // Without the registry, a phone leaves half of its ids to any home that has taken over.
-        let id_count = if INSIDE_SENDERS.contains(&phone) { MESSAGE_LIMIT / 2 } else { MESSAGE_LIMIT };
-        let cells = (0..id_count).map(|id| roster.get_validators(&self.members[phone].compute_nullifier(&scope, id)));
+        let cells =
+            (0..MESSAGE_LIMIT).map(|id| roster.get_validators(&self.members[phone].compute_nullifier(&scope, id)));
         cells.filter(|&cell| count_reachable(cell) >= cell.vote_quorum()).count() >= self.needed_id_counts[phone]
             && count_reachable(roster.get_stores(self.invites[channel].derive_tag(epoch).prefix())) > 0
     }

@@ -5,7 +5,7 @@ use selkie_dst::{Outcome, Scenario, Totals, run_replicas, run_scenario};
 
 const QUICK_SEED_COUNT: u64 = 64;
 const TAMPERING_SEED_COUNT: u64 = 32;
-const RESERVATION_SEED_COUNT: u64 = 16;
+const PREPARATION_SEED_COUNT: u64 = 16;
 const ZONE_CUT_SEED_COUNT: u64 = 2;
 const REPLICA_SEED_COUNT: u64 = 15;
 
@@ -29,14 +29,14 @@ fn every_promise_holds() {
 }
 
 #[test]
-fn every_promise_holds_while_phones_reserve_their_nullifiers() {
+fn every_promise_holds_while_phones_prepare_their_messages() {
     let check_seeds = |seed_count, generate_scenario: fn(u64) -> Scenario| {
-        let totals = run_seeds(seed_count, |seed| run_scenario(&generate_scenario(seed).require_reservations(), false));
+        let totals = run_seeds(seed_count, |seed| run_scenario(&generate_scenario(seed).prepare_messages(), false));
         // A seed has at least 20 messages, and each needs three answers besides the coordinator's own.
         assert!(totals.0.get("reservation answers") >= Some(&(60 * seed_count)), "too few reservations: {totals}");
     };
-    check_seeds(2 * RESERVATION_SEED_COUNT, Scenario::generate);
-    check_seeds(RESERVATION_SEED_COUNT, Scenario::generate_with_tampering);
+    check_seeds(2 * PREPARATION_SEED_COUNT, Scenario::generate);
+    check_seeds(PREPARATION_SEED_COUNT, Scenario::generate_with_tampering);
     check_seeds(ZONE_CUT_SEED_COUNT, Scenario::generate_zone_cut);
 }
 
@@ -81,27 +81,12 @@ fn zone_cut_seeds_that_once_failed_pass() {
     });
 }
 
-/// The message is sent just after the cut, and its proxies' views take nearly 2 s to show all of the other side.
+/// These once missed the deadline of a message in the cut's first seconds.
 #[test]
-#[should_panic(expected = "known issue: a message")]
-fn known_issue_message_at_the_start_of_a_zone_cut_takes_over_two_seconds() {
-    let list_violations = |seed| run_scenario(&Scenario::generate_zone_cut(seed), false).violations;
-    let violations: Vec<_> = [459, 461].into_par_iter().flat_map(list_violations).collect();
-    assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
-    assert!(violations.len() <= 2, "more late messages than seeds: {violations:?}");
-    assert!(violations.is_empty(), "known issue: a message waits until the views show the cut: {violations:?}");
-}
-
-/// A reservation adds a round trip to the time in which the views show the cut.
-#[test]
-#[should_panic(expected = "known issue: a reserved message")]
-fn known_issue_reserved_message_in_a_zone_cut_takes_over_two_seconds() {
-    let list_violations =
-        |seed| run_scenario(&Scenario::generate_zone_cut(seed).require_reservations(), false).violations;
-    let violations: Vec<_> = [35, 75, 157, 459].into_par_iter().flat_map(list_violations).collect();
-    assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
-    assert!(violations.len() <= 4, "more late messages than seeds: {violations:?}");
-    assert!(violations.is_empty(), "known issue: a reserved message is late: {violations:?}");
+fn zone_cut_delivers_within_two_seconds_from_its_start() {
+    [35, 459, 461].into_par_iter().for_each(|seed| {
+        assert_eq!(run_scenario(&Scenario::generate_zone_cut(seed), false).violations, [""; 0], "seed {seed}");
+    });
 }
 
 #[test]

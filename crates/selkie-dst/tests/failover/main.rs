@@ -10,7 +10,6 @@ mod trace;
 use rand::seq::index::sample;
 use selkie_client::ClientCore;
 use selkie_harness::{Model, Node};
-use selkie_protocol::Timestamp;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_sim::relay::{Liar, TamperSettings};
@@ -292,33 +291,6 @@ fn idle_phones_get_missed_messages_within_ten_seconds_of_a_heal() {
         (cut_count, network.count_deliveries())
     };
     check_seeds(&[], count_deliveries, |&counts| counts == (2, 8));
-}
-
-fn get_limits_at(network: &mut Network, time: Timestamp) -> [u16; 4] {
-    network.advance_time(time.duration_since(network.harness.get_time()));
-    [0, 1, 2, 3].map(|phone| network.update_phone(phone, |core, now| core.get_quota(now).unwrap().limit))
-}
-
-/// Stops the registry once the phones are idle. Returns the start of the next epoch.
-fn start_registry_outage(network: &mut Network) -> Timestamp {
-    network.advance_time(370 * SECOND);
-    network.is_registry_down = true;
-    network.harness.get_time().epoch().end_time()
-}
-
-#[test]
-fn quota_of_idle_phones_follows_each_outage_of_the_registry() {
-    let mut network = Network::start(9, 4, 1);
-    let check_limit_at = |network: &mut Network, time: Timestamp, expected_limit| {
-        assert_eq!(get_limits_at(network, time), [expected_limit; 4], "at {time:?}");
-    };
-    for _ in 0..6 {
-        let start_time = start_registry_outage(&mut network);
-        check_limit_at(&mut network, start_time - SECOND, 20);
-        (2..=100).for_each(|second| check_limit_at(&mut network, start_time + second * SECOND, 10));
-        network.is_registry_down = false;
-        check_limit_at(&mut network, start_time + 110 * SECOND, 20);
-    }
 }
 
 #[test]

@@ -68,6 +68,8 @@ pub struct Network {
     pub cut_off_nodes: BTreeSet<Node>,
     pub misbehaviors: BTreeMap<usize, Misbehavior>,
     pub is_registry_down: bool,
+    /// Whether the app calls `prepare` before each send.
+    pub is_prepared: bool,
     /// Phones' connections that a relay has accepted.
     pub connection_count: usize,
     /// Frames that [`Misbehavior::Withhold`] has dropped.
@@ -118,7 +120,8 @@ impl Model for Network {
         match timer {
             Timer::Phone(PhoneEvent { phone, event }) => self.phones[phone].handle_event(&mut self.harness, event),
             Timer::Checkpoint => self.publish_checkpoint(),
-            Timer::Prepare(phone) => self.update_phone(phone, ClientCore::prepare),
+            Timer::Prepare(phone) if self.is_prepared => self.update_phone(phone, ClientCore::prepare),
+            Timer::Prepare(_) => {}
             Timer::Send(phone) => {
                 let invite = self.invites.choose(self.streams.get_rng("channel", 0)).unwrap().clone();
                 let payload = vec![0; self.payload_lengths[self.messages.len() % self.payload_lengths.len()]];
@@ -248,6 +251,7 @@ impl Network {
             cut_off_nodes: BTreeSet::new(),
             misbehaviors: BTreeMap::new(),
             is_registry_down: false,
+            is_prepared: true,
             connection_count: 0,
             withheld_count: 0,
             write_result_counts: vec![0; relay_count],
