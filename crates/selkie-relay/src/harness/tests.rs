@@ -77,8 +77,11 @@ impl Model for Pinger {
 #[test]
 fn frames_that_follow_a_wake_up_share_the_next_one() {
     let mut pinger = Pinger::start();
-    pinger.send_pings(3);
-    assert_eq!(pinger.pongs, [(0, Duration::ZERO), (1, IDLE_READ_SLOT), (2, IDLE_READ_SLOT)]);
+    pinger.send_pings(4);
+    assert_eq!(
+        pinger.pongs,
+        [(0, 0), (1, 1), (2, 2), (3, 2)].map(|(sequence, slot)| (sequence, slot * IDLE_READ_SLOT))
+    );
 }
 
 #[test]
