@@ -35,6 +35,7 @@ tests:
       - { series: 'selkie_linked_peers', values: 8x9 5x30 }
       - { series: 'selkie_roster_relays', values: 9x40 }
       - { series: 'selkie_chain_height', values: 1+1x9 10x30 }
+      - { series: 'selkie_upgrade_due', values: 0x9 1x30 }
       - { series: 'selkie_lost_epochs', values: 0x9 1x30 }
       - { series: 'selkie_disk_used_bytes', values: 80x9 95x30 }
       - { series: 'selkie_disk_budget_bytes', values: 100x40 }
@@ -53,6 +54,7 @@ tests:
           - { labels: '{alertname="SelkieRelayNotReady"}', value: 1 }
           - { labels: '{alertname="SelkiePeersMissing"}', value: 1 }
           - { labels: '{alertname="SelkieChainStalled"}', value: 1 }
+          - { labels: '{alertname="SelkieUpgradeDue"}', value: 1 }
           - { labels: '{alertname="SelkieEpochsLost"}', value: 1 }
           - { labels: '{alertname="SelkieDiskNearBudget"}', value: 1 }
           - { labels: '{alertname="SelkieDiskTooSmall"}', value: 1 }

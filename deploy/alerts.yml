@@ -21,6 +21,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The relay has left the roster or was dropped. Stop it once its handover is done, or apply again.
+      - alert: SelkieUpgradeDue
+        expr: selkie_upgrade_due == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The relay lacks a protocol version that starts within the lease. Upgrade it, or it stops then.
       - alert: SelkiePeersMissing
         expr: selkie_linked_peers < 0.75 * (selkie_roster_relays - 1)
         for: 5m

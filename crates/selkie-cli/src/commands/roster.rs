@@ -3,6 +3,7 @@
 mod clocks;
 mod replacement;
 mod replica_count;
+mod version;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
@@ -75,6 +76,18 @@ enum Command {
     SetCells {
         /// A TOML file with the [cells] table
         file: PathBuf,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+    /// Make the network use a higher protocol version from the end of the current lease. This cannot be undone
+    ///
+    /// Relays and phones that lack the version stop then, and ask for an upgrade.
+    ActivateVersion {
+        /// The version, which `selkie network status` shows once a relay supports it
+        version: u32,
+        /// Activate it although some relays lack it or do not answer
+        #[arg(long)]
+        allow_lagging: bool,
         #[command(flatten)]
         files: OperatorFiles,
     },
@@ -166,9 +179,13 @@ async fn execute_command(command: Command) -> Result<Summary> {
             let session = connect_to_network(&Environment::load(&network)?).await?;
             let view = session.get_view();
             let epoch = if next { view.checkpoint.lease_end_epoch } else { session.get_time().epoch() };
+            view.directory.versions().check_supported(epoch)?;
             Ok(describe_seats(&view.directory, epoch))
         }
         Command::SetCells { file, files } => CommandSigner::load(&files)?.set_cells(&read_cells_file(&file)?).await,
+        Command::ActivateVersion { version, allow_lagging, files } => {
+            CommandSigner::load(&files)?.activate_version(version, allow_lagging).await
+        }
         Command::ReplaceReplica { old, new, files } => CommandSigner::load(&files)?.replace_replica(&old, &new).await,
         Command::AddReplica { relay, files } => {
             CommandSigner::load(&files)?.change_replica_count(&relay, CountChange::Add).await

@@ -146,9 +146,10 @@ impl Chain {
         ledger.directory().get_leased_roster(ledger.checkpoint(), epoch)
     }
 
-    /// The first epoch whose roster no checkpoint has fixed.
+    /// The first epoch whose roster no checkpoint has fixed, or whose protocol version this program lacks.
     pub fn get_lease_end_epoch(&self) -> Epoch {
-        self.follower.ledger().map_or(Epoch(0), |ledger| ledger.checkpoint().lease_end_epoch)
+        let end_epoch = self.follower.ledger().map_or(Epoch(0), |ledger| ledger.checkpoint().lease_end_epoch);
+        self.get_directory().versions().find_unsupported().map_or(end_epoch, |error| error.first_epoch.min(end_epoch))
     }
 
     /// Whether the root window and the blocklist are as current as the reachable peers'.

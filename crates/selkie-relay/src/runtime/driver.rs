@@ -23,7 +23,7 @@ use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, Relay};
 
 /// How often the metrics are refreshed and closed connections are swept.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-const CLOCK_WARNING_INTERVAL: Duration = Duration::from_secs(30);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 /// After this many inputs a connection may have stopped reading, because its queue or Tokio's task budget ran out.
 const MIN_FULL_BURST: usize = 100;
 
@@ -63,7 +63,7 @@ impl Driver {
         }
     }
 
-    /// Runs until a worker fails.
+    /// Runs until a worker fails, or an epoch starts whose protocol version this program lacks.
     pub(super) async fn drive_relay(mut self, mut receivers: Receivers) -> Result<(), RunError> {
         let (mut buffer, mut maintenance_time) = (Vec::new(), Duration::ZERO);
         loop {
@@ -79,6 +79,9 @@ impl Driver {
             if self.shared.get_uptime() >= maintenance_time {
                 maintenance_time = self.shared.get_uptime() + MAINTENANCE_INTERVAL;
                 self.run_maintenance();
+            }
+            if self.relay.is_clock_checked() {
+                self.relay.get_directory().versions().check_supported(self.relay.get_time().epoch())?;
             }
             let now = self.shared.read_clocks();
             self.relay.flush(now);
@@ -228,11 +231,16 @@ impl Driver {
             self.phones.sweep_phones();
             self.update_metrics();
         }
-        if self.is_due(CLOCK_WARNING_INTERVAL) && self.maintenance_count > 0 && !self.relay.is_clock_checked() {
+        if self.is_due(WARNING_INTERVAL) && self.maintenance_count > 0 && !self.relay.is_clock_checked() {
             tracing::warn!(
                 linked_peer_count = self.status.linked_peer_count,
                 "no network time yet: it takes two peers that have it, or a majority of the roster whose clocks agree"
             );
+        }
+        if let Some(error) = self.relay.get_directory().versions().find_unsupported()
+            && self.is_due(WARNING_INTERVAL)
+        {
+            tracing::warn!(%error, "the relay will stop in that epoch");
         }
         if self.is_due(USAGE_HALF_LIFE) {
             self.shared.usage.lock().halve_counters();

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use selkie_protocol::NetworkError;
+use selkie_protocol::{NetworkError, UpgradeRequired};
 use selkie_storage::StorageError;
 
 use crate::{KeyFileError, Lane};
@@ -41,6 +41,8 @@ pub enum RunError {
     Bind { key: &'static str, address: SocketAddr, cause: io::Error },
     #[error("cannot start a worker thread: {0}")]
     Thread(io::Error),
+    #[error(transparent)]
+    UpgradeRequired(#[from] UpgradeRequired),
     #[error("a task panicked on the {0:?} lane")]
     TaskPanicked(Lane),
 }

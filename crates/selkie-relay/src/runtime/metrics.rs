@@ -38,6 +38,7 @@ define_metrics! {
     ready: Gauge = "1 if the relay has a checkpoint, votes and stores",
     joining: Gauge = "1 if the relay is admitted, and waits for the first epoch of its roster",
     departed: Gauge = "1 if the relay has left the roster",
+    upgrade_due: Gauge = "1 if the operator has activated a protocol version that the relay lacks",
     registry_leader: Gauge = "1 if the relay is the registry's leader",
     chain_height: Gauge = "Height of the newest checkpoint",
     roster_relays: Gauge = "Relays in the current epoch's roster",
@@ -84,6 +85,7 @@ impl Metrics {
         let linked_relays = linked_ids.filter_map(|relay_id| directory.get_relay(relay_id));
         self.linked_peers.set(linked_relays.filter(|relay| relay.is_active(epoch)).count() as u64);
         self.roster_relays.set(directory.relays().filter(|relay| relay.is_active(epoch)).count() as u64);
+        self.upgrade_due.set(directory.versions().find_unsupported().is_some().into());
         let own_entry = directory.get_relay(own_id);
         self.joining.set(own_entry.is_some_and(|relay| epoch < relay.first_epoch).into());
         self.departed.set(own_entry.is_some_and(|relay| relay.has_departed(epoch)).into());

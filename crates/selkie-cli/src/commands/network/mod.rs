@@ -4,13 +4,14 @@ mod check;
 mod create;
 mod departures;
 mod links;
+mod protocol;
 mod registry_check;
 mod restore;
 mod status;
 
 use anyhow::Result;
 
-pub use self::status::connect_to_network;
+pub use self::status::{MAX_CONCURRENT_QUERIES, QUERY_TIMEOUT, connect_to_network};
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]

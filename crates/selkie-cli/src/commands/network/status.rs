@@ -14,19 +14,18 @@ use serde::{Serialize, Serializer};
 
 use super::check::{CheckInput, check_network};
 use super::departures::{Departure, Handover, list_departures, render_departures};
+use super::protocol::ProtocolReport;
 use super::registry_check::list_registry_problems;
 use crate::commands::cells::CellsReport;
 use crate::commands::roster::{describe_change, query_registry_status};
 use crate::output::{Output, format_time, render_table, start_spinner};
 use crate::timeout::apply_timeout;
 
-const QUERY_TIMEOUT: Option<Duration> = Some(Duration::from_secs(5));
+pub const QUERY_TIMEOUT: Option<Duration> = Some(Duration::from_secs(5));
 /// `--check` redials a relay for this long, so that one which has just been started does not count as absent.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
-/// Relays of these versions answer phones, but cannot link with later ones.
-const OUTDATED_VERSION_PREFIX: &str = "0.2.";
-const MAX_CONCURRENT_QUERIES: usize = 64;
+pub const MAX_CONCURRENT_QUERIES: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,6 +52,7 @@ struct Report {
     root: String,
     checkpoint_time: String,
     lease_end_epoch: u64,
+    protocol: ProtocolReport,
     cells: CellsReport,
     /// The name of the registry's leader.
     leader: Option<String>,
@@ -108,6 +108,8 @@ pub(super) struct RelayReport {
     #[serde(skip)]
     pub unreachable_ids: Vec<RelayId>,
     version: Option<String>,
+    /// The highest protocol version that it supports.
+    pub max_protocol_version: Option<u32>,
     height: Option<u64>,
     /// The height of a signed checkpoint that the relay has seen, and that its chain cannot have.
     pub conflict_height: Option<u64>,
@@ -140,17 +142,6 @@ impl RelayReport {
     }
 }
 
-/// Marks the outdated `relays` as `incompatible` if any other has been upgraded.
-fn mark_incompatible_relays(relays: &mut [RelayReport]) {
-    let is_outdated = |relay: &RelayReport| Some(relay.version.as_ref()?.starts_with(OUTDATED_VERSION_PREFIX));
-    if relays.iter().any(|relay| is_outdated(relay) == Some(false)) {
-        relays
-            .iter_mut()
-            .filter(|relay| is_outdated(relay) == Some(true))
-            .for_each(|relay| relay.state = "incompatible");
-    }
-}
-
 pub(super) fn serialize_id<S: Serializer>(id: &RelayId, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_str(id)
 }
@@ -170,11 +161,17 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
         ignored_names: &arguments.ignore,
         allows_lost_epochs: arguments.allow_lost_epochs,
     };
-    if arguments.check { check_network(&input) } else { Ok(()) }
+    if arguments.check {
+        report.directory.versions().check_supported(Epoch(report.lease_end_epoch))?;
+        check_network(&input)?;
+    }
+    Ok(())
 }
 
 pub async fn connect_to_network(environment: &Environment) -> Result<Session> {
-    Session::connect_any(environment).await.context("no relay of the network file answers")
+    let session = Session::connect_any(environment).await.context("no relay of the network file answers")?;
+    session.get_view().directory.versions().check_supported(session.get_time().epoch())?;
+    Ok(session)
 }
 
 async fn build_report(environment: &Environment, redial_deadline: Instant) -> Result<Report> {
@@ -189,8 +186,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         let replica = is_replica.then(|| describe_replica(registry.as_ref(), relay.id));
         RelayReport { replica, ..query_relay(environment, relay, epoch, redial_deadline).await }
     });
-    let mut relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
-    mark_incompatible_relays(&mut relays);
+    let relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
 
     let mut rejections = BTreeMap::new();
     for (code, count) in relays.iter().flat_map(|relay| &relay.rejections) {
@@ -230,6 +226,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         root: HEXLOWER.encode(checkpoint.root.as_bytes()),
         checkpoint_time: format_time(checkpoint.time).to_string(),
         lease_end_epoch: checkpoint.lease_end_epoch.0,
+        protocol: ProtocolReport::new(&directory, epoch, &relays),
         cells: CellsReport::new(&directory, epoch),
         leader: leader.map(|relay| relay.name.clone()),
         member_count: registry.as_ref().filter(is_current).map(|status| status.member_count),
@@ -286,6 +283,7 @@ async fn query_relay(
         custody: statistics.custody,
         unreachable_ids,
         version: Some(statistics.version.chars().filter(char::is_ascii_graphic).take(32).collect()),
+        max_protocol_version: Some(statistics.max_protocol_version),
         height: Some(statistics.chain_height),
         conflict_height: statistics.conflict_height,
         blocking_relay_id: statistics.blocking_relay_id.map(RelayId),
@@ -306,6 +304,7 @@ fn render_report(report: &Report) -> String {
         root,
         checkpoint_time,
         lease_end_epoch,
+        protocol,
         cells,
         accepted_per_s,
         deliveries_per_s,
@@ -330,6 +329,7 @@ fn render_report(report: &Report) -> String {
          registry    {registry}\n\
          checkpoint  {height} of {checkpoint_time}; the roster is fixed for {} more epochs\n\
          root        {root}\n\
+         protocol    {protocol}\n\
          cells       {cells}\n\
          last epoch  {accepted_per_s:.2} accepted/s, {deliveries_per_s:.2} deliveries/s\n\
          rejections  {rejections}\n\n{}",
@@ -403,19 +403,6 @@ mod tests {
             let info = RelayInfo { first_epoch: Epoch(10), end_epoch: end_epoch.map(Epoch), ..RelayInfo::clone(relay) };
             let report = RelayReport::new(&info, Epoch(epoch));
             assert_eq!((report.roster, report.is_before_first_epoch()), expected);
-        }
-    }
-
-    #[test]
-    fn relay_of_0_2_0_is_incompatible_beside_an_upgraded_one() {
-        for (other_version, expected) in [(Some("0.3.0"), "incompatible"), (Some("0.2.0"), "ready"), (None, "ready")] {
-            let mut relays = [Some("0.2.0"), other_version].map(|version| RelayReport {
-                version: version.map(String::from),
-                state: "ready",
-                ..Default::default()
-            });
-            mark_incompatible_relays(&mut relays);
-            assert_eq!(relays.map(|relay| relay.state), [expected, "ready"]);
         }
     }
 }

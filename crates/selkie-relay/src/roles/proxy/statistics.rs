@@ -38,6 +38,7 @@ impl EpochTotals {
         });
         wire::Statistics {
             version: env!("CARGO_PKG_VERSION").into(),
+            max_protocol_version: *selkie_protocol::get_supported_versions().end(),
             is_ready: context.peers.is_ready() && !status.has_replica_failed,
             chain_height: heartbeat.chain_height,
             chain_time_ms: head.as_ref().map(|head| head.time.0),
