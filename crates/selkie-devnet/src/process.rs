@@ -103,6 +103,11 @@ impl RelayProcess {
         Ok(self.child.try_wait()?)
     }
 
+    /// Waits until the process has ended.
+    pub async fn wait_for_exit(&mut self) -> Result<ExitStatus> {
+        Ok(self.child.wait().await?)
+    }
+
     /// Returns the last lines of the relay's log, for an error message.
     pub fn read_log_tail(&self) -> String {
         let log = fs_err::read_to_string(&self.layout.log_file).unwrap_or_else(|error| error.to_string());

@@ -140,6 +140,36 @@ fn no_fault_action_breaks_a_promise() {
     assert!(report.min_replicas >= 3);
 }
 
+/// It takes three minutes, nearly all idle: a version applies only from the end of the lease.
+#[test]
+fn rolling_upgrade_loses_nothing_and_stops_an_outdated_relay() {
+    let directory = create_directory("");
+    let fault = "[[faults]]\naction = 'upgrade'\nfor_s = 10\ntarget = 'registry:5'";
+    let workload = WORKLOAD.replace("duration_s = 6", "duration_s = 180").replace("_per_s = 5", "_per_s = 2") + fault;
+    std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let report = run_to_report(directory.path(), "run workload.toml", 0);
+    assert!(report.traffic.offered > 200 && report.traffic.accepted == report.traffic.offered);
+    for name in ["version_activated", "outdated_relay_stopped", "delivered_to_all", "delivered_once"] {
+        assert_eq!(get_status(&report, name), CheckStatus::Kept, "{name}");
+    }
+}
+
+#[test]
+fn second_devices_are_not_slashed_under_kills_and_partitions_but_offenders_are() {
+    let directory = create_directory("");
+    let entries = "[[faults]]\naction = 'kill'\nat_s = 1\nfor_s = 2\ntarget = 'random:2'
+         [[faults]]\naction = 'partition'\nat_s = 3\nfor_s = 2\ntarget = 'random:2'
+         [[attacks]]\nkind = 'double_signal'\nsources = 2\nrate_per_s = 1";
+    let workload = (WORKLOAD.replace("online = 12", "online = 12, second_device_share = 1"))
+        .replace("real_provers = 1", "prepared_share = 0.5")
+        .replace("_per_s = 5", "_per_s = 10");
+    std::fs::write(directory.path().join("workload.toml"), workload + entries).unwrap();
+    let report = run_to_report(directory.path(), "run workload.toml", 0);
+    assert!(report.traffic.offered > 30 && report.traffic.accepted == report.traffic.offered);
+    assert_eq!((report.counts.honest_slashed, report.counts.offenders_removed), (0, 2));
+    assert!((1..report.traffic.delivery_ms.count).contains(&report.traffic.unprepared_delivery_ms.count));
+}
+
 #[test]
 fn tampering_replica_breaks_no_promise() {
     let directory = create_directory("[[faults]]\naction = 'lie'\ntamper = true\nfor_s = 6\ntarget = 'registry:1'");

@@ -68,7 +68,8 @@ impl Subjects {
             address: PhoneDialer::get_source_address(member),
             leaf_index: plan.members.get_leaf_index(member),
         };
-        let members = (0..plan.members.online.end.min(MAX_MEMBERS)).map(build_member).collect();
+        // A nullifier does not tell which of two devices has used it.
+        let members = (0..plan.members.device_pairs.0.start.min(MAX_MEMBERS)).map(build_member).collect();
         let channel_count = plan.topology.subscribers.len();
         let channels = (0..channel_count as ChannelIndex).step_by(channel_count.div_ceil(MAX_CHANNELS));
         let channels = channels.map(|channel| (channel, keys.derive_invite(channel))).collect();

@@ -1,4 +1,4 @@
-//! P2: no member gets more than 20 messages of one epoch delivered, counted over all subscribers.
+//! P2: no member gets more than 20 messages of one epoch delivered, counted over all its devices and all subscribers.
 //!
 //! The network keeps the cap during partitions too, so the check makes no exception for them.
 
@@ -12,7 +12,8 @@ pub(super) fn check_rate_cap(context: &Context, verdict: &mut Verdict) {
     let mut delivered = Vec::new();
     for send in history.sends.iter().filter(|send| send.origin != Origin::Invalid) {
         let runs = history.get_deliveries(send.key).chunk_by(|left, right| left.epoch == right.epoch);
-        delivered.extend(runs.map(|run| (send.member, run[0].epoch, send.origin, send.key)));
+        let member = context.topology.device_pairs.get_member(send.member);
+        delivered.extend(runs.map(|run| (member, run[0].epoch, send.origin, send.key)));
     }
     delivered.sort_unstable();
     delivered.dedup();

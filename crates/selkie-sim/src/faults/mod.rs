@@ -2,6 +2,7 @@
 
 mod roster;
 mod targets;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -52,6 +53,9 @@ async fn inject_fault(run: Arc<Run>, index: u32) -> Result<()> {
     eprintln!("faults[{index}]: {:?} of relays {relays:?}", fault.action);
     if matches!(fault.action, FaultAction::Partition | FaultAction::Isolate) {
         return partition_network(&run, index, fault, relays).await;
+    }
+    if fault.action == FaultAction::Upgrade {
+        return upgrade::upgrade_network(&run, index, fault, &relays).await;
     }
     let local_relays = relays.iter().copied().filter(|relay| run.testbed.shard.has_relay(*relay));
     let injections = local_relays.map(|relay| {

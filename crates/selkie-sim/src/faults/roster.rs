@@ -80,7 +80,11 @@ fn encode_public_key(testbed: &Testbed, relay: RelayIndex) -> bytes::Bytes {
 }
 
 /// Sends the command that `build_action` makes, if any, until it takes effect. Returns false if the registry refuses it.
-async fn send_command(run: &Run, relay: RelayIndex, mut build_action: impl FnMut(&Session) -> Option<Action>) -> bool {
+pub(super) async fn send_command(
+    run: &Run,
+    relay: RelayIndex,
+    mut build_action: impl FnMut(&Session) -> Option<Action>,
+) -> bool {
     let testbed = &run.testbed;
     let (mut refused_sequence, mut refusal_count) = (0, 0);
     loop {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use selkie_devnet::{RelayLayout, RelayProcess};
@@ -23,6 +24,7 @@ pub struct Host {
     program: PathBuf,
     /// False before the relay joins, and after it has left or crashed.
     is_in_service: bool,
+    is_upgraded: bool,
     /// The faults in force, by their index in the workload.
     faults: BTreeMap<u32, Fault>,
     process: Option<(RelayProcess, watch::Receiver<Status>)>,
@@ -35,6 +37,7 @@ impl Host {
             layout: testbed.layout.get_relay(relay as usize),
             program: program.into(),
             is_in_service: relay < testbed.plan.topology.relay_count,
+            is_upgraded: false,
             faults: BTreeMap::new(),
             process: None,
             meter: UsageMeter::new(relay),
@@ -75,6 +78,23 @@ impl Host {
     pub async fn commission(&mut self) -> Result<()> {
         self.is_in_service = true;
         self.update_process().await
+    }
+
+    /// Stops the relay with SIGTERM, and starts it with the test-only next protocol version.
+    pub async fn upgrade_program(&mut self) -> Result<()> {
+        self.is_upgraded = true;
+        self.sample_usage();
+        if let Some((process, _)) = self.process.take() {
+            process.stop().await?;
+        }
+        self.update_process().await
+    }
+
+    /// Returns the end of the log, if the process ends by itself within `timeout`.
+    pub async fn wait_for_exit(&mut self, timeout: Duration) -> Result<Option<String>> {
+        let Some((process, _)) = &mut self.process else { return Ok(None) };
+        let status = tokio::time::timeout(timeout, process.wait_for_exit()).await.ok().transpose()?;
+        Ok(status.map(|_| process.read_log_tail()))
     }
 
     /// Kills the relay for good.
@@ -128,6 +148,7 @@ impl Host {
             skew_ms: self.faults.values().filter_map(|fault| fault.skew_s).map(convert_seconds).sum(),
             is_disk_full: has_fault(DiskFull),
             lie_mode: lie_modes.max().unwrap_or_default(),
+            is_upgraded: self.is_upgraded,
         })?;
         let (process, _) = match &mut self.process {
             Some(running) => running,

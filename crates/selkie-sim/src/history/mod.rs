@@ -5,6 +5,8 @@ mod external_partition;
 mod file;
 mod recorder;
 
+use std::ops::Range;
+
 pub use event::{AttackTotals, Event, GeneratorTotals, RelayUsage};
 pub use external_partition::ExternalPartition;
 pub use file::{HistoryFile, HistoryHeader, Prediction};
@@ -15,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub type TimeMs = i64;
 /// A relay's position in the plan.
 pub type RelayIndex = u32;
-/// A member's position in the plan, which also identifies its phone.
+/// A phone's index in the plan. It also identifies the member, except for the second phones of [`DevicePairs`].
 pub type MemberIndex = u32;
 /// A channel's position in the plan.
 pub type ChannelIndex = u32;
@@ -57,6 +59,11 @@ impl MessageKey {
         Self(prefix << 32 | u64::from(index))
     }
 
+    /// Returns the index of the key in its space.
+    pub fn get_index(self) -> u32 {
+        self.0 as u32
+    }
+
     /// Returns whether the key is in [`KeySpace::Schedule`].
     pub fn is_scheduled(self) -> bool {
         self.0 >> 32 == 0
@@ -82,6 +89,18 @@ pub struct Topology {
     pub replica_count: u32,
     /// Each channel's subscribers, in ascending order.
     pub subscribers: Vec<Vec<MemberIndex>>,
+    pub device_pairs: DevicePairs,
+}
+
+/// Consecutive phones, of which each two are the devices of one member.
+#[derive(Clone, Debug, Default)]
+pub struct DevicePairs(pub Range<MemberIndex>);
+
+impl DevicePairs {
+    /// Returns the member whose identity and quota `phone` uses. A member has the index of its first phone.
+    pub fn get_member(&self, phone: MemberIndex) -> MemberIndex {
+        if self.0.contains(&phone) { phone - (phone - self.0.start) % 2 } else { phone }
+    }
 }
 
 /// Everything that one machine, or after [`History::merge`] the whole run, observed.

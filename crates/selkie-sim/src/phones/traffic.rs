@@ -54,7 +54,9 @@ pub(super) async fn send_schedule(run: Arc<Run>) -> Result<()> {
 async fn send_message(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex) -> Result<()> {
     let run = tally.0.clone();
     let PlannedMessage { time_ms: scheduled_ms, channel, size, .. } = run.schedule[index as usize];
-    run.subscribers.phones[&planned_sender].client.prepare();
+    if run.get_plan().workload.traffic.is_prepared(index) {
+        run.subscribers.phones[&planned_sender].client.prepare();
+    }
     run.clock.sleep_until(scheduled_ms).await;
 
     let Some(member) = select_sender(&run, planned_sender, channel)? else {

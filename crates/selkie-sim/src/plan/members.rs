@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::{derive_rng, draw_arrivals};
-use crate::history::{MemberIndex, TimeMs, convert_seconds};
+use crate::history::{DevicePairs, MemberIndex, TimeMs, convert_seconds};
 use crate::workload::Workload;
 use crate::world::{self, RegionIndex};
 
@@ -26,6 +26,8 @@ pub struct Members {
     region_names: Vec<String>,
     /// The subscribers, which send the scheduled traffic.
     pub online: Range<MemberIndex>,
+    /// The last of `online`.
+    pub device_pairs: DevicePairs,
     /// Each withdrawing member, and when it withdraws.
     pub withdrawals: Vec<(MemberIndex, TimeMs)>,
     /// The members of each attack: its sources, then any accomplices. Empty for the kinds without stake.
@@ -55,7 +57,9 @@ impl Members {
             attackers.push(next_member..next_member + count);
             next_member += count;
         }
+        let pair_count = (f64::from(members.online) * members.second_device_share / 2.0) as u32;
         Self {
+            device_pairs: DevicePairs(members.online - 2 * pair_count..members.online),
             seed: *seed,
             region_names: workload.network.phone_regions.clone(),
             online: 0..members.online,
@@ -76,7 +80,7 @@ impl Members {
     /// Returns the leaf of a bulk-loaded member. Acting members are spread evenly over the loaded leaves.
     pub fn get_leaf_index(&self, member: MemberIndex) -> u32 {
         assert!(member <= self.probe, "member {member} is not bulk-loaded");
-        member * (self.loaded_count / (self.probe + 1))
+        self.device_pairs.get_member(member) * (self.loaded_count / (self.probe + 1))
     }
 
     /// Returns the region of a member's phone.

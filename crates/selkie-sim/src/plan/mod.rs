@@ -38,18 +38,20 @@ impl Plan {
     pub fn new(workload: Workload) -> Self {
         let network = &workload.network;
         let joining_count: u32 = workload.faults.iter().filter_map(|fault| fault.count).sum();
+        let members = Members::new(&workload);
         Self {
             topology: Topology {
                 relay_count: network.relays,
                 replica_count: network.registry_replicas,
                 subscribers: channels::draw_subscribers(&workload),
+                device_pairs: members.device_pairs.clone(),
             },
             relay_regions: (world::apportion_regions((network.relays + joining_count) as usize)
                 .into_iter()
                 .enumerate())
             .map(|(index, region)| world::find_listed_region(&network.relay_regions, index).unwrap_or(region))
             .collect(),
-            members: Members::new(&workload),
+            members,
             channels: ChannelSampler::new(&workload),
             workload,
         }

@@ -4,7 +4,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt};
 
 use super::{Plan, derive_rng, draw_arrivals};
-use crate::history::{ChannelIndex, MemberIndex, TimeMs};
+use crate::history::{ChannelIndex, DevicePairs, MemberIndex, TimeMs};
 
 const EPOCH_MS: TimeMs = 60_000;
 const MESSAGES_PER_EPOCH: u8 = 20;
@@ -51,6 +51,8 @@ impl Plan {
 struct SenderPool {
     epoch_offset_ms: TimeMs,
     epoch: TimeMs,
+    device_pairs: DevicePairs,
+    /// By member.
     used_counts: Vec<u8>,
     absence_counts: Vec<i32>,
     /// Changes of `absence_counts`, latest first.
@@ -68,7 +70,8 @@ impl SenderPool {
         changes.sort_unstable_by(|left, right| right.cmp(left));
         let phone_count = plan.members.online.len();
         let (used_counts, absence_counts) = (vec![0; phone_count], vec![0; phone_count]);
-        Self { epoch_offset_ms, epoch: -1, used_counts, absence_counts, changes, candidates: Vec::new() }
+        let device_pairs = plan.members.device_pairs.clone();
+        Self { epoch_offset_ms, epoch: -1, device_pairs, used_counts, absence_counts, changes, candidates: Vec::new() }
     }
 
     /// Spends the quota of one of `subscribers`, or else of any phone.
@@ -77,7 +80,7 @@ impl SenderPool {
         let (before, after) = subscribers.split_at(rng.random_range(0..subscribers.len().max(1) as u32) as usize);
         let subscriber = after.iter().chain(before).copied().find(|member| self.is_available(*member));
         let sender = subscriber.or_else(|| self.draw_candidate(rng))?;
-        self.used_counts[sender as usize] += 1;
+        self.used_counts[self.device_pairs.get_member(sender) as usize] += 1;
         Some(sender)
     }
 
@@ -96,8 +99,9 @@ impl SenderPool {
         }
     }
 
-    fn is_available(&self, member: MemberIndex) -> bool {
-        self.used_counts[member as usize] < MESSAGES_PER_EPOCH && self.absence_counts[member as usize] == 0
+    fn is_available(&self, phone: MemberIndex) -> bool {
+        self.used_counts[self.device_pairs.get_member(phone) as usize] < MESSAGES_PER_EPOCH
+            && self.absence_counts[phone as usize] == 0
     }
 
     fn draw_candidate(&mut self, rng: &mut impl Rng) -> Option<MemberIndex> {

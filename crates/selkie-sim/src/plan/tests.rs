@@ -86,3 +86,26 @@ fn targets_select_the_stated_relays() {
     assert_eq!(select("registry:5"), Some(vec![0, 1, 2, 3, 4]));
     assert_eq!(select("busiest:1"), None);
 }
+
+#[test]
+fn two_devices_share_a_leaf_and_a_quota() {
+    let mut workload = Workload::parse(WORKLOAD).unwrap();
+    workload.members.second_device_share = 0.4;
+    let plan = Plan::new(workload);
+    let (members, mut used_counts) = (&plan.members, HashMap::<_, Vec<_>>::new());
+    for message in plan.build_schedule(0).iter().filter(|message| message.time_ms < 60_000) {
+        message.sender.inspect(|&phone| used_counts.entry(members.get_leaf_index(phone)).or_default().push(phone));
+    }
+    assert_eq!(used_counts.len(), 40);
+    assert_eq!(used_counts.values().map(Vec::len).max(), Some(20));
+    assert_eq!(used_counts.values().filter(|phones| phones.iter().any(|phone| *phone != phones[0])).count(), 10);
+}
+
+#[test]
+fn prepared_share_selects_that_share_of_the_messages() {
+    let mut traffic = Workload::parse(WORKLOAD).unwrap().traffic;
+    for (share, expected_count) in [(1.0, 1000), (0.0, 0), (0.25, 250)] {
+        traffic.prepared_share = share;
+        assert_eq!((0..1000).filter(|&index| traffic.is_prepared(index)).count(), expected_count);
+    }
+}

@@ -51,6 +51,8 @@ pub struct Conditions {
     pub skew_ms: i64,
     pub is_disk_full: bool,
     pub lie_mode: LieMode,
+    /// Whether the process supports the test-only next protocol version. It is read only at the start.
+    pub is_upgraded: bool,
 }
 
 /// What a relay tells its parent, as JSON lines. No check relies on it.
@@ -82,6 +84,9 @@ pub fn run_relay(config_file: &Path, conditions: &str, tap: Tap) -> Result<()> {
         crate::testbed::pin_thread(&settings.cores)?;
     }
     let conditions = SharedConditions(Arc::new(RwLock::new(serde_json::from_str(conditions)?)));
+    if conditions.read(|conditions| conditions.is_upgraded) {
+        selkie_protocol::enable_test_version();
+    }
     let updated = conditions.clone();
     selkie_devnet::follow_parent(move |line| {
         updated.replace(serde_json::from_str(&line).expect("the parent writes JSON"))

@@ -1,7 +1,7 @@
 //! The JSON report of a run.
 //!
 //! Each field of [`Report`] and its parts is a key. Latency runs from a message's scheduled time and includes retries.
-//! A simulated app calls `prepare` 2 s earlier, so proving counts only beyond that. Percentiles are exact.
+//! For a prepared message, proving counts only beyond the 2 s since `prepare`. Percentiles are exact.
 
 mod absences;
 mod cut_off;
@@ -93,6 +93,7 @@ impl Report {
         let Self { traffic, resources, .. } = self;
         let latencies = [
             ("delivery", traffic.delivery_ms),
+            ("unprepared delivery", traffic.unprepared_delivery_ms),
             ("acceptance", traffic.accept_ms),
             ("refusal", traffic.refusal_ms),
             ("answer", traffic.answer_ms),

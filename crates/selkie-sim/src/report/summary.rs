@@ -50,6 +50,13 @@ impl fmt::Display for Report {
             traffic.unresolved,
             traffic.accepted_per_s,
         )?;
+        if resources.not_offered > 0 {
+            writeln!(
+                formatter,
+                "{:<24}{} more were not offered, because no phone had quota",
+                "", resources.not_offered
+            )?;
+        }
         if traffic.phases.len() > 1 {
             for phase in &traffic.phases {
                 writeln!(formatter, "{:<24}{phase}", format!("  from {} s", phase.at_s))?;

@@ -9,7 +9,8 @@ fn build_edited_report(edit: impl FnOnce(&mut Workload, &mut History)) -> Report
     let text = "name = 'test'\nduration_s = 2\n[network]\nrelays = 9\n[members]\nregistered = 9\nonline = 3\n\
                 [traffic]\nphases = [{ messages_per_s = 3 }, { at_s = 1, messages_per_s = 0 }]\n\
                 channel_classes = [{ name = 'all', channels = 1, subscribers = 3, share = 1 }]";
-    let topology = Topology { relay_count: 9, replica_count: 5, subscribers: vec![vec![0, 1, 2]] };
+    let topology =
+        Topology { relay_count: 9, replica_count: 5, subscribers: vec![vec![0, 1, 2]], ..Topology::default() };
     let build_send = |key, origin, outcome| SentMessage {
         key: MessageKey(key),
         member: 0,

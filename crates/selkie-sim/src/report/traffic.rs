@@ -31,6 +31,9 @@ pub struct TrafficFigures {
     pub deliveries: u64,
     /// To subscribers other than the sender that were online from the scheduled time until the delivery.
     pub delivery_ms: Percentiles,
+    /// The same for the messages whose app did not call `prepare`.
+    #[serde(default)]
+    pub unprepared_delivery_ms: Percentiles,
     /// The second of the timeline with the highest delivery p99.
     #[serde(default)]
     pub worst_second: usize,
@@ -179,6 +182,7 @@ impl TrafficFigures {
     pub(super) fn new(history: &History, workload: &Workload, topology: &Topology) -> Self {
         let (absences, deferrals) = (Absences::new(history), collect_deferrals(history));
         let (mut figures, mut tallies) = (Self::default(), Tallies::new(workload));
+        let mut unprepared = Tally::default();
         for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
             let deliveries = history.get_deliveries(send.key);
             figures.deliveries += deliveries.len() as u64;
@@ -188,8 +192,10 @@ impl TrafficFigures {
             });
             let delivery_times: Vec<_> = live.map(|delivery| delivery.time_ms).collect();
             let deferred_ms = deferrals.get(&send.key).copied();
+            let is_unprepared = send.key.is_scheduled() && !workload.traffic.is_prepared(send.key.get_index());
             tallies
                 .list_tallies(send.scheduled_ms)
+                .chain(is_unprepared.then_some(&mut unprepared))
                 .for_each(|tally| tally.add_send(send, deferred_ms, &delivery_times));
             match &send.outcome {
                 Outcome::Unresolved => figures.unresolved += 1,
@@ -208,6 +214,7 @@ impl TrafficFigures {
             tallies.seconds.iter().enumerate().map(|(second, tally)| tally.summarize(second)).collect();
         let worst = timeline.iter().max_by_key(|entry| entry.delivery_ms.p99).expect("duration_s is at least 1");
         Self {
+            unprepared_delivery_ms: unprepared.delivery_ms.compute_percentiles(),
             worst_second: worst.second,
             worst_second_p99_ms: worst.delivery_ms.p99,
             cut_off_deliveries: CutOffDeliveries::new(history, workload, topology, &absences),

@@ -10,13 +10,14 @@ use selkie_protocol::RelayKeys;
 use selkie_rln::{Commitment, IdentitySecret};
 use selkie_voucher::{IssuerSecretKey, OwnerKey, OwnerPublicKey};
 
-use crate::history::{ChannelIndex, MemberIndex};
+use crate::history::{ChannelIndex, DevicePairs, MemberIndex};
 use crate::plan::{Plan, derive_rng};
 use crate::trapdoor::Trapdoor;
 
 /// The keys of the setup, the issuer, the operator, the relays, the members and the channels.
 pub struct Keys {
     seed: u64,
+    device_pairs: DevicePairs,
     pub trapdoor: Arc<Trapdoor>,
     pub issuer: IssuerSecretKey,
     pub operator: RelayKeys,
@@ -30,6 +31,7 @@ impl Keys {
         let derive_relay_keys = |index| RelayKeys::generate(&mut derive_rng(seed, "relay key", index));
         Self {
             seed,
+            device_pairs: plan.members.device_pairs.clone(),
             trapdoor: Arc::new(Trapdoor::from_seed(seed)),
             issuer: IssuerSecretKey::generate(&mut derive_rng(seed, "issuer key", 0)),
             operator: RelayKeys::generate(&mut derive_rng(seed, "operator key", 0)),
@@ -39,12 +41,13 @@ impl Keys {
 
     /// Returns the RLN secret of `member`.
     pub fn derive_secret(&self, member: MemberIndex) -> IdentitySecret {
-        IdentitySecret::generate(&mut derive_rng(self.seed, "secret", member.into()))
+        IdentitySecret::generate(&mut derive_rng(self.seed, "secret", self.device_pairs.get_member(member).into()))
     }
 
     /// Returns both secrets of `member`.
     pub fn derive_identity(&self, member: MemberIndex) -> Identity {
-        let owner_key = OwnerKey::generate(&mut derive_rng(self.seed, "owner key", member.into()));
+        let owner_key =
+            OwnerKey::generate(&mut derive_rng(self.seed, "owner key", self.device_pairs.get_member(member).into()));
         Identity { secret: self.derive_secret(member), owner_key }
     }
 
@@ -57,7 +60,7 @@ impl Keys {
     pub(super) fn write_members(&self, plan: &Plan, path: &Path) -> Result<()> {
         let members = &plan.members;
         let mut rng = derive_rng(self.seed, "idle members", 0);
-        let mut acting = (0..=members.probe).peekable();
+        let mut acting = (0..=members.probe).filter(|&phone| self.device_pairs.get_member(phone) == phone).peekable();
         let entries = (0..members.loaded_count).map(|leaf_index| {
             if let Some(member) = acting.next_if(|member| members.get_leaf_index(*member) == leaf_index) {
                 let Identity { secret, owner_key } = self.derive_identity(member);

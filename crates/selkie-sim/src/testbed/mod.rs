@@ -36,7 +36,7 @@ use crate::world;
 
 /// The machines of a split run create their network this long before the start time at the earliest.
 pub const MAX_SETUP_DURATION: Duration = Duration::from_secs(600);
-/// The roster lease of a run in which relays join or leave. Phones subscribe up to 30 s ahead.
+/// The roster lease of a run in which relays join, leave or upgrade. Phones subscribe up to 30 s ahead.
 const SHORT_LEASE_S: u32 = 40;
 const MEMBERS_FILE: &str = "members.bin";
 
@@ -81,8 +81,11 @@ impl Testbed {
                 (world::get_regions()[*region].name.into(), (index as u32) < plan.topology.replica_count);
             relays.push(RelayBlueprint { index, keys: keys.clone(), region, address, is_replica });
         }
+        if plan.workload.has_fault(&[FaultAction::Upgrade]) {
+            selkie_protocol::enable_test_version();
+        }
         let mut parameters = Parameters::default();
-        if plan.workload.has_fault(&[FaultAction::Join, FaultAction::Leave]) {
+        if plan.workload.has_fault(&[FaultAction::Join, FaultAction::Leave, FaultAction::Upgrade]) {
             parameters.lease_s = SHORT_LEASE_S;
         }
         if let Some(retention_s) = plan.workload.network.retention_s {

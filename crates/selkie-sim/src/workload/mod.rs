@@ -101,6 +101,9 @@ pub struct MemberSpec {
     pub reconnects_per_s: f64,
     #[serde(default = "get_default_offline_s")]
     pub offline_s: f64,
+    /// The share of the online phones that belong to the same member as one other phone. Each has its own channels.
+    #[serde(default)]
+    pub second_device_share: f64,
 }
 
 /// The `[traffic]` table.
@@ -111,6 +114,8 @@ pub struct TrafficSpec {
     pub payload_bytes: Vec<(u32, f64)>,
     /// The phones that run the real prover. The others use the setup trapdoor, whose proofs cost relays the same.
     pub real_provers: u32,
+    /// The share of the messages whose app calls `prepare` 2 s before it sends. The default is 1.
+    pub prepared_share: f64,
     /// Arrivals are open-loop, and come from phones that have quota left.
     pub phases: Vec<Phase>,
     pub channel_classes: Vec<ChannelClass>,
@@ -118,7 +123,21 @@ pub struct TrafficSpec {
 
 impl Default for TrafficSpec {
     fn default() -> Self {
-        Self { payload_bytes: vec![(200, 1.0)], real_provers: 0, phases: Vec::new(), channel_classes: Vec::new() }
+        Self {
+            payload_bytes: vec![(200, 1.0)],
+            real_provers: 0,
+            prepared_share: 1.0,
+            phases: Vec::new(),
+            channel_classes: Vec::new(),
+        }
+    }
+}
+
+impl TrafficSpec {
+    /// Returns whether the message at `index` in the schedule is prepared. Prepared ones are spread evenly.
+    pub fn is_prepared(&self, index: u32) -> bool {
+        let count_prepared = |message_count: f64| (message_count * self.prepared_share).floor();
+        count_prepared(f64::from(index) + 1.0) > count_prepared(index.into())
     }
 }
 
@@ -275,6 +294,9 @@ pub enum FaultAction {
     Leave,
     /// Each target is cut off from every other relay, while all phones still reach it.
     Isolate,
+    /// The targets restart one at a time over `for_s`, with a test-only next protocol version, which the operator then
+    /// activates. Any other relay must stop in its first epoch, and is upgraded then. This shortens the lease to 40 s.
+    Upgrade,
 }
 
 fn get_default_replica_count() -> u32 {

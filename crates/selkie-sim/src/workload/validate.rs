@@ -66,6 +66,7 @@ impl Workload {
         check_range("members.joins_per_s", members.joins_per_s, RATES)?;
         check_range("members.withdrawals_per_s", members.withdrawals_per_s, RATES)?;
         check_range("members.reconnects_per_s", members.reconnects_per_s, RATES)?;
+        check_range("members.second_device_share", members.second_device_share, SHARES)?;
         check_range("members.offline_s", members.offline_s, SECONDS)
     }
 
@@ -76,6 +77,7 @@ impl Workload {
             check_range("a share in traffic.payload_bytes", share, SHARES)?;
         }
         ensure!(traffic.payload_bytes.iter().any(|entry| entry.1 > 0.0), "traffic.payload_bytes has no positive share");
+        check_range("traffic.prepared_share", traffic.prepared_share, SHARES)?;
         let mut previous_at_s = 0.0;
         for (index, phase) in traffic.phases.iter().enumerate() {
             check_range(&format!("traffic.phases[{index}].at_s"), phase.at_s, previous_at_s..=*SECONDS.end())?;

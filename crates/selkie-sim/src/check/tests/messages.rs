@@ -14,6 +14,15 @@ fn twenty_first_message_violates_p2_even_if_no_subscriber_saw_all() {
 }
 
 #[test]
+fn two_devices_share_one_cap() {
+    let mut scenario = Scenario::new();
+    scenario.add_accepted(SENDER + 1, Origin::Honest, 30);
+    scenario.expect_failures(&[]);
+    scenario.topology.device_pairs.0 = SENDER..SENDER + 2;
+    assert_eq!(scenario.expect_failures(&["rate_cap"]).counts.excess_delivered, 1);
+}
+
+#[test]
 fn second_message_in_one_slot_violates_p2_during_a_partition_too() {
     let mut scenario = Scenario::new();
     scenario.add_fault(FaultAction::Partition, &[5, 6], 15_000, Some(21_000));

@@ -25,7 +25,12 @@ struct Scenario {
 
 impl Scenario {
     fn new() -> Self {
-        let topology = Topology { relay_count: RELAY_COUNT, replica_count: 5, subscribers: vec![SUBSCRIBERS.into()] };
+        let topology = Topology {
+            relay_count: RELAY_COUNT,
+            replica_count: 5,
+            subscribers: vec![SUBSCRIBERS.into()],
+            ..Topology::default()
+        };
         let disks = (0..RELAY_COUNT).map(|relay| DiskContents { relay, keys: Vec::new() }).collect();
         let mut scenario = Self { topology, history: History { end_ms: 200_000, disks, ..History::default() } };
         for time_ms in 0..20 {
