@@ -32,7 +32,7 @@ static IDENTITY: LazyLock<Identity> = LazyLock::new(|| Identity {
 static VOUCHER: LazyLock<Voucher> =
     LazyLock::new(|| ISSUER.issue_voucher(&TEST.network.id.0, &IDENTITY.owner_key).unwrap());
 static UPDATE: LazyLock<wire::ChainUpdate> =
-    LazyLock::new(|| Registry::new(&TEST, &*MEMBERS).make_checkpoint(&TEST, FixedClock.get_time()).unwrap());
+    LazyLock::new(|| Registry::new(&TEST, &*MEMBERS).make_checkpoint(&TEST, FIRST_EPOCH.start_time()).unwrap());
 static TREE: LazyLock<wire::Tree> = LazyLock::new(|| {
     let leaves = MEMBERS.each_ref().map(|secret| secret.compute_commitment().into());
     wire::Tree {
@@ -44,11 +44,12 @@ static TREE: LazyLock<wire::Tree> = LazyLock::new(|| {
     }
 });
 
-struct FixedClock;
+/// Follows the paused runtime, because the client's timeouts run on its clock.
+struct PausedClock(tokio::time::Instant);
 
-impl Clock for FixedClock {
+impl Clock for PausedClock {
     fn get_time(&self) -> Timestamp {
-        FIRST_EPOCH.start_time()
+        FIRST_EPOCH.start_time() + self.0.elapsed()
     }
 }
 
@@ -67,11 +68,11 @@ struct Script<'a>(RefCell<Mutator<'a>>);
 
 /// Takes the steps that `input` describes.
 pub fn run_script(input: &[u8]) {
-    let numbers = vec![FixedClock.get_time().0, FIRST_EPOCH.0, TEST.relay_keys[0].relay_id().0.into()];
+    let numbers = vec![FIRST_EPOCH.start_time().0, FIRST_EPOCH.0, TEST.relay_keys[0].relay_id().0.into()];
     let script = Script(RefCell::new(Mutator { input: Unstructured::new(input), numbers }));
     let (sender, mut receiver) = mpsc::unbounded_channel();
-    let (dialer, clock) = (Arc::new(PipeDialer(sender)), Arc::new(FixedClock));
     create_paused_runtime().block_on(async {
+        let (dialer, clock) = (Arc::new(PipeDialer(sender)), Arc::new(PausedClock(tokio::time::Instant::now())));
         let client = Client::open_with(None, Environment { dialer, clock, ..Environment::new(TEST.network.clone()) });
         let client = client.unwrap();
         client.suspend();
@@ -154,7 +155,7 @@ fn check_state(client: &Client) {
 
 fn build_view() -> wire::View {
     let wire::ChainUpdate { checkpoint, directory, .. } = UPDATE.clone();
-    wire::View { time_ms: FixedClock.get_time().0, checkpoint, directory, ..Default::default() }
+    wire::View { time_ms: FIRST_EPOCH.start_time().0, checkpoint, directory, ..Default::default() }
 }
 
 fn answer_registry_request(request: wire::RegistryRequest) -> registry_response::Body {
@@ -166,7 +167,6 @@ fn answer_registry_request(request: wire::RegistryRequest) -> registry_response:
                 checkpoint,
                 leaves,
                 upper_path,
-                was_relocated: false,
             })
         }
         registry_request::Body::Withdraw(_) | registry_request::Body::Locate(_) => {

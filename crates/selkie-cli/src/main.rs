@@ -159,7 +159,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Status => member::print_status(home, output).await,
         Command::Withdraw(arguments) => member::withdraw_member(arguments, home, output).await,
         Command::Refund => member::claim_refund(home, output).await,
-        Command::Identity(command) => identity::run_command(command, home, output).await,
+        Command::Identity(command) => identity::run_command(command, home, output),
         Command::Relay(arguments) => relay::run_command(arguments, output).await,
         Command::Network(command) => network::run_command(command, output).await,
         Command::Roster(arguments) => roster::run_command(arguments, output).await,

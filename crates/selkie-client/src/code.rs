@@ -20,6 +20,9 @@ pub enum CodeError {
     /// The checksum matches, but the content is not a value of this kind.
     #[error("the code's content is malformed")]
     Malformed,
+    /// The key of a [`DeviceLink`](crate::DeviceLink) does not open its file.
+    #[error("the file is incomplete, or belongs to another key")]
+    WrongFile,
 }
 
 /// Returns the code of `content`.

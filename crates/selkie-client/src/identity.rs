@@ -1,4 +1,4 @@
-//! A member's keys, and the code that moves them to another phone.
+//! A member's keys, and the code that copies them to another device.
 
 use prost::Message;
 use rand::CryptoRng;
@@ -8,10 +8,13 @@ use selkie_voucher::OwnerKey;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::code::{CodeError, decode_code, encode_code};
+use crate::device_state::DeviceState;
 use crate::store::ExportedChannel;
 use crate::{Invite, MessageUid};
 
-const BACKUP_LABEL: &str = "selkie-identity1-";
+const BACKUP_LABEL: &str = "selkie-identity2-";
+/// A client that reads only this version would send without reservations. Its fields are a subset.
+const VERSION_1_LABEL: &str = "selkie-identity1-";
 
 /// A member's two secrets. `Debug` prints neither.
 #[derive(Clone, Debug)]
@@ -42,7 +45,7 @@ impl Identity {
     }
 }
 
-/// Returns the id of a message: the first half of `nonce`, and a MAC by which each home of this member recognizes
+/// Returns the id of a message: the first half of `nonce`, and a MAC by which each device of this member recognizes
 /// the message. To everyone else it is random, also after a slashing.
 pub(crate) fn derive_uid(owner_seed: &[u8; 32], mut nonce: [u8; 16], invite: &Invite, payload: &[u8]) -> MessageUid {
     let key = Zeroizing::new(blake3::derive_key("selkie message uid v1", owner_seed));
@@ -60,6 +63,7 @@ pub(crate) fn derive_uid(owner_seed: &[u8; 32], mut nonce: [u8; 16], invite: &In
 pub(crate) struct Backup {
     pub network_id: [u8; 32],
     pub identity: Identity,
+    pub state: DeviceState,
     pub leaf_index: u32,
     pub included_height: Option<u64>,
     /// Of the chain in which `included_height` counts.
@@ -67,8 +71,6 @@ pub(crate) struct Backup {
     pub channels: Zeroizing<Vec<ExportedChannel>>,
     /// With it, the member registers again after a restore of the registry.
     pub voucher_signature: Option<Vec<u8>>,
-    /// See [`Store::list_foreign_leaves`](crate::Store::list_foreign_leaves).
-    pub foreign_leaves: Vec<u32>,
 }
 
 #[derive(Message, ZeroizeOnDrop)]
@@ -88,14 +90,19 @@ struct EncodedBackup {
     channels: Vec<ExportedChannel>,
     #[prost(bytes, optional, tag = "7")]
     voucher_signature: Option<Vec<u8>>,
-    #[prost(uint32, repeated, tag = "8")]
-    foreign_leaves: Vec<u32>,
+    // Tag 8 is reserved.
     #[prost(uint64, tag = "9")]
     restore_time_ms: u64,
+    /// Missing in version 1, whose member counts as active.
+    #[prost(string, optional, tag = "10")]
+    state: Option<String>,
+    #[prost(uint64, optional, tag = "11")]
+    refund_time_ms: Option<u64>,
 }
 
 impl Backup {
     pub fn to_code(&self) -> String {
+        let (state, refund_time_ms) = self.state.to_parts();
         let encoded = EncodedBackup {
             network_id: self.network_id.to_vec(),
             secret: self.identity.secret.expose_bytes().to_vec(),
@@ -105,14 +112,19 @@ impl Backup {
             restore_time_ms: self.restore_time.0,
             channels: self.channels.to_vec(),
             voucher_signature: self.voucher_signature.clone(),
-            foreign_leaves: self.foreign_leaves.clone(),
+            state: Some(state.into()),
+            refund_time_ms,
         };
         encode_code(BACKUP_LABEL, &Zeroizing::new(encoded.encode_to_vec()))
     }
 
     pub fn from_code(code: &str) -> Result<Self, CodeError> {
-        let content = decode_code(BACKUP_LABEL, code)?;
+        let content = match decode_code(VERSION_1_LABEL, code) {
+            Err(CodeError::WrongLabel { .. }) => decode_code(BACKUP_LABEL, code)?,
+            result => result?,
+        };
         let encoded = EncodedBackup::decode(content.as_slice()).map_err(|_| CodeError::Malformed)?;
+        let state = DeviceState::from_parts(encoded.state.as_deref().unwrap_or("active"), encoded.refund_time_ms);
         let to_key = |bytes: &[u8]| <[u8; 32]>::try_from(bytes).map_err(|_| CodeError::Malformed);
         Ok(Self {
             network_id: to_key(&encoded.network_id)?,
@@ -125,7 +137,7 @@ impl Backup {
             restore_time: Timestamp(encoded.restore_time_ms),
             channels: encoded.channels.clone().into(),
             voucher_signature: encoded.voucher_signature.clone(),
-            foreign_leaves: encoded.foreign_leaves.clone(),
+            state: state.filter(|&state| state != DeviceState::Unregistered).ok_or(CodeError::Malformed)?,
         })
     }
 }
@@ -135,7 +147,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn version_1_fixture_round_trips() {
+    fn version_1_fixture_is_read_and_written_as_a_version_that_old_clients_refuse() {
         let code = include_str!("../tests/fixtures/identity-v1.txt");
         let backup = Backup::from_code(code).unwrap();
         assert_eq!(backup.identity.secret.expose_bytes(), &[4; 32]);
@@ -143,6 +155,8 @@ mod tests {
         assert_eq!((backup.network_id, backup.leaf_index, backup.included_height), ([9; 32], 1234, Some(56)));
         let channels = Vec::from_iter(backup.channels.iter().map(|channel| (&channel.name[..], &channel.secret[..])));
         assert_eq!(channels, [("friends", &[2; 32][..])]);
-        assert_eq!(backup.to_code(), code.trim());
+        let new_code = backup.to_code();
+        assert!(matches!(decode_code(VERSION_1_LABEL, &new_code), Err(CodeError::WrongLabel { .. })));
+        assert_eq!(Backup::from_code(&new_code).unwrap().to_code(), new_code);
     }
 }

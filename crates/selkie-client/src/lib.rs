@@ -26,6 +26,8 @@
 mod client;
 mod code;
 mod core;
+mod device_link;
+mod device_state;
 mod environment;
 mod error;
 mod identity;
@@ -46,7 +48,8 @@ pub use selkie_transport::{BoxedStream, ByteStream};
 
 pub use self::client::{ClaimedMessage, Client};
 pub use self::code::CodeError;
-pub use self::core::{Action, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter};
+pub use self::core::{Action, CallId, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter};
+pub use self::device_link::DeviceLink;
 pub use self::environment::{Clock, DialFuture, Dialer, Environment, SharedCache, SystemClock, TcpDialer};
 pub use self::error::{Error, Result};
 pub use self::identity::Identity;
@@ -58,7 +61,6 @@ pub use self::store::{
 };
 pub use self::tree::MemberPath;
 pub use self::types::{
-    CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, RegistryAnswer,
-    RegistryTask, SendState, Status,
+    CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, SendState, Status,
 };
 pub use self::view::NetworkView;

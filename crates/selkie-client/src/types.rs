@@ -19,7 +19,7 @@ pub struct Message {
     pub epoch: Epoch,
     /// The decrypted content.
     pub payload: Vec<u8>,
-    /// Whether this member sent it, from any of its homes.
+    /// Whether this member sent it, from any of its devices.
     pub is_own: bool,
     /// Names the message in this home's inbox.
     pub sequence: i64,
@@ -44,7 +44,7 @@ pub enum SendState {
         detail: String,
     },
     /// This home can no longer send, and subscribers may have the message from an unanswered attempt or from a copy of
-    /// the home. If the home is [`Membership::Moved`] or [`Membership::Unlisted`], the message is *held*: it becomes
+    /// the home. If the home is [`Membership::Unlisted`], the message is *held*: it becomes
     /// pending again once the home is active.
     Unconfirmed,
 }
@@ -131,11 +131,8 @@ pub enum Membership {
     Refunded,
     /// The member exceeded its limit and has lost its stake.
     Slashed,
-    /// The member is active, but another home has taken the identity over.
-    /// [`Client::take_over`](crate::Client::take_over) brings it back.
-    Moved,
-    /// The tree lacks the member and the registry has no record of it, as after a restore from an older backup.
-    /// [`Client::register`](crate::Client::register) registers the same identity again.
+    /// The registry has no record of the member, as after a restore from an older backup, and this home has not
+    /// registered it again: it lacks the voucher, or the member had withdrawn. [`Client::register`](crate::Client::register) does.
     Unlisted,
 }
 
@@ -149,7 +146,6 @@ impl Membership {
             Self::Removed { .. } => "removed",
             Self::Refunded => "refunded",
             Self::Slashed => "slashed",
-            Self::Moved => "moved",
             Self::Unlisted => "unlisted",
         }
     }
@@ -164,29 +160,6 @@ impl fmt::Display for Membership {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.name())
     }
-}
-
-/// What a [`ClientCore`](crate::ClientCore) needs its driver to get from the registry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RegistryTask {
-    /// The member's state or leaf, because the tree lacks it.
-    Locate,
-    /// A relocation of the member, which stops its other homes.
-    TakeOver,
-    /// The end of this state, which comes without notice.
-    Poll(Membership),
-}
-
-/// The verified result of a [`RegistryTask`]. It can hold a leaf index, so it has no `Debug`.
-#[derive(Clone, Copy)]
-#[allow(missing_docs)]
-pub enum RegistryAnswer {
-    /// The checkpoint at `height` has the member at `leaf_index`.
-    Located { leaf_index: u32, height: u64 },
-    /// The same, as the result of this home's request. The other fields are the checkpoint's.
-    Relocated { leaf_index: u32, height: u64, time: Timestamp, lease_end_epoch: Epoch },
-    /// The member has no leaf.
-    Inactive(Membership),
 }
 
 /// A summary of the phone's state.

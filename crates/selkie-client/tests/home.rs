@@ -65,7 +65,17 @@ async fn home_has_only_regular_files() {
 
 #[tokio::test(start_paused = true)]
 async fn withdrawal_that_is_cancelled_or_fails_offline_changes_nothing() {
-    let (_home, client) = create_member();
+    struct PausedClock(tokio::time::Instant);
+    impl Clock for PausedClock {
+        fn get_time(&self) -> Timestamp {
+            Timestamp(0) + self.0.elapsed()
+        }
+    }
+    let (dialer, clock) = (Arc::new(OfflineDialer), Arc::new(PausedClock(tokio::time::Instant::now())));
+    let client =
+        Client::open_with(None, Environment { dialer, clock, ..Environment::new(TestNetwork::new(5).network) });
+    let client = client.unwrap();
+    client.adopt_identity(Identity::generate(&mut rand::rng()), 0).unwrap();
     assert!(tokio::time::timeout(Duration::from_secs(1), client.withdraw()).await.is_err());
     assert!(client.withdraw().await.unwrap_err().is_retryable());
     assert_eq!(client.get_status().unwrap().membership, Membership::Active);
@@ -257,9 +267,9 @@ async fn stale_clock_offset_does_not_put_the_quota_or_the_outbox_before_the_veri
     let (home, client) = create_member();
     client.create_channel("friends").unwrap();
     let time = SystemClock.get_time();
-    let sql = "UPDATE device SET clock_offset_ms = -40 * 86400000, verified_time_ms = ?, first_usable_epoch = ?";
+    let sql = "UPDATE device SET clock_offset_ms = -40 * 86400000, verified_time_ms = ?";
     let database = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
-    database.execute(sql, [time.0, time.epoch().0 - 2]).unwrap();
+    database.execute(sql, [time.0]).unwrap();
     let quota = client.get_quota().unwrap();
     assert_eq!(quota.epoch, time.epoch());
     client.try_send("friends", b"text").unwrap();
@@ -430,7 +440,7 @@ async fn backup_is_complete_while_another_client_writes() {
         assert_eq!(database.query_row("PRAGMA integrity_check", [], |row| row.get::<_, String>(0)).unwrap(), "ok");
         let restored = open_client(copy.path());
         pending_count = restored.count_pending(None).unwrap();
-        assert!(restored.needs_takeover().unwrap() && (!is_finished || pending_count == 20));
+        assert!(!is_finished || pending_count == 20);
     }
     writer.join().unwrap().unwrap();
 }

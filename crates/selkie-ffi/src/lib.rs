@@ -12,10 +12,18 @@ use std::path::Path;
 pub use error::SelkieError;
 pub use message_claim::MessageClaim;
 pub use pending_receive::PendingReceive;
+pub use selkie_client::DeviceLink;
 use tokio::task::{JoinSet, spawn_blocking};
 pub use types::{CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, SendState, Status};
 
 uniffi::setup_scaffolding!("selkie");
+
+/// The two parts of an identity code: a `key` of 73 characters, and a `file` that is useless without it.
+#[uniffi::remote(Record)]
+pub struct DeviceLink {
+    pub key: String,
+    pub file: Vec<u8>,
+}
 
 type Result<T> = std::result::Result<T, SelkieError>;
 
@@ -65,17 +73,12 @@ impl Client {
         self.run_in_background(async move |client| client.refresh_membership().await).await
     }
 
-    /// Makes this the home that sends for the member. Its first message then waits for 20 to 80 s.
-    pub async fn take_over(&self) -> Result<()> {
-        self.run_in_background(async move |client| client.take_over().await).await
-    }
-
     /// Spends a refunded stake on a new identity in this home.
     pub async fn claim_refund(&self) -> Result<()> {
         self.run_in_background(async move |client| client.claim_refund().await).await
     }
 
-    /// Returns the identity and the channels as a secret code. This home stops once another imports it.
+    /// Returns the identity and the channels as a secret code. Whoever has it is a device of the member for good.
     pub fn export_identity(&self) -> Result<String> {
         Ok(self.0.export_identity()?)
     }
@@ -85,9 +88,19 @@ impl Client {
         Ok(self.0.write_backup(path.as_ref())?)
     }
 
-    /// Takes over an exported identity and joins its channels.
+    /// Makes this home another device of an exported identity, and joins its channels.
     pub fn import_identity(&self, code: String) -> Result<()> {
         Ok(self.0.import_identity(&code)?)
+    }
+
+    /// Like `export_identity`, as an encrypted file and a key that fits a QR code however many channels there are.
+    pub fn export_device_link(&self) -> Result<DeviceLink> {
+        Ok(DeviceLink::from_code(&self.0.export_identity()?))
+    }
+
+    /// Like `import_identity`, for the result of `export_device_link`.
+    pub fn import_device_link(&self, link: DeviceLink) -> Result<()> {
+        self.import_identity(link.to_code()?)
     }
 
     /// Creates and joins a channel, and returns its invite code.

@@ -100,7 +100,7 @@ pub enum SendState {
     Accepted { epoch: u64 },
     /// It was not stored and never will be. `code` is a rejection code in snake case.
     Rejected { code: String, detail: String },
-    /// This home can no longer send, and subscribers may or may not have it. A moved or unlisted home sends it once it
+    /// This home can no longer send, and subscribers may or may not have it. An unlisted home sends it once it
     /// is active again.
     Unconfirmed,
 }
@@ -163,8 +163,6 @@ pub enum Membership {
     Refunded,
     /// The member exceeded its limit and has lost its stake.
     Slashed,
-    /// Another home has taken the identity over. `take_over` brings it back.
-    Moved,
     /// The registry has no record of the member. `register` registers it again.
     Unlisted,
 }
@@ -178,7 +176,6 @@ impl From<client::Membership> for Membership {
             client::Membership::Removed { refund_time } => Self::Removed { refund_time: convert_time(refund_time.0) },
             client::Membership::Refunded => Self::Refunded,
             client::Membership::Slashed => Self::Slashed,
-            client::Membership::Moved => Self::Moved,
             client::Membership::Unlisted => Self::Unlisted,
         }
     }

@@ -1,39 +1,40 @@
-//! `selkie identity`: backup and transfer of a member's keys.
+//! `selkie identity`: backups of a member's keys, and further devices.
 
 use std::io::{self, IsTerminal, Read};
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::termios::{LocalFlags, SetArg, SpecialCharacterIndices, tcgetattr, tcsetattr};
-use selkie_client::{Client, Error};
+use selkie_client::{Client, DeviceLink, Error};
 use serde_json::json;
 
-use super::member::{count_queued_messages, explain_membership, warn_of_queued_messages};
+use super::member::{count_queued_messages, warn_of_queued_messages};
 use crate::home::Home;
-use crate::output::{Output, print_notice, start_spinner};
+use crate::output::{Output, print_notice};
 use crate::terminal::{TerminalGuard, wait_until_foreground};
-
-/// After this long, `import` or `refund` leaves the takeover to the next command.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Print the identity and its channels as one code. Whoever has the code can send as this member
-    Export,
-    /// Read such a code from standard input, and take the identity over
+    /// Print the identity and its channels as one code. Whoever has it is a device of this member, and cannot be revoked
+    Export {
+        /// Write the code to this file, encrypted, and print only its key, which fits a QR code
+        #[arg(long, value_name = "FILE")]
+        file: Option<PathBuf>,
+    },
+    /// Read such a code from standard input, and make this home another device of the member
     Import {
         /// The network file of the network that the identity belongs to
         #[arg(long, value_name = "FILE")]
         network: PathBuf,
+        /// The file from `identity export --file`. Standard input then has its key
+        #[arg(long, value_name = "FILE")]
+        file: Option<PathBuf>,
     },
-    /// Make this the home that sends for the member. Its other homes stop, and the first message waits 20 to 80 s
-    TakeOver,
 }
 
-pub async fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {
+pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {
     match command {
-        Command::Export => {
+        Command::Export { file } => {
             let directory = home.get_directory()?;
             let (code, queued_count) = if Client::is_home_read_only(directory) {
                 Client::export_read_only_home(directory)?
@@ -46,13 +47,21 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
                     result => result?,
                 }
             };
-            warn_of_queued_messages(queued_count, "are not in the code, and leave only while this home is active");
-            output.print_result(&code, json!({ "identity": code }))?;
+            warn_of_queued_messages(queued_count, "are not in the code, and leave only from this home");
+            let Some(path) = file else { return Ok(output.print_result(&code, json!({ "identity": code }))?) };
+            let DeviceLink { key, file } = DeviceLink::from_code(&code);
+            fs_err::write(path, file)?;
+            output.print_result(&key, json!({ "key": key }))?;
         }
-        Command::Import { network } => {
+        Command::Import { network, file } => {
+            let file = file.map(fs_err::read).transpose()?;
             wait_until_foreground();
             home.install_signal_guard()?;
             let code = read_code().context("cannot read the identity code from standard input")?;
+            let code = match file {
+                Some(file) => DeviceLink { key: code, file }.to_code()?,
+                None => code,
+            };
             let client = home.create_client(&network)?;
             let previous_channels = client.list_channels()?;
             client.import_identity(&code)?;
@@ -60,16 +69,8 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
             if !previous_channels.is_empty() {
                 report_channel_changes(&previous_channels, &channels);
             }
-            let spinner = start_spinner("Taking over");
-            let json = json!({ "channels": channels, "is_taken_over": finish_takeover(&client).await });
-            drop(spinner);
+            let json = json!({ "channels": channels });
             output.print_result(format_args!("imported the identity and {} channel(s)", channels.len()), json)?;
-        }
-        Command::TakeOver => {
-            let (client, spinner) = (home.open_client()?, start_spinner("Taking over"));
-            client.take_over().await.map_err(explain_membership)?;
-            drop(spinner);
-            output.print_result("this home sends for the member", json!({ "is_taken_over": true }))?;
         }
     }
     Ok(())
@@ -120,16 +121,4 @@ fn report_channel_changes(previous_names: &[String], names: &[String]) {
 fn export_writable_home(home: &Home) -> Result<(String, u64)> {
     let client = home.open_client()?;
     Ok((client.export_identity()?, count_queued_messages(&client)?))
-}
-
-/// Waits for a takeover that the home has started, and returns whether it is complete. If not, it says why.
-pub async fn finish_takeover(client: &Client) -> bool {
-    match tokio::time::timeout(TAKEOVER_TIMEOUT, client.take_over()).await {
-        Ok(Ok(())) => return true,
-        Ok(Err(error)) => print_notice(format_args!("This home cannot send yet: {:#}", explain_membership(error))),
-        Err(_) => print_notice(
-            "The takeover continues with the next `send`, `listen` or `chat`; any other home works until then",
-        ),
-    }
-    false
 }

@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use selkie_client::{Client, Error, Membership, Status};
 use serde_json::json;
 
-use super::identity::finish_takeover;
 use crate::home::Home;
 use crate::output::{Output, escape_controls, format_time, print_notice, start_spinner};
 
@@ -36,24 +35,15 @@ pub async fn register_member(arguments: RegisterArguments, home: &Home, output: 
     let client = home.create_client(&arguments.network)?;
     let spinner = start_spinner("Registering");
     client.register(arguments.credential.as_deref()).await?;
-    wait_for_takeover(&client).await;
     drop(spinner);
     Ok(output.print_result("registered", json!({ "membership": client.get_status()?.membership.name() }))?)
-}
-
-/// Keeps the command's exit from aborting a takeover. After a failure or timeout, a later command continues it.
-async fn wait_for_takeover(client: &Client) {
-    _ = tokio::time::timeout(REFRESH_TIMEOUT, client.wait_for_takeover()).await;
 }
 
 pub async fn print_status(home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let spinner = start_spinner("Checking the membership");
     let staleness = match tokio::time::timeout(REFRESH_TIMEOUT, client.refresh_membership()).await {
-        Ok(Ok(_)) => {
-            wait_for_takeover(&client).await;
-            String::new()
-        }
+        Ok(Ok(_)) => String::new(),
         Ok(Err(error)) => format!(" (as last seen: {})", escape_controls(&error.to_string())),
         Err(_) => " (as last seen: the network did not answer)".into(),
     };
@@ -130,8 +120,6 @@ pub async fn claim_refund(home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let spinner = start_spinner("Claiming the refund");
     client.claim_refund().await.context("no refund")?;
-    spinner.set_message("Taking over");
-    finish_takeover(&client).await;
     drop(spinner);
     let json = json!({ "membership": client.get_status()?.membership.name() });
     Ok(output.print_result("registered a new identity with the refunded stake", json)?)
@@ -166,9 +154,6 @@ pub fn describe_membership(membership: Membership) -> String {
         }
         Membership::Refunded => "refunded: `selkie refund` spends the stake on a new identity".into(),
         Membership::Slashed => "slashed: the member exceeded its limit and has lost its stake".into(),
-        Membership::Moved => {
-            "moved: another home sends for this member; `selkie identity take-over` moves it back".into()
-        }
         Membership::Unlisted => {
             "unlisted: the registry has no record of this member; `selkie register` adds it again".into()
         }

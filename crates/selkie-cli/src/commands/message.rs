@@ -103,19 +103,6 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
 
 /// Does what `--no-wait` must do before it judges the quota, because it may queue nothing that would start this work.
 async fn refresh_quota(client: &Client, get_remaining_time: impl Fn() -> Option<Duration>) -> Result<()> {
-    if client.needs_takeover()? {
-        let take_over = async {
-            // An upgraded home can turn out to be displaced, and must then leave the identity to the other home.
-            client.wait_for_takeover().await?;
-            match client.refresh_membership().await? {
-                Membership::Active if client.needs_takeover()? => client.take_over().await,
-                Membership::Active => Ok(()),
-                membership => Err(Error::Membership(membership)),
-            }
-        };
-        // The exit status of `TimedOut` would say that the message is queued.
-        apply_timeout(get_remaining_time(), take_over).await.map_err(|TimedOut(time)| Error::Timeout(time))??;
-    }
     // A connection measures the network time. Without one, the last measurement decides.
     let connect = wait_for_network(client, Duration::ZERO, client.wait_until_connected());
     let is_connected = matches!(apply_timeout(get_remaining_time().map(|time| time / 2), connect).await, Ok(Ok(true)));

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use selkie_client::{Client, MessageUid};
 
 use super::network_wait::wait_for_network;
@@ -12,32 +11,24 @@ use crate::output::print_notice;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The wait ends early if no message is settled for this long, as during a partition.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
-/// Replaces both limits during a takeover, which can need 30 round trips, and starts again after an exit.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Sends the pending messages, or those before `end_id`, as far as the quota, the network and `timeout` allow. Says on
-/// standard error how many remain. It also completes a takeover.
+/// standard error how many remain.
 pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: Option<Duration>) {
     let count_pending = || client.count_pending(end_id).unwrap_or_default();
-    if count_pending() == 0 && client.wait_until_flushed(end_id).now_or_never().is_some() {
+    if count_pending() == 0 {
         return;
     }
-    let is_taking_over = || client.wait_for_takeover().now_or_never().is_none();
-    let max_timeout = if is_taking_over() { TAKEOVER_TIMEOUT } else { FLUSH_TIMEOUT };
     let flush = async {
         if let Ok(true) = wait_for_network(client, Duration::ZERO, client.wait_until_connected()).await {
             // A failure leaves the messages queued, which the notice below reports.
-            _ = client.wait_for_takeover().await;
             let mut pending_count = count_pending();
             while tokio::time::timeout(PROGRESS_TIMEOUT, client.wait_until_flushed(end_id)).await.is_err()
                 && std::mem::replace(&mut pending_count, count_pending()) > pending_count
             {}
         }
     };
-    _ = tokio::time::timeout(timeout.map_or(max_timeout, |timeout| timeout.min(max_timeout)), flush).await;
-    if is_taking_over() {
-        print_notice("The takeover is unfinished, and continues with the next `send`, `listen` or `chat`");
-    }
+    _ = tokio::time::timeout(timeout.map_or(FLUSH_TIMEOUT, |timeout| timeout.min(FLUSH_TIMEOUT)), flush).await;
     if let pending_count @ 1.. = count_pending() {
         print_notice(format_args!(
             "{pending_count} earlier message(s) are still queued, and leave with the next `send`, `listen` or `chat`"

@@ -3,6 +3,7 @@
 mod cells;
 mod ceremony;
 mod commands;
+mod devices;
 mod first_start;
 mod forks;
 mod harness;
@@ -12,4 +13,3 @@ mod promises;
 mod restore;
 mod roster;
 mod shared_home;
-mod takeover;

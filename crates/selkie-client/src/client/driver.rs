@@ -12,10 +12,10 @@ use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::Instant;
 
 use super::ownership::{REQUEST_INTERVAL, Request, RequestReceiver};
-use super::{Client, Role, Shared, State};
+use super::{Role, Shared, State};
 use crate::proof::prepare_proof;
 use crate::redial::RedialPolicy;
-use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, RegistryTask, Result};
+use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, Result};
 
 /// How often a process that is not the owner looks at the database and the lock.
 const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -38,7 +38,6 @@ pub(super) struct Driver {
     connections: HashMap<ConnectionId, (AbortHandle, Option<FrameSender>)>,
     /// Dropping it ends every connection.
     tasks: JoinSet<()>,
-    registry_task: Option<(RegistryTask, AbortHandle)>,
     /// Set while this process owns a home directory.
     requests: Option<RequestReceiver>,
     /// Until then, a lock that was released after a failure is left to the other processes.
@@ -70,7 +69,6 @@ impl Driver {
             input_sender,
             connections,
             tasks,
-            registry_task: None,
             requests: None,
             next_acquire_time: Instant::now(),
             last_wake,
@@ -140,7 +138,6 @@ impl Driver {
         while let Some(action) = state.core.poll_action() {
             self.run_action(state, now, action);
         }
-        self.update_registry_task(state.core.get_registry_task());
         self.announce_changes(state);
         if let Some((requests, result)) = self.requests.as_mut().zip(state.core.get_catch_up_result()) {
             requests.answer_waiters(result);
@@ -198,16 +195,6 @@ impl Driver {
         }
     }
 
-    fn update_registry_task(&mut self, task: Option<RegistryTask>) {
-        if let Some((_, handle)) = self.registry_task.take_if(|(running, _)| Some(*running) != task) {
-            handle.abort();
-        }
-        if let (None, Some(task)) = (&self.registry_task, task) {
-            let client = Client { shared: self.shared.clone(), _driver: None };
-            self.registry_task = Some((task, self.tasks.spawn(Box::pin(client.run_registry_task(task)))));
-        }
-    }
-
     fn announce_changes(&mut self, state: &mut State) {
         let data_version = match (state.role, &self.shared.ownership) {
             (Role::Follower, Some(ownership)) => {
@@ -224,6 +211,7 @@ impl Driver {
                 0
             }
         };
+        state.core.is_home_connected = state.connectivity.is_connected;
         let current = (data_version, state.core.get_revision(), state.connectivity);
         if std::mem::replace(&mut self.announced, current) != current || state.lock_error.is_some() {
             self.shared.changes.send_replace(());

@@ -173,7 +173,7 @@ fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
 mod tests {
     use super::*;
     use crate::store::Member;
-    use crate::{Client, Identity, Membership};
+    use crate::{Client, Identity};
 
     fn write_network(directory: &Path, restore_time_ms: Option<u64>) -> std::path::PathBuf {
         let mut file = selkie_protocol::testing::TestNetwork::new(5).network.file.clone();
@@ -222,7 +222,7 @@ mod tests {
 
     #[tokio::test]
     async fn home_takes_another_network_unless_it_holds_a_stake() {
-        use Membership::{Active, Unregistered};
+        use crate::device_state::DeviceState::{Active, Unregistered};
         for (membership, credential) in
             [(None, None), (Some(Unregistered), None), (Some(Unregistered), Some("code")), (Some(Active), None)]
         {

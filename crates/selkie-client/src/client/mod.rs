@@ -1,15 +1,14 @@
 //! The async API.
 
 mod claims;
+mod devices;
 mod driver;
 mod fork_safe_file;
 mod home;
 mod inbox;
-mod location;
 mod membership;
 mod ownership;
 mod retry;
-mod routes;
 
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
@@ -27,8 +26,8 @@ pub use self::inbox::ClaimedMessage;
 use self::ownership::{Ownership, REQUEST_INTERVAL, Request};
 use crate::invite::InviteDate;
 use crate::{
-    CatchUpResult, ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, RegistryTask, Result,
-    SendState, Status, Store,
+    CatchUpResult, ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, Result, SendState, Status,
+    Store,
 };
 
 /// A phone: one identity, its channels, and a background task that sends and receives for them.
@@ -38,7 +37,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
-    /// `None` in the driver's own tasks, which must not keep it running.
+    /// `None` for a read-only copy of a home.
     _driver: Option<Arc<DriverGuard>>,
 }
 
@@ -304,8 +303,7 @@ impl Client {
         self.update_core(Request::Reload, |core, now| core.send(now, channel, payload))
     }
 
-    /// Like [`Self::send`], but without quota it fails with [`Error::QuotaExhausted`] and queues nothing. A copied
-    /// home has no quota until the [takeover](Self::take_over) that this call starts.
+    /// Like [`Self::send`], but without quota it fails with [`Error::QuotaExhausted`] and queues nothing.
     pub fn try_send(&self, channel: &str, payload: &[u8]) -> Result<MessageUid> {
         self.update_core(Request::Reload, |core, now| core.try_send(now, channel, payload))
     }
@@ -352,14 +350,10 @@ impl Client {
         Ok(self.read_store(|store| store.count_earlier_pending(end_id, Epoch(0)))?.0)
     }
 
-    /// Waits until each message that [`Self::count_pending`] counts is settled or needs the quota of a later epoch, and
-    /// until a takeover that this home has started is complete, because [`Self::suspend`] would abort that. The quota
+    /// Waits until each message that [`Self::count_pending`] counts is settled or needs the quota of a later epoch. The quota
     /// counts as used up only while the phone is connected, and so knows the network time.
     pub async fn wait_until_flushed(&self, end_id: Option<MessageUid>) -> Result<()> {
         self.wait_for(|state| {
-            if state.core.store().load_registry_task()? == Some(RegistryTask::TakeOver) {
-                return Ok(None);
-            }
             let (store, quota) = (state.core.store(), state.core.get_quota(self.shared.get_time())?);
             // The ids are read first, so that a binding by another process between the two reads is seen as pending.
             let has_free_id = store.load_bindings(quota.epoch)?.len() < quota.limit.into();

@@ -18,6 +18,7 @@ mod context;
 mod failover;
 mod hubs;
 mod mailbox;
+mod membership;
 mod online;
 mod operations;
 mod requests;
@@ -40,12 +41,16 @@ use selkie_rln::Witness;
 use self::catch_up::RequestProgress;
 use self::context::Context;
 use self::mailbox::Mailbox;
+pub use self::membership::CallId;
+use self::membership::RegistryCalls;
+pub(crate) use self::membership::{Goal, Outcome};
 use self::online::Online;
 use self::roots::Roots;
 use self::sender::reject_removed_member;
+use crate::device_state::DeviceState;
 use crate::redial::RedialPolicy;
 use crate::store::{CacheKey, Member};
-use crate::{Environment, Error, Membership, NetworkView, PreparedProof, RegistryTask, Result, Store};
+use crate::{Environment, Error, Membership, NetworkView, PreparedProof, Result, Store};
 
 /// How long the core stays offline after its store or prover has failed.
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
@@ -122,7 +127,9 @@ pub struct ClientCore {
     context: Context,
     /// The registered member and its part of the tree.
     member: Option<(Member, Roots)>,
-    registry_task: Option<RegistryTask>,
+    registry_calls: RegistryCalls,
+    /// Whether any process has a member connection for this home, and so keeps its network time.
+    pub(crate) is_home_connected: bool,
     mailbox: Mailbox,
     /// The newest one seen, for dialing.
     directory: Arc<Directory>,
@@ -171,7 +178,8 @@ impl ClientCore {
         Ok(Self {
             context,
             member: None,
-            registry_task: None,
+            registry_calls: RegistryCalls::default(),
+            is_home_connected: false,
             mailbox: Mailbox::default(),
             directory,
             online: None,
@@ -194,6 +202,7 @@ impl ClientCore {
         if matches!(event, Event::ProofPrepared(..)) {
             self.context.running_proof_count -= 1;
         }
+        let Some(event) = self.registry_calls.handle_event(&mut self.context, event) else { return };
         let Some((online, (_, roots))) = self.online.as_mut().zip(self.member.as_mut()) else { return };
         let clock_offset = self.context.clock_offset;
         let result = online.handle_event(&mut self.context, roots, event);
@@ -210,10 +219,15 @@ impl ClientCore {
 
     /// Returns the next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
-        if std::mem::take(&mut self.needs_pass) {
+        while std::mem::take(&mut self.needs_pass) {
             self.context.deadline = None;
+            self.run_registry_calls();
             if let Err(error) = self.run_pass() {
                 self.handle_failure(error);
+            }
+            let state = self.member.as_ref().filter(|_| !self.is_suspended).map(|(member, _)| member.state);
+            if self.registry_calls.advance_poll(&mut self.context, state) {
+                self.run_registry_calls();
             }
             if let Some((_, retry_time)) = self.failure {
                 self.context.wake_at(retry_time);
@@ -243,11 +257,6 @@ impl ClientCore {
         self.connectivity
     }
 
-    /// Returns what to ask the registry, as of the last [`Self::poll_action`]. See [`Self::handle_registry_answer`].
-    pub fn get_registry_task(&self) -> Option<RegistryTask> {
-        self.registry_task.filter(|_| !self.is_suspended)
-    }
-
     /// Whether the core pauses after a failure of its store or prover.
     pub(crate) fn has_failed(&self) -> bool {
         self.failure.is_some()
@@ -260,15 +269,16 @@ impl ClientCore {
 
     /// Returns how the driver carries out an [`Action::Connect`] at a flooded relay.
     pub(crate) fn get_redial_policy(&self) -> RedialPolicy {
-        self.online
-            .as_ref()
-            .map_or(RedialPolicy::NONE, |online| online.requests.connections.get_redial_policy(self.context.now))
+        let requests = self.online.as_ref().map(|online| &online.requests).or(self.registry_calls.requests.as_ref());
+        requests.map_or(RedialPolicy::NONE, |requests| requests.connections.get_redial_policy(self.context.now))
     }
 
-    /// Closes all connections until [`Self::resume`]. Messages can still be queued and read.
+    /// Closes all connections until [`Self::resume`]. Messages can still be queued and read, and a call to the
+    /// registry that the application has started connects again.
     pub fn suspend(&mut self, now: Timestamp) {
         self.set_time(now);
         self.is_suspended = true;
+        self.registry_calls.restart(&mut self.context);
         self.go_offline();
     }
 
@@ -295,6 +305,7 @@ impl ClientCore {
         if let Some(online) = &mut self.online {
             online.requests.close_all(&mut self.context);
         }
+        self.registry_calls.restart(&mut self.context);
         self.connectivity = Connectivity::default();
     }
 
@@ -308,6 +319,7 @@ impl ClientCore {
             > (self.directory.replicas().restore_time(), false)
         {
             self.go_offline();
+            self.registry_calls.restart(&mut self.context);
             self.directory = network.genesis.clone();
             if let Err(error) = self.context.store.remove_cached(CacheKey::View) {
                 self.handle_failure(error);
@@ -339,6 +351,14 @@ impl ClientCore {
         }
     }
 
+    /// They continue while the core is suspended or pauses after a failure.
+    fn run_registry_calls(&mut self) {
+        let is_sole_time_source = self.online.is_none() && !self.is_home_connected;
+        if self.registry_calls.advance(&mut self.context, &mut self.directory, is_sole_time_source) {
+            self.reload(self.context.now);
+        }
+    }
+
     fn run_pass(&mut self) -> Result<()> {
         if self.failure.as_ref().is_some_and(|&(_, retry_time)| self.context.now < retry_time) {
             return Ok(());
@@ -352,7 +372,7 @@ impl ClientCore {
         }
         let Some((member, roots)) = &mut self.member else { return Ok(()) };
         if self.online.is_none()
-            && member.membership.can_send()
+            && member.get_membership().can_send()
             && !roots.is_removed
             && (self.is_connection_requested
                 || self.context.store.count_channels()? > 0
@@ -368,12 +388,16 @@ impl ClientCore {
             online.advance(&mut self.context, roots, &mut self.mailbox)?;
             self.directory = online.requests.view().directory().clone();
         }
+        if roots.is_removed && member.state == DeviceState::Active {
+            // The stored state has changed, and the poll of the registry follows that.
+            (self.needs_reload, self.needs_pass) = (true, true);
+        }
         // Without an admission, which a slashed member loses at once, an attempt can get no answer.
         let has_attempt = self
             .online
             .as_ref()
             .is_some_and(|online| online.sender.has_attempt() && online.requests.connections.is_admitted());
-        if (roots.is_removed || !member.membership.can_send()) && !has_attempt {
+        if (roots.is_removed || !member.get_membership().can_send()) && !has_attempt {
             self.stop_removed_member()?;
         }
         self.prune_store()
@@ -385,13 +409,11 @@ impl ClientCore {
             self.needs_copy_check = false;
         }
         self.context.clock_offset = self.context.store.load_clock_offset()?;
-        let stored = self.context.store.load_member()?.filter(|member| member.membership != Membership::Unregistered);
-        self.registry_task = self.context.store.load_registry_task()?;
-        let is_listed = |member: &Member| member.membership == Membership::Active && self.registry_task.is_none();
+        let stored = self.context.store.load_member()?.filter(|member| member.state != DeviceState::Unregistered);
         match (&mut self.member, stored) {
             (Some((member, roots)), Some(stored))
                 if (&member.identity.secret, member.leaf_index) == (&stored.identity.secret, stored.leaf_index)
-                    && !(roots.is_removed && is_listed(&stored)) =>
+                    && !(roots.is_removed && stored.state == DeviceState::Active) =>
             {
                 *member = stored
             }
@@ -414,11 +436,10 @@ impl ClientCore {
     fn stop_removed_member(&mut self) -> Result<()> {
         let was_online = self.online.is_some();
         self.go_offline();
-        self.registry_task = self.context.store.load_registry_task()?;
-        let settled_count = match self.context.store.load_registered_member()?.membership {
+        let settled_count = match self.context.store.load_registered_member()?.get_membership() {
             Membership::Active => 0,
             membership => {
-                let can_return = matches!(membership, Membership::Moved | Membership::Unlisted);
+                let can_return = membership == Membership::Unlisted;
                 self.context.store.abandon_pending(&reject_removed_member(membership), can_return)?
             }
         };

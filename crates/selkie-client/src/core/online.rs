@@ -61,7 +61,9 @@ impl Online {
             Event::Connected(connection_id, exporter) => {
                 self.requests.connections.handle_connected(context, connection_id, exporter)?
             }
-            Event::Frame(connection_id, frame) => self.requests.handle_frame(context, roots, connection_id, frame)?,
+            Event::Frame(connection_id, frame) => {
+                self.requests.handle_frame(context, Some(roots), connection_id, frame)?
+            }
             Event::Disconnected(connection_id) => self.requests.connections.fail_proxy(context, connection_id),
             Event::ProofPrepared(proof_id, result) => {
                 let mut jobs = self.sender.list_proof_jobs().chain(self.requests.connections.list_proof_jobs());
@@ -127,7 +129,9 @@ impl Online {
                 RequestKind::Tree => roots.handle_reply(context, requests, reply)?,
                 RequestKind::Subscribe => self.subscriber.handle_reply(context, requests, mailbox, reply),
                 RequestKind::Read => self.catch_up.handle_reply(context, requests, mailbox, reply),
-                RequestKind::Registry | RequestKind::Unspecified => unreachable!("the core sends no such request"),
+                RequestKind::Registry | RequestKind::Unspecified => {
+                    unreachable!("a member connection carries no such request")
+                }
             }
         }
         Ok(())

@@ -1,23 +1,23 @@
 //! What the application asks of the core. [`Client`](crate::Client) documents each operation.
 
-use std::sync::Arc;
-
 use rand::RngExt;
-use selkie_protocol::{Directory, Epoch, Timestamp, get_size_class};
+use selkie_protocol::{Epoch, Timestamp, get_size_class};
+use selkie_voucher::{IssuerError, Voucher};
 
-use super::ClientCore;
 use super::catch_up::get_readable_epochs;
+use super::{CallId, ClientCore, Goal, Outcome};
+use crate::device_state::DeviceState;
 use crate::identity::derive_uid;
 use crate::store::Member;
 use crate::{
-    CatchUpResult, Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, RegistryAnswer,
-    Result, SendState, Status, Store,
+    CatchUpResult, Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, Result, SendState,
+    Status, Store,
 };
 
 impl ClientCore {
     /// Stores an identity that the registry holds at `leaf_index`.
     pub fn adopt_identity(&mut self, now: Timestamp, identity: Identity, leaf_index: u32) -> Result<()> {
-        let member = Member::new(identity, Membership::Active, leaf_index);
+        let member = Member::new(identity, DeviceState::Active, leaf_index);
         self.update_store(now, |store| store.save_member(&member))
     }
 
@@ -33,9 +33,52 @@ impl ClientCore {
         self.store().erase_deleted()
     }
 
-    /// Takes the result of [`Self::get_registry_task`].
-    pub fn handle_registry_answer(&mut self, now: Timestamp, answer: RegistryAnswer) -> Result<()> {
-        self.update_store(now, |store| store.record_registry_answer(answer))
+    /// Starts to register `identity` with a voucher for its owner key. [`Self::take_call_result`] has the result.
+    pub fn start_registration(&mut self, now: Timestamp, identity: Identity, voucher: Voucher) -> Result<CallId> {
+        let network = self.environment().network.clone();
+        let issuer_key = network.file.issuer.public_key.parse().map_err(IssuerError::Voucher)?;
+        let voucher = Voucher { owner_key: identity.owner_key.get_public_key(), ..voucher };
+        self.update_store(now, |store| {
+            if !store.holds_identity(&identity)? {
+                store.save_member(&Member::new(identity.clone(), DeviceState::Unregistered, 0))?;
+            }
+            // A stored voucher binds the home to its keys.
+            let is_valid = voucher.verify(&issuer_key, &network.id.0).is_ok();
+            if is_valid { store.save_voucher(&identity, &voucher.signature) } else { Ok(()) }
+        })?;
+        let goal = Goal::Register { original: identity.clone(), identity, voucher_signature: voucher.signature };
+        Ok(self.start_call(now, goal))
+    }
+
+    /// Starts to ask for the member's state. [`Self::take_call_result`] has the result.
+    pub fn start_refresh(&mut self, now: Timestamp) -> CallId {
+        self.start_call(now, Goal::Refresh)
+    }
+
+    /// Starts the withdrawal of the stake. [`Self::take_call_result`] has the result.
+    pub fn start_withdrawal(&mut self, now: Timestamp) -> Result<CallId> {
+        let Member { identity, .. } = self.store().load_registered_member()?;
+        Ok(self.start_call(now, Goal::Withdraw(identity)))
+    }
+
+    /// Returns the member's state once a call to the registry has ended, which changes [`Self::get_revision`].
+    pub fn take_call_result(&mut self, call_id: CallId) -> Option<Result<Membership>> {
+        Some(self.take_outcome(call_id)?.map(|outcome| outcome.membership))
+    }
+
+    /// Ends a call to the registry, and forgets its result. A request that has left can still take effect.
+    pub fn cancel_call(&mut self, now: Timestamp, call_id: CallId) {
+        self.set_time(now);
+        self.registry_calls.cancel_call(&mut self.context, call_id);
+    }
+
+    pub(crate) fn start_call(&mut self, now: Timestamp, goal: Goal) -> CallId {
+        self.set_time(now);
+        self.registry_calls.start_call(&mut self.context, goal)
+    }
+
+    pub(crate) fn take_outcome(&mut self, call_id: CallId) -> Option<Result<Outcome>> {
+        self.registry_calls.take_result(call_id)
     }
 
     /// Goes online even without a channel or a pending message.
@@ -61,7 +104,7 @@ impl ClientCore {
         self.enqueue_message(now, |_| Ok(invite.clone()), payload, false)
     }
 
-    /// Queues a message only if the current epoch has quota for it. A copied home starts its takeover in either case.
+    /// Queues a message only if the current epoch has quota for it.
     pub fn try_send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
         self.enqueue_message(now, |store| Ok(store.find_channel(channel)?.invite), payload, true)
     }
@@ -169,10 +212,6 @@ impl ClientCore {
         &self.context.environment
     }
 
-    pub(crate) fn directory(&self) -> &Arc<Directory> {
-        &self.directory
-    }
-
     /// Runs `change` in one transaction, and makes the core act on the result.
     pub(crate) fn update_store<T>(&mut self, now: Timestamp, change: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
         self.reload(now);
@@ -180,7 +219,7 @@ impl ClientCore {
     }
 
     fn get_membership(&self) -> Result<Membership> {
-        Ok(self.store().load_member()?.map_or(Membership::Unregistered, |member| member.membership))
+        Ok(self.store().load_member()?.map_or(Membership::Unregistered, |member| member.get_membership()))
     }
 
     /// Calls `find_invite` under the write lock, so that no other process can leave the channel before the commit.
@@ -193,25 +232,20 @@ impl ClientCore {
     ) -> Result<MessageUid> {
         get_size_class(payload.len())?;
         let nonce = self.context.rng.random();
-        let (result, starts_takeover) = self.store().run_transaction(|| {
+        let uid = self.store().run_transaction(|| {
             let invite = &find_invite(self.store())?;
-            let Member { identity, membership, .. } = self.store().load_registered_member()?;
+            let Member { identity, state, .. } = self.store().load_registered_member()?;
+            let membership = state.to_membership();
             if membership != Membership::Active {
                 return Err(Error::Membership(membership));
             }
-            // This is committed without a message too, because only the takeover gives a copied home any quota.
-            let starts_takeover = self.store().request_takeover()?;
             if requires_quota && let Quota { remaining: 0, epoch, resets_in, .. } = self.get_quota(now)? {
-                return Ok((Err(Error::QuotaExhausted { epoch, resets_in }), starts_takeover));
+                return Err(Error::QuotaExhausted { epoch, resets_in });
             }
             let uid = derive_uid(identity.owner_key.expose_seed(), nonce, invite, payload);
             self.store().enqueue_message(uid, invite, payload, self.store().estimate_network_time(now)?)?;
-            Ok((Ok(uid), starts_takeover))
+            Ok(uid)
         })?;
-        if starts_takeover {
-            self.reload(now);
-        }
-        let uid = result?;
         // The commit shows that the disk has room again.
         self.failure.take_if(|(error, _)| matches!(error, Error::Database(_)));
         self.request_connection(now);

@@ -131,7 +131,7 @@ impl Requests {
     pub fn handle_frame(
         &mut self,
         context: &mut Context,
-        roots: &mut Roots,
+        roots: Option<&mut Roots>,
         connection_id: ConnectionId,
         frame: wire::ProxyFrame,
     ) -> Result<()> {

@@ -19,6 +19,7 @@ use selkie_rln::TreeNode;
 use super::RequestId;
 use super::context::Context;
 use super::requests::{Reply, Requests, Schedule};
+use crate::device_state::Finding;
 use crate::error::reject_unexpected_reply;
 use crate::store::{CacheKey, Member};
 use crate::tree::{BucketVersion, check_epoch_root, check_newest_root};
@@ -395,7 +396,7 @@ impl Roots {
         context.store.record_restore_time(self.restore_time)?;
         let included_height = context.store.load_member()?.and_then(|member| member.included_height);
         if included_height.is_some_and(|included_height| included_height < height) {
-            context.store.record_absence(self.leaf_index)?;
+            context.store.apply_finding(Finding::Absence)?;
             context.revision += 1;
             self.is_removed = true;
         } else if let Some(epoch) = target {

@@ -44,8 +44,6 @@ pub struct Session {
     proxy: Arc<RelayInfo>,
     link: Arc<Link>,
     view: Mutex<(NetworkView, ClockOffset)>,
-    /// If unset, each request for the tree or the registry draws its own gateway.
-    gateway_id: Option<RelayId>,
     /// Dropping it ends the connection.
     _reader: JoinSet<()>,
 }
@@ -59,7 +57,7 @@ impl Session {
     async fn connect_with(environment: &Environment, relay: Arc<RelayInfo>, downloads: Downloads) -> Result<Self> {
         let (link, reader) = Self::open_link(environment, &relay, downloads).await?;
         let view = Mutex::new(link.fetch_view(environment, &environment.network.genesis).await?);
-        Ok(Self { environment: environment.clone(), proxy: relay, link, view, gateway_id: None, _reader: reader })
+        Ok(Self { environment: environment.clone(), proxy: relay, link, view, _reader: reader })
     }
 
     async fn open_link(
@@ -92,7 +90,7 @@ impl Session {
     /// Tries the relays of `avoided_ids` last, and takes one that cannot reach the registry only if no other answers.
     ///
     /// A region's relays fail together, so after two attempts in the environment's region the order is round-robin.
-    pub(crate) async fn connect_among(
+    async fn connect_among(
         environment: &Environment,
         directory: &Directory,
         downloads: &Downloads,
@@ -173,7 +171,7 @@ impl Session {
         self.get_clock_offset().to_network_time(self.environment.clock.get_time())
     }
 
-    pub(crate) fn get_clock_offset(&self) -> ClockOffset {
+    fn get_clock_offset(&self) -> ClockOffset {
         self.lock_view().1
     }
 
@@ -190,7 +188,7 @@ impl Session {
 
     async fn fetch_version(&self, leaf_index: u32, epoch: Option<Epoch>) -> Result<BucketVersion> {
         let request = BucketVersion::build_request(leaf_index, None, epoch);
-        let reply::Body::Tree(tree) = self.call(self.choose_gateway(), RequestKind::Tree, &request).await? else {
+        let reply::Body::Tree(tree) = self.call(self.draw_gateway(), RequestKind::Tree, &request).await? else {
             return Err(reject_unexpected_reply().into());
         };
         Ok(BucketVersion::verify(&self.environment, &self.get_view().directory, leaf_index, None, &tree)?)
@@ -251,7 +249,7 @@ impl Session {
 
     /// Sends `request` to the registry through a nearby relay. The registry's refusal is an error too.
     pub async fn call_registry(&self, request: wire::RegistryRequest) -> Result<wire::RegistryResponse> {
-        match self.call(self.choose_gateway(), RequestKind::Registry, &request).await? {
+        match self.call(self.draw_gateway(), RequestKind::Registry, &request).await? {
             reply::Body::Registry(wire::RegistryResponse { body: Some(registry_response::Body::Refusal(refusal)) }) => {
                 Err(Rejection::from(refusal).into())
             }
@@ -294,27 +292,13 @@ impl Session {
         Ok(claim.finish_proof(secret, prepared, x))
     }
 
-    /// Draws the gateway of all later requests, if possible not one of `avoided_ids`.
-    pub(crate) fn pin_gateway(&mut self, avoided_ids: &[RelayId]) -> RelayId {
-        *self.gateway_id.insert(self.draw_gateway(avoided_ids))
-    }
-
-    fn choose_gateway(&self) -> RelayId {
-        self.gateway_id.unwrap_or_else(|| self.draw_gateway(&[]))
-    }
-
     /// Draws a nearby relay other than the proxy, which knows the phone's address. It is a joining one only if the proxy
     /// reaches no relay of the roster, as after a restore on new replicas.
-    fn draw_gateway(&self, avoided_ids: &[RelayId]) -> RelayId {
+    fn draw_gateway(&self) -> RelayId {
         let view = self.get_view();
         let rank = |relay: &RelayInfo| {
-            view.is_reachable(relay.id).then(|| {
-                (
-                    relay.id == self.proxy.id,
-                    avoided_ids.contains(&relay.id),
-                    view.get_distance(&self.proxy.region, relay),
-                )
-            })
+            view.is_reachable(relay.id)
+                .then(|| (relay.id == self.proxy.id, view.get_distance(&self.proxy.region, relay)))
         };
         draw_relay(&view.directory, self.get_time().epoch(), &mut rand::rng(), rank)
             .map_or(self.proxy.id, |relay| relay.id)

@@ -84,12 +84,7 @@ impl Store {
     }
 
     fn record_copy(&self) -> Result<()> {
-        self.execute("UPDATE device SET counter_name = hex(randomblob(16))", [])?;
-        self.invalidate_bindings()?;
-        if self.count_pending()? > 0 {
-            self.request_takeover()?;
-        }
-        Ok(())
+        self.execute("UPDATE device SET counter_name = hex(randomblob(16))", []).map(drop)
     }
 
     pub(super) fn load_counter(&self) -> Result<(CounterFile, u64)> {
@@ -101,12 +96,6 @@ impl Store {
     pub(crate) fn load_bindings(&self, epoch: Epoch) -> Result<Vec<(u16, [u8; 32])>> {
         let sql = "SELECT message_id, x FROM bindings WHERE epoch = ?";
         self.query_rows(sql, [epoch.0], |row| Ok((row.get(0)?, row.get(1)?)))
-    }
-
-    /// Records that another home may be sending. This one binds no id until it has taken the identity over.
-    pub(crate) fn invalidate_bindings(&self) -> Result<()> {
-        self.execute("UPDATE device SET first_usable_epoch = NULL, may_share_leaf = FALSE", [])?;
-        Ok(())
     }
 
     /// Deletes the bindings before `epoch`.

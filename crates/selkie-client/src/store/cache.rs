@@ -16,14 +16,6 @@ pub(crate) enum CacheKey {
     NewestRootPeriod,
     /// The time of the last checkpoint that a proof has used and that is newer than the next epoch's root.
     LateRootTime,
-    /// The signature of the member's voucher, with which it registers again after a restore of the registry.
-    VoucherSignature,
-    /// The same for the member's successor, from the refund until that is registered.
-    RefundVoucherSignature,
-    /// The restore time of the chain in which the member's `included_height` counts.
-    RestoreTime,
-    /// The restore time of the last chain that has reported the member as refunded.
-    RefundRestoreTime,
     /// The outbox's last `sequence` that a backup may hold as pending.
     BackupSequence,
     /// The end of the unread epochs that a catch-up has skipped as expired.
@@ -39,10 +31,6 @@ impl CacheKey {
             Self::Tree => "tree",
             Self::NewestRootPeriod => "newest_root_period",
             Self::LateRootTime => "late_root_time",
-            Self::VoucherSignature => "voucher_signature",
-            Self::RefundVoucherSignature => "refund_voucher_signature",
-            Self::RestoreTime => "restore_time",
-            Self::RefundRestoreTime => "refund_restore_time",
             Self::BackupSequence => "backup_sequence",
             Self::SkippedEndEpoch => "skipped_end_epoch",
             Self::RollbackCounts => "rollback_counts_v1",

@@ -241,7 +241,6 @@ fn older_backup_that_replaces_a_closed_database_is_migrated() {
     write_version_2_backup(backup.path());
     fs::copy(&backup, home.path().join("client.sqlite")).unwrap();
     assert_eq!(store.find_channel("friends").unwrap().name, "friends");
-    assert!(store.needs_takeover().unwrap());
     assert_eq!(store.query_value::<String>("PRAGMA journal_mode", []).unwrap(), "wal");
 }
 

@@ -22,9 +22,6 @@ mod overwrite_tests;
 mod recovery;
 #[cfg(all(test, target_os = "linux"))]
 mod recovery_tests;
-mod registry;
-#[cfg(test)]
-mod rollback_tests;
 mod send_times;
 mod stamp;
 #[cfg(test)]
@@ -32,6 +29,7 @@ mod tests;
 #[cfg(test)]
 mod upgrade_tests;
 mod vacuum;
+mod vouchers;
 
 use std::cell::{Cell, RefCell};
 use std::path::Path;
@@ -45,7 +43,6 @@ pub(crate) use expiry::get_oldest_retained_epoch;
 pub(crate) use inbox::Delivery;
 pub(crate) use member::Member;
 pub(crate) use outbox::Outgoing;
-pub(crate) use registry::Transition;
 pub use {
     channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, inbox::HISTORY_RETENTION, outbox::MAX_PENDING_MESSAGES,
 };
@@ -146,7 +143,6 @@ impl Store {
                     if let Some(stamp) = self.stamp.as_ref().filter(|_| version < COUNTER_SCHEMA_VERSION) {
                         // A snapshot from before the migration migrates again, and must find the same counter.
                         self.execute("UPDATE device SET counter_name = ?", [stamp.read_stable_name()?])?;
-                        self.guard_shared_leaf(stamp)?;
                     }
                 }
                 version => return Err(Error::UnsupportedStoreVersion { version, supported: SCHEMA_VERSION }),
@@ -192,23 +188,6 @@ impl Store {
         if !stamp.is_current(&committed_stamp)? && self.verified_stamp.borrow().as_ref() != Some(&committed_stamp) {
             checksum::verify_database(self.connection.connect()?)?;
             self.verified_stamp.replace(Some(committed_stamp));
-        }
-        Ok(())
-    }
-
-    /// Of two homes that version 4 has left on one leaf, one was imported or copied. Such a home takes over before it
-    /// sends. A copy has a channel that is older than its stamp file.
-    fn guard_shared_leaf(&self, stamp: &StampFile) -> Result<()> {
-        let sql = "SELECT may_share_leaf AND (ifnull(first_exclusive_epoch, 0) > 0
-                                              OR EXISTS (SELECT 1 FROM channels WHERE joined_local_ms < ?)) FROM device";
-        if self.needs_takeover()? {
-            self.invalidate_bindings()?;
-        } else if self.query_value(sql, [stamp.read_birth_time()?.as_millis() as u64])? {
-            // `may_share_leaf` stays set, for `owns_leaf`.
-            self.execute("UPDATE device SET first_usable_epoch = NULL", [])?;
-            if self.count_pending()? > 0 {
-                self.request_takeover()?;
-            }
         }
         Ok(())
     }

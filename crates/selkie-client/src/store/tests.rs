@@ -212,7 +212,10 @@ fn check_fixture(dump: &str, has_deferred_message: bool) {
     let member = store.load_registered_member().unwrap();
     assert_eq!(member.identity.secret, IdentitySecret::from_bytes(&[4; 32]).unwrap());
     assert_eq!(member.identity.owner_key.get_public_key(), OwnerKey::from_seed(&[5; 32]).get_public_key());
-    assert_eq!((member.membership, member.leaf_index, member.included_height), (Membership::Active, 1234, Some(56)));
+    assert_eq!(
+        (member.get_membership(), member.leaf_index, member.included_height),
+        (Membership::Active, 1234, Some(56))
+    );
     assert_eq!(store.load_clock_offset().unwrap(), ClockOffset(-1500));
     assert_eq!(store.load_bindings(EPOCH).unwrap(), [(7, *derive_signal("a").as_bytes())]);
     let gaps = store.find_channel("friends").unwrap().list_gaps(Epoch(0)..Epoch(EPOCH.0 + 10));

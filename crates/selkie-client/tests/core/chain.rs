@@ -5,9 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use prost::Message;
-use selkie_client::{Membership, RegistryAnswer};
+use selkie_client::Membership;
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::{Directory, EPOCH_ROOT_AGE, Epoch, Timestamp, encode_nodes, hash_bytes, wire};
+use selkie_protocol::wire::{MemberState, registry_response::Body as Response, reply};
+use selkie_protocol::{
+    Directory, EPOCH_ROOT_AGE, Epoch, Rejection, RejectionCode, StatusStatement, Timestamp, encode_nodes, hash_bytes,
+    wire,
+};
 use selkie_rln::{MerkleRoot, MerkleTree, TreeNode};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -36,6 +40,10 @@ fn derive_leaf(seed: u32) -> TreeNode {
     let mut bytes = hash_bytes(&seed.to_le_bytes());
     bytes[31] = 1;
     TreeNode::from_bytes(&bytes).unwrap()
+}
+
+fn wrap_response(body: Response) -> reply::Body {
+    reply::Body::Registry(wire::RegistryResponse { body: Some(body) })
 }
 
 impl Chain {
@@ -105,19 +113,29 @@ impl Chain {
         self.location = Err(membership);
     }
 
-    pub fn locate_member(&self) -> RegistryAnswer {
-        let height = self.checkpoints.len() as u64 + 1;
-        self.location.map_or_else(RegistryAnswer::Inactive, |leaf_index| RegistryAnswer::Located { leaf_index, height })
+    /// Answers the phone's `Locate`.
+    pub fn locate_member(&self, test: &TestNetwork, request: wire::RegistryRequest) -> reply::Body {
+        let Some(wire::registry_request::Body::Locate(locate)) = request.body else { panic!("expected a Locate") };
+        let (state, refund_time_ms) = match self.location {
+            Ok(leaf_index) => return wrap_response(Response::Location(wire::Location { leaf_index })),
+            Err(Membership::Leaving) => (MemberState::Leaving, 0),
+            Err(Membership::Removed { refund_time }) => (MemberState::Removed, refund_time.0),
+            Err(Membership::Refunded) => (MemberState::Refunded, 0),
+            Err(Membership::Slashed) => (MemberState::Slashed, 0),
+            Err(_) => return reply::Body::Refusal(Rejection::new(RejectionCode::Conflict, "not registered").into()),
+        };
+        let owner_key = locate.owner_key[..].try_into().unwrap();
+        let certificate = test.certify_status(StatusStatement { state, refund_time_ms }, owner_key, 3).into();
+        wrap_response(Response::MemberStatus(wire::MemberStatus { state: state.into(), refund_time_ms, certificate }))
     }
 
-    /// Gives the member a new leaf in the next checkpoint.
-    pub fn relocate_member(&mut self) -> RegistryAnswer {
-        let Ok(old_index) = self.location else { return self.locate_member() };
+    /// Gives the member a new leaf in the next checkpoint, as a repeated registration does. Returns it with that height.
+    pub fn relocate_member(&mut self) -> (u32, usize) {
+        let old_index = self.location.unwrap();
         let (leaf_index, leaf) = (LEAF_COUNT.max(old_index + 1), self.tree.get_leaf(old_index).unwrap());
         self.tree.apply_changes(&[(old_index, TreeNode::EMPTY_LEAF), (leaf_index, leaf)]).unwrap();
         self.location = Ok(leaf_index);
-        let (height, time) = (self.checkpoints.len() as u64 + 1, self.next_time);
-        RegistryAnswer::Relocated { leaf_index, height, time, lease_end_epoch: Epoch(time.epoch().0 + LEASE_EPOCHS) }
+        (leaf_index, self.checkpoints.len() + 1)
     }
 
     pub fn sign_head(&self, test: &TestNetwork) -> wire::SignedCheckpoint {

@@ -365,6 +365,10 @@ impl Relays {
                 self.reseal_request(open, &seen.content).is_muted = self.unanswered_read.take_if(is_read).is_some();
                 self.reads.push(seen);
             }
+            RequestKind::Registry => {
+                let request = self.open_stream(route, open).content;
+                self.send_reply(open.stream_id, self.chain.locate_member(&self.test, request));
+            }
             _ => {
                 let seen = self.open_stream(route, open);
                 self.send_reply(

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use selkie_client::{Membership, RegistryAnswer};
 use selkie_protocol::EPOCH_DURATION;
 
 use crate::world::World;
@@ -66,16 +65,16 @@ fn running_phone_fetches_its_whole_bucket_after_a_restore() {
 }
 
 #[test]
-fn running_phone_notices_that_a_shorter_chain_has_undone_its_takeover() {
+fn running_phone_finds_its_former_leaf_in_a_shorter_chain() {
     let mut world = World::connect(9, 4);
-    world.import_own_code();
+    let (leaf_index, _) = world.relays.chain.relocate_member();
     world.run_for(Duration::from_secs(10));
-    world.execute_sql("UPDATE member SET included_height = 1000");
+    world.execute_sql(&format!("UPDATE member SET leaf_index = {leaf_index}, included_height = 1000"));
     world.restart_phone();
     world.relays.chain.restore_registry(&world.relays.test, world.time);
-    world.send("hello");
+    let id = world.send("hello");
     world.run_for(EPOCH_DURATION);
-    assert_eq!(world.core.get_status(world.time).unwrap().membership, Membership::Moved);
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
 }
 
 /// Sends two messages in an epoch whose root was prefetched from lagging relays. Returns whether each used the epoch's root.
@@ -128,8 +127,7 @@ fn relocate_before_epoch_end() -> World {
     world.core.suspend(world.time);
     world.run_for(EPOCH_DURATION - Duration::from_secs(5));
     world.relays.chain.advance(&world.relays.test, world.time);
-    world.relays.chain.relocate_member();
-    let RegistryAnswer::Located { leaf_index, height } = world.relays.chain.locate_member() else { unreachable!() };
+    let (leaf_index, height) = world.relays.chain.relocate_member();
     world.execute_sql(&format!("UPDATE member SET leaf_index = {leaf_index}, included_height = {height}"));
     world.relays.chain.cut_time = Some(world.time + Duration::from_secs(3));
     world

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use selkie_client::{
     Action, Client, ClientCore, ConnectionId, Environment, Event, Identity, Invite, MessageUid, PreparedProof,
-    ProofSource, RegistryTask, Result, SendState, Store, TlsExporter,
+    ProofSource, Result, SendState, Store, TlsExporter,
 };
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{Envelope, Epoch, NetworkFile, RelayId, Timestamp, UPLOAD_REPORT_BYTES, hash_parts, wire};
@@ -257,11 +257,6 @@ impl World {
         new_home
     }
 
-    /// Exports the identity, and imports it into the same home.
-    pub fn import_own_code(&mut self) {
-        self.use_second_client(|client| client.import_identity(&client.export_identity().unwrap()).unwrap());
-    }
-
     /// Calls `body` with another client on the phone's home, which uses no network.
     pub fn use_second_client(&mut self, body: impl FnOnce(&Client)) {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
@@ -327,19 +322,8 @@ impl World {
                     self.relays.output.push((id, Some(wire::ProxyFrame { request_id: 0, body })));
                 }
             }
-            Task::Tick => {
-                self.answer_registry_task();
-                self.schedule(TICK_INTERVAL, Task::Tick);
-            }
+            Task::Tick => self.schedule(TICK_INTERVAL, Task::Tick),
         }
-    }
-
-    fn answer_registry_task(&mut self) {
-        let Some(task) = self.core.get_registry_task() else { return };
-        let Relays { chain, test, .. } = &mut self.relays;
-        chain.advance(test, self.time);
-        let answer = if task == RegistryTask::TakeOver { chain.relocate_member() } else { chain.locate_member() };
-        self.core.handle_registry_answer(self.get_phone_time(), answer).unwrap();
     }
 
     fn flush(&mut self) {

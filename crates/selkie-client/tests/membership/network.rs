@@ -103,11 +103,10 @@ impl Network {
         home
     }
 
-    /// Returns a new home that has imported `code` and taken over.
-    pub async fn import_home(&self, code: &str) -> Home {
+    /// Returns a new home that has imported `code`.
+    pub fn import_home(&self, code: &str) -> Home {
         let home = self.create_home();
         home.import_identity(code).unwrap();
-        home.take_over().await.unwrap();
         home
     }
 
@@ -159,6 +158,10 @@ impl Network {
                     let directory = self.lock_state().registry.directory.encoded().clone();
                     let view = wire::View { time_ms, checkpoint, directory, ..Default::default() };
                     let body = Some(proxy_frame::Body::View(view));
+                    connection.sender().send_frame(&wire::ProxyFrame { request_id, body })?;
+                }
+                client_frame::Body::Keepalive(keepalive) => {
+                    let body = Some(proxy_frame::Body::Keepalive(keepalive));
                     connection.sender().send_frame(&wire::ProxyFrame { request_id, body })?;
                 }
                 client_frame::Body::Forward(forward) => self.answer_forward(connection.sender(), request_id, &forward),
@@ -252,7 +255,7 @@ impl Home {
 
     /// Returns the commitment and leaf with which this home would send, once the tree confirms them.
     pub fn get_sending_leaf(&self) -> Option<(Bytes, u32)> {
-        let can_send = self.get_membership() == Membership::Active && !self.needs_takeover().unwrap();
+        let can_send = self.get_membership() == Membership::Active;
         can_send.then(|| (self.get_commitment().unwrap(), self.get_identity().unwrap().1))
     }
 }

@@ -1,6 +1,6 @@
 //! A model of the registry that cuts a checkpoint for each change and in each epoch.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +29,6 @@ pub struct Registry {
     pub members: BTreeMap<Bytes, Entry>,
     /// In the order of allocation.
     pub free_leaves: VecDeque<u32>,
-    /// The commitments that have changed their leaf since their registration.
-    relocated: BTreeSet<Bytes>,
     tree: MerkleTree,
     height: u64,
     /// The newest checkpoint with the whole tree, and its time.
@@ -42,8 +40,7 @@ impl Registry {
         let (members, free_leaves, head) = (BTreeMap::new(), (0..512).collect(), Default::default());
         let tree = MerkleTree::from_leaves(&[]).unwrap();
         let directory = test.network.genesis.clone();
-        let mut registry =
-            Self { test, directory, members, free_leaves, relocated: BTreeSet::new(), tree, height: 0, head };
+        let mut registry = Self { test, directory, members, free_leaves, tree, height: 0, head };
         registry.cut_checkpoint(now, &[]);
         registry
     }
@@ -67,9 +64,15 @@ impl Registry {
     /// Drops every member, as the restore of an old backup does.
     pub fn forget_members(&mut self, now: Timestamp) {
         self.members.clear();
-        self.relocated.clear();
         self.tree = MerkleTree::from_leaves(&[]).unwrap();
         self.cut_checkpoint(now, &[]);
+    }
+
+    /// Gives a member another leaf, as the takeovers in a stored log have done.
+    pub fn relocate_member(&mut self, now: Timestamp, commitment: &Bytes) {
+        let Entry::Active { leaf_index } = self.members[commitment] else { panic!("the member is not active") };
+        self.assign_leaf(now, commitment);
+        self.release_leaf(now, leaf_index);
     }
 
     /// Continues the chain of `backup`, and loses every later checkpoint.
@@ -91,8 +94,7 @@ impl Registry {
                     Some(_) => return Err(Rejection::new(RejectionCode::CommitmentUsed, "registered before")),
                 };
                 let wire::Tree { checkpoint, leaves, upper_path, .. } = self.get_head(now);
-                let was_relocated = self.relocated.contains(commitment);
-                let registered = wire::Registered { leaf_index, checkpoint, leaves, upper_path, was_relocated };
+                let registered = wire::Registered { leaf_index, checkpoint, leaves, upper_path };
                 Ok(registry_response::Body::Registered(registered))
             }
             registry_request::Body::Withdraw(wire::Withdraw { commitment, owner_key, .. }) => {
@@ -102,17 +104,11 @@ impl Registry {
                 }
                 self.certify_status(now, commitment, owner_key)
             }
-            registry_request::Body::Locate(wire::Locate { commitment, owner_key, vacated_leaf_index, .. }) => {
-                let Some(&Entry::Active { mut leaf_index }) = self.members.get(commitment) else {
+            registry_request::Body::Locate(wire::Locate { commitment, owner_key, .. }) => {
+                let Some(&Entry::Active { leaf_index }) = self.members.get(commitment) else {
                     return self.certify_status(now, commitment, owner_key);
                 };
-                let is_relocated = *vacated_leaf_index == Some(leaf_index);
-                if is_relocated {
-                    self.relocated.insert(commitment.clone());
-                    let old_index = std::mem::replace(&mut leaf_index, self.assign_leaf(now, commitment));
-                    self.release_leaf(now, old_index);
-                }
-                Ok(registry_response::Body::Location(wire::Location { leaf_index, is_relocated }))
+                Ok(registry_response::Body::Location(wire::Location { leaf_index }))
             }
             _ => unreachable!("a phone sends no other request"),
         }

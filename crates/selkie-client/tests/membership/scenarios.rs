@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use selkie_client::{Client, Clock, Environment, Error, Membership};
-use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT, Timestamp};
+use selkie_protocol::{EPOCH_DURATION, MAX_CHECKPOINT_LAG, MESSAGE_LIMIT, Timestamp};
 use selkie_registry::issuer::Policy;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -31,7 +31,7 @@ async fn fail_registration(network: &Network) -> Home {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refund_in_two_homes_leaves_one_sender() {
+async fn refund_on_two_devices_gives_both_one_new_identity() {
     let network = Network::start(0).await;
     let (old, new) = (network.register_home().await, network.create_home());
     let code = old.export_identity().unwrap();
@@ -39,21 +39,19 @@ async fn refund_in_two_homes_leaves_one_sender() {
     new.import_identity(&code).unwrap();
     for home in [&new, &old] {
         home.claim_refund().await.unwrap();
-        home.take_over().await.unwrap();
     }
-    assert_eq!(new.refresh_membership().await.unwrap(), Membership::Moved);
+    assert!(new.get_sending_leaf().is_some() && new.get_sending_leaf() == old.get_sending_leaf());
 }
 
 #[tokio::test(start_paused = true)]
-async fn registration_that_a_copy_has_completed_leaves_one_sender() {
+async fn registration_that_a_copy_has_completed_makes_both_devices_of_one_member() {
     let network = Network::start(0).await;
     let original = fail_registration(&network).await;
     let copy = network.copy_home(&original);
     for home in [&copy, &original] {
         home.register(Some(&network.create_code())).await.unwrap();
-        home.take_over().await.unwrap();
     }
-    assert_eq!(copy.refresh_membership().await.unwrap(), Membership::Moved);
+    assert!(copy.get_sending_leaf().is_some() && copy.get_sending_leaf() == original.get_sending_leaf());
 }
 
 #[tokio::test(start_paused = true)]
@@ -133,7 +131,6 @@ async fn repeated_registration_spends_no_second_code_wherever_the_first_ended() 
     let network = Network::start(0).await;
     let home = fail_registration(&network).await;
     home.register(None).await.unwrap();
-    assert!(!home.needs_takeover().unwrap());
     for duration_ms in (10..300).step_by(20) {
         let (home, codes) = (network.create_home(), [network.create_code(), network.create_code()]);
         _ = timeout(Duration::from_millis(duration_ms), home.register(Some(&codes[0]))).await;
@@ -192,13 +189,13 @@ async fn registration_spends_no_second_code_whenever_another_process_stores_the_
         // The other process has reserved `code`, and awaits the issuer's answer.
         home.execute_sql(&format!(
             "INSERT INTO credentials SELECT network_id, '{code}' FROM device;
-             UPDATE cache SET name = 'in_flight' WHERE name = 'voucher_signature'"
+             CREATE TABLE in_flight AS SELECT voucher_signature FROM member; UPDATE member SET voucher_signature = NULL"
         ));
         let (path, call_count) = (home.directory.path().join("client.sqlite"), AtomicU32::new(0));
         let store_voucher = move || {
             if call_count.fetch_add(1, Ordering::Relaxed) == call_index {
                 let sql = "DELETE FROM credentials;
-                           UPDATE OR REPLACE cache SET name = 'voucher_signature' WHERE name = 'in_flight'";
+                           UPDATE member SET voucher_signature = (SELECT voucher_signature FROM in_flight)";
                 rusqlite::Connection::open(&path).unwrap().execute_batch(sql).unwrap();
             }
         };
@@ -223,7 +220,7 @@ async fn registration_stops_retrying_a_credential_that_another_call_has_replaced
 }
 
 #[tokio::test(start_paused = true)]
-async fn moved_member_registers_again_after_a_restore_without_a_code() {
+async fn each_device_repeats_a_registration_that_a_restore_has_lost() {
     for is_refunded in [false, true] {
         let network = Network::start(0).await;
         let old = network.register_home().await;
@@ -231,12 +228,64 @@ async fn moved_member_registers_again_after_a_restore_without_a_code() {
             withdraw_and_unbond(&old).await;
             old.claim_refund().await.unwrap();
         }
-        let new = network.import_home(&old.export_identity().unwrap()).await;
+        let new = network.import_home(&old.export_identity().unwrap());
         network.lock_state().registry.forget_members(network.get_time());
-        assert_eq!(new.refresh_membership().await.unwrap(), Membership::Unlisted);
-        new.register(None).await.unwrap();
-        assert_eq!(network.get_membership(&new), Membership::Active);
+        for home in [&new, &old] {
+            assert_eq!(home.refresh_membership().await.unwrap(), Membership::Active);
+            assert_eq!(network.get_membership(home), Membership::Active);
+        }
+        assert_eq!(new.get_sending_leaf(), old.get_sending_leaf());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unlisted_home_registers_again_without_a_call() {
+    let network = Network::start(0).await;
+    let home = network.register_home().await;
+    network.lock_state().registry.forget_members(network.get_time());
+    home.execute_sql("UPDATE member SET state = 'unlisted'");
+    let home = network.restart_home(home);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!([home.get_membership(), network.get_membership(&home)], [Membership::Active; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_member_that_has_withdrawn_or_lacks_its_voucher_waits_for_the_user() {
+    for has_withdrawn in [true, false] {
+        let (network, sql) = (Network::start(0).await, "UPDATE member SET voucher_signature = NULL");
+        let (home, code) = (network.create_home(), network.create_code());
+        home.register(Some(&code)).await.unwrap();
+        if has_withdrawn {
+            home.withdraw().await.map(drop).unwrap()
+        } else {
+            home.execute_sql(sql)
+        }
+        network.lock_state().registry.forget_members(network.get_time());
+        for _ in 0..2 {
+            assert_eq!(home.refresh_membership().await.unwrap(), Membership::Unlisted);
+        }
+        assert_eq!(network.get_membership(&home), Membership::Unlisted);
+        home.register(Some(&code)).await.unwrap();
+        assert_eq!(network.get_membership(&home), Membership::Active);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_device_reports_the_withdrawal_of_another() {
+    let network = Network::start(0).await;
+    let first = network.register_home().await;
+    let early_code = first.export_identity().unwrap();
+    let second = network.import_home(&early_code);
+    let removed = second.withdraw().await.unwrap();
+    assert!(matches!(removed, Membership::Removed { .. }));
+    assert_eq!(first.refresh_membership().await.unwrap(), removed);
+    assert_eq!(first.withdraw().await.unwrap(), removed);
+    // Neither an old code nor a new one makes a home take the member for active.
+    first.import_identity(&early_code).unwrap();
+    let third = network.import_home(&first.export_identity().unwrap());
+    assert_eq!([first.get_membership(), third.get_membership()], [removed; 2]);
+    sleep(UNBONDING_PERIOD + Duration::from_secs(2)).await;
+    assert_eq!([&first, &second, &third].map(Home::get_membership), [Membership::Refunded; 3]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -249,14 +298,13 @@ async fn registration_after_a_restore_does_not_trust_the_stored_state() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn displaced_home_that_is_cut_off_does_not_report_a_takeover() {
+async fn device_that_is_cut_off_from_a_withdrawal_does_not_report_the_member_as_active() {
     let network = Network::start(0).await;
     let old = network.register_home().await;
     let head = network.lock_state().registry.get_head(network.get_time());
-    let _new = network.import_home(&old.export_identity().unwrap()).await;
+    network.import_home(&old.export_identity().unwrap()).withdraw().await.unwrap();
     network.lock_state().cut_off_head = Some(head);
-    assert!(old.take_over().await.unwrap_err().is_retryable());
-    sleep(EPOCH_DURATION).await;
+    sleep(EPOCH_DURATION + MAX_CHECKPOINT_LAG).await;
     assert!(old.refresh_membership().await.unwrap_err().is_retryable());
 }
 
@@ -274,28 +322,6 @@ async fn state_is_unknown_while_a_failed_withdrawal_can_take_effect() {
         let expected = if is_committed { Membership::Refunded } else { Membership::Active };
         assert_eq!(home.refresh_membership().await.unwrap(), expected);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn quota_shows_what_a_cut_off_home_can_send() {
-    let network = Network::start(0).await;
-    let original = network.register_home().await;
-    let imported = network.import_home(&network.register_home().await.export_identity().unwrap()).await;
-    let get_limits = async || {
-        sleep(2 * EPOCH_DURATION).await;
-        let mut limits = Vec::new();
-        for home in [&original, &imported] {
-            _ = timeout(Duration::from_secs(1), home.refresh_membership()).await;
-            let quota = home.get_quota().unwrap();
-            assert_eq!(quota.remaining, quota.limit);
-            limits.push(quota.limit);
-        }
-        limits
-    };
-    network.cut_off_registry();
-    assert_eq!(get_limits().await, [MESSAGE_LIMIT / 2, 0]);
-    network.heal_cut(false);
-    assert_eq!(get_limits().await, [MESSAGE_LIMIT, MESSAGE_LIMIT / 2]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -317,42 +343,15 @@ async fn code_from_before_a_refund_follows_the_stake_through_later_withdrawals()
 }
 
 #[tokio::test(start_paused = true)]
-async fn takeover_does_not_end_on_the_leaf_of_an_earlier_home() {
-    let network = Network::start(0).await;
-    let first = network.register_home().await;
-    let second = network.import_home(&first.export_identity().unwrap()).await;
-    // The first home's leaf is the next that the registry allocates.
-    network.lock_state().registry.free_leaves.rotate_right(1);
-    let _third = network.import_home(&second.export_identity().unwrap()).await;
-    assert_eq!(first.refresh_membership().await.unwrap(), Membership::Moved);
-}
-
-#[tokio::test(start_paused = true)]
-async fn takeover_relocates_once_and_avoids_the_leaf_that_an_earlier_one_has_vacated() {
-    let network = Network::start(0).await;
-    let code = network.register_home().await.export_identity().unwrap();
-    let second = network.import_home(&code).await;
-    assert_eq!(second.get_sending_leaf().unwrap().1, 1);
-    // Without a call, this home hears of leaf 1 only in its takeover.
-    let third = network.create_home();
-    third.import_identity(&code).unwrap();
-    sleep(EPOCH_DURATION).await;
-    network.lock_state().registry.free_leaves.rotate_right(1);
-    let _fourth = network.import_home(&third.export_identity().unwrap()).await;
-    assert_eq!(second.refresh_membership().await.unwrap(), Membership::Moved);
-}
-
-#[tokio::test(start_paused = true)]
-async fn copy_that_takes_over_during_the_registration_of_its_original_is_the_only_sender() {
+async fn copy_that_registers_during_the_registration_of_its_original_gets_the_same_leaf() {
     let network = Network::start(0).await;
     let (original, code) = (network.create_home(), network.create_code());
     let mut registration = pin!(original.register(Some(&code)));
     assert!(registration.as_mut().now_or_never().is_none());
     let copy = network.copy_home(&original);
     copy.register(Some(&code)).await.unwrap();
-    copy.take_over().await.unwrap();
     registration.await.unwrap();
-    assert!(original.get_sending_leaf().is_none() && copy.get_sending_leaf().is_some());
+    assert!(original.get_sending_leaf() == copy.get_sending_leaf() && copy.get_sending_leaf().is_some());
 }
 
 #[tokio::test(start_paused = true)]
@@ -378,34 +377,6 @@ async fn import_renames_local_channels_that_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn upgraded_home_takes_over_only_from_its_own_leaf() {
-    let network = Network::start(0).await;
-    for expected in [Membership::Active, Membership::Moved] {
-        let home = network.register_home().await;
-        home.suspend();
-        if expected == Membership::Moved {
-            network.import_home(&home.export_identity().unwrap()).await;
-        }
-        // The upgrade leaves this state in an imported home with a queued message.
-        home.execute_sql(
-            "UPDATE device SET may_share_leaf = TRUE, first_usable_epoch = NULL, is_takeover_requested = TRUE",
-        );
-        let home = network.restart_home(home);
-        home.wait_for_takeover().await.unwrap();
-        assert_eq!((home.get_membership(), home.needs_takeover().unwrap()), (expected, expected == Membership::Moved));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn flush_waits_for_a_takeover() {
-    let network = Network::start(0).await;
-    let home = network.create_home();
-    home.import_identity(&network.register_home().await.export_identity().unwrap()).unwrap();
-    home.wait_until_flushed(None).await.unwrap();
-    assert!(!home.needs_takeover().unwrap());
-}
-
-#[tokio::test(start_paused = true)]
 async fn flush_does_not_judge_the_quota_by_a_stale_clock_offset() {
     let network = Network::start(0).await;
     let home = network.register_home().await;
@@ -425,27 +396,6 @@ async fn flush_does_not_judge_the_quota_by_a_stale_clock_offset() {
     let result = home.wait_until_flushed(None).await;
     assert!(matches!(result, Err(Error::ProvingKey { .. })), "result = {result:?}");
     assert_eq!(home.get_quota().unwrap().epoch, used_epoch.next());
-}
-
-#[tokio::test(start_paused = true)]
-async fn upgraded_home_stays_displaced_after_a_failed_takeover() {
-    let network = Network::start(0).await;
-    let home = network.register_home().await;
-    let code = home.export_identity().unwrap();
-    home.suspend();
-    home.execute_sql(
-        "UPDATE device SET may_share_leaf = TRUE, first_usable_epoch = NULL, is_takeover_requested = TRUE",
-    );
-    network.cut_off_registry();
-    let home = network.restart_home(home);
-    _ = timeout(Duration::from_secs(28), home.wait_for_takeover()).await;
-    home.suspend();
-    sleep(EPOCH_DURATION).await;
-    network.heal_cut(false);
-    network.import_home(&code).await;
-    let home = network.restart_home(home);
-    home.wait_for_takeover().await.unwrap();
-    assert_eq!(home.get_membership(), Membership::Moved);
 }
 
 #[tokio::test(start_paused = true)]

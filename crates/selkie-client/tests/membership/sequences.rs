@@ -20,7 +20,6 @@ const SEEDS_PER_TEST: u64 = 8;
 enum Call {
     Register,
     Refresh,
-    TakeOver,
     Withdraw,
     ClaimRefund,
 }
@@ -30,15 +29,12 @@ async fn run_call(client: Client, call: Call, code: String) {
     _ = match call {
         Call::Register => client.register(Some(&code)).await,
         Call::Refresh => client.refresh_membership().await.map(drop),
-        Call::TakeOver => client.take_over().await,
         Call::Withdraw => client.withdraw().await.map(drop),
         Call::ClaimRefund => client.claim_refund().await,
     };
 }
 
 fn check_invariants(network: &Network, homes: &[Home], requested: &BTreeSet<bytes::Bytes>, context: &str) {
-    let leaves: Vec<_> = homes.iter().filter_map(Home::get_sending_leaf).collect();
-    assert_eq!(BTreeSet::from_iter(&leaves).len(), leaves.len(), "two homes send with one leaf: {context}");
     let is_requested = network.lock_state().withdrawn.iter().all(|commitment| requested.contains(commitment));
     assert!(is_requested, "an identity was withdrawn without a call to withdraw: {context}");
     for home in homes.iter().filter(|home| home.get_membership() == Membership::Refunded) {
@@ -60,8 +56,7 @@ async fn run_sequence(seed: u64) {
         steps.push((index, choice));
         let call = match choice {
             0..3 => Some(Call::Register),
-            3..5 => Some(Call::Refresh),
-            5..8 => Some(Call::TakeOver),
+            3..8 => Some(Call::Refresh),
             8..10 => Some(Call::Withdraw),
             10..14 => Some(Call::ClaimRefund),
             _ => None,
@@ -108,10 +103,9 @@ async fn run_sequence(seed: u64) {
         let context = format!("seed {seed}, home {index}, steps {steps:?}");
         match home.register(None).await {
             Err(Error::Membership(Membership::Refunded)) => home.claim_refund().await.expect(&context),
-            Ok(()) | Err(Error::Membership(Membership::Moved)) => {}
+            Ok(()) => {}
             Err(error) => panic!("{error}: {context}"),
         }
-        home.take_over().await.expect(&context);
         check_invariants(&network, &homes, &requested, &context);
         let (commitment, leaf_index) = home.get_sending_leaf().expect(&context);
         let state = network.lock_state();
@@ -130,7 +124,7 @@ fn run_seeds(first_seed: u64) {
 }
 
 #[test]
-fn every_home_reaches_the_stake_and_only_one_sends() {
+fn every_device_reaches_the_stake_and_all_have_one_leaf() {
     std::thread::scope(|scope| {
         for index in 0..4 {
             scope.spawn(move || run_seeds(index * SEEDS_PER_TEST));

@@ -113,27 +113,16 @@ impl Node {
                 self.recovery.is_clock_confirmed.fetch_or(is_named, Ordering::Relaxed);
                 Outcome::Done
             }
-            Request::Locate { commitment, vacated_leaf_index: Some(_), .. } => {
-                self.relocation_limiter.admit_relocation(commitment)?;
-                let outcome = self.submit_request(encoded, request.clone()).await?;
-                if matches!(outcome, Outcome::Relocated { .. }) {
-                    self.relocation_limiter.record_relocation(commitment);
-                }
-                outcome
-            }
             _ => self.submit_request(encoded, request.clone()).await?,
         };
         if let (Outcome::Registered { leaf_index }, Request::Register { commitment, .. }) = (outcome, &*request) {
-            let registered = self.wait_for_checkpoint(leaf_index, *commitment).await.map_err(to_malformed)?;
-            let was_relocated = self.read_registry(|registry| registry.is_relocated(commitment))?;
-            return Ok(Body::Registered(wire::Registered { was_relocated, ..registered }));
+            return self.wait_for_checkpoint(leaf_index, *commitment).await.map(Body::Registered).map_err(to_malformed);
         }
-        if let Outcome::Registered { leaf_index } | Outcome::Relocated { leaf_index } = outcome
+        if let Outcome::Registered { leaf_index } = outcome
             && let Request::Locate { commitment, .. } = &*request
         {
             self.wait_for_checkpoint(leaf_index, *commitment).await.map_err(to_malformed)?;
-            let is_relocated = matches!(outcome, Outcome::Relocated { .. });
-            return Ok(Body::Location(wire::Location { leaf_index, is_relocated }));
+            return Ok(Body::Location(wire::Location { leaf_index }));
         }
         if let Request::Withdraw { commitment, .. } | Request::Locate { commitment, .. } = &*request
             && outcome == Outcome::Leaving
@@ -191,7 +180,6 @@ impl Node {
             leaves: encode_nodes(&head.tree.get_bucket(bucket_index)?.get_leaves()),
             upper_path: head.tree.get_upper_path(bucket_index)?.to_bytes().into(),
             checkpoint: Some(head.checkpoint.signed),
-            was_relocated: false,
         })
     }
 

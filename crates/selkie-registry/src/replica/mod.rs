@@ -19,7 +19,6 @@ mod progress;
 mod raft_checks;
 mod raft_network;
 mod recovery;
-mod relocation_limiter;
 mod replacement;
 mod signer;
 mod signing_record;

@@ -24,7 +24,6 @@ use super::progress::Progress;
 use super::raft_checks::InterruptionLimits;
 use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
-use super::relocation_limiter::RelocationLimiter;
 use super::signer::{Head, Signer};
 use super::signing_record::SigningRecord;
 use super::single_flight::SingleFlight;
@@ -61,7 +60,6 @@ pub struct Node {
     pub confirmations: Mutex<Confirmations>,
     pub progress: Mutex<Progress>,
     pub call_limiter: CallLimiter,
-    pub relocation_limiter: RelocationLimiter,
     broadcast_limiter: BroadcastLimiter,
     comparisons: Mutex<Comparisons>,
     comparison_limiter: BroadcastLimiter,
@@ -96,7 +94,6 @@ impl Node {
             comparisons: Mutex::default(),
             comparison_limiter: BroadcastLimiter::new(),
             call_limiter: CallLimiter::default(),
-            relocation_limiter: RelocationLimiter::new(),
             submissions: SingleFlight::new(),
             host,
         })

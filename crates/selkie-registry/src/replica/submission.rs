@@ -100,13 +100,6 @@ impl Node {
         let wait_for_result = async {
             loop {
                 match (self.read_registry(|registry| registry.preview_request(request)), &claimed) {
-                    // Only the leader knows which of two requests has moved the member.
-                    (Preview::Settled(Ok(Outcome::Registered { leaf_index })), &Ok(outcome))
-                        if outcome == (Outcome::Relocated { leaf_index }) =>
-                    {
-                        return Ok(outcome);
-                    }
-                    (Preview::Settled(_), Ok(Outcome::Relocated { .. })) => {}
                     (Preview::Settled(own), _) if can_be_outdated(request, &own) && own != claimed => {}
                     (Preview::Settled(result), _) => return result,
                     (Preview::Refused(own), Err(rejection)) if own.code == rejection.code => return Err(own),
@@ -165,7 +158,7 @@ impl Node {
     }
 }
 
-/// Whether `result` tells a phone that it has the member's leaf, which an entry that this replica lacks can have changed.
+/// Whether `result` says that the member is active, which an entry that this replica lacks can have ended.
 fn can_be_outdated(request: &Request, result: &Result<Outcome, Rejection>) -> bool {
     matches!((request, result), (Request::Locate { .. }, Ok(Outcome::Registered { .. })))
 }

@@ -85,11 +85,6 @@ impl Member {
         Status::unpack(self.get_packed_status())
     }
 
-    /// Returns whether the member is active at a leaf that a relocation has given it.
-    pub fn is_relocated(&self) -> bool {
-        matches!(self.get_status(), Status::Active { .. }) && self.get_packed_status() & RELOCATION_FLAG != 0
-    }
-
     fn get_packed_status(&self) -> u32 {
         let [.., a, b, c, d] = self.0;
         u32::from_le_bytes([a, b, c, d])

@@ -35,7 +35,7 @@ pub enum Outcome {
     Slashed,
     /// A command has taken effect.
     Done,
-    /// This request has given the member another leaf.
+    /// This entry of a stored log has given the member another leaf. No new request does.
     Relocated {
         leaf_index: u32,
     },
@@ -91,16 +91,16 @@ enum Plan<'a> {
 impl Registry {
     /// Returns what [`Self::apply_request`] would do.
     pub fn preview_request(&self, request: &Request) -> Preview {
+        if let Request::Locate { vacated_leaf_index: Some(_), .. } = request {
+            let detail = "vacated_leaf_index is valid only in a stored log";
+            return Preview::Settled(Err(Rejection::malformed(detail)));
+        }
         match self.plan_request(request) {
             Ok(Plan::Settled(result)) => Preview::Settled(result),
-            // A restore could not recover a new member, and a relocation could take a former leaf.
-            // The logs of earlier releases have such entries, so they apply.
-            Ok(Plan::Change(Change::Register { .. } | Change::Relocate { .. })) if !self.publishes_registrations() => {
-                Preview::Refused(Rejection::new(
-                    RejectionCode::NotReady,
-                    "the registry has no version 2 checkpoint yet",
-                ))
-            }
+            // A restore could not recover a new member. The logs of earlier releases have such entries, so they apply.
+            Ok(Plan::Change(Change::Register { .. })) if !self.publishes_registrations() => Preview::Refused(
+                Rejection::new(RejectionCode::NotReady, "the registry has no version 2 checkpoint yet"),
+            ),
             Ok(Plan::Change(_)) => Preview::Effective,
             Err(rejection) => Preview::Refused(rejection),
         }
@@ -128,11 +128,6 @@ impl Registry {
             Some(Status::Withdrawn { height }) => Some(height),
             _ => None,
         })
-    }
-
-    /// Returns whether `commitment` is active, and has been relocated since its registration.
-    pub fn is_relocated(&self, commitment: &Commitment) -> Result<bool, Rejection> {
-        Ok(self.members.get(commitment)?.is_some_and(|member| member.is_relocated()))
     }
 
     fn plan_request<'a>(&self, request: &'a Request) -> Result<Plan<'a>, Rejection> {

@@ -28,6 +28,8 @@ const MAX_REFUSALS: u32 = 4;
 pub struct Admission {
     /// It lasts until the proxy closes the connection, in the hour after the proof's.
     is_granted: bool,
+    /// Whether the connection serves only calls to the registry, and counts as admitted without a proof.
+    pub is_waived: bool,
     /// The hour of the last proof that was sent.
     pub hour: u64,
     pub job: Option<ProofJob>,
@@ -47,6 +49,10 @@ struct AdmitRequest {
 }
 
 impl Admission {
+    pub fn waive() -> Self {
+        Self { is_granted: true, is_waived: true, ..Self::default() }
+    }
+
     pub fn is_awaiting(&self, request_id: RequestId) -> bool {
         self.request.as_ref().is_some_and(|request| request.id == request_id)
     }
@@ -126,7 +132,7 @@ impl Proxy {
     pub fn handle_admission_refusal(
         &mut self,
         context: &mut Context,
-        roots: &mut Roots,
+        roots: Option<&mut Roots>,
         rejection: &Rejection,
     ) -> Result<()> {
         let admission = &mut self.admission;
@@ -148,7 +154,7 @@ impl Proxy {
         let is_root_refused = rejection.code == RejectionCode::StaleRoot
             || (rejection.code == RejectionCode::UnknownRoot && admission.refusal_count > 1);
         if is_final || is_root_refused {
-            roots.discard_paths();
+            roots.into_iter().for_each(Roots::discard_paths);
             context.store.remove_admission(self.relay.id)?;
         }
         Ok(())

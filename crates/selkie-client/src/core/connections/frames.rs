@@ -3,6 +3,7 @@
 use selkie_protocol::wire::{self, proxy_frame};
 use selkie_protocol::{RejectionCode, Timestamp};
 
+use super::admission::Admission;
 use super::proxy::Probe;
 use super::views::list_recent_views;
 use super::{Connections, Proxy};
@@ -23,18 +24,22 @@ impl Connections {
         exporter: TlsExporter,
     ) -> Result<()> {
         self.adopt_majority_dial(context, connection_id);
-        let directory = self.view.directory().clone();
+        let (directory, needs_admission) = (self.view.directory().clone(), self.needs_admission);
         let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
         proxy.handle_connected(context.now, exporter);
         proxy.send_probe(context, Some(directory));
+        if !needs_admission {
+            proxy.admission = Admission::waive();
+            return Ok(());
+        }
         proxy.send_stored_admission(context).map(drop)
     }
 
-    /// Returns the body of `frame` if it belongs to a forwarded request.
+    /// Returns the body of `frame` if it belongs to a forwarded request. Only admissions need `roots`.
     pub fn handle_frame(
         &mut self,
         context: &mut Context,
-        roots: &mut Roots,
+        roots: Option<&mut Roots>,
         connection_id: ConnectionId,
         frame: wire::ProxyFrame,
     ) -> Result<Option<proxy_frame::Body>> {
@@ -142,7 +147,9 @@ impl Connections {
         }
         let best_id = self.choose_proxy(now, |_| Some(())).map(|best| best.connection_id);
         let source = (best_id == Some(connection_id)).then_some((connection_id, offset));
-        self.view.adopt_time(context, &self.list_offsets(), source, probe.sent_time)?;
+        if self.needs_admission {
+            self.view.adopt_time(context, &self.list_offsets(), source, probe.sent_time)?;
+        }
         self.view.adopt_view(context, view, answer, list_recent_views(&self.proxies))
     }
 }

@@ -64,6 +64,11 @@ impl Connections {
         self.majority_search = Some(search);
     }
 
+    pub(super) fn has_majority_dial(&self, connection_id: ConnectionId) -> bool {
+        let dial = self.majority_search.as_ref().and_then(|search| search.dial.as_ref());
+        dial.is_some_and(|dial| dial.connection_id == connection_id)
+    }
+
     /// Takes the search's dial out of the search, if it has `connection_id`.
     pub(super) fn take_majority_dial(&mut self, connection_id: ConnectionId) -> Option<Proxy> {
         self.majority_search.as_mut()?.dial.take_if(|dial| dial.connection_id == connection_id)
@@ -113,6 +118,10 @@ impl Connections {
     }
 }
 
+/// For a call to the registry, the majority that counts is that of the replicas.
 fn get_minority_view(proxy: &Proxy) -> Option<&NetworkView> {
-    proxy.view.as_ref().filter(|view| view.is_minority())
+    proxy
+        .view
+        .as_ref()
+        .filter(|view| if proxy.admission.is_waived { !view.can_reach_registry() } else { view.is_minority() })
 }

@@ -46,6 +46,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(600);
 
 pub struct Connections {
     pub view: ViewTracker,
+    /// False for the connections of calls to the registry. Those set neither watches nor the network time.
+    needs_admission: bool,
     /// Oldest first.
     proxies: Vec<Proxy>,
     /// The forwarded requests of the connections that have been closed.
@@ -73,6 +75,7 @@ impl Connections {
     pub fn new(now: Timestamp, view: ViewTracker) -> Self {
         Self {
             view,
+            needs_admission: true,
             proxies: Vec::new(),
             orphaned_ids: Vec::new(),
             epoch_orders: BTreeMap::new(),
@@ -87,6 +90,20 @@ impl Connections {
             arrival_time: now,
             awaits_returning_relay: false,
         }
+    }
+
+    /// Creates connections for calls to the registry: one, and another after [`Self::request_standby`].
+    pub fn without_admission(now: Timestamp, view: ViewTracker) -> Self {
+        Self { needs_admission: false, standby_time: now + KEEPALIVE_INTERVAL, ..Self::new(now, view) }
+    }
+
+    pub fn request_standby(&mut self, context: &Context) {
+        self.standby_time = self.standby_time.min(context.now);
+    }
+
+    /// Whether `connection_id` is one of these connections or dials.
+    pub fn has_connection(&self, connection_id: ConnectionId) -> bool {
+        self.find_proxy(connection_id).is_some() || self.has_majority_dial(connection_id)
     }
 
     pub fn is_admitted(&self) -> bool {
@@ -218,7 +235,9 @@ impl Connections {
             self.view.invalidate();
         }
         self.refusals.remove_expired(context.now);
-        self.advance_watches(context);
+        if self.needs_admission {
+            self.advance_watches(context);
+        }
         self.request_view(context);
         self.request_alerted_views(context);
         self.proxies.iter_mut().for_each(|proxy| proxy.poll_readiness(context, self.view.directory()));
@@ -247,7 +266,9 @@ impl Connections {
         self.advance_majority_search(context);
         let proxy_count = self.proxies.len();
         self.advance_dialing(context)?;
-        self.advance_spread(context)?;
+        if self.needs_admission {
+            self.advance_spread(context)?;
+        }
         // A new dial has deadlines of its own.
         if self.proxies.len() > proxy_count { self.advance(context) } else { Ok(()) }
     }

@@ -331,7 +331,6 @@ impl Sender {
 pub fn reject_removed_member(membership: Membership) -> Rejection {
     let (code, detail) = match membership {
         Membership::Slashed => (RejectionCode::Slashed, "the registry has removed the member"),
-        Membership::Moved => (RejectionCode::Unauthorized, "another home has taken over the identity"),
         Membership::Unlisted => (RejectionCode::Unauthorized, "the registry has no record of the member"),
         _ => (RejectionCode::Unauthorized, "the member has withdrawn"),
     };

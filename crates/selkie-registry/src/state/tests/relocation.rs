@@ -1,3 +1,5 @@
+//! The relocations in stored logs, which must replay to the checkpoints that were signed from them.
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
@@ -8,7 +10,7 @@ use selkie_rln::TreeNode;
 use selkie_voucher::Statement;
 
 use super::Fixture;
-use crate::state::{AttestedCut, Outcome, Preview};
+use crate::state::{AttestedCut, Outcome};
 use crate::testing::{TestMember, make_request};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -157,7 +159,7 @@ fn is_vacated_leaf_reused(version: u32) -> bool {
 }
 
 #[test]
-fn takeover_draws_no_leaf_that_was_vacated_before_the_upgrade() {
+fn relocation_draws_no_leaf_that_was_vacated_before_the_upgrade() {
     assert_eq!([1, 2].map(is_vacated_leaf_reused), [false; 2]);
 }
 
@@ -168,18 +170,4 @@ fn relocation_after_an_upgrade_without_an_upgrade_cut_replays_to_the_first_free_
     fixture.registry.cut_checkpoint(&order, 1).unwrap();
     fixture.registry.apply_attested_cut(&AttestedCut { order, observations: Vec::new() }, 2).unwrap();
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 3 }));
-}
-
-#[test]
-fn leader_takes_no_relocation_before_the_upgrade_cut() {
-    let (mut fixture, member) = (Fixture::new(9), TestMember::new(0));
-    fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
-    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
-    fixture.registry.cut_checkpoint(&order, 1).unwrap();
-    let encoded = make_request(Body::Locate(sign_location(&fixture, &member, Some(0))));
-    let request = super::verify_request(&fixture.network, &super::ISSUER_KEY.get_public_key(), &encoded).unwrap();
-    let preview = fixture.registry.preview_request(&request);
-    assert!(matches!(preview, Preview::Refused(rejection) if rejection.code == RejectionCode::NotReady));
-    fixture.registry.apply_upgrade_cut(&AttestedCut { order, observations: Vec::new() }).unwrap();
-    assert!(matches!(fixture.registry.preview_request(&request), Preview::Effective));
 }

@@ -8,34 +8,30 @@ use selkie_rln::Nullifier;
 
 use crate::world::World;
 
-/// After a relocation, the new home starts with the first epoch that is this far away.
-const NOTICE_PERIOD: Duration = Duration::from_secs(20);
-
 fn get_membership(world: &World) -> Membership {
     world.core.get_status(world.time).unwrap().membership
 }
 
 #[test]
-fn exported_home_keeps_its_whole_quota_while_it_reaches_the_registry() {
-    for is_idle in [false, true] {
-        let mut world = World::connect(9, 1);
-        world.relays.chain.is_idle = is_idle;
-        world.import_into_new_home();
-        world.run_for(2 * EPOCH_DURATION);
-        let ids = world.send_many(40);
-        world.run_for(EPOCH_DURATION);
-        assert_eq!(world.list_accepted(&ids).len(), 40, "is_idle = {is_idle}");
+fn imported_home_sends_at_once_and_the_first_keeps_the_rest_of_the_quota() {
+    let mut world = World::connect(9, 1);
+    let (mut other_home, epoch) = (world.import_into_new_home(), world.time.epoch());
+    for message_count in [3, 5, 12] {
+        let ids = world.send_many(message_count);
+        world.run_for(Duration::from_secs(12));
+        assert_eq!(world.list_accepted(&ids), vec![epoch; message_count]);
+        world.swap_home(&mut other_home);
     }
 }
 
 #[test]
-fn outdated_root_from_one_relay_hides_no_takeover() {
+fn outdated_root_from_one_relay_hides_no_removal() {
     for is_restarted in [false, true] {
         let mut world = World::connect(9, 1);
         world.run_for(EPOCH_DURATION);
         world.relays.chain.advance(&world.relays.test, world.time);
         world.relays.chain.false_end_time.set(Some(world.time));
-        world.relays.chain.relocate_member();
+        world.relays.chain.end_membership(Membership::Leaving);
         world.run_for(2 * EPOCH_DURATION);
         if is_restarted {
             world.restart_phone();
@@ -43,24 +39,24 @@ fn outdated_root_from_one_relay_hides_no_takeover() {
         world.send("too late");
         world.run_for(Duration::from_secs(5));
         assert!(world.relays.publishes.is_empty() && world.relays.chain.false_end_time.get().is_none());
-        assert_eq!(get_membership(&world), Membership::Moved);
+        assert_eq!(get_membership(&world), Membership::Leaving);
     }
 }
 
 #[test]
-fn backup_from_before_a_takeover_receives_at_once_and_takes_over_only_to_send() {
-    let mut world = World::connect(9, 1);
-    let mut backup = world.copy_home();
-    world.relays.chain.relocate_member();
-    // The backup's admission proofs and its path expire.
-    world.skip_offline_time(Duration::from_secs(23 * 3600), &[]);
-    world.swap_home(&mut backup);
-    world.publish_text("theirs");
-    world.run_for(Duration::from_secs(5));
-    assert_eq!((world.take_texts(), world.get_remaining_quota()), (vec!["theirs".to_owned()], 0));
-    let id = world.send("ours");
-    world.run_for(EPOCH_DURATION + NOTICE_PERIOD + Duration::from_secs(5));
-    assert_eq!(world.list_accepted(&[id]).len(), 1);
+fn home_on_a_vacated_leaf_finds_the_current_one_and_sends_what_it_has_queued() {
+    for (offline_hours, is_imported) in [(1, false), (23, false), (1, true)] {
+        let mut world = World::connect(9, 1);
+        let mut other_home = if is_imported { world.import_into_new_home() } else { world.copy_home() };
+        world.relays.chain.relocate_member();
+        // After 22 hours the admission proofs and the path have expired.
+        world.skip_offline_time(Duration::from_secs(offline_hours * 3600), &[]);
+        world.swap_home(&mut other_home);
+        let id = world.send("ours");
+        world.publish_text("theirs");
+        world.run_for(Duration::from_secs(5));
+        assert_eq!((world.list_accepted(&[id]).len(), world.take_texts()), (1, vec!["ours".into(), "theirs".into()]));
+    }
 }
 
 #[test]
@@ -70,7 +66,8 @@ fn member_that_the_tree_lacks_has_the_state_that_the_registry_reports() {
         world.relays.chain.end_membership(membership);
         world.run_for(EPOCH_DURATION);
         let id = world.send("too late");
-        world.run_for(Duration::from_secs(2));
+        // Nobody signs that a member is unknown, so that answer needs a repetition after 2 s.
+        world.run_for(Duration::from_secs(if membership == Membership::Unlisted { 4 } else { 2 }));
         assert_eq!(get_membership(&world), membership);
         assert!(matches!(
             world.core.get_send_state(id),
@@ -96,26 +93,6 @@ fn another_home_recognizes_the_members_message_but_not_a_copy_of_its_id() {
         assert_eq!(flags, [(b"ours".to_vec(), true), (b"forged".to_vec(), false)]);
         world.swap_home(&mut other_home);
     }
-}
-
-#[test]
-fn message_that_an_earlier_run_has_queued_leaves_when_the_home_takes_over_again() {
-    let mut world = World::connect(9, 1);
-    world.relays.chain.advance(&world.relays.test, world.time);
-    world.relays.chain.relocate_member();
-    world.skip_offline_time(2 * EPOCH_DURATION, &[]);
-    let id = world.send("queued");
-    world.restart_phone();
-    world.run_for(Duration::from_secs(5));
-    assert_eq!(
-        (get_membership(&world), world.core.get_send_state(id).unwrap()),
-        (Membership::Moved, SendState::Unconfirmed)
-    );
-
-    // The import of its own code makes the home take over.
-    world.import_own_code();
-    world.run_for(EPOCH_DURATION + NOTICE_PERIOD + Duration::from_secs(5));
-    assert_eq!((world.list_accepted(&[id]).len(), world.take_texts()), (1, vec!["queued".to_owned()]));
 }
 
 #[test]
