@@ -7,6 +7,7 @@ use selkie_protocol::{Group, RelayId, RelayInfo, Roster};
 use super::Attempt;
 use crate::core::connections::{MIN_SEPARATING_ROSTER, Proxy};
 use crate::core::context::Context;
+use crate::core::hubs::list_hubs;
 use crate::core::requests::Requests;
 use crate::core::second_hops::list_second_hops;
 use crate::view::draw_relay;
@@ -38,7 +39,7 @@ impl<'a> Groups<'a> {
 impl Attempt {
     /// Draws the relay from which `coordinator` gets the next request, if the roster is large enough. It is outside both
     /// groups, whose members could match the message with its proxy by time. If possible it is no fanout of the epoch,
-    /// and in the coordinator's region.
+    /// and in the coordinator's region, or else in a hub.
     ///
     /// The draw must not depend on the proxies, so it can give the request's own, which the coordinator cannot tell.
     pub(super) fn draw_second_hop(
@@ -51,15 +52,15 @@ impl Attempt {
         let (Groups { validators, stores, .. }, now) =
             (Some(self.get_groups()).filter(|groups| groups.is_strict)?, context.now);
         let hop_ids = list_second_hops(requests.view().directory(), self.epoch());
-        let is_retry = self.has_failed_request();
+        let (hubs, is_retry) = (list_hubs(&self.roster), self.has_failed_request());
         let second_hop = draw_relay(requests.view().directory(), self.epoch(), &mut context.rng, |relay| {
             let is_outside_cell_regions = validators.members().all(|member| member.region != relay.region);
-            let distance = (relay.region != coordinator.region, is_outside_cell_regions);
+            let is_outside_hubs = !hubs.contains(relay.region.as_str());
+            let distance = (relay.region != coordinator.region, is_outside_hubs, is_outside_cell_regions);
             let health = (requests.connections.is_avoided(now, relay.id), self.second_hop_counts.get(&relay.id));
             // A retry can follow a cut, which the cell's regions are the likeliest to share with the coordinator.
             let role = (is_retry && is_outside_cell_regions, !hop_ids.contains(&relay.id));
-            let rank =
-                (reservation_hop != Some(relay.id), health, role, distance, self.roster.is_coordinator(relay.id));
+            let rank = (reservation_hop != Some(relay.id), health, role, distance);
             (requests.connections.is_undisputed(relay.id)
                 && !validators.contains(relay.id)
                 && !stores.contains(relay.id))
