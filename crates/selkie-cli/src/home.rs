@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use selkie_client::Client;
 
+use crate::output::print_notice;
 use crate::signals::SignalGuard;
 
 const DEFAULT_DIRECTORY_NAME: &str = ".selkie";
@@ -38,7 +39,16 @@ impl Home {
 
     fn open_guarded(&self, open: impl FnOnce(&Path) -> selkie_client::Result<Client>) -> Result<Client> {
         let directory = self.get_directory()?;
-        Ok(self.install_signal_guard()?.open_client(|| open(directory))?)
+        let client = self.install_signal_guard()?.open_client(|| open(directory))?;
+        if let Some(report) = client.get_rebuild_report()? {
+            print_notice(format_args!(
+                "The home's database was damaged ({}), and was rebuilt from its keys and channels. Queued messages, the \
+                 history and the read marks are lost. The messages that the network retains arrive again",
+                report.cause
+            ));
+            client.dismiss_rebuild_report()?;
+        }
+        Ok(client)
     }
 
     /// Returns the guard, and installs it at the first call.

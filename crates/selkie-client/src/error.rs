@@ -23,8 +23,14 @@ pub enum Error {
     #[error("{} is not a Selkie home: register first", .0.display())]
     NoHome(PathBuf),
     /// The client's database is no longer the one in its home directory. The client has stopped for good.
-    #[error("the home's database was deleted or replaced while it was open; open the home again")]
+    #[error("the home's database was deleted, moved or replaced while it was open; open the home again")]
     HomeReplaced,
+    /// SQLite has found the home's database damaged. The next opening checks it, and [rebuilds](crate::RebuildReport) it.
+    #[error("the home's database is damaged ({0}); open the home again to rebuild it")]
+    HomeDamaged(Arc<rusqlite::Error>),
+    /// The home's `client.sqlite` cannot be imported. The home opens again once that file is gone.
+    #[error("cannot import the backup {}: {detail}; remove the file to open the home without it", path.display())]
+    BackupRefused { path: PathBuf, detail: String },
     /// A file of the home directory is inaccessible.
     #[error("cannot access {}: {cause}", path.display())]
     File { path: PathBuf, cause: Arc<io::Error> },

@@ -30,6 +30,7 @@ mod device_link;
 mod device_state;
 mod environment;
 mod error;
+mod home;
 mod identity;
 mod invite;
 mod progress;
@@ -39,7 +40,6 @@ mod rollback_counts;
 mod session;
 mod store;
 mod timing;
-mod tracked_path;
 mod tree;
 mod types;
 mod view;
@@ -52,15 +52,15 @@ pub use self::core::{Action, CallId, ClientCore, ConnectionId, Connectivity, Eve
 pub use self::device_link::DeviceLink;
 pub use self::environment::{Clock, DialFuture, Dialer, Environment, SharedCache, SystemClock, TcpDialer};
 pub use self::error::{Error, Result};
+pub use self::home::{find_database, set_lock_wait_hook};
 pub use self::identity::Identity;
 pub use self::invite::{Invite, MessageUid};
 pub use self::proof::{Groth16Source, PreparedProof, ProofSource};
 pub use self::session::{Replies, Session};
-pub use self::store::{
-    HISTORY_RETENTION, MAX_CHANNEL_NAME_BYTES, MAX_CHANNELS, MAX_PENDING_MESSAGES, Store, set_lock_wait_hook,
-};
+pub use self::store::{HISTORY_RETENTION, MAX_CHANNEL_NAME_BYTES, MAX_CHANNELS, MAX_PENDING_MESSAGES, Store};
 pub use self::tree::MemberPath;
 pub use self::types::{
-    CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, SendState, Status,
+    CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, RebuildReport, SendState,
+    Status,
 };
 pub use self::view::NetworkView;

@@ -11,7 +11,6 @@ use selkie_rln::{
 };
 use tokio::sync::oneshot;
 
-use crate::tracked_path::TrackedPath;
 use crate::{Error, MemberPath, Result};
 
 /// Makes proofs in two steps, so that the slow one can run before the message exists.
@@ -39,7 +38,7 @@ impl PreparedProof for selkie_rln::PreparedProof {
 
 /// The Groth16 prover. It loads the network's proving key on first use.
 pub struct Groth16Source {
-    key_file: TrackedPath,
+    key_file: PathBuf,
     key_hash: Hash,
     prover: Mutex<Option<Arc<Prover>>>,
     cache: Mutex<ProofCache>,
@@ -48,7 +47,8 @@ pub struct Groth16Source {
 impl Groth16Source {
     /// Returns the prover whose key is in `key_file`, which must have `key_hash`.
     pub fn new(key_file: PathBuf, key_hash: Hash) -> Self {
-        let key_file = TrackedPath::from(&key_file);
+        // The working directory can change before the first use.
+        let key_file = std::path::absolute(&key_file).unwrap_or(key_file);
         Self { key_file, key_hash, prover: Mutex::default(), cache: Mutex::default() }
     }
 
@@ -58,7 +58,7 @@ impl Groth16Source {
         if let Some(prover) = &*prover {
             return Ok(prover.clone());
         }
-        let path = self.key_file.resolve_path();
+        let path = self.key_file.clone();
         let key = ProvingKey::from_bytes(&read_proving_key(&path, &self.key_hash)?);
         let key = key.map_err(|error| Error::ProvingKey { path, detail: error.to_string() })?;
         Ok(prover.insert(Arc::new(Prover::new(key))).clone())

@@ -86,6 +86,17 @@ pub struct ExpiredPeriod {
     pub epochs: Range<Epoch>,
 }
 
+/// The home's database was damaged, and was replaced with one that has only the keys and channels. Queued messages, the
+/// history and the read marks are lost. The messages that the network retains arrive again as unread, and the time before
+/// them is listed as [expired](crate::Client::list_expired).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RebuildReport {
+    /// The time of the rebuild, by the phone's clock.
+    pub time: Timestamp,
+    /// What was wrong with the database.
+    pub cause: String,
+}
+
 /// What the answers that ended [`Client::wait_until_caught_up`](crate::Client::wait_until_caught_up) show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CatchUpResult {

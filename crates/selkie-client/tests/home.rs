@@ -32,6 +32,10 @@ fn open_client(home: &Path) -> Client {
     Client::open_with(Some(home), environment).unwrap()
 }
 
+fn get_database_path(home: &Path) -> std::path::PathBuf {
+    selkie_client::find_database(home).unwrap().unwrap()
+}
+
 fn create_member() -> (TempDir, Client) {
     let home = tempdir().unwrap();
     let client = open_client(home.path());
@@ -46,7 +50,7 @@ async fn copy_of_a_suspended_clients_database_file_is_complete() {
     client.suspend();
     for pending_count in 0..2 {
         let copy = tempdir().unwrap();
-        fs::copy(home.path().join("client.sqlite"), copy.path().join("client.sqlite")).unwrap();
+        fs::copy(get_database_path(home.path()), copy.path().join("client.sqlite")).unwrap();
         let status = open_client(copy.path()).get_status().unwrap();
         assert_eq!(
             (status.membership, status.channel_count, status.pending_count),
@@ -154,7 +158,7 @@ async fn catch_up_is_incomplete_with_a_lost_period_or_an_undismissed_expired_one
         let (home, client) = create_member();
         client.create_channel("friends").unwrap();
         client.suspend();
-        let database = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+        let database = rusqlite::Connection::open(get_database_path(home.path())).unwrap();
         let epoch: i64 = database.query_row("SELECT invite_epoch FROM channels", [], |row| row.get(0)).unwrap();
         if is_lost {
             let lost_epochs = [epoch, epoch + 1].map(i64::to_le_bytes).concat();
@@ -184,7 +188,7 @@ async fn catch_up_lists_the_expired_epoch_that_it_has_skipped_ahead_of_the_verif
         "UPDATE channels SET first_epoch = {epoch}, invite_epoch = {epoch}; UPDATE device SET verified_time_ms = {}",
         verified_time.0
     );
-    rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap().execute_batch(&sql).unwrap();
+    rusqlite::Connection::open(get_database_path(home.path())).unwrap().execute_batch(&sql).unwrap();
     client.resume();
     assert_eq!(client.list_expired(None).unwrap(), []);
     assert_eq!(catch_up_through_mock_owner(&home, &client).await, CatchUpResult::Incomplete);
@@ -224,7 +228,7 @@ async fn database_file_alone_has_every_commit_of_a_killed_client() {
     // The files are as a kill would leave them.
     std::mem::forget(client);
     let copy = tempdir().unwrap();
-    fs::copy(home.path().join("client.sqlite"), copy.path().join("client.sqlite")).unwrap();
+    fs::copy(get_database_path(home.path()), copy.path().join("client.sqlite")).unwrap();
     let status = open_client(copy.path()).get_status().unwrap();
     assert_eq!((status.membership, status.channel_count, status.pending_count), (Membership::Active, 1, 1));
 }
@@ -250,7 +254,7 @@ async fn send_that_waits_for_the_deletion_of_its_channel_queues_nothing() {
     for enqueue in [Client::send, Client::try_send] {
         let (home, client) = create_member();
         client.create_channel("friends").unwrap();
-        let other_process = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+        let other_process = rusqlite::Connection::open(get_database_path(home.path())).unwrap();
         other_process.execute_batch("BEGIN IMMEDIATE; DELETE FROM channels").unwrap();
         std::thread::scope(|scope| {
             let sender = scope.spawn(|| enqueue(&client, "friends", b"text"));
@@ -268,7 +272,7 @@ async fn stale_clock_offset_does_not_put_the_quota_or_the_outbox_before_the_veri
     client.create_channel("friends").unwrap();
     let time = SystemClock.get_time();
     let sql = "UPDATE device SET clock_offset_ms = -40 * 86400000, verified_time_ms = ?";
-    let database = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+    let database = rusqlite::Connection::open(get_database_path(home.path())).unwrap();
     database.execute(sql, [time.0]).unwrap();
     let quota = client.get_quota().unwrap();
     assert_eq!(quota.epoch, time.epoch());
@@ -334,7 +338,7 @@ async fn panic_in_the_background_fails_the_waiting_calls_and_releases_the_home()
 #[should_panic(expected = "known issue: a process that is frozen in a commit blocks the others")]
 async fn known_issue_process_that_is_frozen_in_a_commit_blocks_writes() {
     let (home, client) = create_member();
-    let frozen_process = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+    let frozen_process = rusqlite::Connection::open(get_database_path(home.path())).unwrap();
     frozen_process.execute_batch("BEGIN IMMEDIATE").unwrap();
     let (sender, receiver) = std::sync::mpsc::channel();
     let writer = std::thread::spawn(move || sender.send(client.create_channel("friends").is_ok()));
@@ -354,7 +358,7 @@ fn create_readers(message_count: u8) -> (TempDir, [Client; 2]) {
 }
 
 fn insert_messages(home: &Path, message_count: u8) {
-    let database = rusqlite::Connection::open(home.join("client.sqlite")).unwrap();
+    let database = rusqlite::Connection::open(get_database_path(home)).unwrap();
     for index in 0..message_count {
         let sql = "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
                    SELECT id, ?1, ?1, 1, 60000, FALSE, ?2 FROM channels";
@@ -381,12 +385,34 @@ async fn claimed_message_goes_to_no_other_reader_until_it_is_released_unread() {
     }
 }
 
-#[tokio::test]
-async fn claims_are_shared_after_a_restore_has_replaced_the_lock_file() {
-    let (home, [client, _]) = create_readers(2);
-    _ = fs::remove_file(home.path().join("inbox.lock"));
-    let _claim = client.claim_message(None).await.unwrap();
-    assert_eq!(open_client(home.path()).receive(None).await.unwrap().payload, [1]);
+/// Returns the locks that this process has on `home` and its files.
+#[cfg(target_os = "linux")]
+fn list_locked_files(home: &Path) -> Vec<std::path::PathBuf> {
+    let names = fs::read_dir("/proc/self/fdinfo").unwrap().flatten();
+    let locked = names.filter(|entry| fs::read_to_string(entry.path()).is_ok_and(|info| info.contains("lock:")));
+    let paths = locked.filter_map(|entry| Path::new("/proc/self/fd").join(entry.file_name()).read_link().ok());
+    paths.filter(|path| path.starts_with(home)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+#[cfg(target_os = "linux")]
+async fn suspended_client_holds_no_lock_keeps_its_claim_and_takes_no_other() {
+    let (home, [client, other]) = create_readers(3);
+    other.suspend();
+    let claim = client.claim_message(None).await.unwrap();
+    tokio::task::yield_now().await;
+    assert_eq!(list_locked_files(home.path()).len(), 2);
+    client.suspend();
+    let mut next_claim = std::pin::pin!(client.claim_message(None));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut next_claim).await.is_err());
+    assert!(list_locked_files(home.path()).is_empty());
+
+    other.resume();
+    assert_eq!(other.receive(None).await.unwrap().payload, [1]);
+    client.resume();
+    assert_eq!(tokio::time::timeout(Duration::from_secs(1), next_claim).await.unwrap().unwrap().message().payload, [2]);
+    drop(claim);
+    assert_eq!(other.receive(None).await.unwrap().payload, [0]);
 }
 
 #[tokio::test]
@@ -417,16 +443,6 @@ async fn owner_finds_a_change_whose_request_was_lost() {
 }
 
 #[tokio::test]
-async fn suspended_home_keeps_the_space_of_its_log_index_and_an_empty_log() {
-    let (home, client) = create_member();
-    let get_size = |name| fs::metadata(home.path().join(name)).map(|metadata| metadata.len()).ok();
-    let index_bytes = get_size("client.sqlite-shm").unwrap();
-    client.suspend();
-    // A full disk could not provide the index again, and SQLite would apply an old log to a restored database.
-    assert_eq!((get_size("client.sqlite-shm"), get_size("client.sqlite-wal")), (Some(index_bytes), Some(0)));
-}
-
-#[tokio::test]
 async fn backup_is_complete_while_another_client_writes() {
     let (home, [client, writer]) = create_readers(0);
     assert!(client.write_backup(&home.path().join("client.sqlite")).is_err());
@@ -451,7 +467,7 @@ async fn backup_does_not_send_a_message_that_another_process_rejects_meanwhile()
     client.suspend();
     other.suspend();
     let id = client.send("friends", b"queued").unwrap();
-    let other_process = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+    let other_process = rusqlite::Connection::open(get_database_path(home.path())).unwrap();
     let sql = "BEGIN IMMEDIATE; UPDATE outbox SET is_pending = FALSE, rejection_code = 1, rejection_detail = 'moved'";
     other_process.execute_batch(sql).unwrap();
     std::thread::spawn(move || {
@@ -468,7 +484,7 @@ async fn backup_succeeds_while_writes_to_the_home_fail() {
     client.suspend();
     client.send("friends", b"queued").unwrap();
     let sql = "CREATE TRIGGER fail_write BEFORE UPDATE ON outbox BEGIN SELECT RAISE(ABORT, 'disk is full'); END";
-    rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap().execute_batch(sql).unwrap();
+    rusqlite::Connection::open(get_database_path(home.path())).unwrap().execute_batch(sql).unwrap();
     let copy = tempdir().unwrap();
     let path = copy.path().join("client.sqlite");
     client.write_backup(&path).unwrap();
@@ -483,9 +499,9 @@ async fn home_with_an_unmarked_message_opens_while_writes_fail_and_marks_it_in_a
     client.suspend();
     client.send("friends", b"queued").unwrap();
     let sql = "CREATE TRIGGER fail_write BEFORE UPDATE ON outbox BEGIN SELECT RAISE(ABORT, 'disk is full'); END";
-    rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap().execute_batch(sql).unwrap();
+    rusqlite::Connection::open(get_database_path(home.path())).unwrap().execute_batch(sql).unwrap();
     drop(client);
-    let read_marked_sequence = || home.path().join("client.sqlite.stamp.sequence-v1").metadata().unwrap().len();
+    let read_marked_sequence = || home.path().join("backup-sequence-v1").metadata().unwrap().len();
     assert_eq!(read_marked_sequence(), 0);
     assert_eq!(open_client(home.path()).count_pending(None).unwrap(), 1);
     assert_eq!(read_marked_sequence(), 1);
@@ -517,19 +533,19 @@ async fn running_client_fails_and_leaves_the_lock_to_a_home_that_has_replaced_it
 async fn failing_owner_leaves_the_home_to_another_process() {
     let ((home, member), linked_home) = (create_member(), tempdir().unwrap());
     drop(member);
-    for name in ["client.sqlite", "client.sqlite.stamp", "owner.lock"] {
-        std::os::unix::fs::symlink(home.path().join(name), linked_home.path().join(name)).unwrap();
+    for path in [get_database_path(home.path()), home.path().join("owner.lock")] {
+        std::os::unix::fs::symlink(&path, linked_home.path().join(path.file_name().unwrap())).unwrap();
     }
     let owner = open_client(linked_home.path());
     owner.create_channel("friends").unwrap();
     let (pipe_sender, mut pipes) = mpsc::unbounded_channel();
     let dialer = Arc::new(PipeDialer(pipe_sender));
     let environment = Environment { dialer, ..Environment::new(TestNetwork::new(5).network) };
-    // The owner's next step reads the stamp file, which only its own path no longer leads to.
-    owner.run_suspended(|| ());
-    owner.list_channels().unwrap();
-    let stamp_link = linked_home.path().join("client.sqlite.stamp");
-    fs::remove_file(&stamp_link).and_then(|()| fs::create_dir(&stamp_link)).unwrap();
+    // The owner's next step opens the database again, which fails only in its own directory.
+    owner.suspend();
+    fs::write(linked_home.path().join("home-other.sqlite"), "").unwrap();
+    owner.resume();
+    tokio::task::yield_now().await;
     assert!(matches!(owner.wait_until_connected().await, Err(Error::File { .. })));
     assert!(is_locked(home.path()));
     let _follower = Client::open_with(Some(home.path()), environment).unwrap();
@@ -550,14 +566,14 @@ async fn restored_read_only_backup_becomes_writable() {
     client.write_backup(&path).unwrap();
     fs::set_permissions(&path, fs::Permissions::from_mode(0o400)).unwrap();
     open_client(scratch.path()).create_channel("friends").unwrap();
-    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(get_database_path(scratch.path()).metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[tokio::test]
 async fn first_open_waits_for_another_process_that_creates_the_database() {
     let home = tempdir().unwrap();
-    let other_process = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
-    other_process.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let other_process = fs::File::open(home.path()).unwrap();
+    flock(&other_process, FlockOperation::LockExclusive).unwrap();
     std::thread::spawn(move || {
         std::thread::sleep(Duration::from_millis(500));
         drop(other_process);
@@ -566,7 +582,7 @@ async fn first_open_waits_for_another_process_that_creates_the_database() {
 }
 
 #[tokio::test]
-async fn running_client_reports_a_backup_that_overwrites_its_database_in_place() {
+async fn running_client_reports_a_backup_that_is_restored_into_its_home() {
     let ((home, client), scratch) = (create_member(), tempdir().unwrap());
     let backup_path = scratch.path().join("backup.sqlite");
     client.write_backup(&backup_path).unwrap();
@@ -578,7 +594,7 @@ async fn running_client_reports_a_backup_that_overwrites_its_database_in_place()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn new_client_wakes_an_idle_owner_whose_database_was_overwritten_and_opens_the_backup() {
+async fn new_client_opens_a_backup_beside_an_idle_owner() {
     let ((home, owner), scratch) = (create_member(), tempdir().unwrap());
     let backup_path = scratch.path().join("backup.sqlite");
     owner.write_backup(&backup_path).unwrap();
@@ -590,8 +606,6 @@ async fn new_client_wakes_an_idle_owner_whose_database_was_overwritten_and_opens
     // This waits for the end of the step that has taken the lock.
     owner.list_channels().unwrap();
     fs::copy(backup_path, home.path().join("client.sqlite")).unwrap();
-    // An opening waits for 1 s, and the owner's step can be later on a busy machine.
-    let opened = (0..20).find_map(|_| Client::open_with(Some(home.path()), owner.environment().clone()).ok());
-    opened.expect("the owner keeps the database open").create_channel("family").unwrap();
+    open_client(home.path()).create_channel("family").unwrap();
     assert!(matches!(owner.list_channels(), Err(Error::HomeReplaced)));
 }

@@ -13,7 +13,7 @@ async fn relative_home_survives_a_change_of_the_working_directory() {
     set_current_dir(&directories[0]).unwrap();
     let client = Client::open_with(Some(Path::new("home")), Environment::new(TestNetwork::new(5).network)).unwrap();
     set_current_dir(&directories[1]).unwrap();
-    // The step after a suspension reads the stamp file.
+    // The step after a suspension opens the database again.
     client.run_suspended(|| ());
     tokio::time::sleep(Duration::from_millis(100)).await;
     let result = client.wait_until_connected().await;

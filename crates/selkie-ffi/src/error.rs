@@ -31,6 +31,8 @@ impl From<Error> for SelkieError {
             Error::Membership(_) => Self::Membership(error),
             Error::NoHome(_)
             | Error::HomeReplaced
+            | Error::HomeDamaged(_)
+            | Error::BackupRefused { .. }
             | Error::File { .. }
             | Error::Database(_)
             | Error::UnsupportedStoreVersion { .. }

@@ -14,7 +14,9 @@ pub use message_claim::MessageClaim;
 pub use pending_receive::PendingReceive;
 pub use selkie_client::DeviceLink;
 use tokio::task::{JoinSet, spawn_blocking};
-pub use types::{CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, SendState, Status};
+pub use types::{
+    CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, RebuildReport, SendState, Status,
+};
 
 uniffi::setup_scaffolding!("selkie");
 
@@ -86,6 +88,16 @@ impl Client {
     /// Writes the keys, channels and messages to the file `path`, outside any home. The app may use the client meanwhile.
     pub fn write_backup(&self, path: String) -> Result<()> {
         Ok(self.0.write_backup(path.as_ref())?)
+    }
+
+    /// Returns the report of the last rebuild of a damaged database, until `dismiss_rebuild_report`.
+    pub fn get_rebuild_report(&self) -> Result<Option<RebuildReport>> {
+        Ok(self.0.get_rebuild_report()?.map(Into::into))
+    }
+
+    /// Deletes the result of `get_rebuild_report`. Call it once the user was told.
+    pub fn dismiss_rebuild_report(&self) -> Result<()> {
+        Ok(self.0.dismiss_rebuild_report()?)
     }
 
     /// Makes this home another device of an exported identity, and joins its channels.
@@ -201,7 +213,8 @@ impl Client {
         self.0.get_dial_error().map(|error| error.to_string())
     }
 
-    /// Closes all connections until `go_online`. Call it before the app is suspended. Sends still queue.
+    /// Closes all connections until `go_online`. Call it before the app is suspended. Sends still queue, and `receive`
+    /// waits.
     pub fn go_offline(&self) {
         self.0.suspend();
     }

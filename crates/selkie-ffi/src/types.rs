@@ -71,6 +71,22 @@ impl From<ExpiredPeriod> for client::ExpiredPeriod {
     }
 }
 
+/// The home's database was damaged, and now has only the keys and channels. Queued messages, the history and the read
+/// marks are lost. The messages that the network retains arrive again as unread.
+#[derive(uniffi::Record)]
+pub struct RebuildReport {
+    /// Milliseconds since 1970, by the phone's clock.
+    pub time_ms: u64,
+    /// What was wrong with the database.
+    pub cause: String,
+}
+
+impl From<client::RebuildReport> for RebuildReport {
+    fn from(client::RebuildReport { time, cause }: client::RebuildReport) -> Self {
+        Self { time_ms: time.0, cause }
+    }
+}
+
 /// The position of an entry in its channel's history.
 pub type HistoryCursor = client::HistoryCursor;
 

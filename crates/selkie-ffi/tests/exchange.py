@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import glob
 import gc
 import itertools
 import os
@@ -240,7 +241,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
 
     await check_cancelled_receives(sender, receiver)
     await check_dropped_results(sender, receiver)
-    await check_event_loop_stays_free(sender, receiver, f"{directory}/receiver/client.sqlite")
+    await check_event_loop_stays_free(sender, receiver, glob.glob(f"{directory}/receiver/home-*.sqlite")[0])
     await check_program_exit(sender, receiver, f"{directory}/receiver", network_file)
     await check_forked_child_keeps_no_claim(sender, receiver, f"{directory}/receiver", network_file)
     await check_second_import(f"{directory}/reimported", network_file)

@@ -20,7 +20,6 @@ use crate::fixture::{MEMBERS, TEST, create_rng};
 
 const CHANNEL: &str = "channel";
 const TEXT: &[u8] = b"text";
-const DATABASE_FILE: &str = "client.sqlite";
 const MAX_STEPS: usize = 24;
 const MAX_TICKS: usize = 120;
 
@@ -102,7 +101,7 @@ pub fn run_script(input: &[u8]) {
 
 fn start_phone(home: &TempDir, cluster: &Cluster) -> selkie_client::Result<Phone> {
     let environment = Environment { proofs: Arc::new(ZeroProver), ..Environment::new(TEST.network.clone()) };
-    let store = Store::open(&home.path().join(DATABASE_FILE), &TEST.network.id)?;
+    let store = Store::open(home.path(), &TEST.network.id)?;
     Ok(Phone::new(0, ClientCore::new(store, environment, [0; 32], cluster.get_time())?, 0, 0))
 }
 
@@ -136,7 +135,8 @@ impl Script<'_> {
     }
 
     fn damage_and_restart(&mut self) -> Result<()> {
-        database::damage_column(&self.home.path().join(DATABASE_FILE), &mut self.mutator)?;
+        let path = selkie_client::find_database(self.home.path()).unwrap().unwrap();
+        database::damage_column(&path, &mut self.mutator)?;
         // The script ends if the phone refuses its database.
         self.phone = start_phone(&self.home, &self.cluster).map_err(|_| arbitrary::Error::IncorrectFormat)?;
         self.cluster.harness.close_connections(Node::Phone(0));

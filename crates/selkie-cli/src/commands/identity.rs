@@ -1,7 +1,7 @@
 //! `selkie identity`: backups of a member's keys, and further devices.
 
 use std::io::{self, IsTerminal, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use nix::sys::termios::{LocalFlags, SetArg, SpecialCharacterIndices, tcgetattr, tcsetattr};
@@ -40,8 +40,7 @@ pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> 
                 Client::export_read_only_home(directory)?
             } else {
                 match export_writable_home(home) {
-                    // A migration fails on a full disk.
-                    Err(error) if matches!(error.downcast_ref(), Some(Error::Database(_))) => {
+                    Err(error) if error.downcast_ref().is_some_and(|error| has_readable_keys(directory, error)) => {
                         Client::export_read_only_home(directory).map_err(|_| error)?
                     }
                     result => result?,
@@ -114,6 +113,17 @@ fn report_channel_changes(previous_names: &[String], names: &[String]) {
             Some(previous) => print_notice(format_args!("This home's channel {previous:?} is now named {name:?}")),
             None => print_notice(format_args!("The code has added a channel under the name {name:?}")),
         }
+    }
+}
+
+/// Whether the home in `directory` may have readable keys although its opening has failed with `error`. An import fails
+/// on a full disk, and for a damaged backup.
+fn has_readable_keys(directory: &Path, error: &Error) -> bool {
+    match error {
+        Error::Database(_) | Error::File { .. } => true,
+        // Otherwise the backup can be another member's.
+        Error::BackupRefused { .. } => matches!(selkie_client::find_database(directory), Ok(None)),
+        _ => false,
     }
 }
 

@@ -15,7 +15,7 @@ pub fn create_client(home: &Path) -> Client {
 
 /// Stores `texts` as unread messages of `epoch`.
 pub fn insert_messages(home: &Path, epoch: u32, texts: impl IntoIterator<Item = String>) {
-    let mut database = rusqlite::Connection::open(home.join("client.sqlite")).unwrap();
+    let mut database = rusqlite::Connection::open(selkie_client::find_database(home).unwrap().unwrap()).unwrap();
     let transaction = database.transaction().unwrap();
     for text in texts {
         let digest = hash_parts("selkie inbox digest v1", &[&[0; 16], text.as_bytes()]);

@@ -83,7 +83,7 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
 
 /// Records two unread epochs as lost in `home`, and expects `status` and `listen` to report them.
 async fn check_loss_reports(workspace: &Workspace, home: &str) {
-    let database = rusqlite::Connection::open(workspace.join(home).join("client.sqlite")).unwrap();
+    let database = rusqlite::Connection::open(workspace.find_database(home)).unwrap();
     let sql = "SELECT invite_epoch + 100 FROM channels WHERE name = 'chat'";
     let epoch: i64 = database.query_row(sql, [], |row| row.get(0)).unwrap();
     let lost_epochs = [epoch, epoch + 2].map(i64::to_le_bytes).concat();
@@ -96,7 +96,7 @@ async fn check_loss_reports(workspace: &Workspace, home: &str) {
 
 /// Gives `home` a checkpoint's time after the retention, and expects `status` and `listen` to report the unread epochs.
 async fn check_expiry_reports(workspace: &Workspace, home: &str) {
-    let database = rusqlite::Connection::open(workspace.join(home).join("client.sqlite")).unwrap();
+    let database = rusqlite::Connection::open(workspace.find_database(home)).unwrap();
     database.execute_batch("UPDATE device SET verified_time_ms = verified_time_ms + 8 * 86400000").unwrap();
     for is_first_listen in [true, false] {
         let output =

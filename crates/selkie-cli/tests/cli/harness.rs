@@ -151,6 +151,11 @@ impl Workspace {
         }
     }
 
+    /// Returns the path of the working database of `home`.
+    pub fn find_database(&self, home: &str) -> std::path::PathBuf {
+        selkie_client::find_database(&self.join(home)).unwrap().unwrap()
+    }
+
     /// Sends SIGKILL to the devnet's relay `name`.
     pub fn kill_relay(&self, name: &str) {
         let pid = std::fs::read_to_string(self.join(format!("net/{name}/pid"))).unwrap();

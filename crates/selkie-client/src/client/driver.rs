@@ -11,8 +11,8 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::Instant;
 
-use super::ownership::{REQUEST_INTERVAL, Request, RequestReceiver};
 use super::{Role, Shared, State};
+use crate::home::ownership::{REQUEST_INTERVAL, Request, RequestReceiver};
 use crate::proof::prepare_proof;
 use crate::redial::RedialPolicy;
 use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, Result};

@@ -5,8 +5,8 @@ use std::pin::pin;
 use futures_util::future::{Either, select};
 use selkie_protocol::Epoch;
 
-use super::claims::{Claim, ClaimKey};
-use super::{Client, State};
+use super::{Client, Role, State};
+use crate::home::claims::{Claim, ClaimKey, RELEASE_POLL_INTERVAL};
 use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, Result};
 
 /// An unread message that [`Client::claim_message`] and [`Client::receive`] skip, in all processes, while this value lives.
@@ -30,7 +30,7 @@ impl ClaimedMessage {
 
 impl Client {
     /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read. The phone's own
-    /// messages arrive too. Cancelling the call loses nothing.
+    /// messages arrive too. Cancelling the call loses nothing. It waits while the client is [suspended](Self::suspend).
     pub async fn receive(&self, channel: Option<&str>) -> Result<Message> {
         Ok(self.wait_for_claim(channel, |state, message| state.core.mark_read(message)).await?.message)
     }
@@ -55,6 +55,10 @@ impl Client {
         let (claims, mut skipped_keys) = (&self.shared.claims, Vec::new());
         loop {
             let scan = self.wait_for(|state| {
+                // The process may be frozen at any moment, and must hold no lock then.
+                if state.role == Role::Suspended && !state.is_driver_stopped {
+                    return Ok(None);
+                }
                 let (mut keys, mut previous) = (Vec::new(), None);
                 while let Some(message) = state.core.store().find_unread(channel, previous.as_ref())? {
                     let key = ClaimKey::from(&message);
@@ -70,13 +74,29 @@ impl Client {
                 Ok((keys != skipped_keys).then_some(ScanResult::Skipped(keys)))
             });
             // Unlike `tokio::select!`, this never yields before the scan, which `now_or_never` depends on.
-            let result = match select(pin!(scan), pin!(claims.wait_for_release(&skipped_keys))).await {
+            let result = match select(pin!(scan), pin!(self.wait_for_release(&skipped_keys))).await {
                 Either::Left((result, _)) => result?,
                 Either::Right(_) => ScanResult::Skipped(Vec::new()),
             };
             match result {
                 ScanResult::Claimed(claimed) => return Ok(claimed),
                 ScanResult::Skipped(keys) => skipped_keys = keys,
+            }
+        }
+    }
+
+    /// Waits until one of `keys` is not claimed or the client is suspended, or for ever if there are none.
+    async fn wait_for_release(&self, keys: &[ClaimKey]) {
+        if keys.is_empty() {
+            return std::future::pending().await;
+        }
+        // The caller's next claim reports an error.
+        let is_released = |&key| !matches!(self.shared.claims.try_claim(key), Ok(None));
+        loop {
+            tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+            let state = self.shared.lock_state();
+            if state.role == Role::Suspended || keys.iter().any(is_released) {
+                return;
             }
         }
     }

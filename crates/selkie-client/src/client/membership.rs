@@ -9,11 +9,11 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::Client;
-use super::claims::ClaimKey;
-use super::ownership::Request;
 use super::retry::retry_request;
 use crate::core::{Goal, Outcome};
 use crate::device_state::DeviceState;
+use crate::home::claims::ClaimKey;
+use crate::home::ownership::Request;
 use crate::store::Member;
 use crate::{BoxedStream, CallId, ClientCore, Error, Identity, Membership, Result, Store};
 

@@ -1,13 +1,10 @@
 //! The async API.
 
-mod claims;
 mod devices;
 mod driver;
-mod fork_safe_file;
-mod home;
 mod inbox;
 mod membership;
-mod ownership;
+mod network_file;
 mod retry;
 
 use std::ops::{Deref, DerefMut};
@@ -19,15 +16,16 @@ use selkie_protocol::{Epoch, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
-use self::claims::Claims;
 use self::driver::Driver;
-use self::home::{DATABASE_FILE, NETWORK_FILE, NetworkFileWatcher, retry_while_replaced};
 pub use self::inbox::ClaimedMessage;
-use self::ownership::{Ownership, REQUEST_INTERVAL, Request};
+use self::network_file::{NETWORK_FILE, NetworkFileWatcher, install_network};
+use crate::home::Home;
+use crate::home::claims::Claims;
+use crate::home::ownership::{Ownership, REQUEST_INTERVAL, Request};
 use crate::invite::InviteDate;
 use crate::{
-    CatchUpResult, ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, Result, SendState, Status,
-    Store,
+    CatchUpResult, ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, RebuildReport, Result,
+    SendState, Status, Store,
 };
 
 /// A phone: one identity, its channels, and a background task that sends and receives for them.
@@ -113,7 +111,7 @@ enum Role {
     Owner,
 }
 
-/// The locked [`State`]. A suspended client's database, or an exclusive one, is open only as long as this.
+/// The locked [`State`]. A suspended client's database is open only as long as this.
 struct StateGuard<'a>(MutexGuard<'a, State>);
 
 impl Deref for StateGuard<'_> {
@@ -132,7 +130,7 @@ impl DerefMut for StateGuard<'_> {
 
 impl Drop for StateGuard<'_> {
     fn drop(&mut self) {
-        if self.role == Role::Suspended || self.core.store().is_exclusive() {
+        if self.role == Role::Suspended {
             self.core.store_mut().close();
         }
     }
@@ -173,8 +171,9 @@ impl Shared {
         if !state.is_driver_stopped {
             state.core.suspend(self.get_time());
         }
-        state.core.request_copy_check();
+        state.core.handle_closed_home();
         state.core.store_mut().close();
+        self.claims.release_locks();
         if let Some(ownership) = &self.ownership {
             ownership.release();
         }
@@ -190,7 +189,7 @@ impl Client {
     ///
     /// A corrected file of the same network replaces the old one, also for the clients that have `home` open.
     pub fn create(home: &Path, network_file: &Path) -> Result<Self> {
-        let previous = retry_while_replaced(home, || home::install_network(home, network_file))?;
+        let previous = install_network(home, network_file)?;
         let client = Self::open(home)?;
         if let Some(previous) = previous {
             let network = client.environment().network.clone();
@@ -210,7 +209,7 @@ impl Client {
             return Err(Error::NoHome(home.into()));
         }
         let network_file = std::path::absolute(network_file).map_err(|error| Error::from_io(home, error))?;
-        let watcher = NetworkFileWatcher::new((&network_file).into());
+        let watcher = NetworkFileWatcher::new(network_file.clone());
         let client = Self::open_with(Some(home), Environment::load(&network_file)?)?;
         client.shared.lock_state().network_file = Some(watcher);
         Ok(client)
@@ -220,14 +219,11 @@ impl Client {
     pub fn open_with(home: Option<&Path>, environment: Environment) -> Result<Self> {
         let network_id = &environment.network.id;
         let store = match home {
-            Some(home) => {
-                home::create_directory(home)?;
-                retry_while_replaced(home, || Store::open(&home.join(DATABASE_FILE), network_id))?
-            }
+            Some(home) => Store::open(home, network_id)?,
             None => Store::open_in_memory(network_id)?,
         };
-        let directory = store.get_directory();
-        let ownership = directory.clone().map(Ownership::open).transpose()?;
+        let directory = store.home().cloned();
+        let ownership = directory.as_ref().map(Ownership::open).transpose()?;
         let shared = Shared::new(environment, store, ownership, Claims::open(directory)?)?;
         let mut driver = JoinSet::new();
         driver.spawn(Driver::run(shared.clone()));
@@ -238,7 +234,7 @@ impl Client {
     /// database into memory. Also returns the number of pending and held messages, which the code does not include.
     pub fn export_read_only_home(home: &Path) -> Result<(String, u64)> {
         let environment = Environment::load(&home.join(NETWORK_FILE))?;
-        let store = Store::load_snapshot(&home.join(DATABASE_FILE), &environment.network.id)?;
+        let store = Store::load_snapshot(home, &environment.network.id)?;
         // The copy has no driver, because it must never send.
         let client = Self { shared: Shared::new(environment, store, None, Claims::open(None)?)?, _driver: None };
         Ok((client.export_identity()?, client.count_pending(None)? + client.count_held_messages()?))
@@ -246,9 +242,10 @@ impl Client {
 
     /// Returns whether `home` has a database on a read-only file system, or one without write permission.
     pub fn is_home_read_only(home: &Path) -> bool {
-        let path = home.join(DATABASE_FILE);
-        path.metadata().is_ok_and(|metadata| {
-            metadata.permissions().readonly() || rustix::fs::access(&path, rustix::fs::Access::WRITE_OK).is_err()
+        let path = Home::open(home).and_then(|home| home.find_content()).ok().flatten();
+        path.is_some_and(|path| {
+            path.metadata().is_ok_and(|metadata| metadata.permissions().readonly())
+                || rustix::fs::access(&path, rustix::fs::Access::WRITE_OK).is_err()
         })
     }
 
@@ -278,7 +275,7 @@ impl Client {
     }
 
     /// Unsubscribes from a channel, and erases its secret and its messages from the home's files. Queued ones are not
-    /// sent. It rewrites the database, which takes time and free space in proportion to its size.
+    /// sent. It takes time and free space in proportion to those messages.
     pub fn leave_channel(&self, name: &str) -> Result<()> {
         self.update_core(Request::Reload, |core, now| core.leave_channel(now, name))
     }
@@ -429,16 +426,29 @@ impl Client {
         }
     }
 
-    /// Writes the keys, channels and messages to the file `path`, which must be outside any home. All processes may use
-    /// the home meanwhile, and this client's other calls wait. It replaces an existing file only once the copy is complete.
+    /// Writes the keys, channels and messages to the file `path`, which must be outside any home. All processes may have
+    /// the home open, and their writes wait. It replaces an existing file only once the copy is complete.
+    ///
+    /// To restore the backup, copy it into a home as `client.sqlite`. The next opening imports and deletes that file.
     pub fn write_backup(&self, path: &Path) -> Result<()> {
-        home::write_backup(self.shared.lock_state().core.store(), path)
+        self.read_store(|store| store.write_backup(path))
     }
 
-    /// Closes all connections and lets another process take over, until [`Self::resume`]. Sends still queue.
+    /// Returns the report of the last rebuild of a damaged database, until [`Self::dismiss_rebuild_report`].
+    pub fn get_rebuild_report(&self) -> Result<Option<RebuildReport>> {
+        self.read_store(Store::load_rebuild_report)
+    }
+
+    /// Deletes the result of [`Self::get_rebuild_report`]. Call it once the user was told.
+    pub fn dismiss_rebuild_report(&self) -> Result<()> {
+        self.read_store(Store::dismiss_rebuild_report)
+    }
+
+    /// Closes all connections and lets another process take over, until [`Self::resume`]. Sends still queue, and
+    /// [`Self::receive`] and [`Self::claim_message`] wait.
     ///
-    /// Meanwhile the home's files are closed between calls. At other times the process must not open them, because closing
-    /// one releases SQLite's locks. A plain copy that overlaps any call can be corrupt, unlike [`Self::write_backup`].
+    /// Meanwhile the client holds no lock between calls, and the application may copy or replace the home. At other times
+    /// the process must not open the home's files, because closing one releases its locks.
     pub fn suspend(&self) {
         self.update_state(|state, _| self.shared.suspend(state));
     }
@@ -446,6 +456,7 @@ impl Client {
     /// Reconnects, sends what is queued and catches up.
     pub fn resume(&self) {
         self.update_state(State::resume);
+        self.shared.changes.send_replace(());
     }
 
     /// Suspends the client for the duration of `body`, and blocks all other calls meanwhile, so that no transaction is

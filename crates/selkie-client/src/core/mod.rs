@@ -141,8 +141,8 @@ pub struct ClientCore {
     /// Calls to `prepare` that the sender has not taken yet.
     prepare_count: usize,
     needs_reload: bool,
-    /// Whether the home's files may have been copied or replaced since they were last checked.
-    needs_copy_check: bool,
+    /// Whether the home's files may have been copied or replaced since the core last read them.
+    was_home_closed: bool,
     needs_pass: bool,
     /// The last failure of the store or the prover, and when to try again.
     failure: Option<(Error, Timestamp)>,
@@ -188,7 +188,7 @@ impl ClientCore {
             is_connection_requested: false,
             prepare_count: 0,
             needs_reload: true,
-            needs_copy_check: false,
+            was_home_closed: false,
             needs_pass: true,
             failure: None,
             prune_time: now + FIRST_PRUNE_DELAY,
@@ -328,9 +328,9 @@ impl ClientCore {
         self.context.environment.network = network;
     }
 
-    /// Checks the home before its next use, because the application was free to copy or restore its files.
-    pub(crate) fn request_copy_check(&mut self) {
-        (self.needs_copy_check, self.needs_reload) = (true, true);
+    /// Forgets what the core has read from the home, because the application was free to copy or restore its files.
+    pub(crate) fn handle_closed_home(&mut self) {
+        (self.was_home_closed, self.needs_reload) = (true, true);
         // A restored database can lack messages that the mailbox counts as received.
         self.mailbox = Mailbox::default();
     }
@@ -404,9 +404,11 @@ impl ClientCore {
     }
 
     fn load_state(&mut self) -> Result<()> {
-        if self.needs_copy_check {
-            self.context.store.check_copies()?;
-            self.needs_copy_check = false;
+        if self.was_home_closed {
+            if self.context.store.is_persistent() {
+                self.context.store.mark_pending_as_attempted()?;
+            }
+            self.was_home_closed = false;
         }
         self.context.clock_offset = self.context.store.load_clock_offset()?;
         let stored = self.context.store.load_member()?.filter(|member| member.state != DeviceState::Unregistered);
@@ -516,7 +518,7 @@ mod tests {
             core.mailbox.has_message(epoch, channel.id, id)
         };
         assert!(has_message(&mut core));
-        core.request_copy_check();
+        core.handle_closed_home();
         core.store().delete_known_ids(epoch, channel.id).unwrap();
         assert!(!has_message(&mut core));
     }

@@ -28,9 +28,7 @@ impl ClientCore {
 
     /// Unsubscribes, and erases the channel's secret and its received, sent and queued messages.
     pub fn leave_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
-        self.store().prepare_removal(name)?;
-        self.update_store(now, |store| store.remove_channel(name))?;
-        self.store().erase_deleted()
+        self.update_store(now, |store| store.remove_channel(name))
     }
 
     /// Starts to register `identity` with a voucher for its owner key. [`Self::take_call_result`] has the result.

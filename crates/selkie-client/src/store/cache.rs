@@ -41,7 +41,7 @@ impl CacheKey {
 impl Store {
     /// Whether another run can read this database.
     pub(crate) fn is_persistent(&self) -> bool {
-        self.stamp.is_some()
+        self.home().is_some()
     }
 
     pub(crate) fn load_cached<T: Message + Default>(&self, key: CacheKey) -> Result<Option<T>> {

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use rusqlite::Error::SqliteFailure;
-use rusqlite::{Row, ffi};
+use rusqlite::Row;
 use selkie_protocol::wire::RollbackRange;
 use selkie_protocol::{Epoch, Timestamp};
 use zeroize::Zeroize;
@@ -134,13 +133,7 @@ impl Store {
         })
     }
 
-    /// Commits a write that changes only the [lineage](super::lineage), so that the log of a following
-    /// [`Self::remove_channel`] continues no earlier backup. Call it outside a transaction.
-    pub(crate) fn prepare_removal(&self, name: &str) -> Result<()> {
-        self.execute("UPDATE channels SET name = name WHERE name = ?", [name]).map(drop)
-    }
-
-    /// Deletes a channel with its received, sent and queued messages. [`Self::erase_deleted`] must follow.
+    /// Deletes a channel with its received, sent and queued messages.
     pub(crate) fn remove_channel(&self, name: &str) -> Result<()> {
         self.run_transaction(|| {
             let channel = self.find_channel(name)?;
@@ -149,30 +142,8 @@ impl Store {
                 self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [channel.id.0])?;
             }
             self.save_reopened_epochs(channel.id, &RangeSet::new())?;
-            self.execute("DELETE FROM channels WHERE id = ?", [channel.id.0])?;
-            // The value differs for each removal, so that an erasure that began earlier does not clear it.
-            self.execute("UPDATE device SET needs_vacuum = random() | 1", []).map(drop)
+            self.execute("DELETE FROM channels WHERE id = ?", [channel.id.0]).map(drop)
         })
-    }
-
-    /// Rewrites the database and empties its log if a channel was removed, so that no file holds the deleted rows.
-    pub(crate) fn erase_deleted(&self) -> Result<()> {
-        let removal_id: i64 = self.query_value("SELECT needs_vacuum FROM device", [])?;
-        if removal_id == 0 {
-            return Ok(());
-        }
-        let failure = match self.connection.run_vacuum().and_then(|()| self.connection.truncate_log()) {
-            Ok(true) => None,
-            Ok(false) => Some("a reader is using the log".into()),
-            Err(Error::Database(cause)) => Some(cause.to_string()),
-            Err(error) => return Err(error),
-        };
-        if let Some(cause) = failure {
-            let detail =
-                format!("the channel was left, but is not erased yet ({cause}); each opening of the home tries again");
-            return Err(SqliteFailure(ffi::Error::new(ffi::SQLITE_ERROR), Some(detail)).into());
-        }
-        self.execute("UPDATE device SET needs_vacuum = FALSE WHERE needs_vacuum = ?", [removal_id]).map(drop)
     }
 
     pub(crate) fn find_channel(&self, name: &str) -> Result<Channel> {
@@ -411,15 +382,6 @@ mod tests {
             let actual = channels.iter().map(|channel| (&*channel.name, channel.invite.expose_secret()[0]));
             assert_eq!(Vec::from_iter(actual), expected);
         }
-    }
-
-    #[test]
-    fn failed_erasure_says_that_the_channel_was_left() {
-        let store = create_store(&[("friends", 1)]);
-        store.remove_channel("friends").unwrap();
-        store.connection.execute_batch("PRAGMA query_only = ON").unwrap();
-        let message = store.erase_deleted().unwrap_err().to_string();
-        assert!(message.contains("was left") && message.contains("readonly"), "{message}");
     }
 
     #[test]

@@ -27,7 +27,7 @@ impl Store {
         limit: usize,
     ) -> Result<Vec<HistoryEntry>> {
         // Another process's correction between two of the queries would skip or repeat entries.
-        let _read_transaction = self.open_connection()?.unchecked_transaction()?;
+        let _read_transaction = self.database.connect()?.unchecked_transaction()?;
         let channel = self.find_channel(channel)?;
         let (end_time_ms, end_sequence) = cursor.map_or((i64::MAX, 0), |cursor| (cursor.time_ms, cursor.sequence));
         let row_limit = i64::try_from(limit).unwrap_or(i64::MAX);

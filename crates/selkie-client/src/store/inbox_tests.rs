@@ -32,46 +32,12 @@ fn count_instructions<T>(store: &mut Store, run_query: impl FnOnce(&Store) -> Re
     let counter = Arc::new(AtomicU64::new(0));
     let handler_counter = counter.clone();
     store
-        .connection
+        .database
         .connect_mut()
         .progress_handler(1, Some(move || handler_counter.fetch_add(1, Ordering::Relaxed) == u64::MAX))
         .unwrap();
     run_query(store).unwrap();
     counter.load(Ordering::Relaxed)
-}
-
-#[test]
-fn leaving_erases_texts_and_secret_from_every_file() {
-    const SECRET: &[u8; 32] = b"the secret of the channel: left.";
-    for is_interrupted in [false, true] {
-        let directory = tempfile::tempdir().unwrap();
-        let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
-        let is_on_disk = |pattern: &[u8]| {
-            let mut files =
-                directory.path().read_dir().unwrap().map(|entry| std::fs::read(entry.unwrap().path()).unwrap());
-            files.any(|content| content.windows(pattern.len()).any(|window| window == pattern))
-        };
-        let (store, _other_process) = (open_store(), open_store());
-        let channels = [add_channel(&store, "left", *SECRET), add_channel(&store, "kept", [3; 32])];
-        for (index, channel) in channels.iter().cycle().take(60).enumerate() {
-            add_message(
-                &store,
-                channel,
-                &format!("{} text.", channel.name).repeat(1 + 9 * index),
-                TIME,
-                index % 3 == 0,
-            );
-        }
-        assert!(is_on_disk(SECRET) && is_on_disk(b"left text."));
-        store.remove_channel("left").unwrap();
-        if is_interrupted {
-            drop(open_store())
-        } else {
-            store.erase_deleted().unwrap()
-        }
-        assert!(!is_on_disk(SECRET) && !is_on_disk(b"left text."), "is_interrupted = {is_interrupted}");
-        assert_eq!(store.list_history("kept", None, 100).unwrap().len(), 30);
-    }
 }
 
 #[test]
@@ -166,7 +132,7 @@ fn history_and_delivery_cost_the_same_in_an_inbox_of_any_size() {
 #[ignore = "a measurement for docs/client.md"]
 fn measure_a_million_messages() {
     let directory = tempfile::tempdir().unwrap();
-    let store = fill_store(Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap(), 500_000);
+    let store = fill_store(Store::open(directory.path(), &NETWORK_ID).unwrap(), 500_000);
     let print_duration = |name: &str, run_query: &dyn Fn() -> Result<()>| {
         let start_time = std::time::Instant::now();
         run_query().unwrap();
@@ -177,7 +143,7 @@ fn measure_a_million_messages() {
     print_duration("peek in another channel", &|| store.peek_unread(Some("quiet")).map(drop));
     print_duration("unread count", &|| store.count_unread().map(drop));
     print_duration("pruning", &|| store.prune(TIME, EPOCH_DURATION));
-    print_duration("leaving", &|| store.remove_channel("quiet").and_then(|()| store.erase_deleted()));
+    print_duration("leaving", &|| store.remove_channel("quiet"));
 }
 
 #[test]

@@ -165,7 +165,7 @@ impl Store {
             if has_stake || self.query_value(sql, [])? {
                 return Err(Error::WrongNetwork);
             }
-            self.connection.execute_batch("DELETE FROM cache; DELETE FROM admissions")?;
+            self.execute_batch("DELETE FROM cache; DELETE FROM admissions")?;
             let sql = "UPDATE device SET network_id = ?, clock_offset_ms = 0, verified_time_ms = NULL";
             self.execute(sql, [network_id.0]).map(drop)
         })

@@ -7,8 +7,8 @@ use rusqlite::{Connection, Row};
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
 use zeroize::Zeroizing;
 
-use super::stamp::StampFile;
 use super::{CacheKey, Delivery, Store};
+use crate::home::Home;
 use crate::identity::derive_uid;
 use crate::{Error, Invite, MessageUid, Result, SendState};
 
@@ -49,9 +49,7 @@ impl Store {
             let min_time = Timestamp(self.query_value(sql, [invite.expose_secret()])?);
             let is_time_unknown = time < min_time || Some(time) <= self.load_verified_time()?;
             let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, is_time_unknown, payload) VALUES (?, ?, ?, ?, ?)";
-            self.execute(sql, (uid.0, invite.expose_secret(), time.max(min_time).0, is_time_unknown, payload))?;
-            self.stamp.iter().for_each(StampFile::create_backup_marker);
-            Ok(())
+            self.execute(sql, (uid.0, invite.expose_secret(), time.max(min_time).0, is_time_unknown, payload)).map(drop)
         })
     }
 
@@ -131,7 +129,7 @@ impl Store {
             let is_recorded = sequence <= self.load_recorded_sequence()?;
             if is_recorded { Ok(()) } else { self.save_cached(CacheKey::BackupSequence, &sequence) }
         });
-        result.or_else(|error| self.stamp.as_ref().ok_or(error)?.raise_backup_sequence(sequence))
+        result.or_else(|error| self.run_transaction(|| self.home().ok_or(error)?.raise_backup_sequence(sequence)))
     }
 
     pub(super) fn load_last_pending_sequence(&self) -> Result<Option<i64>> {
@@ -161,7 +159,7 @@ impl Store {
 
     /// The part of [`Self::load_backup_sequence`] that other processes see too.
     fn load_recorded_sequence(&self) -> Result<i64> {
-        let marked_sequence = self.stamp.as_ref().map(StampFile::read_backup_sequence).transpose()?;
+        let marked_sequence = self.home().map(Home::read_backup_sequence).transpose()?;
         Ok(marked_sequence.max(self.load_cached(CacheKey::BackupSequence)?).unwrap_or(0))
     }
 

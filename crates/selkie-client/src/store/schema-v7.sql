@@ -1,5 +1,20 @@
 -- Takes the phone's database from version 6 to version 7.
 
+-- The files: what guarded against copies and overwrites goes. An import has rewritten the file without its free space.
+DROP TABLE IF EXISTS checksum;
+DROP TABLE IF EXISTS lineage;
+PRAGMA application_id = 0;
+ALTER TABLE device DROP COLUMN file_id;
+ALTER TABLE device DROP COLUMN needs_vacuum;
+ALTER TABLE device DROP COLUMN counter_name;
+ALTER TABLE device DROP COLUMN binding_count;
+ALTER TABLE device DROP COLUMN cut_off_epoch;
+ALTER TABLE device DROP COLUMN cut_off_end_id;
+ALTER TABLE device DROP COLUMN cut_off_next_end_id;
+-- When and why the database was rebuilt from the key file. NULL once the application has dismissed that report.
+ALTER TABLE device ADD COLUMN rebuild_time_ms INTEGER;
+ALTER TABLE device ADD COLUMN rebuild_cause TEXT;
+
 -- Reservations and the outbox.
 
 -- The device and the member.

@@ -3,8 +3,9 @@
 use rusqlite::Connection;
 use selkie_protocol::Timestamp;
 
+use super::schema::MIGRATIONS;
 use super::tests::NETWORK_ID;
-use super::{MIGRATIONS, Member, Store};
+use super::{Member, Store};
 use crate::device_state::DeviceState;
 use crate::{Error, Identity, MessageUid, SendState};
 
@@ -21,7 +22,7 @@ fn migrate_database(version: usize, state: &str, edit: impl FnOnce(&Connection))
     database.pragma_update(None, "user_version", version).unwrap();
     edit(&database);
     drop(database);
-    let store = Store::open(&path, &NETWORK_ID).unwrap();
+    let store = Store::open(directory.path(), &NETWORK_ID).unwrap();
     (directory, store)
 }
 

@@ -157,7 +157,7 @@ fn backup_fails_only_if_the_home_cannot_mark_a_pending_message() {
         }
         world.execute_sql("CREATE TRIGGER fail_write BEFORE INSERT ON cache BEGIN SELECT RAISE(ABORT, 'full'); END");
         // The link's target cannot be created, so the marker file fails too.
-        let marker_path = world.home.path().join("client.sqlite.stamp.sequence-v1");
+        let marker_path = world.home.path().join("backup-sequence-v1");
         _ = std::fs::remove_file(&marker_path);
         std::os::unix::fs::symlink("missing/marker", marker_path).unwrap();
         world.use_second_client(|client| assert_eq!(client.write_backup(&backup_path).is_err(), has_pending_message));

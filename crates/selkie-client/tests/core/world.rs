@@ -26,7 +26,7 @@ pub const CHANNEL: &str = "friends";
 /// Between the phone and any proxy, in each direction.
 pub const ONE_WAY_DELAY: Duration = Duration::from_millis(25);
 pub const PROVING_TIME: Duration = Duration::from_millis(200);
-const DATABASE_FILE: &str = "client.sqlite";
+const BACKUP_FILE: &str = "client.sqlite";
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const COARSE_TIMER_RESOLUTION: Duration = Duration::from_secs(4);
 const START_TIME: Timestamp = Timestamp(30_000_000 * 60_000);
@@ -236,12 +236,15 @@ impl World {
 
     /// Runs `sql` on the phone's database, behind its back.
     pub fn execute_sql(&self, sql: &str) {
-        rusqlite::Connection::open(self.home.path().join(DATABASE_FILE)).unwrap().execute_batch(sql).unwrap();
+        rusqlite::Connection::open(selkie_client::find_database(self.home.path()).unwrap().unwrap())
+            .unwrap()
+            .execute_batch(sql)
+            .unwrap();
     }
 
     pub fn copy_home(&self) -> TempDir {
         let copy = tempfile::tempdir().unwrap();
-        self.execute_sql(&format!("VACUUM INTO '{}'", copy.path().join(DATABASE_FILE).display()));
+        self.execute_sql(&format!("VACUUM INTO '{}'", copy.path().join(BACKUP_FILE).display()));
         copy
     }
 
@@ -383,6 +386,6 @@ impl World {
 }
 
 fn open_core(home: &TempDir, environment: &Environment, rng: &mut StdRng, now: Timestamp) -> ClientCore {
-    let store = Store::open(&home.path().join(DATABASE_FILE), &environment.network.id).unwrap();
+    let store = Store::open(home.path(), &environment.network.id).unwrap();
     ClientCore::new(store, environment.clone(), rng.random(), now).unwrap()
 }

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use crate::registry::Registry;
 
 const START_TIME: Timestamp = Timestamp(30_000_000 * 60_000);
-const DATABASE_FILE: &str = "client.sqlite";
+const BACKUP_FILE: &str = "client.sqlite";
 /// The paused clock jumps to the next timer while the issuer's socket is ready, so a timer must always be near.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -112,8 +112,9 @@ impl Network {
 
     pub fn copy_home(&self, home: &Home) -> Home {
         let copy = tempfile::tempdir().unwrap();
-        let database = rusqlite::Connection::open(home.directory.path().join(DATABASE_FILE)).unwrap();
-        database.execute("VACUUM INTO ?", [copy.path().join(DATABASE_FILE).to_str()]).unwrap();
+        let database =
+            rusqlite::Connection::open(selkie_client::find_database(home.directory.path()).unwrap().unwrap()).unwrap();
+        database.execute("VACUUM INTO ?", [copy.path().join(BACKUP_FILE).to_str()]).unwrap();
         self.open_home(copy)
     }
 
@@ -241,7 +242,10 @@ pub struct Home {
 
 impl Home {
     pub fn execute_sql(&self, sql: &str) {
-        rusqlite::Connection::open(self.directory.path().join(DATABASE_FILE)).unwrap().execute_batch(sql).unwrap();
+        rusqlite::Connection::open(selkie_client::find_database(self.directory.path()).unwrap().unwrap())
+            .unwrap()
+            .execute_batch(sql)
+            .unwrap();
     }
 
     pub fn get_membership(&self) -> Membership {

@@ -191,7 +191,8 @@ async fn registration_spends_no_second_code_whenever_another_process_stores_the_
             "INSERT INTO credentials SELECT network_id, '{code}' FROM device;
              CREATE TABLE in_flight AS SELECT voucher_signature FROM member; UPDATE member SET voucher_signature = NULL"
         ));
-        let (path, call_count) = (home.directory.path().join("client.sqlite"), AtomicU32::new(0));
+        let (path, call_count) =
+            (selkie_client::find_database(home.directory.path()).unwrap().unwrap(), AtomicU32::new(0));
         let store_voucher = move || {
             if call_count.fetch_add(1, Ordering::Relaxed) == call_index {
                 let sql = "DELETE FROM credentials;

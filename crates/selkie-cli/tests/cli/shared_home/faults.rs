@@ -61,7 +61,7 @@ impl Fixture {
     }
 
     fn query_count(&self, home: &str, sql: &str) -> u32 {
-        let database = rusqlite::Connection::open(self.workspace.join(home).join("client.sqlite")).unwrap();
+        let database = rusqlite::Connection::open(self.workspace.find_database(home)).unwrap();
         database.query_row(sql, [], |row| row.get(0)).unwrap()
     }
 
@@ -80,7 +80,7 @@ impl Fixture {
     /// Puts a copy of the database of `alice` into the new directory `home`.
     fn copy_database(&self, home: &str) {
         fs::create_dir(self.workspace.join(home)).unwrap();
-        fs::copy(self.workspace.join("alice/client.sqlite"), self.workspace.join(home).join("client.sqlite")).unwrap();
+        fs::copy(self.workspace.find_database("alice"), self.workspace.join(home).join("client.sqlite")).unwrap();
     }
 
     async fn stop(self) {
@@ -128,7 +128,7 @@ async fn restored_database_becomes_owner_only_and_decides_the_network() {
         workspace.expect_failure(&wrong_command, 1, "another network").await;
         workspace.run(&format!("--home {home} register --network net/network.toml")).await;
         assert_eq!(workspace.run(&format!("--home {home} channel list")).await, "chat");
-        assert_eq!(database_file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(workspace.find_database(home).metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
     fixture.stop().await;
 }
@@ -143,8 +143,7 @@ async fn identity_is_exported_from_a_read_only_home_without_a_new_file() {
     // Only the log has the identity, and its index is missing.
     fixture.copy_database("source");
     let source = rusqlite::Connection::open(workspace.join("source/client.sqlite")).unwrap();
-    let sql =
-        "ALTER TABLE member RENAME TO hidden; PRAGMA wal_checkpoint(TRUNCATE); ALTER TABLE hidden RENAME TO member";
+    let sql = "PRAGMA journal_mode = WAL; ALTER TABLE member RENAME TO hidden; PRAGMA wal_checkpoint(TRUNCATE); ALTER TABLE hidden RENAME TO member";
     source.execute_batch(sql).unwrap();
     fs::create_dir(workspace.join("no-index")).unwrap();
     for (origin, name) in [("source", "client.sqlite"), ("source", "client.sqlite-wal"), ("alice", "network.toml")] {
@@ -153,7 +152,9 @@ async fn identity_is_exported_from_a_read_only_home_without_a_new_file() {
     for home in [home, "alice", "no-index"] {
         let count_files = || workspace.join(home).read_dir().unwrap().count();
         let file_count = count_files();
-        fs::set_permissions(workspace.join(home).join("client.sqlite"), fs::Permissions::from_mode(0o400)).unwrap();
+        let path = selkie_client::find_database(&workspace.join(home)).unwrap();
+        let path = path.unwrap_or_else(|| workspace.join(home).join("client.sqlite"));
+        fs::set_permissions(path, fs::Permissions::from_mode(0o400)).unwrap();
         assert_eq!(workspace.run(&format!("--home {home} identity export")).await, expected_code);
         assert_eq!(count_files(), file_count);
     }
@@ -171,8 +172,8 @@ async fn stopped_listener_does_not_block_a_send_and_continues_afterwards() {
             (fixture.query_count("alice", "SELECT count(*) FROM inbox WHERE NOT is_read") == 0).then_some(())
         })
         .await;
-        let database = rusqlite::Connection::open(fixture.workspace.join("alice/client.sqlite")).unwrap();
-        database.execute_batch(if signal == Signal::STOP { "BEGIN IMMEDIATE" } else { "" }).unwrap();
+        let database = rusqlite::Connection::open(fixture.workspace.find_database("alice")).unwrap();
+        database.execute_batch(if signal == Signal::STOP { "BEGIN EXCLUSIVE" } else { "" }).unwrap();
         kill_process(get_pid(&listener), signal).unwrap();
         assert!(waitpid(Some(get_pid(&listener)), WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
         drop(database);
@@ -281,7 +282,7 @@ async fn send_also_completes_the_messages_that_were_queued_before() {
     let fixture = Fixture::start().await;
     fixture.queue_messages(&[b'x'; 60_000], MESSAGE_LIMIT / 4);
     // A message that a store has signed for yields to a new one.
-    let database = rusqlite::Connection::open(fixture.workspace.join("alice/client.sqlite")).unwrap();
+    let database = rusqlite::Connection::open(fixture.workspace.find_database("alice")).unwrap();
     database.execute_batch("UPDATE outbox SET has_receipt = TRUE").unwrap();
     fixture.workspace.run("--home alice send chat last").await;
     assert_eq!(fixture.count_pending(), 0);
@@ -321,13 +322,13 @@ async fn timeout_before_the_message_is_queued_allows_a_repeat() {
 async fn database_file_that_cannot_grow_has_every_queued_message() {
     let fixture = Fixture::start().await;
     fixture.queue_messages(&[b'x'; 60_000], 2);
-    // The log still has room, as when a disk fills up between a commit and its checkpoint.
-    let block_count = fixture.workspace.join("alice/client.sqlite").metadata().unwrap().len() / 512;
+    // The journal still has room, as when a disk fills up during a commit.
+    let block_count = fixture.workspace.find_database("alice").metadata().unwrap().len() / 512;
     let line = format!("send chat {} --timeout 0", "x".repeat(60_000));
     let prefix = format!("trap '' XFSZ; ulimit -f {block_count};");
     let mut command = fixture.build_script(&prefix, &line);
     let status = finish(command.status()).await.unwrap().code();
-    fixture.copy_database("backup");
+    fixture.workspace.copy_home("alice", "backup");
     assert_eq!(
         fixture.query_count("backup", "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'"),
         0
@@ -339,11 +340,10 @@ async fn database_file_that_cannot_grow_has_every_queued_message() {
     fixture.stop().await;
 }
 
-/// The size limit stands for another program that takes the blocks which SQLite frees when it resets the `-shm` file.
 #[tokio::test]
-async fn home_is_readable_if_its_log_index_cannot_grow_again() {
+async fn home_is_readable_if_no_file_can_grow() {
     let fixture = Fixture::start().await;
-    let output = finish(fixture.build_script("trap '' XFSZ; ulimit -f 8;", "channel list").output()).await.unwrap();
+    let output = finish(fixture.build_script("trap '' XFSZ; ulimit -f 0;", "channel list").output()).await.unwrap();
     assert_eq!(get_stdout(&output).trim(), "chat");
     assert_eq!(fixture.get_exit_status("channel list").await, Some(0));
     fixture.stop().await;
@@ -353,8 +353,8 @@ async fn home_is_readable_if_its_log_index_cannot_grow_again() {
 async fn identity_is_exported_from_a_home_whose_opening_needs_space() {
     let fixture = Fixture::start().await;
     let expected_code = fixture.workspace.run("--home alice identity export").await;
-    // Like a migration, a changed stamp makes the next command commit.
-    fs::remove_file(fixture.workspace.join("alice/client.sqlite.stamp")).unwrap();
+    // The next command has to import this file.
+    fs::copy(fixture.workspace.find_database("alice"), fixture.workspace.join("alice/client.sqlite")).unwrap();
     let output = finish(fixture.build_script("trap '' XFSZ; ulimit -f 0;", "identity export").output()).await.unwrap();
     assert_eq!(get_stdout(&output).trim(), expected_code);
     fixture.stop().await;
@@ -363,12 +363,14 @@ async fn identity_is_exported_from_a_home_whose_opening_needs_space() {
 #[tokio::test]
 async fn process_that_waits_for_the_write_lock_takes_its_signals() {
     let fixture = Fixture::start().await;
-    let database = rusqlite::Connection::open(fixture.workspace.join("alice/client.sqlite")).unwrap();
+    let database = rusqlite::Connection::open(fixture.workspace.find_database("alice")).unwrap();
     database.execute_batch("BEGIN IMMEDIATE").unwrap();
     let start_writer = async |signals: &[Signal]| {
         let writer = fixture.build_shell_command("status >/dev/null").spawn().unwrap();
-        let maps_path = format!("/proc/{}/maps", writer.id().unwrap());
-        poll_until(async || fs::read_to_string(&maps_path).unwrap().contains("client.sqlite-shm").then_some(())).await;
+        let (descriptors, path) =
+            (format!("/proc/{}/fd", writer.id().unwrap()), fixture.workspace.find_database("alice"));
+        let is_database = |entry: fs::DirEntry| entry.path().read_link().is_ok_and(|target| target == path);
+        poll_until(async || fs::read_dir(&descriptors).unwrap().flatten().any(is_database).then_some(())).await;
         for &signal in signals {
             kill_process(get_pid(&writer), signal).unwrap();
             // The signals must not cancel each other before the process has seen the first.
@@ -393,7 +395,8 @@ async fn signal_closes_the_database_and_keeps_its_disposition() {
         let mut listener = fixture.start_listener(prefix).await;
         signals.iter().for_each(|&signal| kill_process(get_pid(&listener), signal).unwrap());
         assert_eq!(finish(listener.wait()).await.unwrap().signal(), signals.last().map(|signal| signal.as_raw()));
-        assert_eq!(fixture.workspace.join("alice/client.sqlite-wal").metadata().unwrap().len(), 0);
+        let journal_path = format!("{}-journal", fixture.workspace.find_database("alice").display());
+        assert_eq!(fs::metadata(journal_path).unwrap().len(), 0);
     }
     fixture.stop().await;
 }

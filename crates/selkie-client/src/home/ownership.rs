@@ -5,7 +5,7 @@
 //! a datagram, and poll for the results and for the lock. The socket is on the loopback interface, because a FIFO or a
 //! Unix socket in the home would make copying it fail.
 //!
-//! A stopped process keeps its lock. So the others ping the owner, and delete the lock file of one that does not answer.
+//! A stopped process keeps its lock, and so does the forked child of a killed one. So the others ping the owner, and delete the lock file of one that does not answer.
 //! They then compete for a new file. The former owner sees the deletion at its next step, and becomes a follower. Only the
 //! database guards the `message_id`s, so a step of it that overlaps the new owner's cannot reuse one.
 
@@ -13,8 +13,8 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -23,14 +23,11 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use tokio::time::Instant;
 
-use super::fork_safe_file::ForkSafeFile;
-use super::home::{is_lock_file_replaced, open_lock_file};
-use crate::tracked_path::{TrackedDirectory, TrackedPath};
+use super::Home;
+use super::lock::{is_lock_file_replaced, open_lock_file};
 use crate::{CatchUpResult, Connectivity, Error, Result};
 
 const LOCK_FILE: &str = "owner.lock";
-/// Homes with a database of version 2 or lower have it.
-const OBSOLETE_FIFO_FILE: &str = "owner.fifo";
 /// In the lock file, the [`Address`] follows one byte of connectivity.
 const ADDRESS_OFFSET: u64 = 1;
 /// Then come eight random bytes, which the owner changes after each [`Request::Ping`].
@@ -112,12 +109,8 @@ impl RequestReceiver {
 }
 
 struct LockFile {
-    file: ForkSafeFile,
-    /// Of the directory in which `file` was opened.
-    directory_inode: u64,
+    file: File,
     is_held: bool,
-    /// Set by a release, after which the client opens the database by its path again.
-    needs_path_check: bool,
     ping_time: Instant,
     /// The owner's address and last answer.
     last_answer: [u8; size_of::<Address>() + 8],
@@ -127,25 +120,7 @@ struct LockFile {
 impl LockFile {
     fn open(path: &Path) -> io::Result<Self> {
         let file = open_lock_file(path)?;
-        Ok(Self {
-            file,
-            directory_inode: path.with_file_name(".").metadata()?.ino(),
-            is_held: false,
-            needs_path_check: false,
-            ping_time: Instant::now(),
-            last_answer: [0; _],
-            unanswered_count: 0,
-        })
-    }
-
-    /// Whether the file was deleted from its directory. It can have other hard links, as after `cp -al`.
-    fn is_deleted(&self, path: &Path) -> bool {
-        match path.with_file_name(".").metadata() {
-            Ok(directory) if directory.ino() == self.directory_inode => {
-                is_lock_file_replaced(&self.file, path).unwrap_or(false)
-            }
-            _ => self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0),
-        }
+        Ok(Self { file, is_held: false, ping_time: Instant::now(), last_answer: [0; _], unanswered_count: 0 })
     }
 
     fn write_bytes(&self, bytes: &[u8], offset: u64) {
@@ -156,7 +131,7 @@ impl LockFile {
     fn release(&mut self) {
         if std::mem::take(&mut self.is_held) {
             self.write_bytes(&[0], 0);
-            flock(&*self.file, FlockOperation::Unlock)
+            flock(&self.file, FlockOperation::Unlock)
                 .unwrap_or_else(|error| tracing::warn!(%error, "cannot release the lock file"));
         }
     }
@@ -164,24 +139,20 @@ impl LockFile {
 
 /// This process's handle on the lock file.
 pub struct Ownership {
-    lock_path: TrackedPath,
+    lock_path: PathBuf,
     lock: Mutex<LockFile>,
 }
 
 impl Ownership {
-    pub fn open(home: impl Into<TrackedDirectory>) -> Result<Self> {
-        let home = home.into();
-        _ = std::fs::remove_file(home.join(OBSOLETE_FIFO_FILE).resolve_path());
+    pub fn open(home: &Home) -> Result<Self> {
         let lock_path = home.join(LOCK_FILE);
-        let path = lock_path.resolve_path();
-        let lock = LockFile::open(&path).map_err(|error| Error::from_io(&path, error))?;
+        let lock = LockFile::open(&lock_path).map_err(|error| Error::from_io(&lock_path, error))?;
         Ok(Self { lock: Mutex::new(lock), lock_path })
     }
 
     /// Takes the lock unless another process has it. After an error this process does not hold it.
     pub fn try_acquire(&self) -> Result<Option<RequestReceiver>> {
-        self.try_acquire_with(RequestReceiver::bind_socket)
-            .map_err(|error| Error::from_io(&self.lock_path.resolve_path(), error))
+        self.try_acquire_with(RequestReceiver::bind_socket).map_err(|error| Error::from_io(&self.lock_path, error))
     }
 
     fn try_acquire_with(
@@ -189,13 +160,10 @@ impl Ownership {
         bind_socket: fn() -> io::Result<RequestReceiver>,
     ) -> io::Result<Option<RequestReceiver>> {
         let mut lock = self.lock_handle();
-        if lock.is_deleted(&self.lock_path.resolve_path())
-            || (lock.needs_path_check && is_lock_file_replaced(&lock.file, &self.lock_path.resolve_path())?)
-        {
-            *lock = LockFile::open(&self.lock_path.resolve_path())?;
+        if is_lock_file_replaced(&lock.file, &self.lock_path) {
+            *lock = LockFile::open(&self.lock_path)?;
         }
-        lock.needs_path_check = false;
-        match flock(&*lock.file, FlockOperation::NonBlockingLockExclusive) {
+        match flock(&lock.file, FlockOperation::NonBlockingLockExclusive) {
             Err(Errno::WOULDBLOCK) => return Ok(None),
             result => result?,
         }
@@ -208,14 +176,12 @@ impl Ownership {
     /// Whether this process has taken the lock, and has neither released it nor been displaced.
     pub fn is_held(&self) -> bool {
         let lock = self.lock_handle();
-        lock.is_held && !lock.is_deleted(&self.lock_path.resolve_path())
+        lock.is_held && !is_lock_file_replaced(&lock.file, &self.lock_path)
     }
 
     /// Releases the lock if this process has taken it.
     pub fn release(&self) {
-        let mut lock = self.lock_handle();
-        lock.release();
-        lock.needs_path_check = true;
+        self.lock_handle().release();
     }
 
     /// Pings the owner if that is due, and displaces one that does not answer. It counts pings instead of time, because
@@ -230,9 +196,9 @@ impl Ownership {
         if std::mem::replace(&mut lock.last_answer, answer) != answer {
             lock.unanswered_count = 0;
         }
-        if lock.unanswered_count >= MAX_UNANSWERED_PINGS && !lock.is_deleted(&self.lock_path.resolve_path()) {
+        if lock.unanswered_count >= MAX_UNANSWERED_PINGS && !is_lock_file_replaced(&lock.file, &self.lock_path) {
             tracing::info!("the process that holds the lock file does not answer");
-            std::fs::remove_file(self.lock_path.resolve_path())
+            std::fs::remove_file(&self.lock_path)
                 .unwrap_or_else(|error| tracing::warn!(%error, "cannot delete the lock file"));
         }
         (lock.ping_time, lock.unanswered_count) = (Instant::now(), lock.unanswered_count + 1);
@@ -274,7 +240,7 @@ impl Ownership {
             let is_confirmed = answer[size_of::<Address>()] == CONFIRMED_ANSWER;
             io::Result::Ok(if is_confirmed { CatchUpResult::Confirmed } else { CatchUpResult::Unconfirmed })
         };
-        exchange.await.map_err(|error| Error::from_io(&self.lock_path.resolve_path(), error))
+        exchange.await.map_err(|error| Error::from_io(&self.lock_path, error))
     }
 
     /// Returns the owner's socket address and the datagram for it, or `None` without an owner.
@@ -282,15 +248,11 @@ impl Ownership {
         let mut address = Address::default();
         let mut read_address =
             |file: &File| io::Result::Ok(file.read_at(&mut address, ADDRESS_OFFSET)? == address.len());
-        let has_owner = match File::open(self.lock_path.resolve_path()) {
+        let has_owner = match File::open(&self.lock_path) {
             Ok(file) => {
                 flock(&file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK) && read_address(&file)?
             }
-            // The home may have been renamed. The open file then has an owner while this process competes for it.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let lock = self.lock_handle();
-                !lock.needs_path_check && !lock.is_deleted(&self.lock_path.resolve_path()) && read_address(&lock.file)?
-            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => false,
             Err(error) => return Err(error),
         };
         let target = (Ipv4Addr::LOCALHOST, u16::from_le_bytes([address[0], address[1]])).into();
@@ -317,7 +279,7 @@ mod tests {
     #[tokio::test]
     async fn follower_gets_the_catch_up_result_of_the_owner() {
         let home = tempfile::tempdir().unwrap();
-        let [owner, follower] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
+        let [owner, follower] = [(); 2].map(|()| Ownership::open(&Home::open(home.path()).unwrap()).unwrap());
         let mut receiver = owner.try_acquire().unwrap().unwrap();
         for expected in [CatchUpResult::Confirmed, CatchUpResult::Unconfirmed] {
             let answer_requests = async {
@@ -335,30 +297,15 @@ mod tests {
     #[tokio::test]
     async fn failed_bind_releases_the_lock() {
         let home = tempfile::tempdir().unwrap();
-        let [first, second] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
+        let [first, second] = [(); 2].map(|()| Ownership::open(&Home::open(home.path()).unwrap()).unwrap());
         assert!(first.try_acquire_with(|| Err(Errno::MFILE.into())).is_err());
         assert!(second.try_acquire().unwrap().is_some());
-    }
-
-    #[tokio::test]
-    async fn owner_follows_a_replaced_home_only_after_a_release() {
-        let directory = tempfile::tempdir().unwrap();
-        let home = directory.path().join("home");
-        std::fs::create_dir(&home).unwrap();
-        let first = Ownership::open(&home).unwrap();
-        first.try_acquire().unwrap().unwrap();
-        std::fs::rename(&home, home.with_extension("old")).unwrap();
-        std::fs::create_dir(&home).unwrap();
-        assert!(first.is_held());
-        first.release();
-        first.try_acquire().unwrap().unwrap();
-        assert!(Ownership::open(&home).unwrap().try_acquire().unwrap().is_none());
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_an_owner_that_does_not_answer_is_displaced() {
         let home = tempfile::tempdir().unwrap();
-        let [owner, follower] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
+        let [owner, follower] = [(); 2].map(|()| Ownership::open(&Home::open(home.path()).unwrap()).unwrap());
         let _receiver = owner.try_acquire().unwrap().unwrap();
         for is_answering in [true, false] {
             for _ in 0..2 * MAX_UNANSWERED_PINGS {
@@ -376,36 +323,10 @@ mod tests {
     #[tokio::test]
     async fn owner_is_displaced_although_its_lock_file_has_a_hard_link() {
         let home = tempfile::tempdir().unwrap();
-        let [owner, follower] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
+        let [owner, follower] = [(); 2].map(|()| Ownership::open(&Home::open(home.path()).unwrap()).unwrap());
         owner.try_acquire().unwrap().unwrap();
-        std::fs::hard_link(owner.lock_path.resolve_path(), home.path().join("link")).unwrap();
-        std::fs::remove_file(owner.lock_path.resolve_path()).unwrap();
+        std::fs::hard_link(&owner.lock_path, home.path().join("link")).unwrap();
+        std::fs::remove_file(&owner.lock_path).unwrap();
         assert!(follower.try_acquire().unwrap().is_some() && !owner.is_held());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn silent_owner_of_a_renamed_home_is_displaced() {
-        let (home, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let [owner, follower] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
-        let _receiver = owner.try_acquire().unwrap().unwrap();
-        std::fs::rename(&home, scratch.path().join("home")).unwrap();
-        for _ in 0..2 * MAX_UNANSWERED_PINGS {
-            tokio::time::advance(REQUEST_INTERVAL).await;
-            follower.check_owner();
-        }
-        assert!(follower.try_acquire().unwrap().is_some() && !owner.is_held());
-    }
-
-    #[tokio::test]
-    async fn follower_reaches_the_owner_of_a_renamed_home() {
-        let directory = tempfile::tempdir().unwrap();
-        let home = directory.path().join("home");
-        std::fs::create_dir(&home).unwrap();
-        let [owner, follower] = [(); 2].map(|()| Ownership::open(&home).unwrap());
-        let mut receiver = owner.try_acquire().unwrap().unwrap();
-        std::fs::rename(&home, home.with_extension("old")).unwrap();
-        follower.send_request(Request::Ping);
-        let result = tokio::time::timeout(Duration::from_secs(10), receiver.receive_request()).await;
-        assert!(matches!(result, Ok(Ok(Request::Ping))));
     }
 }

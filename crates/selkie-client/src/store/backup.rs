@@ -1,0 +1,68 @@
+//! Copies of the database: backups in a file, and snapshots in memory.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::Connection;
+use rusqlite::backup::Backup;
+use rusqlite::config::DbConfig;
+use selkie_protocol::NetworkId;
+
+use super::Store;
+use super::connection::{copy_database, open_file};
+use super::database::Database;
+use super::schema::migrate_schema;
+use crate::home::{BACKUP_FILE, Home, KEY_FILE};
+use crate::{Error, Result};
+
+impl Store {
+    /// Replaces `path` atomically with an owner-only copy of the database.
+    pub(crate) fn write_backup(&self, path: &Path) -> Result<()> {
+        let to_error = |error| Error::from_io(path, error);
+        let directory = Home::create(&path.with_file_name(""))?;
+        // The second file marks a home of a release before 0.4.0.
+        if [KEY_FILE, "client.sqlite.stamp"].iter().any(|name| directory.join(name).exists()) {
+            let detail = "a backup must be outside any home directory";
+            return Err(to_error(io::Error::new(io::ErrorKind::InvalidInput, detail)));
+        }
+        let file = tempfile::NamedTempFile::new_in(directory.join(".")).map_err(to_error)?;
+        self.database.run(|connection| Ok(copy_database(connection, file.path())?))?;
+        self.record_backup()?;
+        self.copy_rejections(file.path())?;
+        file.as_file().sync_all().map_err(to_error)?;
+        file.persist(path).map_err(|error| to_error(error.into()))?;
+        directory.sync_directory()
+    }
+
+    /// Copies the content of `home` into memory, and migrates only the copy. It needs no write access.
+    pub(crate) fn load_snapshot(home: &Path, network_id: &NetworkId) -> Result<Self> {
+        let path = Home::open(home)?.find_content()?.ok_or_else(|| Error::NoHome(home.into()))?;
+        let connection = copy_into_memory(&path).or_else(|error| {
+            // Only a writer can roll back the journal of a killed process.
+            tracing::warn!(%error, "cannot read the database, so only the keys and channels are available");
+            copy_into_memory(&path.with_file_name(KEY_FILE)).map_err(|_| error)
+        })?;
+        migrate_schema(&connection)?;
+        let store = Self::new(Database::from_memory(connection, network_id), network_id);
+        store.check_network().map(|()| store)
+    }
+}
+
+fn copy_into_memory(path: &Path) -> rusqlite::Result<Connection> {
+    // The database of a release before 0.4.0 has a write-ahead log, for which SQLite would create files.
+    let has_log = path.with_file_name("client.sqlite-wal").metadata().is_ok_and(|metadata| metadata.len() > 0);
+    let uri_query = match (path.ends_with(BACKUP_FILE), has_log) {
+        (false, _) => "mode=ro",
+        (true, false) => "mode=ro&immutable=true",
+        (true, true) => "mode=ro&vfs=unix-none",
+    };
+    let source = open_file(path, uri_query)?;
+    source.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    // In this mode SQLite builds the log's index in memory.
+    source.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+    source.query_row("PRAGMA user_version", [], |_| Ok(()))?;
+    let mut connection = Connection::open_in_memory()?;
+    Backup::new(&source, &mut connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
+    Ok(connection)
+}

@@ -1,0 +1,141 @@
+//! Tests of read errors, and of the resources that a large home needs.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::fs;
+
+use rusqlite::{Connection, ffi};
+use tempfile::{TempDir, tempdir};
+
+use super::tests::NETWORK_ID;
+use super::*;
+
+thread_local! {
+    /// How many of this thread's reads succeed, and how many then fail.
+    static READ_FAULT: Cell<(u32, u32)> = const { Cell::new((0, 0)) };
+}
+
+/// Makes `failure_count` of SQLite's reads in this thread fail with `EIO`, after `success_count` others.
+#[expect(unsafe_code, reason = "rusqlite has no wrapper for xSetSystemCall")]
+fn inject_read_errors(success_count: u32, failure_count: u32) {
+    unsafe extern "C" fn read_at(descriptor: c_int, buffer: *mut c_void, size: usize, offset: i64) -> isize {
+        match READ_FAULT.get() {
+            (_, 0) => {}
+            (0, failure_count) => {
+                READ_FAULT.set((0, failure_count - 1));
+                // SAFETY: The pointer is to this thread's `errno`.
+                unsafe { *libc::__errno_location() = libc::EIO };
+                return -1;
+            }
+            (success_count, failure_count) => READ_FAULT.set((success_count - 1, failure_count)),
+        }
+        // SAFETY: SQLite passes valid arguments for `pread`.
+        unsafe { libc::pread(descriptor, buffer, size, offset) }
+    }
+    READ_FAULT.set((success_count, failure_count));
+    // SAFETY: The default VFS is static, and SQLite casts the pointer back to the type of `pread`.
+    unsafe {
+        let vfs = ffi::sqlite3_vfs_find(std::ptr::null());
+        let function = std::mem::transmute::<*const (), unsafe extern "C" fn()>(read_at as *const ());
+        for name in [c"pread", c"pread64"] {
+            (*vfs).xSetSystemCall.unwrap()(vfs, name.as_ptr(), Some(function));
+        }
+    }
+}
+
+fn open_store(home: &TempDir) -> Result<Store> {
+    Store::open(home.path(), &NETWORK_ID)
+}
+
+/// Returns a home whose channel `room` has `message_count` read messages of 900 bytes.
+fn create_home(message_count: u32) -> (TempDir, Store) {
+    let home = tempdir().unwrap();
+    let fixture = include_str!("../../tests/fixtures/store-v2.sql");
+    Connection::open(home.path().join("client.sqlite")).unwrap().execute_batch(fixture).unwrap();
+    let store = open_store(&home).unwrap();
+    store.execute("UPDATE channels SET name = 'room' WHERE name = 'friends'", []).unwrap();
+    let sql = "WITH RECURSIVE numbers(n) AS (SELECT ? UNION ALL SELECT n + 1 FROM numbers WHERE n < ?)
+               INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, is_read, payload)
+               SELECT id, CAST(n AS BLOB), x'', 0, 0, 0, 1, zeroblob(900) FROM numbers, channels WHERE name = 'room'";
+    for first in (1..=message_count).step_by(2000) {
+        store.execute(sql, [first, message_count.min(first + 1999)]).unwrap();
+    }
+    (home, store)
+}
+
+#[test]
+fn read_errors_discard_no_database() {
+    let ((home, mut store), mut error_count) = (create_home(1), 0);
+    for (success_count, failure_count) in (0..60).flat_map(|count| [(count, 1), (count, 2), (count, 4)]) {
+        store.close();
+        store.home().unwrap().request_verification();
+        inject_read_errors(success_count, failure_count);
+        error_count += u32::from(open_store(&home).is_err());
+        inject_read_errors(0, 0);
+        assert_eq!(store.load_rebuild_report().unwrap(), None, "{failure_count} errors after {success_count} reads");
+    }
+    assert!(error_count > 0);
+}
+
+#[test]
+fn leaving_reads_and_writes_as_much_beside_a_long_history_as_beside_a_short_one() {
+    let count_bytes =
+        || ["rchar:", "wchar:"].map(|key| read_statistic("/proc/thread-self/io", key)).iter().sum::<u64>();
+    let [short_bytes, long_bytes] = [1, 10_000].map(|message_count| {
+        let (_home, store) = create_home(message_count);
+        store.add_channel("empty", &crate::Invite::from_bytes([3; 32]), Timestamp(0)).unwrap();
+        let start_bytes = count_bytes();
+        store.remove_channel("empty").unwrap();
+        count_bytes() - start_bytes
+    });
+    assert!(long_bytes < 2 * short_bytes, "leaving took {short_bytes} and {long_bytes} bytes");
+}
+
+fn read_statistic(path: &str, key: &str) -> u64 {
+    fs::read_to_string(path)
+        .unwrap()
+        .split_whitespace()
+        .skip_while(|&word| word != key)
+        .nth(1)
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
+#[test]
+fn closed_store_verifies_a_restored_backup_once() {
+    let count_read_bytes = || read_statistic("/proc/thread-self/io", "rchar:");
+    let ((_original, backup), (home, mut store)) = (create_home(4000), create_home(1));
+    store.close();
+    let scratch = tempdir().unwrap();
+    backup.write_backup(&scratch.path().join("backup")).unwrap();
+    fs::copy(scratch.path().join("backup"), home.path().join("client.sqlite")).unwrap();
+    let [first_bytes, second_bytes] = [(); 2].map(|()| {
+        let start_bytes = count_read_bytes();
+        store.count_pending().unwrap();
+        store.close();
+        count_read_bytes() - start_bytes
+    });
+    assert!(second_bytes < first_bytes / 10, "the calls read {first_bytes} and {second_bytes} bytes");
+}
+
+#[test]
+fn deletion_of_a_long_history_needs_bounded_memory() {
+    const CHILD_VARIABLE: &str = "SELKIE_TEST_MEASURE_MEMORY";
+    // The peak is that of a whole process.
+    if std::env::var_os(CHILD_VARIABLE).is_none() {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", std::thread::current().name().unwrap()]).env(CHILD_VARIABLE, "1");
+        let stdout = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        return assert!(stdout.contains(" 1 passed"), "{stdout}");
+    }
+    let [(_left_home, left), (_pruned_home, pruned)] = [30_000; 2].map(create_home);
+    let start_kb = read_statistic("/proc/self/status", "VmHWM:");
+    left.remove_channel("room").unwrap();
+    pruned.prune(Timestamp(1 << 41), std::time::Duration::ZERO).unwrap();
+    let growth_kb = read_statistic("/proc/self/status", "VmHWM:").saturating_sub(start_kb);
+    assert!(growth_kb < 8_000, "the peak has grown by {growth_kb} kB");
+    for store in [left, pruned] {
+        assert_eq!(store.query_value::<u64>("SELECT count(*) FROM inbox WHERE time_ms = 0", []).unwrap(), 0);
+    }
+}

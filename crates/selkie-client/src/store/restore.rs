@@ -1,0 +1,159 @@
+//! Gives a home an intact working database: the present one, an imported backup, one rebuilt from the key file, or a new one.
+//!
+//! A database is never overwritten. Its successor is built in a staging file and gets a new name, so it meets neither
+//! the journal nor the connections of the former one.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use selkie_protocol::NetworkId;
+use zeroize::Zeroizing;
+
+use super::connection::{copy_database, is_corruption, open_file, open_working_file};
+use super::schema::{create_schema, migrate_schema, read_version};
+use crate::home::{Home, KEY_FILE, restrict_permissions};
+use crate::{Error, Result};
+
+/// Returns the path of the working database of `home` and a connection to it. A home without any content gets an empty
+/// database for `network_id`, and otherwise fails with [`Error::HomeReplaced`].
+pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(PathBuf, Connection)> {
+    if let (None, Ok(Some(path))) = (home.find_backup(), home.find_database())
+        && home.is_verified(&path)
+    {
+        home.prepare_files(&path);
+        match open_working_file(&path).and_then(|connection| Ok((read_version(&connection)?, connection))) {
+            Ok((1.., connection)) => return Ok((path, connection)),
+            Err(error) if !is_corruption(&error) && path.exists() => return Err(error.into()),
+            _ => {}
+        }
+    }
+    let _lock = home.lock_setup()?;
+    let path = if let Some(backup_path) = home.find_backup() {
+        import_backup(home, &backup_path)?
+    } else if let Some(path) = home.find_database()? {
+        home.prepare_files(&path);
+        match find_defect(&path, open_working_file)? {
+            Some(defect) => rebuild_database(home, &defect)?,
+            None => path,
+        }
+    } else if home.join(KEY_FILE).exists() {
+        rebuild_database(home, "the file was missing")?
+    } else {
+        let network_id = network_id.ok_or(Error::HomeReplaced)?;
+        replace_database(home, None, |connection| create_schema(connection, network_id))?
+    };
+    home.prepare_files(&path);
+    home.mark_verified(&path);
+    open_working_file(&path).map(|connection| (path, connection)).map_err(Error::from)
+}
+
+fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
+    let refuse = |detail: String| Error::BackupRefused { path: path.into(), detail };
+    restrict_permissions(path);
+    let result = find_defect(path, open_backup).and_then(|defect| match defect {
+        Some(defect) => Err(refuse(format!("it is damaged or incomplete ({defect})"))),
+        None => Ok(open_backup(path)?),
+    });
+    let backup = result.map_err(|error| match error {
+        Error::Database(cause) if cause.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {
+            refuse("another program has it open".into())
+        }
+        error => error,
+    })?;
+    // A release before 0.4.0 that runs on this home creates an empty database under the backup's name.
+    let key_path = home.join(KEY_FILE);
+    if key_path.exists()
+        && let Some(secret) = read_secret(&open_file(&key_path, "mode=ro")?)?
+        && read_secret(&backup)? != Some(secret)
+    {
+        return Err(refuse("it lacks the identity that this home holds".into()));
+    }
+    let new_path = replace_database(home, Some(&backup), migrate_schema)?;
+    home.remove_backup().map(|()| new_path)
+}
+
+/// Opens a backup, excludes all other programs from it, and moves the write-ahead log of an earlier release into it.
+fn open_backup(path: &Path) -> rusqlite::Result<Connection> {
+    let connection = open_file(path, "")?;
+    connection.busy_timeout(std::time::Duration::from_secs(1))?;
+    connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA wal_checkpoint(TRUNCATE)")?;
+    Ok(connection)
+}
+
+fn read_secret(connection: &Connection) -> Result<Option<Zeroizing<Vec<u8>>>> {
+    Ok(connection.query_row("SELECT secret FROM member", [], |row| row.get(0).map(Zeroizing::new)).optional()?)
+}
+
+/// Replaces the working database, which has `defect`, with the content of the key file.
+fn rebuild_database(home: &Home, defect: &str) -> Result<PathBuf> {
+    let (key_path, open_keys) = (home.join(KEY_FILE), |path: &Path| open_file(path, "mode=ro"));
+    if !key_path.exists() || find_defect(&key_path, open_keys)?.is_some() {
+        let detail = format!("it is missing or damaged, and so is the database ({defect}); restore a backup");
+        return Err(Error::from_io(&key_path, io::Error::other(detail)));
+    }
+    tracing::warn!(defect, "rebuilding the home's database from its key file");
+    replace_database(home, Some(&open_keys(&key_path)?), |connection| {
+        migrate_schema(connection)?;
+        let sql = "UPDATE device SET rebuild_time_ms = unixepoch() * 1000, rebuild_cause = ?";
+        Ok(connection.execute(sql, [defect]).map(drop)?)
+    })
+}
+
+/// Builds a database from the rows of `source`, lets `finish` complete it, and makes it the working one.
+fn replace_database(
+    home: &Home,
+    source: Option<&Connection>,
+    finish: impl FnOnce(&Connection) -> Result<()>,
+) -> Result<PathBuf> {
+    // With `auto_vacuum`, each commit returns the pages that it has freed to the file system.
+    const FILE_FORMAT: &str = "PRAGMA page_size = 4096; PRAGMA auto_vacuum = FULL";
+    let staging_file = home.create_staging_file("database")?;
+    if let Some(source) = source {
+        source.execute_batch(FILE_FORMAT)?;
+        copy_database(source, staging_file.path())?;
+    }
+    let connection = open_file(staging_file.path(), "")?;
+    connection.execute_batch(&format!("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; {FILE_FORMAT}"))?;
+    finish(&connection)?;
+    drop(connection);
+    // A transaction that has begun on the former database could otherwise still write the key file.
+    let _write_locks = home.list_databases()?.iter().map(|path| lock_for_writing(path)).collect::<Result<Vec<_>>>()?;
+    home.install_database(staging_file.path())
+}
+
+/// Returns `None` for a file that is too damaged to be written.
+fn lock_for_writing(path: &Path) -> Result<Option<Connection>> {
+    match open_working_file(path)
+        .and_then(|connection| connection.execute_batch("BEGIN IMMEDIATE").map(|()| connection))
+    {
+        Err(error) if is_corruption(&error) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+/// Describes what is wrong with the content of the database at `path`. It fails if the file cannot be read.
+fn find_defect(path: &Path, open: impl Fn(&Path) -> rusqlite::Result<Connection>) -> Result<Option<String>> {
+    let run_check = || {
+        let result = open(path).and_then(|connection| match read_version(&connection)? {
+            0 => Ok("it has no tables".into()),
+            _ => connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0)),
+        });
+        match result {
+            Ok(report) => Ok(report.lines().last().filter(|&line| line != "ok").map(String::from)),
+            Err(error) if is_corruption(&error) => Ok(Some(error.to_string())),
+            Err(error) => Err(Error::from(error)),
+        }
+    };
+    let Some(defect) = run_check()? else { return Ok(None) };
+    // SQLite reports a read error as a defect. Only one that recurs in a readable file justifies the loss of the content.
+    let result = File::open(path).and_then(|mut file| io::copy(&mut file, &mut io::sink()));
+    result.map_err(|error| Error::from_io(path, error))?;
+    match run_check()? {
+        Some(other) if other != defect => {
+            Err(Error::from_io(path, io::Error::other(format!("two checks differ ({defect}; {other})"))))
+        }
+        result => Ok(result),
+    }
+}
