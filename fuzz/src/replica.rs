@@ -6,8 +6,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
+use prost::Message;
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::wire::{self, peer_frame, registry_message};
+use selkie_protocol::wire::{self, peer_frame, registry_message, replica_message, replica_request};
 use selkie_protocol::{MIN_RELAY_COUNT, RelayId};
 use selkie_registry::{Replica, ReplicaConfig};
 use selkie_sim::mutator::Mutator;
@@ -102,6 +103,19 @@ fn prepare_files(mutator: &mut Mutator, member_file: &Path) -> Result<Option<Arc
     Ok(Some(disk))
 }
 
+/// Edits the fields of `message`, or of one of the log entries that it appends, which it holds as bytes.
+fn edit_fields(mutator: &mut Mutator, mut message: wire::ReplicaMessage) -> Result<bytes::Bytes> {
+    if let Some(replica_message::Body::Request(request)) = &mut message.body
+        && let Some(replica_request::Body::Append(append)) = &mut request.body
+        && let Some(entry) = append.entries.last_mut()
+        && mutator.input.arbitrary()?
+    {
+        *entry = mutator.mutate_message(&wire::LogEntry::decode(entry.clone()).unwrap())?.encode_to_vec().into();
+        return Ok(message.encode_to_vec().into());
+    }
+    Ok(mutator.mutate_message(&message)?.encode_to_vec().into())
+}
+
 impl Script<'_> {
     async fn deliver_frames(&self, mut receiver: mpsc::UnboundedReceiver<Frame>) {
         while let Some((sender, relay_id, frame)) = receiver.recv().await {
@@ -122,7 +136,10 @@ impl Script<'_> {
     fn edit_replication(&self, encoded: &mut bytes::Bytes) -> Result<()> {
         let mutator = &mut *self.mutator.borrow_mut();
         if !mutator.input.is_empty() && self.intact_count.replace(self.intact_count.get().saturating_sub(1)) == 0 {
-            *encoded = mutator.edit_bytes(encoded)?;
+            *encoded = match mutator.input.arbitrary()? {
+                true => mutator.edit_bytes(encoded)?,
+                false => edit_fields(mutator, wire::ReplicaMessage::decode(encoded.clone()).unwrap())?,
+            };
             self.intact_count.set(mutator.input.arbitrary()?);
         }
         Ok(())

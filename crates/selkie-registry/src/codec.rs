@@ -1,4 +1,4 @@
-//! The encoding of everything that only replicas and the issuer read: a version byte, then postcard.
+//! The encoding of the records that replicas and the issuer store: a version byte, then postcard.
 
 use std::io::{self, Read, Write};
 
@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 const FORMAT_VERSION: u8 = 1;
 
-/// Encodes a record or message.
+/// Encodes a record.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT_VERSION]).expect("postcard can express every registry type")
 }
@@ -15,7 +15,12 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 /// Decodes the result of [`encode`].
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     match bytes {
-        [FORMAT_VERSION, body @ ..] => postcard::from_bytes(body).map_err(to_invalid_data),
+        // Records have checksums, so one that does not parse has a variant that a later release has added.
+        [FORMAT_VERSION, body @ ..] => postcard::from_bytes(body)
+            .map_err(|error| to_invalid_data(format!("{error}; if a later release has written this record, upgrade"))),
+        [version, ..] if *version > FORMAT_VERSION => {
+            Err(to_invalid_data(format!("upgrade this program: format version {version} is above {FORMAT_VERSION}")))
+        }
         [version, ..] => Err(to_invalid_data(format!("format version {version} is not {FORMAT_VERSION}"))),
         [] => Err(to_invalid_data("the record is empty")),
     }

@@ -108,7 +108,10 @@ pub fn verify_request(
 ///
 /// `sequence` is one more than the `command_sequence` of the registry's status.
 pub fn sign_command(network: &Network, keys: &RelayKeys, sequence: u64, action: Action) -> wire::RegistryRequest {
-    let command = wire::OperatorCommand { sequence, action: Some(action) }.encode_to_vec();
+    sign_encoded_command(network, keys, wire::OperatorCommand { sequence, action: Some(action) }.encode_to_vec())
+}
+
+pub(crate) fn sign_encoded_command(network: &Network, keys: &RelayKeys, command: Vec<u8>) -> wire::RegistryRequest {
     let signature = keys.sign_digest(&hash_command(network, &command));
     wire::RegistryRequest { body: Some(Body::Command(wire::SignedCommand { command: command.into(), signature })) }
 }
@@ -134,9 +137,14 @@ fn verify_command(network: &Network, signed: &wire::SignedCommand) -> Result<Req
         return Err(Rejection::malformed(format!("command has {length} bytes, expected at most {MAX_COMMAND_BYTES}")));
     }
     let command = wire::OperatorCommand::decode(signed.command.clone())?;
-    let action = require_field("action", command.action)?;
     let digest = hash_command(network, &signed.command);
     let is_signer = |key: PublicKey| key.has_signed(&digest, &signed.signature);
+    // Decoding drops what a later release has added, and the rest would lead to another state than that release's.
+    if command.encoded_len() != length && is_signer(network.operator_key) {
+        let detail = "upgrade the registry's replicas: the command has an action or field that this one does not know";
+        return Err(Rejection::new(RejectionCode::UpgradeRequired, detail));
+    }
+    let action = require_field("action", command.action)?;
     let is_own_removal =
         || matches!(&action, Action::RemoveRelay(key) if PublicKey::from_bytes(key).is_ok_and(is_signer));
     if !is_signer(network.operator_key) && !is_own_removal() {

@@ -16,6 +16,9 @@ use selkie_voucher::{IssuerSecretKey, OwnerKey, Statement};
 /// The epoch in which tests start.
 pub const START_EPOCH: Epoch = Epoch(30_000_000);
 
+/// The encoded protobuf field 1000, which no message has.
+pub const UNKNOWN_FIELD: [u8; 3] = [0xc0, 0x3e, 1];
+
 /// Stored, because generating an RSA key from a seed gives another key with each release of the library.
 pub static ISSUER_KEY: LazyLock<IssuerSecretKey> =
     LazyLock::new(|| IssuerSecretKey::from_pem(include_str!("../fixtures/test-issuer.pem")).unwrap());

@@ -81,7 +81,7 @@ impl fmt::Debug for Command {
 
 /// A [`Rejection`] that can pass between replicas.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Refusal(#[serde(with = "codec::protobuf")] wire::Refusal);
+pub struct Refusal(#[serde(with = "codec::protobuf")] pub wire::Refusal);
 
 impl From<Rejection> for Refusal {
     fn from(rejection: Rejection) -> Self {

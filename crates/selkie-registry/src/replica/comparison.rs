@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use selkie_protocol::{Checkpoint, RelayId, wire};
 
-use super::messages::{ChainSignature, CheckpointId};
+use super::messages::CheckpointId;
 use crate::state::Cut;
 
 /// A replica that has answered no proposal for this many heartbeats counts as not heard. That is 2 s, as after a crash.
@@ -70,7 +70,7 @@ pub fn find_nearest_id(cuts: &Cuts, height: u64) -> Option<CheckpointId> {
 }
 
 /// Returns the signer of `item` and the checkpoint of `cuts` at its height, if it is a valid signature on another one.
-fn verify_objection(cuts: &Cuts, item: ChainSignature) -> Option<(RelayId, CheckpointId)> {
+fn verify_objection(cuts: &Cuts, item: wire::ChainSignature) -> Option<(RelayId, CheckpointId)> {
     let other = Checkpoint::decode(&item.checkpoint).ok()?;
     let cut = cuts.iter().find(|cut| cut.checkpoint.height == other.height && cut.checkpoint.hash != other.hash)?;
     let replicas = cut.directory.replicas();
@@ -130,7 +130,7 @@ impl Comparisons {
     }
 
     /// Records the signers of another chain than `cuts`, from the `signatures` of an answer.
-    pub fn record_signatures(&mut self, cuts: &Cuts, signatures: Vec<ChainSignature>) {
+    pub fn record_signatures(&mut self, cuts: &Cuts, signatures: Vec<wire::ChainSignature>) {
         let replica_count = cuts.back().map_or(0, |cut| cut.directory.replicas().keys().len());
         let signatures = signatures.into_iter().take(replica_count);
         for (signer_id, id) in signatures.filter_map(|item| verify_objection(cuts, item)) {

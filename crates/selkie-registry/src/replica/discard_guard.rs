@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use selkie_protocol::{RelayId, ReplicaSet};
 use tokio::time::Instant;
 
+use super::encoding::decode_message;
 use super::messages::Message;
 use super::peers::SILENCE_TIMEOUT;
-use crate::codec;
 
 /// What a replica hears from the others before it has loaded its state.
 #[derive(Default)]
@@ -24,7 +24,7 @@ impl DiscardGuard {
     /// Records the replication message `encoded` if it is a heartbeat of one of `replicas`.
     pub fn record_message(&self, replicas: &ReplicaSet, from: RelayId, encoded: &[u8]) {
         if replicas.contains(from)
-            && let Ok(Message::Heartbeat(heartbeat)) = codec::decode(encoded)
+            && let Ok(Some(Message::Heartbeat(heartbeat))) = decode_message(encoded)
         {
             match heartbeat.recovery_id {
                 None => self.running_times.lock().insert(from, Instant::now()),

@@ -6,11 +6,11 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use selkie_protocol::{Hash, RelayId, hash_bytes};
 
+use super::encoding::encode_entry;
 use super::messages::{PeerRequest, PeerResponse, Report};
 use super::node::Node;
 use super::raft_checks::is_log_continuation;
 use super::raft_network::compute_page_timeout;
-use crate::codec;
 use crate::raft::log_store::Log;
 use crate::raft::{Entry, LogId, MAX_ENTRIES_PER_MESSAGE, MAX_RETAINED_ENTRY_COUNT, Vote};
 
@@ -19,7 +19,7 @@ const MAX_COPIED_ENTRY_COUNT: usize = 2 * MAX_RETAINED_ENTRY_COUNT as usize;
 
 /// Returns what a replica compares to confirm another's entry.
 pub fn hash_entry(entry: &Entry) -> Hash {
-    hash_bytes(&codec::encode(entry))
+    hash_bytes(&encode_entry(entry))
 }
 
 /// Returns whether another replica confirms that `relay_id` was elected with the vote that it reports.

@@ -1,11 +1,9 @@
-//! What replicas send each other, in `RegistryMessage.replication`.
+//! What replicas send each other, in `RegistryMessage.replication`. `encoding/` has their wire form.
 
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest, VoteResponse};
 use selkie_protocol::{Hash, wire};
-use serde::{Deserialize, Serialize};
 
-use crate::codec;
 use crate::raft::snapshot_store::Descriptor;
 use crate::raft::{Entry, LogId, Membership, Refusal, Types, Vote};
 use crate::state::{Outcome, SignedObservation};
@@ -13,7 +11,6 @@ use crate::state::{Outcome, SignedObservation};
 /// Leaves room for openraft's additions, which panic on overflow.
 const MAX_LOG_INDEX: u64 = u64::MAX / 2;
 
-#[derive(Serialize, Deserialize)]
 pub enum Message {
     Request {
         id: u64,
@@ -32,7 +29,7 @@ pub enum Message {
         proposal: CheckpointId,
         own: Option<CheckpointId>,
         /// The signatures that the sender holds on its own chain, unless that has `proposal`.
-        signatures: Vec<ChainSignature>,
+        signatures: Vec<wire::ChainSignature>,
     },
 }
 
@@ -80,7 +77,7 @@ impl Message {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub enum PeerRequest {
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
@@ -103,13 +100,12 @@ pub enum PeerRequest {
         previous: Option<LogId>,
     },
     /// A relay's request: for the leader, or for every replica if it forces a recovery.
-    Forward(#[serde(with = "codec::protobuf")] wire::RegistryRequest),
+    Forward(wire::RegistryRequest),
     Attest(Attestation),
     /// Asks whether the receiver still grants a vote that it has saved. It changes nothing.
     ConfirmVote(VoteRequest<Types>),
 }
 
-#[derive(Serialize, Deserialize)]
 pub enum PeerResponse {
     /// The replica cannot answer now.
     Unavailable,
@@ -127,14 +123,14 @@ pub enum PeerResponse {
 }
 
 /// A fact that a replica signs if its own state shows it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub enum Attestation {
     Withdrawal { commitment: [u8; 32], owner_key: [u8; 32], outcome: Outcome },
     Handover { version: u32, public_keys: Vec<Bytes> },
 }
 
 /// What a replica holds, for one that recovers.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Report {
     pub is_running: bool,
     pub vote: Option<Vote>,
@@ -148,7 +144,7 @@ pub struct Report {
 }
 
 /// Sent by every replica to every other, whether or not Raft runs.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Heartbeat {
     /// The sender's network time.
     pub time_ms: u64,
@@ -173,23 +169,15 @@ pub struct Heartbeat {
 }
 
 /// Identifies a checkpoint and, through the hash chain, all before it.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct CheckpointId {
     pub height: u64,
     pub hash: Hash,
 }
 
 /// Signatures on one checkpoint, by signer index.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct CheckpointSignatures {
     pub height: u64,
     pub signatures: Vec<(u32, Bytes)>,
-}
-
-/// One replica's signature with its checkpoint, which a replica on another chain can verify.
-#[derive(Serialize, Deserialize)]
-pub struct ChainSignature {
-    pub checkpoint: Bytes,
-    pub signer_index: u32,
-    pub signature: Bytes,
 }

@@ -8,6 +8,7 @@ mod comparison;
 mod confirmations;
 mod discard_guard;
 mod election;
+mod encoding;
 mod fork_guard;
 mod leader;
 mod log_copy;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use selkie_protocol::{Directory, Rejection, RelayId, Timestamp};
+use selkie_protocol::{Directory, Rejection, RejectionCode, RelayId, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,16 +18,16 @@ use super::buckets::ReplayCache;
 use super::call_limiter::CallLimiter;
 use super::comparison::{Comparisons, find_nearest_id};
 use super::confirmations::Confirmations;
+use super::encoding::decode_message;
 use super::messages::{Heartbeat, Message};
 use super::peers::Peers;
 use super::progress::Progress;
-use super::raft_checks::InterruptionLimits;
+use super::raft_checks::{InterruptionLimits, RateLimit};
 use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
 use super::signer::{Head, Signer};
 use super::signing_record::SigningRecord;
 use super::single_flight::SingleFlight;
-use crate::codec;
 use crate::raft::log_store::LogStore;
 use crate::raft::state_machine::StateMachine;
 use crate::raft::{self, Membership, Raft};
@@ -38,6 +38,8 @@ use crate::state::{
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait before Raft starts again, or a write is repeated, after a storage error.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// How often the messages of one replica make this one log that it needs an upgrade.
+const UPGRADE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 /// Bounds the timeouts that grow with the duration of a write.
 pub const MAX_WRITE_DURATION: Duration = Duration::from_secs(2);
 
@@ -63,6 +65,7 @@ pub struct Node {
     broadcast_limiter: BroadcastLimiter,
     comparisons: Mutex<Comparisons>,
     comparison_limiter: BroadcastLimiter,
+    upgrade_log_limit: RateLimit,
     pub submissions: SingleFlight<Result<Outcome, Rejection>>,
 }
 
@@ -93,6 +96,7 @@ impl Node {
             broadcast_limiter: BroadcastLimiter::new(),
             comparisons: Mutex::default(),
             comparison_limiter: BroadcastLimiter::new(),
+            upgrade_log_limit: RateLimit::new(UPGRADE_LOG_INTERVAL),
             call_limiter: CallLimiter::default(),
             submissions: SingleFlight::new(),
             host,
@@ -205,26 +209,34 @@ impl Node {
         if !self.peers.is_trusted(from) {
             return;
         }
-        match codec::decode::<Message>(encoded) {
-            Ok(message) if !message.has_valid_log_indices() => {}
-            Ok(Message::Request { request, .. }) if !self.admit_peer_request(from, &request) => {}
-            Ok(Message::Request { id, request }) => self.handle_peer_request(from, id, request, encoded.len()),
-            Ok(Message::Response { id, response }) => self.peers.handle_response(from, id, response),
-            Ok(Message::Heartbeat(heartbeat)) if !heartbeat.observation.is_well_formed(from) => {}
-            Ok(Message::Heartbeat(_) | Message::Signatures(_)) if !self.broadcast_limiter.admit_message(from) => {}
-            Ok(Message::Heartbeat(heartbeat)) => {
+        let message = match decode_message(encoded) {
+            Ok(Some(message)) => message,
+            Ok(None) => return,
+            Err(error) if error.code == RejectionCode::UpgradeRequired && self.upgrade_log_limit.try_acquire(from) => {
+                return tracing::error!(%from, %error, "this replica cannot follow another");
+            }
+            Err(error) => return tracing::debug!(%from, %error, "cannot decode a replication message"),
+        };
+        match message {
+            message if !message.has_valid_log_indices() => {}
+            Message::Request { request, .. } if !self.admit_peer_request(from, &request) => {}
+            Message::Request { id, request } => self.handle_peer_request(from, id, request, encoded.len()),
+            Message::Response { id, response } => self.peers.handle_response(from, id, response),
+            Message::Heartbeat(heartbeat) if !heartbeat.observation.is_well_formed(from) => {}
+            Message::Heartbeat(_) | Message::Signatures(_) if !self.broadcast_limiter.admit_message(from) => {}
+            Message::Heartbeat(heartbeat) => {
                 let signatures = heartbeat.unsigned_height.map(|height| self.signer.lock().list_signatures(height));
                 if let Some(signatures) = signatures.filter(|signatures| !signatures.is_empty()) {
                     self.peers.send_message(from, &Message::Signatures(signatures));
                 }
                 self.peers.record_heartbeat(from, heartbeat);
             }
-            Ok(Message::Signatures(signatures)) => {
+            Message::Signatures(signatures) => {
                 self.signer.lock().add_signatures(from, signatures);
                 self.advance_signer();
             }
-            Ok(Message::Proposal(_) | Message::Comparison { .. }) if !self.comparison_limiter.admit_message(from) => {}
-            Ok(Message::Proposal(proposal)) => {
+            Message::Proposal(_) | Message::Comparison { .. } if !self.comparison_limiter.admit_message(from) => {}
+            Message::Proposal(proposal) => {
                 let own = self.read_registry(|registry| find_nearest_id(registry.get_cuts(), proposal.height));
                 let own = own.filter(|_| !self.detect_fork());
                 let signatures = match own == Some(proposal) {
@@ -235,7 +247,7 @@ impl Node {
                 self.comparisons.lock().record_proposal(from, proposal);
                 self.advance_signer();
             }
-            Ok(Message::Comparison { proposal, own, signatures }) => {
+            Message::Comparison { proposal, own, signatures } => {
                 let (was_split, signed_height) = (self.is_split(), self.get_signed_height());
                 let cuts = self.read_registry(|registry| registry.get_cuts().clone());
                 self.comparisons.lock().record_answer(&cuts, signed_height, from, proposal, own);
@@ -248,7 +260,6 @@ impl Node {
                 }
                 self.advance_signer();
             }
-            Err(error) => tracing::debug!(%from, %error, "cannot decode a replication message"),
         }
     }
 

@@ -12,8 +12,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::Outbound;
+use super::encoding::encode_message;
 use super::messages::{Heartbeat, Message, PeerRequest, PeerResponse};
-use crate::codec;
 use crate::raft::Vote;
 
 /// A replica that has sent no heartbeat for this long is unreachable.
@@ -69,7 +69,7 @@ impl Peers {
 
     /// Sends `message` to `target`, unless the link is down.
     pub fn send_message(&self, target: RelayId, message: &Message) {
-        let encoded = codec::encode(message).into();
+        let encoded = encode_message(message);
         let body = Some(match message {
             Message::Response { response: PeerResponse::SnapshotChunk(_), .. } => {
                 registry_message::Body::BulkReplication(encoded)

@@ -11,32 +11,32 @@ use parking_lot::Mutex;
 use selkie_protocol::RelayId;
 use tokio::time::Instant;
 
+use super::encoding::encode_entry;
 use super::node::Node;
 use super::replacement::collect_key_ids;
-use crate::codec;
 use crate::raft::{Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote};
 use crate::state::decode_directory;
 
 /// How far a term may exceed what two other replicas have. Exhausting the terms then takes 2^44 elections.
 const MAX_TERM_STEP: u64 = 1 << 20;
 /// The longest valid command is an order to cut in which each replica names the most dead relays.
-const MAX_ENTRY_BYTES: usize = 3072;
+pub const MAX_ENTRY_BYTES: usize = 3072;
 /// Learners that no known replica set has: a successor, and the one before it if its handover is still to be applied.
 const MAX_UNLISTED_LEARNER_COUNT: usize = 2;
 
 /// Lets each replica do something twice in a row, and then once in each interval.
-struct RateLimit {
+pub struct RateLimit {
     interval: Duration,
     /// When each replica's allowance is full again.
     refill_times: Mutex<HashMap<RelayId, Instant>>,
 }
 
 impl RateLimit {
-    fn new(interval: Duration) -> Self {
+    pub fn new(interval: Duration) -> Self {
         Self { interval, refill_times: Mutex::default() }
     }
 
-    fn try_acquire(&self, relay_id: RelayId) -> bool {
+    pub fn try_acquire(&self, relay_id: RelayId) -> bool {
         let (now, mut refill_times) = (Instant::now(), self.refill_times.lock());
         let refill_time = refill_times.entry(relay_id).or_insert(now);
         let is_allowed = *refill_time <= now + self.interval;
@@ -110,7 +110,7 @@ impl Node {
     /// Returns whether `entry` is valid as far as that can be known before it is applied.
     pub fn is_valid_entry(&self, entry: &Entry) -> bool {
         let EntryPayload::Membership(membership) = &entry.payload else {
-            return entry.log_id.index > 0 && codec::encode(entry).len() <= MAX_ENTRY_BYTES;
+            return entry.log_id.index > 0 && encode_entry(entry).len() <= MAX_ENTRY_BYTES;
         };
         let applied_count = self.machine.applied.borrow().meta.last_log_id.next_index();
         entry.log_id.index < applied_count || self.is_valid_membership(membership)

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selkie_protocol::wire::{self, chain_message};
+use selkie_protocol::wire::{self, ChainSignature, chain_message};
 use selkie_protocol::{
     MAX_REPLICA_COUNT, Network, NetworkId, RelayId, RelayKeys, Timestamp, encode_nodes, sign_checkpoint,
 };
 use selkie_rln::MerkleTree;
 
-use super::messages::{ChainSignature, CheckpointSignatures};
+use super::messages::CheckpointSignatures;
 use crate::SIGNATURE_BYTES;
 use crate::state::Cut;
 

@@ -40,8 +40,8 @@ pub struct Observation {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SignedObservation {
     pub observation: Observation,
-    replica_id: u32,
-    signature: Bytes,
+    pub replica_id: u32,
+    pub signature: Bytes,
 }
 
 impl SignedObservation {

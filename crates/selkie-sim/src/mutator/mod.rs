@@ -43,8 +43,8 @@ pub fn get_frame_kind(mut message: &DynamicMessage) -> String {
     {
         kind.extend([".", field.name()]);
         if let Some(encoded) = value.as_bytes() {
-            // Postcard starts with a format version and a variant.
-            kind.extend([".", &HEXLOWER.encode(&encoded[..encoded.len().min(2)])]);
+            // An encoded `ReplicaMessage` starts with the tag of its variant.
+            kind.extend([".", &HEXLOWER.encode(&encoded[..encoded.len().min(1)])]);
         }
         let Some(part) = value.as_message() else { break };
         message = part;

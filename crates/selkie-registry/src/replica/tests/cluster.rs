@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
@@ -19,10 +20,11 @@ use selkie_storage::{MemoryDisk, Storage};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::replica::encoding::{decode_message, encode_message};
 use crate::replica::messages;
 use crate::replica::node::Node;
 use crate::testing::{START_EPOCH, TestMember, make_network_with_replicas, make_request};
-use crate::{Replica, ReplicaConfig, codec, sign_command};
+use crate::{Replica, ReplicaConfig, sign_command};
 
 /// Half of the longest round trip between two regions.
 pub const LINK_DELAY: Duration = Duration::from_millis(155);
@@ -33,7 +35,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Response = Result<registry_response::Body, Rejection>;
-type MessageEditor = Arc<dyn Fn(&mut messages::Message) + Send + Sync>;
+type MessageEditor = Arc<dyn Fn(&Bytes) -> Bytes + Send + Sync>;
 
 struct Relay {
     keys: RelayKeys,
@@ -205,6 +207,15 @@ impl Cluster {
 
     /// Applies `edit` to each replication message of the relay as it arrives.
     pub fn edit_messages(&self, index: usize, edit: impl Fn(&mut messages::Message) + Send + Sync + 'static) {
+        self.edit_encoded_messages(index, move |encoded| {
+            let mut message = decode_message(encoded).unwrap().unwrap();
+            edit(&mut message);
+            encode_message(&message)
+        });
+    }
+
+    /// Like [`Self::edit_messages`], on their wire form.
+    pub fn edit_encoded_messages(&self, index: usize, edit: impl Fn(&Bytes) -> Bytes + Send + Sync + 'static) {
         let relay_id = self.get_keys(index).relay_id();
         self.state.lock().editors.insert(relay_id, Arc::new(edit));
     }
@@ -406,9 +417,7 @@ impl Cluster {
         drop(state);
         if let (Some(replica), Some(peer_frame::Body::Registry(mut message))) = (replica, frame.body) {
             if let (Some(edit), Some(Replication(encoded) | BulkReplication(encoded))) = (editor, &mut message.body) {
-                let mut decoded = codec::decode(encoded).unwrap();
-                edit(&mut decoded);
-                *encoded = codec::encode(&decoded).into();
+                *encoded = edit(encoded);
             }
             replica.handle_message(from, message);
         }

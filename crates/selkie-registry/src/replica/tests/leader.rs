@@ -330,7 +330,7 @@ async fn flood_of_heartbeats_gets_few_signatures() {
         count.fetch_add(matches!(message, Message::Signatures(_)).into(), Ordering::Relaxed);
     });
     let heartbeat = Heartbeat { unsigned_height: Some(1), ..node.peers.list_reachable()[&sender_id].clone() };
-    let encoded = crate::codec::encode(&Message::Heartbeat(heartbeat));
+    let encoded = crate::replica::encoding::encode_message(&Message::Heartbeat(heartbeat));
     (0..1000).for_each(|_| node.handle_replication(sender_id, &encoded));
     sleep(SECOND).await;
     // The burst, and the rate for one second.

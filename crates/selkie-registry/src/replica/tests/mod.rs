@@ -5,6 +5,7 @@ mod edited_files;
 mod faults;
 mod forks;
 mod formats;
+mod later_release;
 mod leader;
 mod lying_follower;
 mod lying_leader;
