@@ -8,11 +8,13 @@ mod pending_receive;
 mod types;
 
 use std::path::Path;
+use std::time::SystemTime;
 
 pub use error::SelkieError;
 pub use message_claim::MessageClaim;
 pub use pending_receive::PendingReceive;
 pub use selkie_client::DeviceLink;
+use selkie_protocol::Timestamp;
 use tokio::task::{JoinSet, spawn_blocking};
 pub use types::{
     CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, RebuildReport, SendState, Status,
@@ -235,6 +237,19 @@ impl Client {
     /// `go_offline`. It keeps waiting while the phone is offline.
     pub async fn wait_until_flushed(&self) -> Result<()> {
         self.run_in_background(async move |client| client.wait_until_flushed(None).await).await
+    }
+
+    /// Returns when a sleeping device should wake and call `handle_alarm`, or nothing if the client needs no alarm.
+    pub fn get_next_deadline(&self) -> Result<Option<SystemTime>> {
+        Ok(self.0.get_next_deadline()?.map(|time| types::convert_time(time.0)))
+    }
+
+    /// Does the work that has become due while the device slept, and returns the next deadline. Keep the device awake until
+    /// it returns, which takes at most 10 s.
+    pub async fn handle_alarm(&self) -> Result<Option<SystemTime>> {
+        let deadline: Option<Timestamp> =
+            self.run_in_background(async move |client| client.handle_alarm().await).await?;
+        Ok(deadline.map(|time| types::convert_time(time.0)))
     }
 
     /// Reconnects at once. Call it when the device changes its network.

@@ -7,7 +7,7 @@ use selkie_protocol::Epoch;
 
 use crate::{Result, SelkieError};
 
-fn convert_time(unix_ms: u64) -> SystemTime {
+pub(crate) fn convert_time(unix_ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms)
 }
 

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rustls::pki_types::DnsName;
-use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::create_socket;
+use crate::resolver::{RESOLVER, split_address};
 
 /// How long one of a host's IP addresses is tried alone.
 const IP_ADDRESS_DELAY: Duration = Duration::from_millis(250);
@@ -63,9 +64,11 @@ fn is_dialable(ip: IpAddr) -> bool {
 }
 
 /// Opens a TCP connection from [`create_socket`]. An IP address that drops packets only delays the host's next one.
-pub async fn connect_tcp(address: impl ToSocketAddrs) -> io::Result<TcpStream> {
-    let attempts = lookup_host(address).await?.map(connect_socket).collect();
-    race_attempts(attempts, IP_ADDRESS_DELAY).await
+pub async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
+    let (host, port) = split_address(address);
+    let port = port.parse().map_err(|_| io::Error::new(io::ErrorKind::InvalidInput, "the address is not host:port"))?;
+    let attempts = RESOLVER.resolve_host(host).await?.into_iter().map(|ip| connect_socket(SocketAddr::new(ip, port)));
+    race_attempts(attempts.collect(), IP_ADDRESS_DELAY).await
 }
 
 async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {

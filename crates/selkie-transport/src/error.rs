@@ -2,6 +2,8 @@
 
 use std::io;
 
+use crate::resolver::LookupError;
+
 /// Why a connection failed. No variant holds an address or the content of a frame.
 #[derive(Debug, thiserror::Error)]
 pub enum TransportError {
@@ -28,6 +30,11 @@ pub enum TransportError {
 }
 
 impl TransportError {
+    /// Whether a dial has failed because the host name has no known address.
+    pub fn is_lookup_failure(&self) -> bool {
+        matches!(self, Self::Io(error) if error.get_ref().is_some_and(|cause| cause.is::<LookupError>()))
+    }
+
     /// Whether a dial has failed because the two programs share no protocol version.
     pub fn is_version_mismatch(&self) -> bool {
         matches!(self, Self::OutdatedRelay | Self::OutdatedProgram)

@@ -13,6 +13,7 @@ mod error;
 mod frame;
 mod handshake;
 mod raw_key;
+mod resolver;
 mod send_queue;
 mod socket;
 
@@ -25,6 +26,7 @@ pub use handshake::{
     ClientStream, Endpoint, Remote, ServerStream, connect_as_phone, derive_exporter, get_negotiated_version,
 };
 pub use raw_key::PublicKey;
+pub use resolver::{apply_dial_timeout, wait_for_lookup};
 pub use send_queue::{FrameClass, FrameSender, abort_slowest_connections};
 pub use socket::create_socket;
 pub use tokio_rustls::TlsStream;

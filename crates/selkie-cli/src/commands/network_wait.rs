@@ -3,6 +3,10 @@
 use std::time::Duration;
 
 use selkie_client::{Client, Error};
+use selkie_protocol::RelayInfo;
+use selkie_transport::apply_dial_timeout;
+
+use crate::timeout::TimedOut;
 
 /// The wait if no relay can be dialed.
 pub const MIN_NETWORK_WAIT: Duration = Duration::from_secs(3);
@@ -32,4 +36,13 @@ pub async fn wait_for_network(
         },
         _ = tokio::time::timeout(timeout.max(MAX_NETWORK_WAIT), wait_until_offline) => Ok(false),
     }
+}
+
+/// Awaits `query`, which dials `relay`, for at most `timeout` after the lookup of its address.
+pub async fn apply_relay_timeout<T>(
+    relay: &RelayInfo,
+    timeout: Duration,
+    query: impl Future<Output = T>,
+) -> Result<T, TimedOut> {
+    apply_dial_timeout(&relay.address, timeout, query).await.ok_or(TimedOut(timeout))
 }

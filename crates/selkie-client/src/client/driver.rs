@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::{RelayInfo, Timestamp};
-use selkie_transport::FrameSender;
+use selkie_transport::{FrameSender, wait_for_lookup};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
+use super::sleep::{ClockReading, ClockStep};
 use super::{Role, Shared, State};
 use crate::home::ownership::{REQUEST_INTERVAL, Request, RequestReceiver};
 use crate::proof::prepare_proof;
@@ -19,11 +20,9 @@ use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, Resul
 
 /// How often a process that is not the owner looks at the database and the lock.
 const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LOOKUP_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection stops reading while this many events wait.
 const MAX_QUEUED_EVENTS: usize = 256;
-/// If the wall clock and the monotonic clock drift apart by more between two wake-ups, the device has slept or its
-/// clock was set.
-const MAX_CLOCK_STEP: Duration = Duration::from_secs(2);
 
 #[allow(clippy::large_enum_variant)]
 enum Input {
@@ -42,7 +41,7 @@ pub(super) struct Driver {
     requests: Option<RequestReceiver>,
     /// Until then, a lock that was released after a failure is left to the other processes.
     next_acquire_time: Instant,
-    last_wake: (Instant, Timestamp),
+    last_wake: ClockReading,
     /// The store's data version at the last [`Request::Ping`].
     ping_data_version: Option<i64>,
     /// The store's data version, the core's revision and the connectivity that waiters were last told of.
@@ -62,7 +61,7 @@ impl Drop for Driver {
 impl Driver {
     pub async fn run(shared: Arc<Shared>) {
         let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let last_wake = (Instant::now(), shared.get_time());
+        let last_wake = ClockReading::new(shared.get_time());
         let (connections, tasks, announced) = Default::default();
         let mut driver = Self {
             shared,
@@ -77,7 +76,7 @@ impl Driver {
         };
         let (mut inputs, mut request) = (Vec::new(), None);
         loop {
-            let Ok(timeout) = driver.run_step(std::mem::take(&mut inputs), request.take()) else { return };
+            let Ok(deadline) = driver.run_step(std::mem::take(&mut inputs), request.take()) else { return };
             let receive_request = async {
                 match &mut driver.requests {
                     Some(requests) => requests.receive_request().await,
@@ -91,15 +90,15 @@ impl Driver {
                     Ok(received) => request = Some(received),
                     Err(error) => driver.replace_socket(&error),
                 },
-                () = tokio::time::sleep(timeout) => {}
+                () = driver.last_wake.wait_until(&*driver.shared.environment.clock, deadline) => {}
                 () = propagate_panics(&mut driver.tasks) => {}
             }
         }
     }
 
-    /// Feeds the core, carries out its actions, and returns the time until the next step. Fails if the home was
+    /// Feeds the core, carries out its actions, and returns the time of the next step. Fails if the home was
     /// replaced, because the other processes would take this one's answers for those of their own database.
-    fn run_step(&mut self, inputs: Vec<Input>, request: Option<Request>) -> Result<Duration> {
+    fn run_step(&mut self, inputs: Vec<Input>, request: Option<Request>) -> Result<Option<Timestamp>> {
         let shared = self.shared.clone();
         let state = &mut *shared.lock_state();
         let now = shared.get_time();
@@ -143,20 +142,20 @@ impl Driver {
             requests.answer_waiters(result);
         }
         Ok(match state.role {
-            Role::Follower => FOLLOWER_POLL_INTERVAL,
-            _ => state.core.get_deadline().map_or(Duration::MAX, |deadline| deadline.duration_since(shared.get_time())),
+            Role::Follower => Some(shared.get_time() + FOLLOWER_POLL_INTERVAL),
+            _ => state.core.get_deadline(),
         })
     }
 
     fn handle_clock_step(&mut self, state: &mut State, now: Timestamp) {
-        let (instant, time) = std::mem::replace(&mut self.last_wake, (Instant::now(), now));
-        let expected_time = time + instant.elapsed();
-        if now > expected_time + MAX_CLOCK_STEP {
-            state.core.handle_event(now, Event::Woken);
-        } else if now < expected_time - MAX_CLOCK_STEP {
+        match std::mem::replace(&mut self.last_wake, ClockReading::new(now)).detect_step(now) {
+            Some(ClockStep::Forward) => state.core.handle_event(now, Event::Woken),
             // Every deadline of the core would be late by the step.
-            state.core.suspend(now);
-            state.role = state.role.min(Role::Follower);
+            Some(ClockStep::Backward) => {
+                state.core.suspend(now);
+                state.role = state.role.min(Role::Follower);
+            }
+            None => {}
         }
     }
 
@@ -288,7 +287,18 @@ async fn run_connection(
     inputs: mpsc::Sender<Input>,
 ) {
     // The driver outlives its tasks, so a send cannot fail.
-    let mut connection = match Box::pin(environment.connect(&relay, redial_policy)).await {
+    let report_lookup = async {
+        while timeout(LOOKUP_REPORT_INTERVAL, wait_for_lookup(&relay.address)).await.is_err() {
+            let _ = inputs.send(Input::Event(Event::Resolving(connection_id))).await;
+        }
+        pending().await
+    };
+    let result = tokio::select! {
+        biased;
+        result = Box::pin(environment.connect(&relay, redial_policy)) => result,
+        never = report_lookup => never,
+    };
+    let mut connection = match result {
         Ok(connection) => connection,
         Err(error) => {
             let _ = inputs.send(Input::DialFailed(connection_id, error.into())).await;

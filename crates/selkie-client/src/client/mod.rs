@@ -6,6 +6,7 @@ mod inbox;
 mod membership;
 mod network_file;
 mod retry;
+mod sleep;
 
 use std::ops::{Deref, DerefMut};
 use std::path::Path;

@@ -79,6 +79,8 @@ pub(crate) struct RequestId(u64);
 /// An input of [`ClientCore`].
 #[allow(clippy::large_enum_variant)]
 pub enum Event {
+    /// The dial still waits for a name server. Report this every second.
+    Resolving(ConnectionId),
     /// The handshake has succeeded.
     Connected(ConnectionId, TlsExporter),
     /// A frame has arrived.
@@ -245,6 +247,15 @@ impl ClientCore {
     /// Returns when to report [`Event::Timeout`].
     pub fn get_deadline(&self) -> Option<Timestamp> {
         self.context.deadline
+    }
+
+    /// Returns until when the device may sleep. Unlike [`Self::get_deadline`], this leaves out the routine probes of a phone
+    /// that has nothing to send or to catch up on.
+    pub fn get_sleep_deadline(&self) -> Result<Option<Timestamp>> {
+        let is_quiet = self.connectivity.is_caught_up && self.context.store.count_pending()? == 0;
+        let online = self.online.as_ref().filter(|online| is_quiet && online.requests.connections.is_settled());
+        let plan_time = online.and_then(|online| online.subscriber.get_plan_time());
+        Ok(plan_time.map(|time| self.context.clock_offset.to_local_time(time)).or(self.context.deadline))
     }
 
     /// Returns a number that grows whenever a message, a send state or the connectivity may have changed.

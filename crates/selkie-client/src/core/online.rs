@@ -72,6 +72,7 @@ impl Online {
                 }
             }
             Event::Progress(connection_id) => self.requests.connections.handle_progress(context.now, connection_id),
+            Event::Resolving(connection_id) => self.requests.connections.handle_resolving(context.now, connection_id),
             Event::Woken => self.requests.connections.handle_wake(context),
             Event::Timeout => {}
         }

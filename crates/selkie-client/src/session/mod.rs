@@ -12,6 +12,7 @@ use selkie_protocol::{
     require_field, seal_request, wire,
 };
 use selkie_rln::{Bucket, IdentitySecret, Nullifier, Signal};
+use selkie_transport::apply_dial_timeout;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -65,8 +66,9 @@ impl Session {
         relay: &RelayInfo,
         downloads: Downloads,
     ) -> Result<(Arc<Link>, JoinSet<()>)> {
-        let connection =
-            downloads.apply_timeout(REQUEST_TIMEOUT, environment.connect(relay, RedialPolicy::ARRIVAL)).await??;
+        let dial =
+            apply_dial_timeout(&relay.address, REQUEST_TIMEOUT, environment.connect(relay, RedialPolicy::ARRIVAL));
+        let connection = dial.await.ok_or(Error::Timeout(REQUEST_TIMEOUT))??;
         Ok(Link::start(connection, downloads))
     }
 

@@ -19,6 +19,7 @@ mod privacy;
 mod quota;
 mod relays;
 mod restores;
+mod sleep;
 mod slow_link;
 mod snapshots;
 mod tree_data;

@@ -397,3 +397,13 @@ fn known_issue_slow_second_hop_delays_a_large_message_by_seconds() {
     assert_eq!(world.list_accepted(&[id]).len(), 1);
     assert_eq!(early_count, 1, "known issue: the message waits for its hedge");
 }
+
+#[test]
+fn phone_connects_and_sends_although_each_lookup_outlasts_the_connect_timeout() {
+    let mut world = World::new(30, 1, 0);
+    world.lookup_duration_s = 15;
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(55));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    assert!(world.relays.admits.len() >= 2, "the phone has no standby");
+}

@@ -82,12 +82,18 @@ pub struct World {
     /// The `request_id` of the phone's latest message.
     pub last_publish_id: u64,
     pub clock_skew_ms: i64,
+    /// How long each dial waits for a name server.
+    pub lookup_duration_s: u64,
     /// That of the next start.
     pub environment: Environment,
+    /// If set, the device sleeps from this long after each event. No timer of the phone expires then.
+    pub wake_lock_duration: Option<Duration>,
     pub home: TempDir,
     tasks: BTreeMap<(Timestamp, u64), Task>,
     task_count: u64,
     last_wake_time: Timestamp,
+    /// Of the last event that was no timeout.
+    last_input_time: Timestamp,
 }
 
 impl World {
@@ -131,6 +137,9 @@ impl World {
             drops_upload_reports: false,
             last_publish_id: 0,
             clock_skew_ms,
+            lookup_duration_s: 0,
+            wake_lock_duration: None,
+            last_input_time: START_TIME,
             environment,
             home,
             tasks,
@@ -298,6 +307,7 @@ impl World {
             self.flush();
             let deadline =
                 self.core.get_deadline().map(|deadline| self.time + deadline.duration_since(self.get_phone_time()));
+            let deadline = deadline.filter(|&deadline| !self.is_asleep(deadline));
             let task_time = self.tasks.first_key_value().unwrap().0.0;
             self.time = self.relays.run_until(deadline.unwrap_or(task_time).min(task_time).min(end_time));
             let task = match deadline {
@@ -310,9 +320,24 @@ impl World {
         }
     }
 
+    fn is_asleep(&self, time: Timestamp) -> bool {
+        self.wake_lock_duration.is_some_and(|duration| time > self.last_input_time + duration)
+    }
+
+    /// Keeps the device awake for its `wake_lock_duration`, as a packet or an alarm does.
+    pub fn wake_device(&mut self) {
+        if self.is_asleep(self.time) {
+            self.core.handle_event(self.get_phone_time(), Event::Woken);
+        }
+        self.last_input_time = self.time;
+    }
+
     fn run_task(&mut self, task: Task) {
         match task {
             Task::Phone(event) => {
+                if !matches!(event, Event::Timeout) {
+                    self.wake_device();
+                }
                 self.costs.wake_up_count += usize::from(self.time > self.last_wake_time + WAKE_UP_LENGTH);
                 self.last_wake_time = self.time;
                 self.core.handle_event(self.get_phone_time(), event);
@@ -356,7 +381,13 @@ impl World {
             Action::Connect(id, relay) => {
                 self.relays.open_connection(id, relay.id);
                 let exporter = TlsExporter(hash_parts("simulated exporter", &[&self.task_count.to_le_bytes()]));
-                self.schedule(4 * self.link.one_way_delay, Task::Phone(Event::Connected(id, exporter)));
+                for delay_s in 1..=self.lookup_duration_s {
+                    self.schedule(Duration::from_secs(delay_s), Task::Phone(Event::Resolving(id)));
+                }
+                self.schedule(
+                    Duration::from_secs(self.lookup_duration_s) + 4 * self.link.one_way_delay,
+                    Task::Phone(Event::Connected(id, exporter)),
+                );
             }
             Action::Send(id, frame) => {
                 if let Some(wire::client_frame::Body::Forward(forward)) = &frame.body

@@ -10,8 +10,8 @@ use prost::Message;
 use selkie_protocol::wire::{PeerFrame, peer_frame::Body};
 use selkie_protocol::{Directory, RelayId, RelayInfo};
 use selkie_transport::{
-    BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TlsStream, TransportError, connect_tcp,
-    connect_with_fallback,
+    BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TlsStream, TransportError, apply_dial_timeout,
+    connect_tcp, connect_with_fallback,
 };
 use tokio::{net::TcpStream, time::timeout};
 use tracing::{debug, warn};
@@ -34,14 +34,27 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_d
         shared.known_relays.write().record_address(public_key, address.ip());
         Ok(prepare_stream(stream.into())?)
     };
-    match run_with_timeout(connect_with_fallback(&relay.address, file_directory.get_address(relay.id), connect)).await {
+    match dial_relay(&relay, &file_directory, connect).await {
         Ok(stream) => serve_link(shared, relay.id, stream).await,
-        Err(error) if error.is_version_mismatch() && shared.incompatible_relays.lock().insert(relay.id) => {
+        Err(error)
+            if (error.is_version_mismatch() || error.is_lookup_failure())
+                && shared.reported_relays.lock().insert(relay.id) =>
+        {
             warn!(relay = relay.name, %error, "cannot link to the relay");
         }
         Err(error) => debug!(relay = %relay.id, %error, "cannot dial the relay"),
     }
     _ = shared.input_queues.control.send(Input::DialEnded(relay.id)).await;
+}
+
+/// Calls `connect` with the addresses of `relay`, and applies the timeout.
+pub(super) async fn dial_relay<'a, T, F: Future<Output = Result<T, TransportError>>>(
+    relay: &'a RelayInfo,
+    file_directory: &'a Directory,
+    connect: impl Fn(&'a str) -> F,
+) -> Result<T, TransportError> {
+    let dial = connect_with_fallback(&relay.address, file_directory.get_address(relay.id), connect);
+    apply_dial_timeout(&relay.address, SETUP_TIMEOUT, dial).await.ok_or(io::Error::from(io::ErrorKind::TimedOut))?
 }
 
 /// Starts no link unless `public_key` is in the directory.
@@ -77,7 +90,7 @@ async fn forward_frames(
     if shared.relay_id > relay_id {
         connection.sender().send_frame(&HELLO)?;
     }
-    match run_with_timeout(connection.receive_frame::<PeerFrame>()).await? {
+    match timeout(SETUP_TIMEOUT, connection.receive_frame::<PeerFrame>()).await.map_err(io::Error::from)?? {
         None => return Ok(()),
         Some(PeerFrame { body: Some(Body::Chain(probe)) }) => {
             return answer_probe(shared, relay_id, probe, connection).await;
@@ -106,8 +119,4 @@ fn prepare_stream(stream: TlsStream<TcpStream>) -> io::Result<BoxedStream> {
     return super::congestion::configure_link(stream);
     #[cfg(not(target_os = "linux"))]
     Ok(Box::new(stream))
-}
-
-async fn run_with_timeout<T>(step: impl Future<Output = Result<T, TransportError>>) -> Result<T, TransportError> {
-    timeout(SETUP_TIMEOUT, step).await.map_err(io::Error::from)?
 }

@@ -207,7 +207,7 @@ mod tests {
     #[tokio::test]
     async fn accepted_socket_inherits_the_options_of_the_listener() {
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
-        let _dialed = selkie_transport::connect_tcp(listener.local_addr().unwrap()).await.unwrap();
+        let _dialed = selkie_transport::connect_tcp(&listener.local_addr().unwrap().to_string()).await.unwrap();
         let (accepted, _) = listener.accept().await.unwrap();
         let algorithms = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_available_congestion_control").unwrap();
         assert_eq!(SockRef::from(&accepted).tcp_congestion().unwrap().starts_with(b"bbr"), algorithms.contains("bbr"));

@@ -48,8 +48,8 @@ pub(super) struct Shared {
     pub(super) input_queues: InputQueues,
     pub(super) metrics: Metrics,
     pub(super) known_relays: RwLock<KnownRelays>,
-    /// The relays whose wire version has been logged as incompatible.
-    pub(super) incompatible_relays: Mutex<BTreeSet<RelayId>>,
+    /// The relays whose incompatible version or unresolvable name has been logged.
+    pub(super) reported_relays: Mutex<BTreeSet<RelayId>>,
     pub(super) usage: Mutex<UsageTable>,
     pub(super) member_credits: Mutex<MemberCredits>,
     pub(super) public_tier: Arc<Tier>,
@@ -82,7 +82,7 @@ impl Shared {
             input_queues,
             metrics: Metrics::new(),
             known_relays: RwLock::default(),
-            incompatible_relays: Mutex::default(),
+            reported_relays: Mutex::default(),
             usage: Mutex::new(UsageTable::new()),
             member_credits: Mutex::default(),
             public_tier: Tier::new(),

@@ -101,7 +101,7 @@ async fn ipv6_wildcard_serves_both_families() {
     let mut relay = RunningRelay::start(&cluster.configs[0]);
     relay.wait_until_listening().await;
     for host in ["127.0.0.1", "[::1]"] {
-        let stream = connect_tcp(format!("{host}:{}", address.port())).await.unwrap();
+        let stream = connect_tcp(&format!("{host}:{}", address.port())).await.unwrap();
         connect_as_phone(stream, cluster.network.relay_keys[0].public_key().as_bytes()).await.unwrap();
     }
     relay.stop().unwrap();

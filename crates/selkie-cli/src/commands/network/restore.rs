@@ -15,11 +15,11 @@ use selkie_relay::read_key_file;
 use selkie_storage::Storage;
 use serde_json::json;
 
+use crate::commands::network_wait::apply_relay_timeout;
 use crate::commands::relay::read_entry_file;
 use crate::output::{Output, start_spinner};
-use crate::timeout::apply_timeout;
 
-const CONNECT_TIMEOUT: Option<Duration> = Some(Duration::from_secs(5));
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -197,9 +197,10 @@ async fn check_head(environment: &Environment, chain: &PublishedChain, arguments
     };
     let queries = chain.directory.relays().map(async |relay| {
         // The statistics go first, so the view includes each backup that they report as read.
-        let statistics = apply_timeout(CONNECT_TIMEOUT, Session::fetch_relay_statistics(environment, relay)).await;
+        let statistics =
+            apply_relay_timeout(relay, CONNECT_TIMEOUT, Session::fetch_relay_statistics(environment, relay)).await;
         let mut statistics = statistics.ok()?.ok()?;
-        let session = apply_timeout(CONNECT_TIMEOUT, Session::connect(environment, relay.clone())).await;
+        let session = apply_relay_timeout(relay, CONNECT_TIMEOUT, Session::connect(environment, relay.clone())).await;
         let signed_head = session.ok().and_then(Result::ok).map(|session| session.get_view().checkpoint);
         if let Some(head) = &signed_head {
             (statistics.chain_height, statistics.chain_time_ms) = (head.height, Some(head.time.0));

@@ -17,11 +17,12 @@ use super::departures::{Departure, Handover, list_departures, render_departures}
 use super::protocol::ProtocolReport;
 use super::registry_check::list_registry_problems;
 use crate::commands::cells::CellsReport;
+use crate::commands::network_wait::apply_relay_timeout;
 use crate::commands::roster::{describe_change, query_registry_status};
 use crate::output::{Output, format_time, render_table, start_spinner};
 use crate::timeout::apply_timeout;
 
-pub const QUERY_TIMEOUT: Option<Duration> = Some(Duration::from_secs(5));
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// `--check` redials a relay for this long, so that one which has just been started does not count as absent.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -178,7 +179,8 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     let session = connect_to_network(environment).await?;
     let (NetworkView { checkpoint, directory, .. }, epoch) = (session.get_view(), session.get_time().epoch());
     let view_time = session.get_time();
-    let registry = apply_timeout(QUERY_TIMEOUT, query_registry_status(environment, &session)).await.ok().flatten();
+    let registry =
+        apply_timeout(Some(QUERY_TIMEOUT), query_registry_status(environment, &session)).await.ok().flatten();
     let mut entries: Vec<_> = directory.relays().filter(|relay| !relay.has_departed(epoch)).collect();
     entries.sort_by_key(|relay| (&relay.region, relay.name.len(), &relay.name));
     let queries = entries.into_iter().map(async |relay| {
@@ -207,7 +209,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
             && departure.end_epoch > first_share_epoch.0
             && let Some(relay) = directory.get_relay(departure.id)
         {
-            let answer = apply_timeout(QUERY_TIMEOUT, fetch_statistics(environment, relay)).await;
+            let answer = apply_relay_timeout(relay, QUERY_TIMEOUT, fetch_statistics(environment, relay)).await;
             departure.apply_statistics(
                 &directory,
                 answer.ok().and_then(Result::ok).map(|(statistics, _)| statistics).as_ref(),
@@ -265,7 +267,7 @@ async fn query_relay(
 ) -> RelayReport {
     let report = RelayReport::new(relay, epoch);
     let (statistics, unreachable_ids) = loop {
-        match apply_timeout(QUERY_TIMEOUT, fetch_statistics(environment, relay)).await {
+        match apply_relay_timeout(relay, QUERY_TIMEOUT, fetch_statistics(environment, relay)).await {
             Ok(Ok(answer)) => break answer,
             // A relay refuses until it has a checkpoint, as after the loss of its disk.
             Ok(Err(Error::Refused(_))) => return RelayReport { state: "not_ready", ..report },

@@ -14,6 +14,7 @@ use selkie_registry::sign_command;
 use tokio::time::{sleep, timeout};
 
 use super::{CommandSigner, build_status_request, extract_status};
+use crate::commands::network_wait::apply_relay_timeout;
 
 /// Half of the difference up to which relays take two clocks for equal.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(1500);
@@ -69,6 +70,9 @@ impl CommandSigner {
     }
 
     async fn call_relay(&self, relay: &RelayInfo, request: &wire::RegistryRequest) -> Option<wire::RegistryResponse> {
-        timeout(CALL_TIMEOUT, Session::call_registry_at(&self.environment, relay, request)).await.ok()?.ok()
+        apply_relay_timeout(relay, CALL_TIMEOUT, Session::call_registry_at(&self.environment, relay, request))
+            .await
+            .ok()?
+            .ok()
     }
 }

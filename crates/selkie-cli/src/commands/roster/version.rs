@@ -46,7 +46,8 @@ impl CommandSigner {
     /// Returns the relays that stay in the roster, and do not report that they support `version`.
     async fn list_lagging_relays<'a>(&self, directory: &'a Directory, version: u32) -> Vec<&'a RelayInfo> {
         let queries = directory.relays().filter(|relay| relay.end_epoch.is_none()).map(async |relay| {
-            let answer = apply_timeout(QUERY_TIMEOUT, Session::fetch_relay_statistics(&self.environment, relay)).await;
+            let answer =
+                apply_timeout(Some(QUERY_TIMEOUT), Session::fetch_relay_statistics(&self.environment, relay)).await;
             let is_upgraded = matches!(answer, Ok(Ok(statistics)) if statistics.max_protocol_version >= version);
             (!is_upgraded).then_some(&**relay)
         });

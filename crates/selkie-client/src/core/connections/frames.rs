@@ -17,6 +17,12 @@ use crate::{NetworkView, Result};
 const MAX_UNREADY_COUNT: u32 = 25;
 
 impl Connections {
+    pub fn handle_resolving(&mut self, now: Timestamp, connection_id: ConnectionId) {
+        if let Some(proxy) = self.find_proxy_mut(connection_id) {
+            proxy.lookup_time = now;
+        }
+    }
+
     pub fn handle_connected(
         &mut self,
         context: &mut Context,

@@ -18,7 +18,7 @@ mod watch;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, Rejection, RelayId, RelayInfo, RequestKind, Timestamp};
+use selkie_protocol::{Epoch, Rejection, RelayId, RelayInfo, Timestamp};
 use selkie_rln::IdentitySecret;
 
 use self::minority::MajoritySearch;
@@ -118,6 +118,11 @@ impl Connections {
     /// Whether one relay after another has refused the phone as overload.
     pub fn is_network_full(&self) -> bool {
         self.refusals.is_network_full()
+    }
+
+    /// Whether every connection is admitted and owes no answer to a probe.
+    pub fn is_settled(&self) -> bool {
+        self.proxies.iter().all(|proxy| proxy.is_admitted() && proxy.probe.is_none())
     }
 
     pub fn list_proxies(&self) -> impl Iterator<Item = &Proxy> {
@@ -244,7 +249,7 @@ impl Connections {
         let overdue = self.proxies.iter().filter(|proxy| proxy.is_overdue(context.now));
         let silence_start = overdue.filter_map(Proxy::get_silence_start).max().unwrap_or_default();
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {
-            let is_watched = !context.is_idle() && proxy.forwards.values().any(|&kind| kind == RequestKind::Subscribe);
+            let is_watched = !context.is_idle() && proxy.has_subscription();
             if proxy.flush_time < silence_start
                 || proxy.owes_echo()
                 || context.is_due(proxy.flush_time + KEEPALIVE_INTERVAL)

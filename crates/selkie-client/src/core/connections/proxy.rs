@@ -47,6 +47,8 @@ pub struct Proxy {
     pub round_trip: DelayEstimator,
     /// For the handshake, and again for the first view, unless the round trip is long.
     connect_timeout: Duration,
+    /// When the dial last waited for a name server, which counts neither toward that timeout nor as a round trip.
+    pub lookup_time: Timestamp,
     pub transfers: Transfers,
     /// The open requests that it has been asked to forward.
     pub forwards: BTreeMap<RequestId, RequestKind>,
@@ -79,6 +81,8 @@ pub struct Proxy {
     pub unready_count: u32,
     /// The last one that it was sent.
     pub watch: wire::Watch,
+    /// The last one that it was sent.
+    pub alarm: wire::Alarm,
 }
 
 /// A request that the proxy answers itself, at once.
@@ -103,6 +107,7 @@ impl Proxy {
             tickets: Vec::new(),
             round_trip: DelayEstimator::new(round_trip),
             connect_timeout,
+            lookup_time: Timestamp(0),
             transfers: Transfers::default(),
             forwards: BTreeMap::new(),
             busy_period: context.busy_period,
@@ -120,6 +125,7 @@ impl Proxy {
             unanswered_bytes: 0,
             unready_count: 0,
             watch: wire::Watch::default(),
+            alarm: wire::Alarm::default(),
         }
     }
 
@@ -164,7 +170,7 @@ impl Proxy {
         let min_timeout = 2 * self.round_trip.get_timeout();
         let upload_time = Duration::from_millis(self.unanswered_bytes / SLOW_UPLINK_BYTES_PER_MS);
         Some(self.busy_period.extend_deadline(match self.view {
-            None => self.last_frame_time + self.connect_timeout.max(min_timeout),
+            None => self.last_frame_time.max(self.lookup_time) + self.connect_timeout.max(min_timeout),
             Some(_) => self.get_silence_start()? + PROBE_TIMEOUT.max(min_timeout) + upload_time,
         }))
     }
@@ -182,7 +188,7 @@ impl Proxy {
     /// Takes the handshake as the first measurement of the path.
     pub fn handle_connected(&mut self, now: Timestamp, exporter: TlsExporter) {
         self.exporter = exporter;
-        let dial_time = std::mem::replace(&mut self.last_frame_time, now);
+        let dial_time = std::mem::replace(&mut self.last_frame_time, now).max(self.lookup_time);
         self.round_trip = DelayEstimator::new(now.duration_since(dial_time) / (DIAL_ROUND_TRIP_COUNT - 1));
     }
 
@@ -203,6 +209,10 @@ impl Proxy {
     /// at fault, so retries alternate between proxies, and none can withhold a reply for good.
     pub fn get_recent_failure(&self, now: Timestamp) -> Option<Timestamp> {
         self.request_failure_time.filter(|&time| now < time + REQUEST_FAILURE_PERIOD)
+    }
+
+    pub fn has_subscription(&self) -> bool {
+        self.forwards.values().any(|&kind| kind == RequestKind::Subscribe)
     }
 
     pub fn is_unused(&self) -> bool {

@@ -6,15 +6,26 @@
 use std::collections::BTreeSet;
 
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Directory, RelayId, RelayInfo};
+use selkie_protocol::{Directory, RelayId, RelayInfo, Timestamp};
 
 use super::Connections;
+use crate::core::RequestId;
 use crate::core::context::Context;
 
 /// A block has this many relays or up to twice as many, unless the whole region has fewer.
 const MIN_BLOCK_SIZE: usize = 8;
 
 impl Connections {
+    /// Has the proxies that carry subscriptions wake the phone at the network `time`.
+    pub fn set_alarm(&mut self, context: &mut Context, time: Timestamp) {
+        for proxy in &mut self.proxies {
+            let alarm = wire::Alarm { time_ms: if proxy.has_subscription() { time.0 } else { 0 } };
+            if std::mem::replace(&mut proxy.alarm, alarm) != alarm {
+                proxy.send_frame(context, RequestId(0), client_frame::Body::Alarm(alarm));
+            }
+        }
+    }
+
     /// Renews the watch of each proxy that does not cover all the others, or has an outdated `unreachable_count`.
     pub(super) fn advance_watches(&mut self, context: &mut Context) {
         for index in 0..self.proxies.len() {

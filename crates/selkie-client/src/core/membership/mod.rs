@@ -87,6 +87,10 @@ impl RegistryCalls {
             Event::Frame(id, frame) if connections.has_connection(id) => {
                 requests.handle_frame(context, None, id, frame)
             }
+            Event::Resolving(id) if connections.has_connection(id) => {
+                connections.handle_resolving(context.now, id);
+                Ok(())
+            }
             Event::Progress(id) if connections.has_connection(id) => {
                 connections.handle_progress(context.now, id);
                 Ok(())

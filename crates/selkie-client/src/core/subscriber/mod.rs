@@ -20,6 +20,8 @@ use crate::store::{Channel, ChannelId};
 
 /// How long before an epoch the phone hands its subscription to the proxy.
 const PLAN_LEAD: Range<Duration> = Duration::from_secs(32)..Duration::from_secs(58);
+/// A phone that has not handed them over this long after the planned time is asleep, and its proxy wakes it.
+const ALARM_DELAY: Duration = Duration::from_secs(5);
 /// How many epochs' subscriptions an idle phone hands over at one wake-up.
 const IDLE_EPOCH_BATCH: u64 = 5;
 /// A new subscription replaces one with at most this many times its channels. An epoch then has few subscriptions, and a
@@ -96,6 +98,14 @@ impl Subscriber {
                 self.requested_relays.extend(subscription.list_relays());
             }
         }
+        if let Some(plan_time) = self.get_plan_time() {
+            requests.connections.set_alarm(context, plan_time + ALARM_DELAY);
+        }
+    }
+
+    /// Returns the network time at which the phone subscribes to further epochs.
+    pub fn get_plan_time(&self) -> Option<Timestamp> {
+        self.next_plan.map(|(_, plan_time)| plan_time)
     }
 
     /// One relay with two neighboring epochs of a phone could link their tags.

@@ -37,6 +37,7 @@ pub(super) struct Connection {
     pub(super) requests: BTreeMap<u64, OpenRequest>,
     pub(super) watch: wire::Watch,
     pub(super) tickets: SpentTickets,
+    pub(super) alarm_time: Option<Timestamp>,
     pub(super) frame_count: usize,
     pub(super) last_activity_time: Duration,
     /// From this uptime on, the proxy may warn of a liar again.
@@ -56,6 +57,7 @@ impl Connection {
             requests: BTreeMap::new(),
             watch: wire::Watch::default(),
             tickets: SpentTickets::default(),
+            alarm_time: None,
             frame_count: 0,
             last_activity_time: uptime,
             next_warning_time: uptime,
@@ -78,6 +80,12 @@ impl Connection {
     pub(super) fn send_frame(&mut self, context: &mut Context, request_id: u64, body: Body) {
         self.send_deferred_frames(context);
         context.act_on_client(ClientAction::Send(self.id, wire::ProxyFrame { request_id, body: Some(body) }));
+    }
+
+    pub(super) fn send_due_alarm(&mut self, context: &mut Context) {
+        if self.alarm_time.take_if(|time| *time <= context.now).is_some() {
+            self.send_frame(context, 0, Body::Alert(wire::Alert {}));
+        }
     }
 
     pub(super) fn send_refusal(&mut self, context: &mut Context, request_id: u64, rejection: Rejection) {

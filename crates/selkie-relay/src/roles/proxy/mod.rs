@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use selkie_protocol::wire::{client_frame, proxy_frame};
-use selkie_protocol::{Rejection, RejectionCode, RelayId, wire};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, Timestamp, wire};
 use selkie_rln::Nullifier;
 
 use self::admission::{Member, PendingAdmission};
@@ -115,6 +115,9 @@ impl Proxy {
             Some(client_frame::Body::Keepalive(keepalive)) => {
                 return connection.send_frame(context, request_id, proxy_frame::Body::Keepalive(keepalive));
             }
+            Some(client_frame::Body::Alarm(wire::Alarm { time_ms })) => {
+                return connection.alarm_time = (time_ms > 0).then_some(Timestamp(time_ms));
+            }
             // A refusal would seem to end the open request with this id.
             _ if connection.requests.contains_key(&request_id) => return self.close_connection(context, id),
             Some(
@@ -190,6 +193,7 @@ impl Role for Proxy {
         if context.is_due(self.next_sweep_time) {
             self.next_sweep_time = context.uptime + SWEEP_INTERVAL;
             self.remove_expired_state(context);
+            self.connections.values_mut().for_each(|connection| connection.send_due_alarm(context));
             self.send_reachability_alerts(context, chain);
             self.send_rollback_alerts(context);
         }

@@ -73,3 +73,17 @@ fn members_are_alerted_once_for_each_further_relay_that_has_rolled_an_epoch_back
     });
     assert_eq!(alert_counts, [0, 0, 1, 0, 1]);
 }
+
+#[test]
+fn only_the_last_alarm_causes_an_alert_and_only_one() {
+    let mut harness = Harness::new();
+    let (member, start_time) = (harness.connect_member(1), harness.inner.get_time());
+    for delay_s in [2, 10] {
+        let alarm = wire::Alarm { time_ms: (start_time + Duration::from_secs(delay_s)).0 };
+        assert_eq!(harness.send_request(member, client_frame::Body::Alarm(alarm)), []);
+    }
+    for expected in [vec![], vec![Alert], vec![]] {
+        harness.run_for(Duration::from_secs(7));
+        assert_eq!(harness.take_outputs(member), expected);
+    }
+}

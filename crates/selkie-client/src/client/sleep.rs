@@ -1,0 +1,104 @@
+//! Timers on a device that sleeps. Its monotonic clock, on which tokio's timers run, stops meanwhile.
+
+use std::time::Duration;
+
+use selkie_protocol::Timestamp;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{Client, Role};
+use crate::{Clock, Result};
+
+/// If the wall clock and the monotonic clock drift apart by more between two wake-ups, the device has slept or its
+/// clock was set.
+const MAX_CLOCK_STEP: Duration = Duration::from_secs(2);
+/// How often a waiting timer compares the clocks. This uses no radio, and does not keep a device from sleeping.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// A deadline that is nearer is not worth an alarm. [`Client::handle_alarm`] also waits no longer than this.
+const MIN_SLEEP_TIME: Duration = Duration::from_secs(10);
+const ALARM_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub(super) enum ClockStep {
+    Forward,
+    Backward,
+}
+
+/// Both clocks at one moment.
+#[derive(Clone, Copy)]
+pub(super) struct ClockReading(Instant, Timestamp);
+
+impl ClockReading {
+    pub(super) fn new(now: Timestamp) -> Self {
+        Self(Instant::now(), now)
+    }
+
+    /// Returns how the wall clock, which shows `now`, has jumped since this reading.
+    pub(super) fn detect_step(self, now: Timestamp) -> Option<ClockStep> {
+        let expected_time = self.1 + self.0.elapsed();
+        let step = if now > expected_time { ClockStep::Forward } else { ClockStep::Backward };
+        (now > expected_time + MAX_CLOCK_STEP || now < expected_time - MAX_CLOCK_STEP).then_some(step)
+    }
+
+    /// Waits until the wall clock's `deadline`, or until that clock has jumped.
+    pub(super) async fn wait_until(self, clock: &dyn Clock, deadline: Option<Timestamp>) {
+        let Some(deadline) = deadline else { return std::future::pending().await };
+        let end_time = Instant::now() + deadline.duration_since(clock.get_time());
+        loop {
+            sleep_until(end_time.min(Instant::now() + CLOCK_CHECK_INTERVAL)).await;
+            if Instant::now() >= end_time || self.detect_step(clock.get_time()).is_some() {
+                return;
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Returns when a sleeping device should wake and call [`Self::handle_alarm`], by the phone's clock. It is `None` while
+    /// the client is suspended or has nothing to do, or another process does the network work.
+    pub fn get_next_deadline(&self) -> Result<Option<Timestamp>> {
+        let state = self.shared.lock_state();
+        if state.role == Role::Owner { state.core.get_sleep_deadline() } else { Ok(None) }
+    }
+
+    /// Does the work that has become due while the device slept, and returns the next deadline. Keep the device awake until
+    /// it returns, which takes at most 10 s.
+    pub async fn handle_alarm(&self) -> Result<Option<Timestamp>> {
+        self.shared.wake.notify_one();
+        let end_time = Instant::now() + MIN_SLEEP_TIME;
+        loop {
+            sleep(ALARM_POLL_INTERVAL).await;
+            let deadline = self.get_next_deadline()?;
+            if deadline.is_none_or(|time| time >= self.shared.get_time() + MIN_SLEEP_TIME) || Instant::now() >= end_time
+            {
+                return Ok(deadline);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Follows tokio's paused clock, but for a sleep of the device after 20 s.
+    struct SleepingClock {
+        start_time: Instant,
+        sleep_duration: Duration,
+    }
+
+    impl Clock for SleepingClock {
+        fn get_time(&self) -> Timestamp {
+            let elapsed = self.start_time.elapsed();
+            Timestamp(0) + elapsed + self.sleep_duration * u32::from(elapsed >= Duration::from_secs(20))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn timer_ends_at_its_deadline_or_soon_after_a_sleep() {
+        for (sleep_s, expected_s) in [(0, 290), (360, 21)] {
+            let clock = SleepingClock { start_time: Instant::now(), sleep_duration: Duration::from_secs(sleep_s) };
+            ClockReading::new(clock.get_time()).wait_until(&clock, Some(Timestamp(290_000))).await;
+            assert_eq!(clock.start_time.elapsed().as_secs(), expected_s);
+        }
+    }
+}
