@@ -13,7 +13,7 @@ use selkie_rln::Bucket;
 use selkie_transport::{BoxedStream, Connection, FrameLimits, TransportError, connect_with_fallback};
 
 use crate::progress::{ProxyConnection, ReadFlag};
-use crate::redial::RedialPolicy;
+use crate::redial::{RedialBudget, RedialPolicy};
 use crate::{Groth16Source, ProofSource, Result};
 
 const MAX_CACHED_DIRECTORIES: usize = 8;
@@ -73,13 +73,14 @@ impl Environment {
         &self,
         relay: &RelayInfo,
         redial_policy: RedialPolicy,
+        redial_budget: &RedialBudget,
     ) -> Result<ProxyConnection, TransportError> {
         let read_flag = &ReadFlag::default();
         let dial = |address| async move {
             let stream = read_flag.watch_stream(self.dialer.dial(relay.id, address).await?);
             selkie_transport::connect_as_phone(stream, relay.public_key.as_bytes()).await
         };
-        let connect = |address| redial_policy.connect(move || dial(address));
+        let connect = |address| redial_policy.connect(redial_budget, move || dial(address));
         let result = connect_with_fallback(&relay.address, self.network.genesis.get_address(relay.id), connect).await;
         if let Some(error) = result.as_ref().err().filter(|error| error.is_version_mismatch()) {
             static WARNING: Once = Once::new();

@@ -1,14 +1,53 @@
 //! Gets a connection from a flooded relay, which closes most new ones before their handshake.
 //!
 //! Such a relay cannot tell a phone from a bot behind the same address, and draws lots among their connections. The
-//! phone improves its odds in the only way that it has, with more dials.
+//! phone improves its odds in the only way that it has, with more dials. A firewall that resets handshakes looks the same, so
+//! those dials have a budget, which only a completed handshake refills.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use selkie_transport::TransportError;
 use tokio::time::sleep;
+
+use crate::store::CacheKey;
+use crate::{Result, Store};
+
+/// Redials between two completed handshakes. If one dial in a hundred wins, 98% of these budgets do.
+const MAX_REDIAL_COUNT: u32 = 400;
+
+/// Counts the redials since the last completed handshake. Clones share the count.
+#[derive(Clone, Default)]
+pub(crate) struct RedialBudget(Arc<AtomicU32>);
+
+impl RedialBudget {
+    fn is_spent(&self) -> bool {
+        self.0.load(Ordering::Relaxed) == MAX_REDIAL_COUNT
+    }
+
+    fn try_take(&self) -> bool {
+        let increment = |count| (count < MAX_REDIAL_COUNT).then_some(count + 1);
+        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment).is_ok()
+    }
+
+    /// Keeps a spent budget in `store`, because each background task of an app can be a new process.
+    pub(crate) fn synchronize(&self, store: &Store) -> Result<()> {
+        if store.load_cached::<bool>(CacheKey::IsRedialBudgetSpent)?.is_some() {
+            self.0.store(MAX_REDIAL_COUNT, Ordering::Relaxed);
+        } else if self.is_spent() {
+            store.save_cached(CacheKey::IsRedialBudgetSpent, &true)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn refill(&self, store: &Store) -> Result<()> {
+        let was_spent = self.0.swap(0, Ordering::Relaxed) == MAX_REDIAL_COUNT;
+        if was_spent { store.remove_cached(CacheKey::IsRedialBudgetSpent) } else { Ok(()) }
+    }
+}
 
 /// How a phone dials a relay again that has shed its connection.
 #[derive(Clone, Copy)]
@@ -27,24 +66,24 @@ impl RedialPolicy {
 
     /// Returns the first result of `dial` that is not a shed connection, or else the last. Redials overlap, because a
     /// relay sheds a connection only after it has waited for a while.
-    pub(crate) async fn connect<T, F>(self, dial: impl Fn() -> F) -> Result<T, TransportError>
+    pub(crate) async fn connect<T, F>(self, budget: &RedialBudget, dial: impl Fn() -> F) -> Result<T, TransportError>
     where
         F: Future<Output = Result<T, TransportError>>,
     {
         let mut result = dial().await;
-        if !is_shed(&result) {
+        if !is_shed(&result) || budget.is_spent() {
             return result;
         }
         let dial = &dial;
         let redial = |index| async move {
             sleep(self.interval * index).await;
-            Box::pin(dial()).await
+            if budget.try_take() { Some(Box::pin(dial()).await) } else { None }
         };
         let mut redials: FuturesUnordered<_> = (0..self.max_count).map(redial).collect();
         while is_shed(&result)
             && let Some(next_result) = redials.next().await
         {
-            result = next_result;
+            result = next_result.unwrap_or(result);
         }
         result
     }
@@ -68,7 +107,8 @@ mod tests {
     /// the number of dials, and the elapsed milliseconds of the paused clock.
     async fn run_dials(policy: RedialPolicy, get_error: impl Fn(u32) -> Option<ErrorKind>) -> (bool, u32, u128) {
         let (start_time, dial_count) = (Instant::now(), Cell::new(0));
-        let result = policy.connect(|| async {
+        let budget = RedialBudget::default();
+        let result = policy.connect(&budget, || async {
             let error = get_error(dial_count.replace(dial_count.get() + 1));
             sleep(Duration::from_millis(190)).await;
             error.map_or(Ok(()), |kind| Err(TransportError::Io(kind.into())))

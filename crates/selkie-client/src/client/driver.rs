@@ -15,7 +15,7 @@ use super::sleep::{ClockReading, ClockStep};
 use super::{Role, Shared, State};
 use crate::home::ownership::{REQUEST_INTERVAL, Request, RequestReceiver};
 use crate::proof::prepare_proof;
-use crate::redial::RedialPolicy;
+use crate::redial::{RedialBudget, RedialPolicy};
 use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, Result};
 
 /// How often a process that is not the owner looks at the database and the lock.
@@ -42,6 +42,7 @@ pub(super) struct Driver {
     /// Until then, a lock that was released after a failure is left to the other processes.
     next_acquire_time: Instant,
     last_wake: ClockReading,
+    redial_budget: RedialBudget,
     /// The store's data version at the last [`Request::Ping`].
     ping_data_version: Option<i64>,
     /// The store's data version, the core's revision and the connectivity that waiters were last told of.
@@ -71,6 +72,7 @@ impl Driver {
             requests: None,
             next_acquire_time: Instant::now(),
             last_wake,
+            redial_budget: RedialBudget::default(),
             ping_data_version: None,
             announced,
         };
@@ -222,6 +224,7 @@ impl Driver {
             Input::Connected(connection_id, sender, exporter) => {
                 self.connections.entry(connection_id).and_modify(|connection| connection.1 = Some(sender));
                 self.set_dial_error(state, None);
+                _ = self.redial_budget.refill(state.core.store());
                 Event::Connected(connection_id, exporter)
             }
             Input::DialFailed(connection_id, error) => {
@@ -244,7 +247,10 @@ impl Driver {
         match action {
             Action::Connect(connection_id, relay) => {
                 let (environment, redial_policy) = (state.reload_environment(now), state.core.get_redial_policy());
-                let task = run_connection(environment, connection_id, relay, redial_policy, inputs.clone());
+                // A failing store stops the core, which reports it.
+                _ = self.redial_budget.synchronize(state.core.store());
+                let budget = self.redial_budget.clone();
+                let task = run_connection(environment, connection_id, relay, redial_policy, budget, inputs.clone());
                 self.connections.insert(connection_id, (self.tasks.spawn(task), None));
             }
             Action::Send(connection_id, frame) => {
@@ -284,6 +290,7 @@ async fn run_connection(
     connection_id: ConnectionId,
     relay: Arc<RelayInfo>,
     redial_policy: RedialPolicy,
+    redial_budget: RedialBudget,
     inputs: mpsc::Sender<Input>,
 ) {
     // The driver outlives its tasks, so a send cannot fail.
@@ -295,7 +302,7 @@ async fn run_connection(
     };
     let result = tokio::select! {
         biased;
-        result = Box::pin(environment.connect(&relay, redial_policy)) => result,
+        result = Box::pin(environment.connect(&relay, redial_policy, &redial_budget)) => result,
         never = report_lookup => never,
     };
     let mut connection = match result {

@@ -21,7 +21,7 @@ use self::link::{Link, REQUEST_TIMEOUT};
 use crate::error::reject_unexpected_reply;
 use crate::progress::Downloads;
 use crate::proof::{Claim, build_admit, prepare_proof};
-use crate::redial::RedialPolicy;
+use crate::redial::{RedialBudget, RedialPolicy};
 use crate::tree::BucketVersion;
 use crate::view::{ClockOffset, draw_relay};
 use crate::{Environment, Error, MemberPath, NetworkView, Result};
@@ -66,8 +66,12 @@ impl Session {
         relay: &RelayInfo,
         downloads: Downloads,
     ) -> Result<(Arc<Link>, JoinSet<()>)> {
-        let dial =
-            apply_dial_timeout(&relay.address, REQUEST_TIMEOUT, environment.connect(relay, RedialPolicy::ARRIVAL));
+        let budget = RedialBudget::default();
+        let dial = apply_dial_timeout(
+            &relay.address,
+            REQUEST_TIMEOUT,
+            environment.connect(relay, RedialPolicy::ARRIVAL, &budget),
+        );
         let connection = dial.await.ok_or(Error::Timeout(REQUEST_TIMEOUT))??;
         Ok(Link::start(connection, downloads))
     }

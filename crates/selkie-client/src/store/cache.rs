@@ -22,6 +22,8 @@ pub(crate) enum CacheKey {
     SkippedEndEpoch,
     /// See [`Store::load_rollback_counts`].
     RollbackCounts,
+    /// Present from when the redials were used up until the next completed handshake.
+    IsRedialBudgetSpent,
 }
 
 impl CacheKey {
@@ -33,6 +35,7 @@ impl CacheKey {
             Self::LateRootTime => "late_root_time",
             Self::BackupSequence => "backup_sequence",
             Self::SkippedEndEpoch => "skipped_end_epoch",
+            Self::IsRedialBudgetSpent => "is_redial_budget_spent",
             Self::RollbackCounts => "rollback_counts_v1",
         }
     }
