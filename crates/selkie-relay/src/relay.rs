@@ -497,8 +497,8 @@ impl Relay {
             Body::Store(message) => self.store.handle_message(context, chain, peer, message),
             Body::Fanout(message) => self.fanout.handle_message(context, chain, peer, message),
             Body::Chain(message) => chain.handle_message(context, peer, message),
-            // The driver passes these to the registry replica.
-            Body::Registry(_) => {}
+            // The runtime passes these to the registry replica, or handles them.
+            Body::Registry(_) | Body::DialBack(_) | Body::DialBackResult(_) => {}
         }
     }
 

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::wire::{ClientFrame, PeerFrame, client_frame, peer_frame, registry_message};
+use selkie_protocol::wire::{ClientFrame, DialBack, PeerFrame, client_frame, peer_frame, registry_message};
 use selkie_protocol::{Rate, RejectionCode, RelayId};
 use selkie_storage::Storage;
 use tokio::time::sleep;
 
 use super::bandwidth_budget::BandwidthBudget;
+use super::dial_back::{DialBackCheck, Dialability};
 use super::event_loop::run_ready_tasks;
 use super::input_queue::{Input, Receivers};
 use super::lanes::Lanes;
@@ -34,6 +35,7 @@ pub(super) struct Driver {
     lanes: Lanes,
     registry: RegistryHandle,
     mesh: Mesh,
+    dial_back: DialBackCheck,
     phones: PhoneTable,
     bandwidth_budget: BandwidthBudget,
     status: RelayStatus,
@@ -51,6 +53,7 @@ impl Driver {
     ) -> Self {
         Self {
             mesh: Mesh::new(shared.clone(), relay.get_network().genesis.clone()),
+            dial_back: DialBackCheck::default(),
             phones: PhoneTable::default(),
             bandwidth_budget: BandwidthBudget::new(bandwidth),
             status: RelayStatus::default(),
@@ -152,6 +155,11 @@ impl Driver {
                     self.registry.handle_message(from, message);
                 }
             }
+            Some(peer_frame::Body::DialBack(_)) => self.mesh.handle_dial_back(from, self.shared.get_uptime()),
+            Some(peer_frame::Body::DialBackResult(result)) => {
+                self.dial_back.handle_result(self.shared.get_uptime(), from, result);
+                self.shared.dialability.lock().clone_from(self.dial_back.dialability());
+            }
             _ => self.handle_event(Event::Frame(from, frame)),
         }
     }
@@ -225,6 +233,9 @@ impl Driver {
         self.registry.set_network_time(self.relay.get_time(), uptime);
         let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);
         self.handle_events(events);
+        if let Some(relay_id) = self.dial_back.poll_request(uptime, self.mesh.list_linked_relays()) {
+            self.mesh.send_frame(relay_id, &PeerFrame { body: Some(peer_frame::Body::DialBack(DialBack {})) });
+        }
         self.status.linked_peer_count = self.mesh.count_links();
         self.update_status();
         if self.is_due(SWEEP_INTERVAL) {
@@ -257,10 +268,12 @@ impl Driver {
 
     fn update_status(&mut self) {
         self.relay.set_replica_failure(self.registry.has_failed());
-        let (heartbeat, is_ready) = (self.relay.get_heartbeat(), self.relay.is_ready());
+        let is_dialable = *self.dial_back.dialability() == Dialability::Dialable;
+        let (heartbeat, is_ready) = (self.relay.get_heartbeat(), self.relay.is_ready() && is_dialable);
         if is_ready != self.status.is_ready {
             tracing::info!(
                 is_ready,
+                is_dialable,
                 heartbeat.is_voting,
                 heartbeat.is_storing,
                 heartbeat.chain_height,

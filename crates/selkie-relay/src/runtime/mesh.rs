@@ -10,6 +10,7 @@ use selkie_transport::{FrameClass, FrameSender, abort_slowest_connections};
 use tracing::{debug, warn};
 
 use super::Shared;
+use super::dial_back::{MIN_REQUEST_INTERVAL, dial_back};
 use super::frame_class::classify_frame;
 use super::link::{HELLO, dial_link};
 use crate::Event;
@@ -52,6 +53,8 @@ struct Peer {
     next_dial_time: Option<Duration>,
     /// Since the last link.
     dial_count: u32,
+    /// Its requests for a dial are ignored until then.
+    next_dial_back_time: Duration,
 }
 
 pub(super) struct Mesh {
@@ -97,6 +100,16 @@ impl Mesh {
         link.silence = Duration::ZERO;
         link.ping_age.take_if(|_| matches!(frame.body, Some(Body::Pong(_))));
         true
+    }
+
+    /// Serves the request of `relay_id` to be dialed.
+    pub(super) fn handle_dial_back(&mut self, relay_id: RelayId, uptime: Duration) {
+        if let Some(peer) = self.peers.get_mut(&relay_id).filter(|peer| uptime >= peer.next_dial_back_time)
+            && let Some(link) = &peer.link
+        {
+            peer.next_dial_back_time = uptime + MIN_REQUEST_INTERVAL;
+            self.shared.spawn(dial_back(peer.info.clone(), self.file_directory.clone(), link.sender.clone()));
+        }
     }
 
     /// Takes or refuses a new link, and returns the events for the core.
@@ -173,8 +186,13 @@ impl Mesh {
         for info in directory.relays().filter(|info| info.id != self.shared.relay_id) {
             // The lower id dials first, which avoids most duplicates when both relays learn of each other at once.
             let first_dial_time = if self.shared.relay_id < info.id { uptime } else { uptime + MIN_REDIAL_DELAY };
-            let create_peer =
-                || Peer { info: info.clone(), link: None, next_dial_time: Some(first_dial_time), dial_count: 0 };
+            let create_peer = || Peer {
+                info: info.clone(),
+                link: None,
+                next_dial_time: Some(first_dial_time),
+                dial_count: 0,
+                next_dial_back_time: uptime,
+            };
             self.peers.entry(info.id).or_insert_with(create_peer).info = info.clone();
         }
         let removed = self.peers.extract_if(.., |&relay_id, _| directory.get_relay(relay_id).is_none());

@@ -35,7 +35,7 @@ macro_rules! define_metrics {
 }
 
 define_metrics! {
-    ready: Gauge = "1 if the relay has a checkpoint, votes and stores",
+    ready: Gauge = "1 if the relay has a checkpoint, votes, stores and can be dialed",
     joining: Gauge = "1 if the relay is admitted, and waits for the first epoch of its roster",
     departed: Gauge = "1 if the relay has left the roster",
     upgrade_due: Gauge = "1 if the operator has activated a protocol version that the relay lacks",

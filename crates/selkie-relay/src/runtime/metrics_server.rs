@@ -11,6 +11,7 @@ use prometheus_client::encoding::text::encode;
 use tokio::net::TcpListener;
 
 use super::Shared;
+use super::dial_back::{Dialability, describe_failure};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MAX_CONNECTION_COUNT: usize = 64;
@@ -32,8 +33,11 @@ async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
 }
 
 async fn get_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    match shared.metrics.ready.get() {
-        0 => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
-        _ => (StatusCode::OK, "ready\n"),
+    match (&*shared.dialability.lock(), shared.metrics.ready.get()) {
+        (Dialability::Undialable(error), _) => {
+            (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {}\n", describe_failure(error)))
+        }
+        (_, 0) => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n".into()),
+        _ => (StatusCode::OK, "ready\n".into()),
     }
 }

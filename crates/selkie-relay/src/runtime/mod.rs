@@ -9,6 +9,7 @@ mod chain_probe;
 mod congestion;
 mod cpu_meter;
 mod data_owner;
+mod dial_back;
 mod driver;
 mod environment;
 mod error;

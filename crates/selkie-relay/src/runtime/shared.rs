@@ -13,6 +13,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
 use super::Environment;
+use super::dial_back::Dialability;
 use super::gate::Gate;
 use super::input_queue::InputQueues;
 use super::known_relays::KnownRelays;
@@ -50,6 +51,7 @@ pub(super) struct Shared {
     pub(super) known_relays: RwLock<KnownRelays>,
     /// The relays whose incompatible version or unresolvable name has been logged.
     pub(super) reported_relays: Mutex<BTreeSet<RelayId>>,
+    pub(super) dialability: Mutex<Dialability>,
     pub(super) usage: Mutex<UsageTable>,
     pub(super) member_credits: Mutex<MemberCredits>,
     pub(super) public_tier: Arc<Tier>,
@@ -83,6 +85,7 @@ impl Shared {
             metrics: Metrics::new(),
             known_relays: RwLock::default(),
             reported_relays: Mutex::default(),
+            dialability: Mutex::default(),
             usage: Mutex::new(UsageTable::new()),
             member_credits: Mutex::default(),
             public_tier: Tier::new(),

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use selkie_protocol::Network;
 use selkie_registry::select_network_file;
@@ -9,7 +10,7 @@ use selkie_relay::RunError;
 use selkie_storage::Storage;
 use selkie_transport::{connect_as_phone, connect_tcp};
 
-use crate::cluster::{Cluster, RELAY_COUNT, RunningRelay};
+use crate::cluster::{Cluster, RELAY_COUNT, RunningRelay, fetch_path, finish_in_time};
 use crate::stop_relays;
 
 const SNAPSHOT_FILE: &str = "registry-state-0.seg";
@@ -53,6 +54,28 @@ async fn file_of_a_committed_cut_is_selected_before_the_first_checkpoint_is_stor
     let relay_id = cluster.network.relay_keys[0].relay_id();
     let selected = select_network_file(&edited, relay_id, &storage, || None).unwrap().unwrap();
     assert!(selected.to_toml() == original.to_toml(), "an edited network file replaces the file of a committed cut");
+}
+
+#[tokio::test]
+async fn relay_that_nobody_can_dial_is_not_ready_and_says_why() {
+    let mut cluster = Cluster::create(Ipv4Addr::new(127, 77, 1, 8));
+    cluster.configs[0].listen_address.set_ip(Ipv4Addr::new(127, 77, 1, 9).into());
+    let mut relays = Vec::from_iter(cluster.configs.iter().map(RunningRelay::start));
+    for relay in &mut relays[1..] {
+        relay.wait_until(|status| status.is_ready && status.linked_peer_count == RELAY_COUNT - 1).await;
+    }
+    let response = finish_in_time(async {
+        loop {
+            let response = fetch_path(cluster.configs[0].metrics_address, "/ready").await;
+            assert!(response.contains("503"), "{response}");
+            if response.contains("cannot dial this relay") {
+                return response;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    assert!(response.await.contains("refused"));
+    stop_relays(relays);
 }
 
 fn remove_data_files(cluster: &Cluster, name: &str) {

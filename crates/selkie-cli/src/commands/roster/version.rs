@@ -9,8 +9,8 @@ use serde_json::json;
 
 use super::{CommandSigner, Summary};
 use crate::commands::network::{MAX_CONCURRENT_QUERIES, QUERY_TIMEOUT};
+use crate::commands::network_wait::apply_relay_timeout;
 use crate::output::describe_epoch;
-use crate::timeout::apply_timeout;
 
 impl CommandSigner {
     pub(super) async fn activate_version(&self, version: u32, allows_lagging: bool) -> Result<Summary> {
@@ -47,7 +47,8 @@ impl CommandSigner {
     async fn list_lagging_relays<'a>(&self, directory: &'a Directory, version: u32) -> Vec<&'a RelayInfo> {
         let queries = directory.relays().filter(|relay| relay.end_epoch.is_none()).map(async |relay| {
             let answer =
-                apply_timeout(Some(QUERY_TIMEOUT), Session::fetch_relay_statistics(&self.environment, relay)).await;
+                apply_relay_timeout(relay, QUERY_TIMEOUT, Session::fetch_relay_statistics(&self.environment, relay))
+                    .await;
             let is_upgraded = matches!(answer, Ok(Ok(statistics)) if statistics.max_protocol_version >= version);
             (!is_upgraded).then_some(&**relay)
         });
