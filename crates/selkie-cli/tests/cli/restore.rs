@@ -402,8 +402,8 @@ async fn relay_leaves_its_later_chain_for_a_restore_that_discards_it_or_has_star
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the revoked registry has answered a registration that the restored one lacks")]
-async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
+#[should_panic(expected = "known limit: the revoked registry has answered a registration that the restored one lacks")]
+async fn known_limit_revoked_replicas_that_are_cut_off_answer_registrations() {
     let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
     let mut deployment = Deployment { workspace: Workspace::new(), relays: BTreeMap::new() };
     let (replicas, next_replicas) = (["a", "b", "c", "d", "e"], ["d", "e", "f", "g", "h"]);
@@ -433,7 +433,7 @@ async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
     deployment.wait_for_member_count(0).await;
     assert!(
         !is_registered,
-        "known issue: the revoked registry has answered a registration that the restored one lacks"
+        "known limit: the revoked registry has answered a registration that the restored one lacks"
     );
 }
 

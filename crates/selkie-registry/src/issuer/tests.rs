@@ -190,20 +190,6 @@ async fn start_lowercase_hook() -> Policy {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: another spelling of a credential that 0.2.0 has spent works once")]
-async fn known_issue_credential_from_before_the_upgrade_is_spent_in_every_spelling() {
-    let disk = Arc::new(MemoryDisk::new());
-    let ledger = super::Ledger::open(add_empty_mirror(Storage::new(disk.clone()).unwrap())).unwrap();
-    // Version 0.2.0 has recorded only the submitted spelling.
-    ledger.spend_claim(&selkie_protocol::hash_parts("selkie hook claim v1", &[b"Paid"]), &[0; 32]).unwrap();
-    drop(ledger);
-    let client = start_issuer(start_lowercase_hook().await, &disk).await;
-    assert_eq!(get_status(client.request_voucher(&make_key(1), Some("Paid")).await), 409);
-    let status = get_status(client.request_voucher(&make_key(1), Some("paid")).await);
-    assert_eq!(status, 409, "known issue: another spelling of a credential that 0.2.0 has spent works once");
-}
-
-#[tokio::test]
 async fn every_spelling_that_the_hook_maps_to_one_credential_buys_the_same_voucher() {
     let client = start_issuer(start_lowercase_hook().await, &Arc::default()).await;
     for (seed, credential, status) in

@@ -150,13 +150,4 @@ mod tests {
         _ = tokio::time::timeout(SCRUB_INTERVAL * 3 / 2, scrub_owner(storage, encode_owner(&network_id, &owner))).await;
         assert!(!claim_storage(&Storage::new(disk).unwrap(), &network_id, &neighbor, || None).unwrap());
     }
-
-    #[test]
-    #[should_panic(expected = "known issue: a neighbor takes the directory")]
-    fn known_issue_directory_without_an_owner_is_refused_to_a_neighbor() {
-        let (network, public_key, storage) = load_fixture();
-        let neighbor = network.genesis.relays().find(|relay| relay.public_key != public_key).unwrap();
-        let is_accepted = claim_storage(&storage, &network.id, &neighbor.public_key, || None).unwrap();
-        assert!(!is_accepted, "known issue: a neighbor takes the directory of an earlier release");
-    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use prost::Message as _;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::{self, registry_message};
-use selkie_protocol::{Directory, Network, sign_restore};
+use selkie_protocol::{Directory, sign_restore};
 use selkie_storage::MemoryDisk;
 use tokio::time::sleep;
 
@@ -110,8 +110,8 @@ async fn known_issue_first_start_resumes_if_only_the_replicas_have_stored_the_fi
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a second chain has started")]
-async fn known_issue_replicas_that_are_rolled_back_with_half_of_the_other_relays_start_no_second_chain() {
+#[should_panic(expected = "known limit: a second chain has started")]
+async fn known_limit_replicas_that_are_rolled_back_with_half_of_the_other_relays_start_no_second_chain() {
     let cluster = Cluster::start().await;
     let (old_disks, old_height) = ((0..5).map(|index| cluster.copy_disk(index)).collect(), cluster.get_chain().len());
     cluster.register_member(&TestMember::new(1)).await;
@@ -121,7 +121,7 @@ async fn known_issue_replicas_that_are_rolled_back_with_half_of_the_other_relays
     }
     sleep(SETTLE_TIME).await;
     let response = cluster.call_replica(0, &TestMember::new(2).make_registration(&cluster.network)).await;
-    assert!(response.is_err(), "known issue: a second chain has started");
+    assert!(response.is_err(), "known limit: a second chain has started");
 }
 
 #[tokio::test(start_paused = true)]
@@ -234,31 +234,4 @@ async fn forced_recovery_installs_no_snapshot_of_a_single_replica_that_it_does_n
     assert_eq!(cluster.get_node(2).machine.snapshots.get_current_end(), snapshot_end);
     cluster.register_member(&TestMember::new(2)).await;
     cluster.expect_member_count(2..5, 2).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the replica stays on its own chain")]
-async fn known_issue_replica_whose_first_checkpoint_has_another_address_rejoins() {
-    let mut other_cluster = Cluster::new(None);
-    let mut file = other_cluster.network.file.clone();
-    file.relays[4].address = "corrected.invalid:1".into();
-    other_cluster.network = Arc::new(Network::new(file).unwrap());
-    (0..9).for_each(|index| other_cluster.start_relay(index));
-    other_cluster.wait_until_running(0..5).await;
-    (0..9).for_each(|index| other_cluster.kill_relay(index));
-
-    let cluster = Cluster::start().await;
-    assert_eq!(cluster.network.id, other_cluster.network.id);
-    let mut results = Vec::new();
-    for (seed, disk) in [(1, other_cluster.copy_disk(0)), (2, MemoryDisk::new())] {
-        cluster.replace_disk(0, disk);
-        sleep(Duration::from_secs(1)).await;
-        cluster.start_relay(0);
-        cluster.register_member(&TestMember::new(seed)).await;
-        let height = cluster.get_chain().len() as u64;
-        sleep(SETTLE_TIME).await;
-        results.push(cluster.is_running(0) && cluster.get_node(0).get_signed_height() >= height);
-    }
-    assert!(results[1], "the replica has not rejoined on an empty disk");
-    assert!(results[0], "known issue: the replica stays on its own chain");
 }

@@ -189,8 +189,8 @@ fn wiped_relay_confirms_no_restore_after_a_restart() {
 
 /// A replica counts each height above 0 toward the half that lets it resume on an older disk.
 #[test]
-#[should_panic(expected = "known issue: the wiped relay confirms the older chain")]
-fn known_issue_wiped_relay_that_has_copied_an_older_chain_confirms_its_height() {
+#[should_panic(expected = "known limit: the wiped relay confirms the older chain")]
+fn known_limit_wiped_relay_that_has_copied_an_older_chain_confirms_its_height() {
     let mut cluster = Cluster::start(9);
     // Relay 7 keeps the older chain, as after a rollback.
     cluster.partition(|index| index == 7);
@@ -209,7 +209,7 @@ fn known_issue_wiped_relay_that_has_copied_an_older_chain_confirms_its_height() 
     cluster.confirmed_heights.clear();
     cluster.restart_node(8);
     cluster.run_for(SECOND);
-    assert_ne!(cluster.confirmed_heights.get(&8), Some(&1), "known issue: the wiped relay confirms the older chain");
+    assert_ne!(cluster.confirmed_heights.get(&8), Some(&1), "known limit: the wiped relay confirms the older chain");
 }
 
 #[test]
