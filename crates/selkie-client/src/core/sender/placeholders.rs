@@ -43,12 +43,7 @@ impl Pass<'_> {
         for slot in &mut table.slots {
             let is_lost = match &slot.state {
                 SlotState::PlaceholderRequested(attempt) => {
-                    attempt.has_lost_connection(self.context.now, self.requests)
-                        || attempt.is_stalled(self.context.now, self.requests)
-                        || !self.view.has_vote_quorum(attempt.get_groups().validators)
-                }
-                SlotState::PlaceholderHeld(placeholder, _) => {
-                    self.requests.connections.find_proxy(placeholder.connection_id).is_none()
+                    !self.view.has_vote_quorum(attempt.get_groups().validators)
                 }
                 _ => false,
             };
