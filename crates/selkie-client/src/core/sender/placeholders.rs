@@ -43,7 +43,12 @@ impl Pass<'_> {
         for slot in &mut table.slots {
             let is_lost = match &slot.state {
                 SlotState::PlaceholderRequested(attempt) => {
-                    !self.view.has_vote_quorum(attempt.get_groups().validators)
+                    attempt.has_lost_connection(self.context.now, self.requests)
+                        || attempt.is_stalled(self.context.now, self.requests)
+                        || !self.view.has_vote_quorum(attempt.get_groups().validators)
+                }
+                SlotState::PlaceholderHeld(placeholder, _) => {
+                    self.requests.connections.find_proxy(placeholder.connection_id).is_none()
                 }
                 _ => false,
             };

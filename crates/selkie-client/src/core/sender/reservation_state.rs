@@ -46,9 +46,11 @@ impl ReservationState {
     /// Returns the connection without which the reservation is lost.
     pub fn get_connection_id(self) -> Option<ConnectionId> {
         match self {
-            Self::PlaceholderHeld(placeholder) => Some(placeholder.connection_id),
+            Self::PlaceholderRequested(placeholder) | Self::PlaceholderHeld(placeholder) => {
+                Some(placeholder.connection_id)
+            }
             Self::PlaceholderSpent(connection_id, _) => Some(connection_id),
-            Self::SignalRequested | Self::PlaceholderRequested(_) | Self::Granted => None,
+            Self::SignalRequested | Self::Granted => None,
         }
     }
 }

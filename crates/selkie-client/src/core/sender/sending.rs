@@ -319,7 +319,9 @@ impl Pass<'_> {
         let (id, slot) = (table.get_reservable_id(self.secret, index), &mut table.slots[index]);
         let (reservation, coordinator_id) = match slot.state {
             SlotState::PlaceholderRequested(_) => return Ok(None),
-            SlotState::PlaceholderHeld(_, coordinator_id) => (ReservationState::Granted, Some(coordinator_id)),
+            SlotState::PlaceholderHeld(placeholder, coordinator_id) => {
+                (ReservationState::PlaceholderHeld(placeholder), Some(coordinator_id))
+            }
             SlotState::Granted(_) => (ReservationState::Granted, None),
             _ => (ReservationState::SignalRequested, None),
         };

@@ -77,10 +77,14 @@ impl Slot {
     pub fn rank_reservation(&self, now: Timestamp, connections: &Connections) -> Readiness {
         match &self.state {
             SlotState::Granted(_) | SlotState::Bound(_) => Readiness::Bound,
-            SlotState::PlaceholderHeld(..) => Readiness::Held,
+            SlotState::PlaceholderHeld(placeholder, _)
+                if connections.find_proxy(placeholder.connection_id).is_some_and(|proxy| !proxy.is_overdue(now)) =>
+            {
+                Readiness::Held
+            }
             SlotState::PlaceholderRequested(attempt) if !attempt.has_failed_request() => Readiness::Requested,
             SlotState::Free => Readiness::Free,
-            SlotState::PlaceholderRequested(_) => Readiness::Late,
+            SlotState::PlaceholderHeld(..) | SlotState::PlaceholderRequested(_) => Readiness::Late,
             SlotState::Abandoned | SlotState::Foreign => Readiness::Doubtful,
         }
     }
