@@ -82,7 +82,7 @@ pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAG
 pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};
 pub use rejection::{Rejection, RetryClass, require_field};
-pub use reservation::{Reservation, ShareDigest};
+pub use reservation::{Reservation, ReservationDigest, ReservationKey};
 pub use roster::Roster;
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use signature_checker::SignatureChecker;

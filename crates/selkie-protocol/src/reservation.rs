@@ -1,34 +1,65 @@
-//! How a phone learns, before it reveals a share, whether another copy of its identity uses the same nullifier.
+//! How a phone learns, before it reveals a share, whether another device or copy of its identity uses the same id.
+//!
+//! A reservation holds only keyed hashes, so a relay can pair it with its share by nothing but time and route.
 
 use bytes::Bytes;
-use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Share, Signal};
+use selkie_rln::{IdentitySecret, Nullifier};
 
 use crate::vote::{Vote, find_consistent_quorum};
 use crate::{Epoch, Group, Hash, Rejection, Roster, SignatureChecker, hash_parts, split_chunks, to_array, wire};
 
-const SIGNAL_BYTES: usize = 32;
+const NONCE_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 48;
 
-/// A share's signal, and a hash of the share. Two digests of one nullifier do not reveal the secret, and nobody without
-/// the secret can compute that of an unrevealed share.
+/// Stands for a nullifier in its reservations, and is placed like one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ReservationKey(Nullifier);
+
+impl ReservationKey {
+    /// Returns the first of a series of keyed hashes that has the coordinators of `nullifier`, so that a message depends on
+    /// only one cell. All devices with the epoch's `roster` find the same key.
+    pub fn derive(secret: &IdentitySecret, nullifier: &Nullifier, roster: &Roster) -> Self {
+        let list_ids = |locator: &Nullifier| roster.list_coordinators(locator).map(|relay| relay.id);
+        let mut candidates = (0u64..).map(|counter| {
+            let parts = [&secret.expose_bytes()[..], nullifier.as_bytes(), &counter.to_le_bytes()];
+            let mut hash = hash_parts("selkie reservation key v1", &parts);
+            hash[31] = 0;
+            Nullifier::from_bytes(&hash).expect("248 bits are below the modulus")
+        });
+        Self(candidates.find(|candidate| list_ids(candidate).eq(list_ids(nullifier))).expect("the series is infinite"))
+    }
+
+    /// Decodes a wire field.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Rejection> {
+        Ok(Self(Nullifier::from_bytes(bytes)?))
+    }
+
+    /// The value by which a [`Roster`] selects the key's validators.
+    pub fn locator(&self) -> &Nullifier {
+        &self.0
+    }
+}
+
+/// A keyed hash of a signal or placeholder, which is the *nonce*, and a MAC of that nonce. Only a holder of the secret can
+/// make one, so no relay can forge a conflict.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ShareDigest([u8; DIGEST_BYTES]);
+pub struct ReservationDigest([u8; DIGEST_BYTES]);
 
-impl ShareDigest {
-    /// Hashes `share`.
-    pub fn new(Share { x, y }: Share) -> Self {
-        let hash = hash_parts("selkie share digest v1", &[x.as_bytes(), y.as_bytes()]);
-        Self(std::array::from_fn(|index| [x.as_bytes(), &hash][index / SIGNAL_BYTES][index % SIGNAL_BYTES]))
+impl ReservationDigest {
+    /// Returns the digest of `content`, which is a signal or a placeholder.
+    pub fn compute(secret: &IdentitySecret, key: &ReservationKey, content: &[u8; 32]) -> Self {
+        let nonce = hash_parts("selkie reservation nonce v1", &[secret.expose_bytes(), key.0.as_bytes(), content]);
+        Self::authenticate_nonce(secret, key, &nonce)
     }
 
-    /// Returns the digest of the share of `x` under `message_id`.
-    pub fn compute(secret: &IdentitySecret, scope: &ExternalNullifier, message_id: u16, x: Signal) -> Self {
-        Self::new(Share { x, y: secret.compute_share(scope, message_id, x).1 })
+    fn authenticate_nonce(secret: &IdentitySecret, key: &ReservationKey, nonce: &[u8]) -> Self {
+        let mac = hash_parts("selkie reservation mac v1", &[secret.expose_bytes(), key.0.as_bytes(), nonce]);
+        Self(std::array::from_fn(|index| [nonce, &mac][index / NONCE_BYTES][index % NONCE_BYTES]))
     }
 
-    /// Whether a holder of `secret` has made this digest or its share, under `message_id`.
-    pub fn is_authentic(&self, secret: &IdentitySecret, scope: &ExternalNullifier, message_id: u16) -> bool {
-        Signal::from_bytes(&self.0[..SIGNAL_BYTES]).is_ok_and(|x| *self == Self::compute(secret, scope, message_id, x))
+    /// Whether a holder of `secret` has made this digest for `key`.
+    pub fn is_authentic(&self, secret: &IdentitySecret, key: &ReservationKey) -> bool {
+        *self == Self::authenticate_nonce(secret, key, &self.0[..NONCE_BYTES])
     }
 
     /// Decodes a wire field that concatenates at most `max_count` digests.
@@ -50,27 +81,27 @@ fn decode_grant(group: Group<'_>, grant: &wire::ReservationGrant) -> Option<Vote
     Vote::new(group, grant.signer_index as usize, &grant.incarnations, &grant.signature).ok()
 }
 
-/// Announces a share to the validators of its nullifier.
+/// Claims a message id at the validators of its nullifier.
 #[derive(Clone, Copy)]
 pub struct Reservation {
-    /// The epoch of `nullifier`.
+    /// The epoch of the id.
     pub epoch: Epoch,
-    /// One of the sender's nullifiers for the epoch.
-    pub nullifier: Nullifier,
-    /// That of the share which is to follow.
-    pub digest: ShareDigest,
+    /// The same for all reservations of the id.
+    pub key: ReservationKey,
+    /// What the id is claimed for.
+    pub digest: ReservationDigest,
 }
 
 impl Reservation {
-    /// The most digests that a validator reports: one for each coordinator of the cell, two merged shares and two proven ones.
+    /// The most digests that a validator reports: one for each coordinator of the cell, and four that only a merge has brought.
     pub const MAX_OTHER_DIGESTS: usize = crate::VALIDATOR_GROUP_SIZE + 4;
 
     /// Validates a wire message.
     pub fn from_wire(reservation: &wire::Reservation) -> Result<Self, Rejection> {
         Ok(Self {
             epoch: Epoch(reservation.epoch),
-            nullifier: Nullifier::from_bytes(&reservation.nullifier)?,
-            digest: ShareDigest(to_array("share_digest", &reservation.share_digest)?),
+            key: ReservationKey::from_bytes(&reservation.key)?,
+            digest: ReservationDigest(to_array("digest", &reservation.digest)?),
         })
     }
 
@@ -79,7 +110,7 @@ impl Reservation {
     pub fn hash_grant(&self, roster: &Roster, other_digests: &[u8], incarnations: &[u64]) -> Hash {
         let epoch = self.epoch.0.to_le_bytes();
         let numbers = Vec::from_iter(incarnations.iter().flat_map(|number| number.to_le_bytes()));
-        let parts = [&roster.hash()[..], &epoch, self.nullifier.as_bytes(), &self.digest.0, other_digests, &numbers];
+        let parts = [&roster.hash()[..], &epoch, self.key.0.as_bytes(), &self.digest.0, other_digests, &numbers];
         hash_parts("selkie reservation grant v2", &parts)
     }
 
@@ -90,7 +121,7 @@ impl Reservation {
         roster: &Roster,
         checker: &SignatureChecker,
     ) -> bool {
-        let group = roster.get_validators(&self.nullifier);
+        let group = roster.get_validators(self.key.locator());
         let build_claim = |grant: &wire::ReservationGrant| {
             let vote = decode_grant(group, grant)?;
             Some(vote.to_claim(group, self.hash_grant(roster, &grant.other_digests, &grant.incarnations)))
@@ -105,7 +136,7 @@ impl Reservation {
         grants: &[wire::ReservationGrant],
         roster: &Roster,
     ) -> Option<Vec<wire::ReservationGrant>> {
-        let group = roster.get_validators(&self.nullifier);
+        let group = roster.get_validators(self.key.locator());
         let grants = &grants[..grants.len().min(group.size())];
         let votes = Option::<Vec<_>>::from_iter(grants.iter().map(|grant| decode_grant(group, grant)))?;
         // The identity of the vote selects the grant, because a signer can occur twice in `grants`.
@@ -119,8 +150,8 @@ impl Reservation {
     pub fn to_wire(&self) -> wire::Reservation {
         wire::Reservation {
             epoch: self.epoch.0,
-            nullifier: Bytes::copy_from_slice(self.nullifier.as_bytes()),
-            share_digest: ShareDigest::encode_list([self.digest]),
+            key: Bytes::copy_from_slice(self.key.0.as_bytes()),
+            digest: ReservationDigest::encode_list([self.digest]),
         }
     }
 }
@@ -142,5 +173,49 @@ impl wire::Reserved {
             grant.incarnations.clone_from(&self.incarnations);
         }
         grants
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::testing::TestNetwork;
+
+    #[test]
+    fn key_has_the_coordinators_of_its_nullifier_and_none_of_its_bytes() {
+        let secret = IdentitySecret::generate(&mut StdRng::seed_from_u64(1));
+        for test in [5, 9, 60].map(TestNetwork::new) {
+            let (roster, scope) = (test.roster(), test.network.id.derive_external_nullifier(Epoch(1)));
+            let list_ids =
+                |locator: &Nullifier| Vec::from_iter(roster.list_coordinators(locator).map(|relay| relay.id));
+            let mut prefixes = BTreeSet::new();
+            for nullifier in (0..20).map(|message_id| secret.compute_nullifier(&scope, message_id)) {
+                let key = ReservationKey::derive(&secret, &nullifier, roster);
+                assert_eq!(list_ids(key.locator()), list_ids(&nullifier));
+                assert!([key.0, nullifier].iter().all(|value| prefixes.insert(value.as_bytes()[..4].to_vec())));
+            }
+        }
+    }
+
+    #[test]
+    fn digest_is_authentic_only_unchanged_and_for_its_secret_and_key() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let [secret, other_secret] = [(); 2].map(|()| IdentitySecret::generate(rng));
+        let [key, other_key] = [1, 2].map(|byte| ReservationKey::from_bytes(&[byte; 32]).unwrap());
+        let [digest, other_digest] = [1, 2].map(|byte| ReservationDigest::compute(&secret, &key, &[byte; 32]));
+        assert!(
+            digest != other_digest && digest.is_authentic(&secret, &key) && other_digest.is_authentic(&secret, &key)
+        );
+        assert!(!digest.is_authentic(&other_secret, &key) && !digest.is_authentic(&secret, &other_key));
+        for index in 0..DIGEST_BYTES {
+            let mut changed = digest;
+            changed.0[index] ^= 1;
+            assert!(!changed.is_authentic(&secret, &key), "byte {index}");
+        }
     }
 }

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use selkie_client::Event;
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, ShareDigest};
-use selkie_rln::{Share, ShareValue, Signal};
+use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode};
 
 use crate::relays::Verdict;
-use crate::world::{ONE_WAY_DELAY, World};
+use crate::world::{ONE_WAY_DELAY, PROVING_TIME, World};
 
 /// Sends 20 messages, runs `fault`, and expects a copy from before both, and then the original, to get messages accepted.
 fn send_from_both_homes(mut world: World, fault: impl FnOnce(&mut World)) {
@@ -44,7 +43,7 @@ fn copy_reveals_no_second_share() {
 }
 
 #[test]
-fn recorded_shares_stop_a_copy_after_a_restart_of_all_relays() {
+fn stored_reservations_stop_a_copy_after_a_restart_of_all_relays() {
     send_from_both_homes(World::connect(9, 1), restart_all_relays);
 }
 
@@ -58,10 +57,9 @@ fn reservations_stop_a_copy_while_the_shares_are_in_transit() {
 
 #[test]
 fn forged_conflict_holds_up_no_message() {
-    let share = Share { x: Signal::derive("test", &[]), y: ShareValue::from_bytes(&[1; 32]).unwrap() };
     let mut world = World::connect(9, 1);
     world.relays.tamper_reservation = Box::new(move |_, reserved| {
-        let other_digests = ShareDigest::encode_list([ShareDigest::new(share)]);
+        let other_digests = vec![1; 48].into();
         reply::Body::Reserved(wire::Reserved { other_digests, ..reserved })
     });
     let ids = world.send_many(20);
@@ -127,7 +125,7 @@ fn home_reserves_after_an_outage_that_preceded_its_admission() {
     assert!(!world.relays.reservations.is_empty());
 }
 
-/// Each second hop learns the proxy, and the coordinator can match its request by the nullifier.
+/// Each second hop learns the proxy, and the coordinator can match the two requests by time.
 #[test]
 fn share_takes_the_path_of_its_reservation() {
     let mut world = World::connect(40, 1);
@@ -143,14 +141,27 @@ fn share_takes_the_path_of_its_reservation() {
     assert_eq!(Vec::from_iter(reservations), Vec::from_iter(publishes));
 }
 
-/// Returns the time between a reservation and its share at their coordinator.
-fn measure_share_delay(is_prepared: bool, one_way_delay: Duration) -> Duration {
-    let mut world = World::connect(40, 1);
-    world.link.one_way_delay = one_way_delay;
-    world.restart_phone();
-    if is_prepared {
-        world.core.prepare(world.time);
+#[test]
+fn reservation_has_no_bytes_of_its_message() {
+    let mut world = World::connect(9, 1);
+    world.core.prepare(world.time);
+    world.run_for(Duration::from_secs(1));
+    world.send_many(10);
+    world.run_for(Duration::from_secs(5));
+    let ballots = world.relays.publishes.iter().map(|seen| seen.content.0.ballot());
+    let values = Vec::from_iter(ballots.flat_map(|ballot| [ballot.nullifier.as_bytes(), ballot.x.as_bytes()]));
+    assert_eq!((world.relays.reservations.len(), values.len()), (10, 20));
+    for wire::Reservation { key, digest, .. } in world.relays.reservations.iter().map(|seen| &seen.content) {
+        let mut pieces = key.windows(6).chain(digest.windows(6));
+        assert!(!pieces.any(|piece| values.iter().any(|value| value.windows(6).any(|other| other == piece))));
     }
+}
+
+/// Returns the time between an unprepared message's reservation and its share at their coordinator.
+fn measure_share_delay(proving_time: Duration, one_way_delay: Duration) -> Duration {
+    let mut world = World::connect(40, 1);
+    (world.proving_time, world.link.one_way_delay) = (proving_time, one_way_delay);
+    world.restart_phone();
     world.run_for(Duration::from_secs(5));
     world.send("hello");
     world.run_for(Duration::from_secs(5));
@@ -159,13 +170,15 @@ fn measure_share_delay(is_prepared: bool, one_way_delay: Duration) -> Duration {
 
 #[test]
 fn delay_of_a_reserved_share_hides_the_proving_time() {
-    assert_eq!(measure_share_delay(false, ONE_WAY_DELAY), measure_share_delay(true, ONE_WAY_DELAY));
+    let [fast, slow] = [1, 3].map(|factor| measure_share_delay(factor * PROVING_TIME, ONE_WAY_DELAY));
+    assert_eq!(fast, slow);
 }
 
+/// Only a cell with so few requests that it can pair these two by time learns this.
 #[test]
 #[should_panic(expected = "known issue: the share's delay shows")]
-fn known_issue_delay_of_a_reserved_share_shows_the_latency_of_the_phone() {
-    let [fast, slow] = [1, 5].map(|factor| measure_share_delay(true, factor * ONE_WAY_DELAY));
+fn known_issue_delay_of_an_unprepared_share_shows_the_latency_of_the_phone() {
+    let [fast, slow] = [1, 5].map(|factor| measure_share_delay(PROVING_TIME, factor * ONE_WAY_DELAY));
     assert!(slow < fast + 4 * ONE_WAY_DELAY, "known issue: the share's delay shows the link: {slow:?} or {fast:?}");
 }
 

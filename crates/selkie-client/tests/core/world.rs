@@ -77,6 +77,7 @@ pub struct World {
     /// Added to each frame that the phone receives.
     pub queue_delay: Duration,
     pub link: Link,
+    pub proving_time: Duration,
     /// While set, the proxies report nothing, as if they were waiting for a lost packet.
     pub drops_upload_reports: bool,
     /// The `request_id` of the phone's latest message.
@@ -134,6 +135,7 @@ impl World {
             costs,
             queue_delay: Duration::ZERO,
             link: Link::default(),
+            proving_time: PROVING_TIME,
             drops_upload_reports: false,
             last_publish_id: 0,
             clock_skew_ms,
@@ -405,7 +407,7 @@ impl World {
             Action::Close(id) => self.relays.close_connection(id),
             Action::PrepareProof(id, witness) => {
                 self.costs.proof_count += 1;
-                self.schedule(PROVING_TIME, Task::Phone(Event::ProofPrepared(id, BlankProver.prepare(&witness))));
+                self.schedule(self.proving_time, Task::Phone(Event::ProofPrepared(id, BlankProver.prepare(&witness))));
             }
         }
     }

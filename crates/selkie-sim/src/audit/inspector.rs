@@ -137,7 +137,8 @@ impl Inspection<'_> {
     /// Binary data may hold commitments, or messages, but not both, and never a key or an address.
     fn inspect_data(&mut self, evidence: Evidence, name: &str, data: &[u8]) -> Vec<(usize, Hit)> {
         let hits = self.inspector.binary_scanner.find_hits(data);
-        let has_message = hits.iter().any(|(_, hit)| matches!(hit, Hit::Message(_) | Hit::Tag(_)));
+        let has_message =
+            hits.iter().any(|(_, hit)| matches!(hit, Hit::Message(_) | Hit::Reservation(_) | Hit::Tag(_)));
         let leak = hits.iter().find_map(|(_, hit)| match hit {
             Hit::Secret(_) | Hit::ChannelKey(_) | Hit::Address(_) => Some(format!("{} is in {name}", hit.describe())),
             Hit::Commitment(_) if has_message => Some(format!("{} is beside a message in {name}", hit.describe())),
@@ -176,6 +177,11 @@ impl Inspection<'_> {
         self.inspect_data(Evidence::Frame, "a frame that it sent", bytes);
         // A power cut can damage the end of a capture.
         let frame = wire::PeerFrame::decode(bytes).unwrap_or_default();
+        if let Some(peer_frame::Body::Validation(message)) = &frame.body
+            && let Some(validation_message::Body::ReservationRequest(request)) = &message.body
+        {
+            request.reservation.iter().for_each(|reservation| self.inspect_reservation(reservation));
+        }
         let Some(slot) = get_nullifier(&frame).and_then(|nullifier| self.inspector.subjects.find_slot(nullifier))
         else {
             return;
@@ -213,7 +219,8 @@ impl Inspection<'_> {
             RequestKind::Publish => {
                 let publish: wire::Publish = open_plaintext(keys, &request)?;
                 let plaintext = publish.encode_to_vec();
-                if let Some(slot) = subjects.find_slot(&publish.envelope?.nullifier) {
+                publish.reservation.iter().for_each(|reservation| self.inspect_reservation(reservation));
+                if let Some(slot) = publish.envelope.and_then(|envelope| subjects.find_slot(&envelope.nullifier)) {
                     self.record_fields(slot, "Publish", &plaintext);
                     let origin_id = self.inspector.publish_proxies.get(request.sealed.first_chunk()?).copied();
                     let mentions = &mut self.get_trace(slot).mentions;
@@ -240,6 +247,20 @@ impl Inspection<'_> {
         };
         self.inspect_data(Evidence::Frame, "a request that it decrypted", &[bytes, &plaintext].concat());
         Some(())
+    }
+
+    /// A reservation must not identify its message, and its fields are judged like those of the message.
+    fn inspect_reservation(&mut self, reservation: &wire::Reservation) {
+        let bytes = reservation.encode_to_vec();
+        let mut finding = None;
+        for (_, hit) in self.inspector.binary_scanner.find_hits(&bytes) {
+            match hit {
+                Hit::Reservation(slot) => self.record_fields(slot, "Reservation", &bytes),
+                Hit::Message(_) | Hit::Tag(_) => finding = Some(format!("{} is in a reservation", hit.describe())),
+                _ => {}
+            }
+        }
+        self.record_case(Evidence::Frame, finding);
     }
 
     /// A request to a fanout or a witness may name the tags of only one epoch.

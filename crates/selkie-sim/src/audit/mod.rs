@@ -11,7 +11,7 @@
 //!
 //! - Every vote request, vote and write about a followed message, forwarded ones too, and every registration of a tag.
 //! - A sample of each other kind of frame between relays, except Raft's.
-//! - Sealed requests, opened with the relay's key, and their proxies: each relay's first 16,383 publishes, 2,047 fanout
+//! - Sealed requests, opened with the relay's key, and their proxies: each relay's first 32,767 publishes and reservations, 2,047 fanout
 //!   or witness requests, 511 reads and 511 registry requests (`Locate` among them), and then a sample. The proxy of a publish is
 //!   known only if its second hop runs on the coordinator's machine.
 //! - A sample of each log statement at level `trace`, those of dependencies included.
@@ -20,13 +20,14 @@
 //! # What each check reports as a violation
 //!
 //! - `private_logs` and `private_metrics`: a line holds a secret, commitment, address, routing key, tag, nullifier,
-//!   signal or message id.
+//!   signal, message id or reservation key.
 //! - `private_disks` and `private_frames`: a file, frame or request holds a secret, routing key or address, or a
-//!   commitment as well as a message or tag. Or a fanout or witness request has tags of two epochs.
+//!   commitment as well as a message or tag. Or a fanout or witness request has tags of two epochs, or a reservation holds
+//!   a nullifier, signal or tag.
 //! - `no_sender_beside`: a member's leaf index or address is beside most of its messages, and not beside as many of the
 //!   others of that time and size: in a frame, in a file as the nearest message on one side within 512 bytes, or in the
 //!   coordinator's log within 250 ms. Addresses are tested only on loopback.
-//! - `no_shared_value`: any field of one member's messages, read by reflection, has eight bytes in common in two
+//! - `no_shared_value`: any field of one member's messages and reservations, read by reflection, has eight bytes in common in two
 //!   epochs.
 //! - `no_personal_root`: a member keeps a root into another epoch, and no other member uses it then.
 //! - `unmatchable`: one feature matches messages across epochs better than size class and time do.

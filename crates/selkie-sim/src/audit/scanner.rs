@@ -23,6 +23,8 @@ pub enum Hit {
     Tag(ChannelIndex),
     /// A message's nullifier, signal or id.
     Message(MessageSlot),
+    /// The key that reserves a message's id.
+    Reservation(MessageSlot),
     Mention(Mention),
 }
 
@@ -38,6 +40,7 @@ impl Hit {
             Self::ChannelKey(channel) => format!("the secret or routing key of channel {channel}"),
             Self::Tag(channel) => format!("a tag of channel {channel}"),
             Self::Message(slot) => format!("an identifier of a message of member {}", slot.member),
+            Self::Reservation(slot) => format!("a reservation key of member {}", slot.member),
             Self::Mention(Mention::LeafIndex(member)) => format!("the leaf index of member {member}"),
             Self::Mention(
                 Mention::Relay(relay)
@@ -112,6 +115,8 @@ fn list_values(subjects: &Subjects, ballots: impl IntoIterator<Item = Ballot>) -
     values.extend(
         subjects.nullifiers.values().map(|(nullifier, slot)| (nullifier.as_bytes().into(), Hit::Message(*slot))),
     );
+    let keys = subjects.reservation_keys.values();
+    values.extend(keys.map(|(key, slot)| (key.locator().as_bytes().into(), Hit::Reservation(*slot))));
     for ballot in ballots.into_iter().collect::<std::collections::BTreeSet<_>>() {
         if let Some(slot) = subjects.find_slot(ballot.nullifier.as_bytes()) {
             values.push((ballot.x.as_bytes().into(), Hit::Message(slot)));

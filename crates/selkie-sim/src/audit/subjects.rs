@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use selkie_client::Invite;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, NetworkId, RelayId, Timestamp};
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, NetworkId, RelayId, ReservationKey, Roster, Timestamp};
 use selkie_rln::{IdentitySecret, Nullifier};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,8 @@ pub struct Subjects {
     /// The id and region of each relay, by index.
     pub relays: Vec<(RelayId, RegionIndex)>,
     pub nullifiers: HashMap<Prefix, (Nullifier, MessageSlot)>,
+    /// Only for the epochs whose roster has the cells of the first.
+    pub reservation_keys: HashMap<Prefix, (ReservationKey, MessageSlot)>,
     pub epochs: Vec<Epoch>,
     pub tags: TagIndex,
 }
@@ -75,12 +77,15 @@ impl Subjects {
         let channels = channels.map(|channel| (channel, keys.derive_invite(channel))).collect();
         let relays = keys.relays.iter().map(|keys| keys.relay_id()).zip(plan.relay_regions.clone()).collect();
         let end_time = start_time + Duration::from_secs_f64(plan.workload.duration_s);
-        Self::new(&testbed.network.id, start_time..end_time, members, channels, relays)
+        let roster = testbed.network.genesis.get_roster(Epoch(testbed.network.file.first_epoch));
+        let roster = roster.expect("the network has a roster in its first epoch");
+        Self::new(&testbed.network.id, roster, start_time..end_time, members, channels, relays)
     }
 
-    /// Derives the nullifiers and tags of the epochs in `period`.
+    /// Derives the nullifiers, reservation keys and tags of the epochs in `period`.
     pub fn new(
         network_id: &NetworkId,
+        roster: &Roster,
         period: std::ops::Range<Timestamp>,
         members: Vec<Member>,
         channels: Vec<(ChannelIndex, Invite)>,
@@ -98,8 +103,13 @@ impl Subjects {
                 })
             }));
         }
+        let derive_key = |(_, &(nullifier, slot)): (&Prefix, &(Nullifier, MessageSlot))| {
+            let key = ReservationKey::derive(&members[slot.member as usize].secret, &nullifier, roster);
+            (get_prefix(key.locator().as_bytes()).expect("a key has 32 bytes"), (key, slot))
+        };
+        let reservation_keys = nullifiers.par_iter().map(derive_key).collect();
         let tags = index_tags(&channels, &epochs);
-        Self { start_time: period.start, members, channels, relays, nullifiers, epochs, tags }
+        Self { start_time: period.start, members, channels, relays, nullifiers, reservation_keys, epochs, tags }
     }
 
     /// Returns whose `nullifier` this is, if a followed member's.

@@ -75,7 +75,7 @@ impl Source {
         match self {
             Self::OwnStatement(_) => 4096,
             // Only a decryption would show which are the followed members', and it would distort the relay's CPU time.
-            Self::Request(RequestKind::Publish) => 8192,
+            Self::Request(RequestKind::Publish) => 16384,
             Self::Request(RequestKind::Subscribe) => 1024,
             Self::Request(RequestKind::Read | RequestKind::Registry) => 256,
             Self::DependencyStatement(_) => 4,

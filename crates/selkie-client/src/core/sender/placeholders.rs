@@ -30,7 +30,7 @@ impl Pass<'_> {
             && !self.context.is_overloaded()
             && self.requests.view().has_opened(self.context.now, table.epoch)
         {
-            let id = table.get_reservable_id(self.secret, index);
+            let id = slot.derive_reservable_id(self.secret, table.epoch, roster);
             if let Some(attempt) = Attempt::for_placeholder(self.context, self.requests, self.view, id, roster)? {
                 table.slots[index].state = SlotState::PlaceholderRequested(Box::new(attempt));
             }

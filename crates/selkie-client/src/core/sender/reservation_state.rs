@@ -15,10 +15,10 @@
 use std::collections::BTreeSet;
 
 use selkie_protocol::{
-    Epoch, Hash, Reservation, Roster, ShareDigest, SignatureChecker, Ticket, VALIDATOR_GROUP_SIZE, hash_parts,
-    take_prefix, wire,
+    Epoch, Hash, Reservation, ReservationDigest, ReservationKey, Roster, SignatureChecker, Ticket,
+    VALIDATOR_GROUP_SIZE, hash_parts, take_prefix, wire,
 };
-use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Signal};
+use selkie_rln::{IdentitySecret, Nullifier, Signal};
 
 use crate::core::ConnectionId;
 use crate::core::connections::Proxy;
@@ -85,9 +85,9 @@ pub enum ReservationOutcome {
 pub struct ReservableId {
     pub secret: IdentitySecret,
     pub epoch: Epoch,
-    pub external_nullifier: ExternalNullifier,
     pub message_id: u16,
     pub nullifier: Nullifier,
+    pub key: ReservationKey,
 }
 
 impl ReservableId {
@@ -97,12 +97,19 @@ impl ReservableId {
     }
 
     pub fn reserve_placeholder(&self, placeholder: &Placeholder) -> Reservation {
-        self.reserve_signal(Signal::derive("selkie placeholder signal v1", &[&placeholder.value]))
+        self.reserve_content(&placeholder.value)
     }
 
     pub fn reserve_signal(&self, x: Signal) -> Reservation {
-        let digest = ShareDigest::compute(&self.secret, &self.external_nullifier, self.message_id, x);
-        Reservation { epoch: self.epoch, nullifier: self.nullifier, digest }
+        self.reserve_content(x.as_bytes())
+    }
+
+    fn reserve_content(&self, content: &[u8; 32]) -> Reservation {
+        Reservation {
+            epoch: self.epoch,
+            key: self.key,
+            digest: ReservationDigest::compute(&self.secret, &self.key, content),
+        }
     }
 
     /// Returns `None` if a list of digests is malformed.
@@ -115,14 +122,12 @@ impl ReservableId {
     ) -> Option<ReservationOutcome> {
         let (other_digests, grants) = (&reserved.other_digests, &reserved.list_grants());
         let max_count = VALIDATOR_GROUP_SIZE * Reservation::MAX_OTHER_DIGESTS;
-        let mut digests = BTreeSet::from_iter(ShareDigest::decode_list(other_digests, max_count).ok()?);
+        let mut digests = BTreeSet::from_iter(ReservationDigest::decode_list(other_digests, max_count).ok()?);
         for grant in grants {
-            digests.extend(ShareDigest::decode_list(&grant.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
+            digests.extend(ReservationDigest::decode_list(&grant.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
         }
         digests.remove(&reservation.digest);
-        let is_authentic =
-            |other: &ShareDigest| other.is_authentic(&self.secret, &self.external_nullifier, self.message_id);
-        Some(if digests.iter().any(is_authentic) {
+        Some(if digests.iter().any(|other| other.is_authentic(&self.secret, &self.key)) {
             ReservationOutcome::Conflict
         } else if reservation
             .select_quorum(grants, roster)

@@ -195,7 +195,7 @@ impl Sending {
         } else if pass.requests.connections.is_admitted() {
             let validators = roster.get_validators(&table.slots[index].nullifier);
             let groups = Groups::new(roster, validators, roster.get_stores(draft.tag.prefix()));
-            self.attempt = pass.bind_slot(table, index, draft, roster, self)?;
+            self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
             if self.attempt.is_none() && groups.is_strict && !self.is_in_backlog(pass.context.now) {
                 // A missing proxy is dialed while the message's proof is being prepared.
                 pass.requests.connections.require_proxy_outside(
@@ -310,13 +310,11 @@ impl Pass<'_> {
     /// Starts an attempt once its proof is prepared. The binding is on disk before the share exists.
     fn bind_slot(
         &mut self,
-        table: &mut SlotTable,
-        index: usize,
+        slot: &mut Slot,
         draft: Draft,
         roster: &Arc<Roster>,
         sending: &Sending,
     ) -> Result<Option<Attempt>> {
-        let (id, slot) = (table.get_reservable_id(self.secret, index), &mut table.slots[index]);
         let (reservation, coordinator_id) = match slot.state {
             SlotState::PlaceholderRequested(_) => return Ok(None),
             SlotState::PlaceholderHeld(placeholder, coordinator_id) => {
@@ -334,6 +332,7 @@ impl Pass<'_> {
         slot.state = SlotState::Bound(*draft.x.as_bytes());
         let message =
             Message::new(Envelope::new(draft.epoch, draft.tag, draft.ciphertext, slot.nullifier)?, claim, prepared);
+        let id = slot.derive_reservable_id(self.secret, draft.epoch, roster);
         let mut attempt = Attempt::new(id, Some(message), reservation, roster.clone());
         coordinator_id.into_iter().for_each(|coordinator_id| attempt.set_coordinator(coordinator_id));
         Ok(Some(attempt))

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use rand::seq::SliceRandom;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, RelayId, Timestamp};
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, RelayId, ReservationKey, Roster, Timestamp};
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Signal};
 
 use super::attempt::Attempt;
@@ -71,6 +71,12 @@ impl Slot {
 
     pub fn is_bound_to(&self, x: &Signal) -> bool {
         matches!(&self.state, SlotState::Bound(bound) | SlotState::Granted(bound) if bound == x.as_bytes())
+    }
+
+    pub fn derive_reservable_id(&self, secret: &IdentitySecret, epoch: Epoch, roster: &Roster) -> ReservableId {
+        let (&Self { message_id, nullifier, .. }, key) =
+            (self, ReservationKey::derive(secret, &self.nullifier, roster));
+        ReservableId { secret: secret.clone(), epoch, message_id, nullifier, key }
     }
 
     /// Orders slots by how soon a share could leave, apart from its proof.
@@ -138,17 +144,6 @@ impl SlotTable {
         let targets = self.slots.iter().filter(|other| is_target(other));
         let differences = targets.map(|other| other.message_id.abs_diff(slot.message_id));
         differences.map(|difference| difference.min(MESSAGE_LIMIT - difference)).min()
-    }
-
-    pub fn get_reservable_id(&self, secret: &IdentitySecret, index: usize) -> ReservableId {
-        let (&Self { epoch, external_nullifier, .. }, Slot { message_id, nullifier, .. }) = (self, &self.slots[index]);
-        ReservableId {
-            secret: secret.clone(),
-            epoch,
-            external_nullifier,
-            message_id: *message_id,
-            nullifier: *nullifier,
-        }
     }
 
     /// Notes that the share of the signal to which `message_id` is bound may leave on any connection.

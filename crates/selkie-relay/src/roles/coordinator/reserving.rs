@@ -9,7 +9,9 @@ use std::time::Duration;
 use rand::Rng;
 use selkie_protocol::wire::reply;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Rejection, RejectionCode, RelayId, Reservation, Roster, ShareDigest, SignatureChecker, wire};
+use selkie_protocol::{
+    Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, SignatureChecker, wire,
+};
 
 use super::reject_overload;
 use crate::chain::Chain;
@@ -34,14 +36,18 @@ struct Round {
     grants: Vec<wire::ReservationGrant>,
     /// Whether `grants` are a consistent quorum.
     has_quorum: bool,
-    other_digests: BTreeSet<ShareDigest>,
+    other_digests: BTreeSet<ReservationDigest>,
     deadline: Duration,
 }
 
 impl Round {
     /// At least 1: if a quorum's number of grants do not suffice, one of them is outdated.
     fn count_missing_grants(&self) -> usize {
-        self.roster.get_validators(&self.reservation.nullifier).vote_quorum().saturating_sub(self.grants.len()).max(1)
+        self.roster
+            .get_validators(self.reservation.key.locator())
+            .vote_quorum()
+            .saturating_sub(self.grants.len())
+            .max(1)
     }
 
     /// Asks the next `count` validators.
@@ -67,8 +73,8 @@ impl Round {
     ) -> Option<()> {
         self.awaited_ids.extract_if(.., |relay_id| *relay_id == validator).next()?;
         self.other_digests
-            .extend(ShareDigest::decode_list(&answer.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
-        let signer_index = self.roster.get_validators(&self.reservation.nullifier).get_index(validator)? as u32;
+            .extend(ReservationDigest::decode_list(&answer.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
+        let signer_index = self.roster.get_validators(self.reservation.key.locator()).get_index(validator)? as u32;
         let wire::ReservationAnswer { other_digests, signature, incarnations, .. } = answer;
         let grants = [wire::ReservationGrant { signer_index, other_digests, signature, incarnations }];
         if !self.has_quorum && self.reservation.are_grants_valid(&grants, &self.roster, checker) {
@@ -98,7 +104,7 @@ impl ReservationRounds {
             if context.is_clock_checked {
                 reservation.epoch.check_within(&context.now.open_epochs())?;
             }
-            let group = find_shared_group(context, chain, context.id, reservation.epoch, &reservation.nullifier)?;
+            let group = find_shared_group(context, chain, context.id, reservation.epoch, reservation.key.locator())?;
             Ok((reservation, group, chain.get_roster(reservation.epoch)?.clone()))
         });
         let (reservation, group, roster) = match checked {
@@ -145,7 +151,7 @@ impl ReservationRounds {
         for (_, round) in Vec::from_iter(self.0.extract_if(.., is_finished)) {
             // A digest can show a conflict without any grant.
             if round.has_quorum || !round.other_digests.is_empty() {
-                let (other_digests, grants) = (ShareDigest::encode_list(round.other_digests), round.grants);
+                let (other_digests, grants) = (ReservationDigest::encode_list(round.other_digests), round.grants);
                 round.responder.finish(context, reply::Body::Reserved(wire::Reserved::new(other_digests, grants)));
             } else {
                 let rejection =

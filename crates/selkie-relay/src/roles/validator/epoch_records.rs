@@ -111,7 +111,7 @@ impl EpochRecords {
     }
 
     /// Returns the recorded shares of `nullifier`.
-    pub fn list_shares(&self, nullifier: &Nullifier) -> impl Iterator<Item = Share> {
+    fn list_shares(&self, nullifier: &Nullifier) -> impl Iterator<Item = Share> {
         let indices = self.slots.get(nullifier).into_iter().flat_map(|slot| &slot.indices);
         indices.map(|&index| self.records[index as usize].share)
     }

@@ -214,7 +214,7 @@ impl Validator {
             }
         }
         for reservation in reservations.into_iter().filter(|reservation| reservation.epoch == epoch) {
-            let group = chain.get_roster(epoch)?.get_validators(&reservation.nullifier);
+            let group = chain.get_roster(epoch)?.get_validators(reservation.key.locator());
             if group.contains(context.id) && group.contains(peer) && !self.recovery.is_recovered(epoch, group) {
                 ledger.reservations.insert_merged(reservation);
             }

@@ -165,7 +165,7 @@ impl Recovery {
             select_page(records, request.cursor, MAX_PAGE_RECORDS, |record| is_shared(&record.nullifier));
         let (cursor, max_count) = (request.reservation_cursor, MAX_PAGE_RECORDS - records.len());
         let (reservations, next_reservation_cursor, has_last_reservation) =
-            select_page(reservations, cursor, max_count, |reservation| is_shared(&reservation.nullifier));
+            select_page(reservations, cursor, max_count, |reservation| is_shared(reservation.key.locator()));
         let groups = roster.list_cells_of(own_id);
         let recovered_groups = groups.filter(|&group| self.is_recovered(Epoch(request.epoch), group));
         wire::MergePage {

@@ -1,4 +1,4 @@
-//! The shares that phones have announced. They only inform a member's other copies, and affect no vote.
+//! The ids that phones have claimed. They only inform a member's other devices, and affect no vote.
 //!
 //! A share can be in transit for as long as its epoch is open. So a validator never drops a granted reservation before
 //! that, and after a start grants none until the merge has brought back those of its peers.
@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use prost::Message;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, Reservation, ShareDigest, require_field, wire};
-use selkie_rln::Nullifier;
+use selkie_protocol::{
+    Epoch, Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, ReservationKey, require_field, wire,
+};
 use selkie_storage::{SegmentId, Storage, StorageError};
 use smallvec::SmallVec;
 
@@ -30,18 +31,18 @@ pub struct ReservationRequest {
     reservation: Reservation,
 }
 
-/// Nullifiers that share it only add digests that their phones find not to be authentic.
-type NullifierPrefix = [u8; 8];
+/// Keys that share it only add digests that their phones find not to be authentic.
+type KeyPrefix = [u8; 8];
 
-fn get_prefix(nullifier: &Nullifier) -> NullifierPrefix {
-    std::array::from_fn(|index| nullifier.as_bytes()[index])
+fn get_prefix(key: &ReservationKey) -> KeyPrefix {
+    std::array::from_fn(|index| key.locator().as_bytes()[index])
 }
 
 /// No coordinator can use up another's capacity.
 #[derive(Default)]
 struct CoordinatorTable {
-    /// The entry that the coordinator has sent first for each nullifier.
-    indices: HashMap<NullifierPrefix, u32>,
+    /// The entry that the coordinator has sent first for each key.
+    indices: HashMap<KeyPrefix, u32>,
     /// Repeated requests count too, because each is written.
     request_count: usize,
 }
@@ -50,14 +51,14 @@ struct CoordinatorTable {
 struct EpochReservations {
     /// It only grows, so an index is a stable cursor.
     entries: Vec<Reservation>,
-    indices: HashMap<NullifierPrefix, SmallVec<[u32; 2]>>,
+    indices: HashMap<KeyPrefix, SmallVec<[u32; 2]>>,
     coordinators: BTreeMap<RelayId, CoordinatorTable>,
 }
 
 impl EpochReservations {
-    /// Returns the entry's index, or `None` if the nullifier has too many digests for any grant.
+    /// Returns the entry's index, or `None` if the key has too many digests for any grant.
     fn insert_entry(&mut self, reservation: Reservation) -> Option<u32> {
-        let indices = self.indices.entry(get_prefix(&reservation.nullifier)).or_default();
+        let indices = self.indices.entry(get_prefix(&reservation.key)).or_default();
         let known = indices.iter().copied().find(|&index| self.entries[index as usize].digest == reservation.digest);
         if known.is_some() || indices.len() > Reservation::MAX_OTHER_DIGESTS + 1 {
             return known;
@@ -116,7 +117,7 @@ impl Reservations {
     }
 
     fn insert(&mut self, coordinator: RelayId, reservation: Reservation) -> Result<(), Rejection> {
-        let (Reservation { epoch, digest, .. }, prefix) = (reservation, get_prefix(&reservation.nullifier));
+        let (Reservation { epoch, digest, .. }, prefix) = (reservation, get_prefix(&reservation.key));
         let known = self.tables.entry(epoch).or_default();
         let table = known.coordinators.entry(coordinator).or_default();
         if table.request_count >= MAX_RESERVATIONS {
@@ -124,7 +125,7 @@ impl Reservations {
             return Err(Rejection::new(RejectionCode::Overloaded, detail));
         }
         if table.indices.get(&prefix).is_some_and(|&index| known.entries[index as usize].digest != digest) {
-            return Err(Rejection::new(RejectionCode::Conflict, "the coordinator has reserved another share_digest"));
+            return Err(Rejection::new(RejectionCode::Conflict, "the coordinator has reserved another digest"));
         }
         let index = known.insert_entry(reservation).ok_or_else(reject_excess_digests)?;
         let table = known.coordinators.entry(coordinator).or_default();
@@ -142,8 +143,8 @@ impl Reservations {
         self.tables.get(&epoch).map_or(&[], |known| &known.entries)
     }
 
-    fn list_digests(&self, epoch: Epoch, nullifier: Nullifier) -> impl Iterator<Item = ShareDigest> {
-        let indices = self.tables.get(&epoch).and_then(|known| known.indices.get(&get_prefix(&nullifier)));
+    fn list_digests(&self, epoch: Epoch, key: ReservationKey) -> impl Iterator<Item = ReservationDigest> {
+        let indices = self.tables.get(&epoch).and_then(|known| known.indices.get(&get_prefix(&key)));
         indices.into_iter().flatten().map(move |&index| self.get_entries(epoch)[index as usize].digest)
     }
 
@@ -153,7 +154,7 @@ impl Reservations {
 }
 
 fn reject_excess_digests() -> Rejection {
-    Rejection::new(RejectionCode::Conflict, "the nullifier has more other_digests than a grant can list")
+    Rejection::new(RejectionCode::Conflict, "the key has more other_digests than a grant can list")
 }
 
 impl Validator {
@@ -192,10 +193,10 @@ impl Validator {
         chain: &Chain,
         request: &ReservationRequest,
     ) -> Result<(), Rejection> {
-        let Reservation { epoch, ref nullifier, .. } = request.reservation;
+        let (epoch, locator) = (request.reservation.epoch, request.reservation.key.locator());
         epoch.check_within(&context.now.open_epochs())?;
-        find_shared_group(context, chain, request.coordinator, epoch, nullifier)?;
-        self.check_ready(chain, epoch, nullifier)?;
+        find_shared_group(context, chain, request.coordinator, epoch, locator)?;
+        self.check_ready(chain, epoch, locator)?;
         // The clock can have gone back.
         let has_closed = self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch));
         if has_closed {
@@ -216,7 +217,7 @@ impl Validator {
         if !is_complete {
             return self.refuse_reservation(context, request, reject_excess_digests());
         }
-        let validators = roster.get_validators(&request.reservation.nullifier).ids();
+        let validators = roster.get_validators(request.reservation.key.locator()).ids();
         answer.incarnations = validators.map(|relay_id| self.recovery.incarnations.get_number(relay_id)).collect();
         let statement = request.reservation.hash_grant(roster, &answer.other_digests, &answer.incarnations);
         answer.signature = context.keys.sign_digest(&statement);
@@ -229,16 +230,14 @@ impl Validator {
         send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
     }
 
-    /// Returns an answer with only the digests of the nullifier's other shares, and whether it has them all.
+    /// Returns an answer with only the key's other digests, and whether it has them all.
     fn build_reservation_answer(&self, request: &ReservationRequest) -> (wire::ReservationAnswer, bool) {
-        let Reservation { epoch, nullifier, digest } = request.reservation;
-        let mut digests = BTreeSet::from_iter(self.ledger.iter().flat_map(|ledger| {
-            let recorded = ledger.epochs.get(&epoch).into_iter().flat_map(|records| records.list_shares(&nullifier));
-            ledger.reservations.list_digests(epoch, nullifier).chain(recorded.map(ShareDigest::new))
-        }));
+        let Reservation { epoch, key, digest } = request.reservation;
+        let mut digests =
+            BTreeSet::from_iter(self.ledger.iter().flat_map(|ledger| ledger.reservations.list_digests(epoch, key)));
         digests.remove(&digest);
         let is_complete = digests.len() <= Reservation::MAX_OTHER_DIGESTS;
-        let other_digests = ShareDigest::encode_list(digests.into_iter().take(Reservation::MAX_OTHER_DIGESTS));
+        let other_digests = ReservationDigest::encode_list(digests.into_iter().take(Reservation::MAX_OTHER_DIGESTS));
         (wire::ReservationAnswer { request_id: request.request_id, other_digests, ..Default::default() }, is_complete)
     }
 }
@@ -250,8 +249,8 @@ mod tests {
     use super::*;
 
     fn create_reservation(index: usize) -> Reservation {
-        let nullifier = Signal::derive("test", &[&index.to_le_bytes()]).as_bytes().to_vec().into();
-        Reservation::from_wire(&wire::Reservation { epoch: 1, nullifier, share_digest: vec![0; 48].into() }).unwrap()
+        let key = Signal::derive("test", &[&index.to_le_bytes()]).as_bytes().to_vec().into();
+        Reservation::from_wire(&wire::Reservation { epoch: 1, key, digest: vec![0; 48].into() }).unwrap()
     }
 
     #[test]
@@ -259,13 +258,24 @@ mod tests {
         let mut reservations = Reservations::default();
         let results = (0..=MAX_RESERVATIONS).map(|index| reservations.insert(RelayId(2), create_reservation(index)));
         assert_eq!(results.filter(Result::is_ok).count(), MAX_RESERVATIONS);
-        let digest = ShareDigest::decode_list(&[1; 48], 1).unwrap()[0];
+        let digest = ReservationDigest::decode_list(&[1; 48], 1).unwrap()[0];
         assert!(reservations.insert(RelayId(1), Reservation { digest, ..create_reservation(1) }).is_ok());
-        let count_digests = |index| reservations.list_digests(Epoch(1), create_reservation(index).nullifier).count();
+        let count_digests = |index| reservations.list_digests(Epoch(1), create_reservation(index).key).count();
         assert_eq!([0, 1, MAX_RESERVATIONS].map(count_digests), [1, 2, 0]);
         reservations.remove_before(Epoch(1));
         assert_eq!(reservations.tables.len(), 1);
         reservations.remove_before(Epoch(2));
         assert!(reservations.tables.is_empty());
+    }
+
+    #[test]
+    fn reservation_that_release_0_3_0_has_stored_is_loaded() {
+        let storage = Storage::new(std::sync::Arc::new(selkie_storage::MemoryDisk::new())).unwrap();
+        // Coordinator 2, epoch 1, a nullifier, and a digest of a share.
+        let record = [&[2, 0, 0, 0, 0x08, 1, 0x12, 32][..], &[3; 32], &[0x1a, 48], &[4; 48]].concat();
+        storage.append(SegmentId { kind: "reservations-v1", number: 1 }, &[record]).unwrap();
+        let reservations = Reservations::load(&storage, Epoch(1)).unwrap();
+        let entries = Vec::from_iter(reservations.get_entries(Epoch(1)).iter().map(Reservation::to_wire));
+        assert_eq!(entries, [wire::Reservation { epoch: 1, key: vec![3; 32].into(), digest: vec![4; 48].into() }]);
     }
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use data_encoding::{BASE64, HEXLOWER};
 use model::{Model, PlannedSend, SUBJECTS};
-use selkie_protocol::Epoch;
+use selkie_protocol::{Epoch, RequestKind, Reservation, ReservationDigest, wire};
 
 use super::capture::Content;
 use crate::check::{self, CheckStatus};
@@ -295,4 +295,28 @@ fn residual_leaks_are_measured_and_are_not_violations() {
     assert_eq!((all.singled_out.trials, all.singled_out.accuracy), (12, 0.5));
     assert!((single.by_regions.accuracy - 2.5 / 3.0).abs() < 1e-9 && single.by_fanouts.accuracy == 0.5);
     assert_eq!(list_violations(model.build_history()), [""; 0]);
+}
+
+/// Returns the violations once relay 0 has got each reservation of member 0, after `plant` has changed it.
+fn audit_reservations(plant: impl Fn(&mut wire::Reservation, Bytes)) -> Vec<String> {
+    let mut model = plant_leak(|_| ());
+    let member = &SUBJECTS.members[0];
+    for (key, slot) in SUBJECTS.reservation_keys.values().filter(|(_, slot)| slot.member == 0) {
+        let digest = ReservationDigest::compute(&member.secret, key, &[0; 32]);
+        let mut reservation = Reservation { epoch: Epoch(slot.epoch), key: *key, digest }.to_wire();
+        let (nullifier, _) = SUBJECTS.nullifiers.values().find(|(_, other)| other == slot).unwrap();
+        plant(&mut reservation, Bytes::copy_from_slice(nullifier.as_bytes()));
+        let publish = wire::Publish { reservation: Some(reservation), ..Default::default() };
+        model.record_request(1, 0, RequestKind::Publish, &publish);
+    }
+    list_violations(model.build_history())
+}
+
+#[test]
+fn reservation_that_names_its_message_or_repeats_a_value_is_found() {
+    assert_eq!(audit_reservations(|_, _| ()), [""; 0]);
+    let violations = audit_reservations(|reservation, nullifier| reservation.key = nullifier);
+    assert!(violations.iter().any(|detail| detail.contains("is in a reservation")), "{violations:?}");
+    let violations = audit_reservations(|reservation, _| reservation.digest = vec![9; 48].into());
+    assert!(violations.iter().any(|detail| detail.contains("Reservation.digest")), "{violations:?}");
 }

@@ -8,6 +8,7 @@ use prost::Message;
 use rand::RngExt;
 use rand::seq::index;
 use selkie_client::Invite;
+use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
 use selkie_protocol::{EPOCH_DURATION, Epoch, NetworkId, RelayKeys, RequestKind, Tag, TagPrefix, seal_request};
 use selkie_rln::IdentitySecret;
@@ -40,6 +41,7 @@ pub static SUBJECTS: LazyLock<Subjects> = LazyLock::new(|| {
     let start_time = FIRST_EPOCH.start_time();
     Subjects::new(
         &NetworkId([7; 32]),
+        TestNetwork::new(RELAY_COUNT as usize).roster(),
         start_time..start_time + EPOCH_DURATION * (EPOCH_COUNT - 1),
         members,
         channels,

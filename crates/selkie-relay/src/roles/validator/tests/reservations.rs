@@ -2,8 +2,8 @@
 
 use std::cell::RefCell;
 
-use selkie_protocol::{Reservation, ShareDigest};
-use selkie_rln::Nullifier;
+use selkie_protocol::{Reservation, ReservationDigest, ReservationKey};
+use selkie_rln::{IdentitySecret, Nullifier};
 use selkie_storage::Disk as _;
 
 use super::attestations::send_validation;
@@ -11,13 +11,11 @@ use super::*;
 use crate::roles::validator::records::MAX_PAGE_RECORDS;
 use crate::roles::validator::recovery::PAGES_PER_REQUEST;
 
-fn get_digest(message: &Message) -> ShareDigest {
-    ShareDigest::new(Share { x: message.envelope.ballot().x, y: message.proof.y })
-}
-
+/// Validators cannot check a key or a digest, so any secret serves.
 fn build_reservation(message: &Message) -> Reservation {
-    let ballot = message.envelope.ballot();
-    Reservation { epoch: ballot.epoch, nullifier: ballot.nullifier, digest: get_digest(message) }
+    let (ballot, secret) = (message.envelope.ballot(), IdentitySecret::from_bytes(&[1; 32]).unwrap());
+    let key = ReservationKey::from_bytes(ballot.nullifier.as_bytes()).unwrap();
+    Reservation { epoch: ballot.epoch, key, digest: ReservationDigest::compute(&secret, &key, ballot.x.as_bytes()) }
 }
 
 /// Reserves all `messages` at once, each through the validator at its index. Returns the number of other digests.
@@ -27,7 +25,9 @@ fn reserve_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Res
         ..Default::default()
     };
     let count_digests = |body| match body {
-        reply::Body::Reserved(reserved) => ShareDigest::decode_list(&reserved.other_digests, usize::MAX).unwrap().len(),
+        reply::Body::Reserved(reserved) => {
+            ReservationDigest::decode_list(&reserved.other_digests, usize::MAX).unwrap().len()
+        }
         _ => panic!("a reservation has no other reply"),
     };
     let replies = send_requests(cluster, messages, PUBLISH_TIME, build_request);
@@ -51,7 +51,7 @@ fn reservation_is_idempotent_and_blocks_no_vote() {
     let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
     assert_eq!(reserve_all(&mut cluster, &[(&first, 0), (&first, 0), (&first, 1)]), [Ok(0); 3]);
     assert_eq!(publish(&mut cluster, &second, 0), Ok(()));
-    assert_eq!(reserve_all(&mut cluster, &[(&first, 7)]), [Ok(1)]);
+    assert_eq!(reserve_all(&mut cluster, &[(&first, 7)]), [Ok(0)]);
 }
 
 #[test]
@@ -214,7 +214,8 @@ fn merge_brings_back_a_reservation_behind_several_pages_of_others() {
     };
     let is_in_cell = |nullifier: &Nullifier| roster.get_validators(nullifier).ids().eq(validators.iter().copied());
     for nullifier in (0..).map(create_nullifier).filter(is_in_cell).take(PAGES_PER_REQUEST * MAX_PAGE_RECORDS + 1) {
-        let reservation = Some(Reservation { epoch: EPOCH, nullifier, digest: get_digest(&first) }.to_wire());
+        let key = ReservationKey::from_bytes(nullifier.as_bytes()).unwrap();
+        let reservation = Some(Reservation { key, ..build_reservation(&first) }.to_wire());
         let request = Validation::ReservationRequest(wire::ReservationRequest { request_id: 0, reservation });
         validators[1..5].iter().for_each(|&to| send_validation(&mut cluster, validators[7], to, request.clone()));
     }
