@@ -41,12 +41,6 @@ pub const EPOCH_ROOT_AGE: Duration = Duration::from_secs(10);
 /// Every connected relay has a checkpoint this long after its time.
 pub const MAX_CHECKPOINT_LAG: Duration = Duration::from_secs(10);
 
-/// Returns the first epoch of a home that the checkpoint at `time` has relocated the member to. Every connected home
-/// fetches that epoch's root after the checkpoint has reached its relays.
-pub fn get_takeover_epoch(time: Timestamp) -> Epoch {
-    (time + MAX_CHECKPOINT_LAG + EPOCH_ROOT_AGE).epoch().next()
-}
-
 /// A decoded checkpoint. It is authentic if [`crate::Directory::verify_checkpoint`] returned it, or if its `hash` is
 /// the `previous_hash` of an authentic one. `proto/checkpoint.proto` describes the fields.
 #[derive(Clone, Debug)]

@@ -54,8 +54,7 @@ pub use cells::{COORDINATOR_SEATS, CellsSection, ZoneSection};
 pub use certificate::{CertifiedMessage, UncheckedMessage};
 pub use checkpoint::{
     Checkpoint, EPOCH_ROOT_AGE, MAX_CHECKPOINT_LAG, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT, RECOMMENDED_REPLICA_COUNT,
-    ReplicaSet, check_replica_count, compute_signing_quorum, get_takeover_epoch, sign_checkpoint, sign_handover,
-    sign_restore,
+    ReplicaSet, check_replica_count, compute_signing_quorum, sign_checkpoint, sign_handover, sign_restore,
 };
 pub use delays::{DelayEstimator, compute_backoff};
 pub use directory::{Directory, RelayInfo};

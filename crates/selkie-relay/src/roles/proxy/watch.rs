@@ -1,13 +1,12 @@
 //! Alerts phones when a relay falls silent that may be another of their proxies, when this relay loses most of the
-//! others, when a partition heals, or when an overdue checkpoint halves their quota.
+//! others, or when a partition heals.
 //!
 //! A phone cannot tell a silent proxy from a quiet channel without waking its radio, but this relay knows within a second.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use selkie_protocol::wire::proxy_frame::Body;
-use selkie_protocol::{Epoch, Rate, Rejection, RejectionCode, RelayId, TokenBucket, get_takeover_epoch, wire};
+use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, TokenBucket, wire};
 
 use super::limits::MAX_WATCHED_RELAYS;
 use super::{ConnectionId, Proxy};
@@ -17,8 +16,6 @@ use crate::common::entry::check_count;
 
 /// Alerts about one relay. One that flaps must not keep idle phones awake.
 const ALERT_RATE: Rate = Rate { per_second: 1.0 / 300.0, burst: 4.0 };
-/// An epoch's first checkpoint is overdue after this long.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Alerts {
@@ -27,8 +24,6 @@ pub(super) struct Alerts {
     budgets: BTreeMap<RelayId, TokenBucket>,
     /// Whether this relay has reached most others since its start or its last alert about their loss.
     had_majority: bool,
-    /// The last epoch whose checkpoint was overdue.
-    overdue_epoch: Epoch,
 }
 
 impl Proxy {
@@ -52,7 +47,6 @@ impl Proxy {
     /// Alerts the phones that wait for an unreachable relay to return, and all watchers once most relays are unreachable.
     /// A phone whose proxies and fanout are cut off together sees no request fail.
     pub(super) fn send_reachability_alerts(&mut self, context: &mut Context, chain: &Chain) {
-        self.send_checkpoint_alerts(context, chain);
         let directory = chain.get_directory();
         let unreachable_count = directory.relays().filter(|relay| !context.peers.is_reachable(relay.id)).count();
         let roster = directory.get_roster(context.now.epoch());
@@ -65,22 +59,6 @@ impl Proxy {
                 connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
             } else if unreachable_count < connection.watch.unreachable_count as usize {
                 connection.watch.unreachable_count = 0;
-                connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
-            }
-        }
-    }
-
-    /// Alerts all watchers once in each outage of the registry, which is at most once per epoch.
-    fn send_checkpoint_alerts(&mut self, context: &mut Context, chain: &Chain) {
-        let epoch = get_takeover_epoch(chain.get_head_time());
-        let overdue_time = epoch.start_time() + CHECKPOINT_TIMEOUT;
-        if !context.has_reached(overdue_time) {
-            self.next_sweep_time = self.next_sweep_time.min(context.uptime + overdue_time.duration_since(context.now));
-            return;
-        }
-        if epoch != self.alerts.overdue_epoch && chain.get_height() > 0 {
-            self.alerts.overdue_epoch = epoch;
-            for connection in self.connections.values_mut().filter(|other| !other.watch.relay_ids.is_empty()) {
                 connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
             }
         }

@@ -276,6 +276,6 @@ mod tests {
         storage.append(SegmentId { kind: "reservations-v1", number: 1 }, &[record]).unwrap();
         let reservations = Reservations::load(&storage, Epoch(1)).unwrap();
         let entries = Vec::from_iter(reservations.get_entries(Epoch(1)).iter().map(Reservation::to_wire));
-        assert_eq!(entries, [wire::Reservation { epoch: 1, key: vec![3; 32].into(), digest: vec![4; 48].into() }]);
+        assert!(entries == [wire::Reservation { epoch: 1, key: vec![3; 32].into(), digest: vec![4; 48].into() }]);
     }
 }
