@@ -5,8 +5,19 @@ use std::path::Path;
 use protox::prost::Message;
 
 /// Messages that hold nothing private. Every other message has no `Debug`, so it cannot be printed.
-const PRINTABLE_MESSAGES: [&str; 7] =
-    ["CellLayout", "VersionActivation", "Zone", "Refusal", "RelayEntry", "Heartbeat", "EpochOpening"];
+const PRINTABLE_MESSAGES: &[&str] = &[
+    "Continent",
+    "FormerDomains",
+    "SeatRevision",
+    "SeatEdits",
+    "CellLayout",
+    "VersionActivation",
+    "Zone",
+    "Refusal",
+    "RelayEntry",
+    "Heartbeat",
+    "EpochOpening",
+];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");

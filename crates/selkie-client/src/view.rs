@@ -213,23 +213,21 @@ impl ClockOffset {
 
 #[cfg(test)]
 mod tests {
-    use selkie_protocol::sign_restore;
     use selkie_protocol::testing::TestNetwork;
+    use selkie_protocol::{ZoneSection, sign_restore};
 
     use super::*;
 
     #[test]
     fn spare_relays_are_outside_the_hubs_and_at_least_a_third() {
-        let test = TestNetwork::new(24);
-        let zones = vec![wire::Zone { weight: 1, regions: vec!["hub".into()] }];
-        let layout = wire::CellLayout { first_epoch: 0, max_count: 3, zones };
         for (remote_count, expected_count) in [(8, 8), (7, 0)] {
-            let relays = test.network.genesis.relays().enumerate().map(|(index, relay)| {
-                let region = if index < remote_count { "remote" } else { "hub" };
-                Arc::new(RelayInfo { region: region.into(), ..RelayInfo::clone(relay) })
+            let test = TestNetwork::with_edit(24, |file| {
+                for (index, relay) in file.relays.iter_mut().enumerate() {
+                    relay.region = if index < remote_count { "remote" } else { "hub" }.into();
+                }
+                file.cells.as_mut().unwrap().zones = vec![ZoneSection { weight: 1, regions: vec!["hub".into()] }];
             });
-            let roster = Roster::new(&test.network.id, Epoch(0), relays, Some(&layout)).unwrap();
-            assert_eq!(list_spare_relays(&roster).len(), expected_count);
+            assert_eq!(list_spare_relays(test.roster()).len(), expected_count);
         }
     }
 

@@ -55,9 +55,8 @@ impl Registry {
             slashed: BTreeSet::new(),
             unpublished_slashings: Vec::new(),
             leaf_changes: BTreeMap::new(),
-            directory: prost::Message::decode(test.network.genesis.encoded().clone())
-                .expect("the genesis is a directory"),
-            published_directory: test.network.genesis.clone(),
+            directory: prost::Message::decode(test.directory.encoded().clone()).expect("the directory is valid"),
+            published_directory: test.directory.clone(),
             updates: Vec::new(),
             head: wire::Checkpoint::default(),
             head_hash: test.network.id.0,
@@ -91,7 +90,13 @@ impl Registry {
 
     /// Makes a checkpoint if one is due.
     pub fn make_checkpoint(&mut self, test: &TestNetwork, now: Timestamp) -> Option<wire::ChainUpdate> {
-        let directory = Bytes::from(self.directory.encode_to_vec());
+        let mut directory = Bytes::from(self.directory.encode_to_vec());
+        if directory != self.published_directory.encoded() && self.published_directory.has_seat_table() {
+            let edited = Directory::decode(&test.network, directory).expect("the directory is valid");
+            directory =
+                edited.plan_seats(self.get_lease_end().max(Epoch(test.network.file.first_epoch))).encoded().clone();
+            self.directory = prost::Message::decode(directory.clone()).expect("the directory is valid");
+        }
         let is_directory_new = self.head.directory_hash[..] != hash_bytes(&directory);
         let lease_end_epoch = now.epoch().0 + self.lease_epochs + 1;
         let has_changes =

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Epoch, NetworkId, Rejection, RejectionCode, RelayId, RelayInfo, VALIDATOR_GROUP_SIZE, hash_parts, wire,
+    Directory, Epoch, NetworkId, Rejection, RejectionCode, RelayId, RelayInfo, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE,
+    WRITE_QUORUM, hash_parts, wire,
 };
 
 /// A cell's first seats, which phones choose as coordinators.
@@ -15,11 +16,13 @@ pub const COORDINATOR_SEATS: usize = 3;
 /// A cell keeps a quorum without this many.
 const MAX_REGION_SEATS: usize = 3;
 /// A coordinator's seat counts as this many others.
-const COORDINATOR_LOAD: usize = 2;
+pub(crate) const COORDINATOR_LOAD: usize = 2;
 /// A relay with this load gets a further seat only if every other has as much.
-const FULL_LOAD: usize = 4;
-const MAX_CELL_COUNT: u32 = 256;
+pub(crate) const FULL_LOAD: usize = 4;
+pub(crate) const MAX_CELL_COUNT: u32 = 256;
 const MAX_ZONE_COUNT: usize = 32;
+/// A group of stores has a write quorum in one continent, and one seat in each of the others.
+const MAX_CONTINENT_COUNT: usize = STORE_GROUP_SIZE - WRITE_QUORUM + 1;
 
 /// The `[cells]` table of a network file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +33,9 @@ pub struct CellsSection {
     /// Without any, a cell's members can be anywhere.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub zones: Vec<ZoneSection>,
+    /// The regions of each continent. Without any, each group of stores mixes the regions in proportion to their relays.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub continents: Vec<Vec<String>>,
 }
 
 /// One `[[cells.zones]]` table.
@@ -44,14 +50,14 @@ pub struct ZoneSection {
 
 impl Default for CellsSection {
     fn default() -> Self {
-        Self { max_count: 50, zones: Vec::new() }
+        Self { max_count: 50, zones: Vec::new(), continents: Vec::new() }
     }
 }
 
 impl CellsSection {
     /// The layout from `first_epoch` on. Every region must occur in `relays`.
     pub fn to_wire(&self, first_epoch: Epoch, relays: &[wire::RelayEntry]) -> Result<wire::CellLayout, Rejection> {
-        let mut regions = self.zones.iter().flat_map(|zone| &zone.regions);
+        let mut regions = self.zones.iter().map(|zone| &zone.regions).chain(&self.continents).flatten();
         if let Some(region) = regions.find(|&region| relays.iter().all(|relay| relay.region != *region)) {
             return Err(refuse_region(region));
         }
@@ -60,13 +66,14 @@ impl CellsSection {
             first_epoch: first_epoch.0,
             max_count: self.max_count,
             zones: self.zones.iter().map(to_zone).collect(),
+            continents: self.continents.iter().map(|regions| wire::Continent { regions: regions.clone() }).collect(),
         };
         layout.check_values().map(|()| layout)
     }
 }
 
 fn refuse_region(region: &str) -> Rejection {
-    Rejection::malformed(format!("zones: no relay is in the region {region:.80?}"))
+    Rejection::malformed(format!("no relay is in the region {region:.80?}"))
 }
 
 /// A relay while the seats are given out.
@@ -109,7 +116,7 @@ impl wire::CompactCellLayout {
         let get_region = |&id: &u32| {
             let region = directory.get_relay(RelayId(id)).map(|relay| relay.region.clone());
             region.ok_or_else(|| {
-                Rejection::new(RejectionCode::Conflict, format!("zones: relay {} is unknown", RelayId(id)))
+                Rejection::new(RejectionCode::Conflict, format!("relay {} of the layout is unknown", RelayId(id)))
             })
         };
         let expand_zone = |zone: &wire::CompactZone| {
@@ -117,7 +124,16 @@ impl wire::CompactCellLayout {
             Ok(wire::Zone { weight: zone.weight, regions })
         };
         let zones = self.zones.iter().map(expand_zone).collect::<Result<_, Rejection>>()?;
-        Ok(wire::CellLayout { first_epoch: 0, max_count: self.max_count, zones })
+        let expand_continent = |continent: &wire::CompactContinent| {
+            continent
+                .relay_ids
+                .iter()
+                .map(get_region)
+                .collect::<Result<_, _>>()
+                .map(|regions| wire::Continent { regions })
+        };
+        let continents = self.continents.iter().map(expand_continent).collect::<Result<_, _>>()?;
+        Ok(wire::CellLayout { first_epoch: 0, max_count: self.max_count, zones, continents })
     }
 }
 
@@ -133,18 +149,29 @@ impl wire::CellLayout {
             Ok(wire::CompactZone { weight: zone.weight, relay_ids })
         };
         let zones = self.zones.iter().map(compact_zone).collect::<Result<_, Rejection>>()?;
-        Ok(wire::CompactCellLayout { max_count: self.max_count, zones })
+        let compact_continent = |continent: &wire::Continent| {
+            let relay_ids = continent.regions.iter().map(find_relay_id).collect::<Result<_, _>>();
+            relay_ids.map(|relay_ids| wire::CompactContinent { relay_ids })
+        };
+        let continents = self.continents.iter().map(compact_continent).collect::<Result<_, _>>()?;
+        Ok(wire::CompactCellLayout { max_count: self.max_count, zones, continents })
     }
 
     /// Refuses a layout that cannot be placed, or only at a high cost.
     pub fn check_values(&self) -> Result<(), Rejection> {
         let is_valid = |zone: &wire::Zone| zone.weight > 0 && (1..=VALIDATOR_GROUP_SIZE).contains(&zone.regions.len());
+        let mut seen_regions = BTreeSet::new();
+        let mut continent_regions = self.continents.iter().flat_map(|continent| &continent.regions);
         let detail = if !(1..=MAX_CELL_COUNT).contains(&self.max_count) {
             format!("max_count {} is outside 1..={MAX_CELL_COUNT}", self.max_count)
         } else if self.zones.len() > MAX_ZONE_COUNT {
             format!("zones has {} entries, above the limit of {MAX_ZONE_COUNT}", self.zones.len())
         } else if !self.zones.iter().all(is_valid) {
             format!("each zone needs a positive weight and 1 to {VALIDATOR_GROUP_SIZE} regions")
+        } else if self.continents.len() > MAX_CONTINENT_COUNT {
+            format!("continents has {} entries, above the limit of {MAX_CONTINENT_COUNT}", self.continents.len())
+        } else if let Some(region) = continent_regions.find(|&region| !seen_regions.insert(region)) {
+            format!("continents names the region {region:.80?} twice")
         } else {
             return Ok(());
         };
@@ -156,8 +183,12 @@ impl wire::CellLayout {
         *self == Self { first_epoch: self.first_epoch, ..other.clone() }
     }
 
+    pub(crate) fn count_cells(&self, relay_count: usize) -> usize {
+        relay_count.div_ceil(VALIDATOR_GROUP_SIZE).min(self.max_count as usize)
+    }
+
     /// The regions of each successive cell. Every prefix follows the zones' weights (the Sainte-Laguë method).
-    fn list_zone_regions(&self) -> impl Iterator<Item = &[String]> {
+    pub(crate) fn list_zone_regions(&self) -> impl Iterator<Item = &[String]> {
         let mut zones: Vec<_> = self.zones.iter().map(|zone| (zone, 0u64)).collect();
         std::iter::repeat_with(move || {
             let next = zones.iter_mut().min_by_key(|(zone, count)| ((2 * count + 1) << 32) / u64::from(zone.weight));
@@ -167,7 +198,7 @@ impl wire::CellLayout {
         })
     }
 
-    /// Returns the members of all cells in `epoch` as indices into `relays`, one cell after another.
+    /// Returns the members of all cells in an `epoch` before the seat table, as indices into `relays`, one cell after another.
     pub(crate) fn place_cells(&self, network_id: &NetworkId, epoch: Epoch, relays: &[Arc<RelayInfo>]) -> Vec<u32> {
         let regions = Vec::from_iter(BTreeSet::from_iter(relays.iter().map(|relay| &relay.region)));
         let mut candidates = Vec::from_iter((0..).zip(relays).map(|(relay_index, relay)| Candidate {
@@ -184,7 +215,7 @@ impl wire::CellLayout {
             let get_rank = |region| zone.iter().position(|name| name == region).unwrap_or(zone.len());
             Cell { members: Vec::new(), regions: regions.iter().map(|&region| (get_rank(region), 0)).collect() }
         };
-        let cell_count = relays.len().div_ceil(VALIDATOR_GROUP_SIZE).min(self.max_count as usize);
+        let cell_count = self.count_cells(relays.len());
         let mut cells: Vec<_> = self.list_zone_regions().take(cell_count).map(create_cell).collect();
         for _ in 0..VALIDATOR_GROUP_SIZE {
             cells.iter_mut().for_each(|cell| cell.fill_seat(&mut candidates));
@@ -206,7 +237,7 @@ mod tests {
             let create_zone =
                 |(weight, names): (_, &str)| ZoneSection { weight, regions: names.chars().map(String::from).collect() };
             let zones = [(2, "012"), (1, "340")].map(create_zone).into();
-            file.cells = Some(CellsSection { max_count: 30, zones });
+            file.cells = Some(CellsSection { max_count: 30, zones, continents: Vec::new() });
             file.relays[0].declines_coordination = true;
         })
     }
@@ -249,7 +280,8 @@ mod tests {
     fn roster_hash_covers_the_seats() {
         let layouts = [None, Some(1), Some(2)]
             .map(|count| count.map(|max_count| CellsSection { max_count, ..Default::default() }));
-        let hashes = layouts.map(|cells| *TestNetwork::with_edit(20, |file| file.cells = cells).roster().hash());
+        let hashes = layouts
+            .map(|cells| *TestNetwork::with_edit(20, |file| file.cells = cells).without_seat_table().roster().hash());
         assert_eq!(BTreeSet::from(hashes).len(), 3);
     }
 
@@ -258,6 +290,9 @@ mod tests {
         for (table, expected) in [
             ("max_count = 0", "max_count 0"),
             ("zones = [{ weight = 1, regions = ['moon'] }]", "moon"),
+            ("continents = [['moon']]", "moon"),
+            ("continents = [['region-0'], ['region-0']]", "twice"),
+            ("continents = [[], [], [], [], []]", "limit of 4"),
             ("zones = [{ weight = 0, regions = ['region-0'] }]", "positive weight"),
         ] {
             let mut file = TestNetwork::new(5).network.file.clone();

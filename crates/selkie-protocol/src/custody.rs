@@ -3,7 +3,29 @@
 use std::sync::Arc;
 
 use crate::hash::take_prefix;
-use crate::{Directory, Epoch, Group, Hash, RelayInfo, TagPrefix, hash_parts};
+use crate::{Directory, Epoch, Group, Hash, RelayInfo, Roster, TagPrefix, hash_parts};
+
+/// A successor is the best among this many seats. Each group has what variety the roster allows, so more add little.
+const MAX_EXAMINED_SEATS: usize = 128;
+
+/// Returns the successor that `draw` selects from `roster`, the first without the departed relay.
+///
+/// That is the holder of a store's seat from the drawn one on: the first with the least excess over the limits on hosts,
+/// owners and providers. Before the seat table, it is the next relay on the ring.
+fn draw_successor<'a>(roster: &'a Roster, custodians: &[&Arc<RelayInfo>], draw: u64) -> Option<&'a Arc<RelayInfo>> {
+    let is_new = |relay: &&Arc<RelayInfo>| custodians.iter().all(|other| other.id != relay.id);
+    if !roster.has_seat_table() {
+        let (before, after) = roster.relays().split_at((draw % roster.relays().len() as u64) as usize);
+        return after.iter().chain(before).find(is_new);
+    }
+    let members = Vec::from_iter(custodians.iter().filter_map(|relay| roster.get_domains(relay.id)));
+    let (before, after) = roster.list_store_seats().split_at((draw % roster.list_store_seats().len() as u64) as usize);
+    let indices = after.iter().chain(before).take(MAX_EXAMINED_SEATS).map(|&index| index as usize);
+    let candidates = indices.filter(|&index| is_new(&&roster.relays()[index]));
+    candidates
+        .min_by_key(|&index| roster.list_domains()[index].compute_excess(&members).0)
+        .map(|index| &roster.relays()[index])
+}
 
 impl Directory {
     /// The relays that hold the messages of `prefix` in `epoch`, as of `current_epoch`. Readers ask these.
@@ -15,8 +37,8 @@ impl Directory {
     /// The members of `group`, with each one that has left by `current_epoch` replaced by its successor.
     ///
     /// Departures apply in order of `end_epoch`, then of group index. A successor comes from the first roster without
-    /// the departed relay, so later joins move no data. It is the first relay that is not yet a custodian, clockwise
-    /// from a position that depends on the epoch and group; one departure therefore spreads its repair over all relays.
+    /// the departed relay, so later joins move no data. The draw depends on the epoch and group, so one departure
+    /// spreads its repair over all relays.
     pub fn get_group_custodians<'a>(
         &'a self,
         epoch: Epoch,
@@ -42,7 +64,10 @@ impl Directory {
         let end_epochs =
             self.find_last_departure(current_epoch).into_iter().chain(self.list_departures_after(current_epoch));
         let rosters = end_epochs.filter_map(|end_epoch| self.get_roster(end_epoch));
-        hash_parts("selkie departures v1", &[Vec::from_iter(rosters.map(|roster| *roster.hash())).as_flattened()])
+        hash_parts(
+            "selkie departures v1",
+            &[Vec::from_iter(rosters.map(|roster| *roster.hash_with_domains())).as_flattened()],
+        )
     }
 
     /// Returns the custodians as of `current_epoch`, and calls `visit` with each successor.
@@ -61,9 +86,7 @@ impl Directory {
             };
             let seed = [epoch.0, group.id().into(), custodians[index].id.0.into()].map(u64::to_le_bytes);
             let draw = u64::from_le_bytes(take_prefix(&hash_parts("selkie successor v1", &[seed.as_flattened()])));
-            let ring = self.get_roster(end_epoch).map_or(&[][..], |roster| roster.relays());
-            let (before, after) = ring.split_at(draw.checked_rem(ring.len() as u64).unwrap_or(0) as usize);
-            match after.iter().chain(before).find(|relay| custodians.iter().all(|other| other.id != relay.id)) {
+            match self.get_roster(end_epoch).and_then(|roster| draw_successor(roster, &custodians, draw)) {
                 Some(successor) => {
                     custodians[index] = successor;
                     visit(successor);

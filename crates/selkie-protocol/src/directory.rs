@@ -6,13 +6,17 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use prost::Message;
 
+use crate::roster::order_ring;
+use crate::seats::{SeatTable, check_revisions, plan_revision};
 use crate::{
-    Checkpoint, Epoch, Hash, NetworkId, PublicKey, Rejection, RejectionCode, RelayId, ReplicaSet, Roster, SealingKey,
-    VersionSchedule, hash_bytes, wire,
+    CellsSection, Checkpoint, Epoch, Hash, MIN_RELAY_COUNT, NetworkId, PublicKey, Rejection, RejectionCode, RelayId,
+    ReplicaSet, Roster, SealingKey, VersionSchedule, hash_bytes, wire,
 };
 
 /// The longest name, address or region of a relay.
 const MAX_LABEL_BYTES: usize = 255;
+/// The longest owner or provider.
+const MAX_DECLARATION_BYTES: usize = 64;
 
 /// A validated directory entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,8 +31,14 @@ pub struct RelayInfo {
     pub name: String,
     /// `host:port`.
     pub address: String,
-    /// Relays of one region are spread over the ring.
+    /// The operator's label for the relay's part of the world.
     pub region: String,
+    /// Who controls the relay, or empty if that is not declared.
+    pub owner: String,
+    /// Who hosts the relay, or empty if that is not declared.
+    pub provider: String,
+    /// The address, owner and provider that count for the seats of earlier epochs.
+    pub former_domains: Vec<wire::FormerDomains>,
     /// The first epoch whose roster has the relay.
     pub first_epoch: Epoch,
     /// The first epoch whose roster no longer has it.
@@ -37,13 +47,23 @@ pub struct RelayInfo {
     pub coordination_toggle_epochs: Vec<Epoch>,
 }
 
+fn check_label(key: &str, label: &str, max_bytes: usize) -> Result<(), Rejection> {
+    if (1..=max_bytes).contains(&label.len()) && label.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Ok(());
+    }
+    let expected = format!("1 to {max_bytes} ASCII characters without spaces");
+    Err(Rejection::malformed(format!("relay {key} {label:.80?} is not {expected}")))
+}
+
 impl RelayInfo {
     /// Validates an entry. Its labels must be printable ASCII without spaces, so that they are safe to print.
     pub fn from_wire(entry: wire::RelayEntry) -> Result<Self, Rejection> {
         for (key, label) in [("name", &entry.name), ("address", &entry.address), ("region", &entry.region)] {
-            if !(1..=MAX_LABEL_BYTES).contains(&label.len()) || !label.bytes().all(|byte| byte.is_ascii_graphic()) {
-                let expected = format!("1 to {MAX_LABEL_BYTES} ASCII characters without spaces");
-                return Err(Rejection::malformed(format!("relay {key} {label:.80?} is not {expected}")));
+            check_label(key, label, MAX_LABEL_BYTES)?;
+        }
+        for (key, label) in [("owner", &entry.owner), ("provider", &entry.provider)] {
+            if !label.is_empty() {
+                check_label(key, label, MAX_DECLARATION_BYTES)?;
             }
         }
         let is_host = |host: &str| !host.is_empty() && !host.contains('/');
@@ -58,6 +78,9 @@ impl RelayInfo {
             name: entry.name,
             address: entry.address,
             region: entry.region,
+            owner: entry.owner,
+            provider: entry.provider,
+            former_domains: entry.former_domains,
             first_epoch: Epoch(entry.first_epoch),
             end_epoch: entry.end_epoch.map(Epoch),
             coordination_toggle_epochs: entry.coordination_toggle_epochs.into_iter().map(Epoch).collect(),
@@ -72,6 +95,9 @@ impl RelayInfo {
             name: self.name.clone(),
             address: self.address.clone(),
             region: self.region.clone(),
+            owner: self.owner.clone(),
+            provider: self.provider.clone(),
+            former_domains: self.former_domains.clone(),
             first_epoch: self.first_epoch.0,
             end_epoch: self.end_epoch.map(|epoch| epoch.0),
             coordination_toggle_epochs: self.coordination_toggle_epochs.iter().map(|epoch| epoch.0).collect(),
@@ -107,6 +133,7 @@ pub struct Directory {
     /// By version; never empty.
     replica_sets: Vec<ReplicaSet>,
     cell_layouts: BTreeMap<Epoch, wire::CellLayout>,
+    seat_revisions: Vec<wire::SeatRevision>,
     versions: VersionSchedule,
     /// The roster from each epoch at which it changes, laid out on first use.
     rosters: BTreeMap<Epoch, OnceLock<Option<Arc<Roster>>>>,
@@ -143,10 +170,28 @@ impl Directory {
         let toggle_epochs = relays.values().flat_map(|relay| &relay.coordination_toggle_epochs);
         let versions = VersionSchedule::new(directory.version_activations)?;
         let seat_changes = cell_layouts.keys().chain(toggle_epochs).copied().chain(versions.list_first_epochs());
-        let rosters = changes.chain(seat_changes).map(|epoch| (epoch, OnceLock::new())).collect();
+        let seat_revisions = directory.seat_revisions;
+        check_revisions(&seat_revisions)?;
+        let former_domains = relays.values().flat_map(|relay| &relay.former_domains);
+        let table_changes = former_domains
+            .map(|former| former.end_epoch)
+            .chain(seat_revisions.iter().map(|revision| revision.first_epoch));
+        let rosters =
+            changes.chain(seat_changes).chain(table_changes.map(Epoch)).map(|epoch| (epoch, OnceLock::new())).collect();
         let departure_epochs = relays.values().filter_map(|relay| relay.end_epoch).collect();
         let hash = hash_bytes(&encoded);
-        Ok(Self { network_id, hash, encoded, relays, departure_epochs, replica_sets, cell_layouts, versions, rosters })
+        Ok(Self {
+            network_id,
+            hash,
+            encoded,
+            relays,
+            departure_epochs,
+            replica_sets,
+            cell_layouts,
+            seat_revisions,
+            versions,
+            rosters,
+        })
     }
 
     /// The bytes that [`Directory::hash`] covers.
@@ -194,7 +239,7 @@ impl Directory {
         self.replica_sets.iter().rev().skip(1)
     }
 
-    /// The layout of `epoch`. Without one, validators form groups on the ring.
+    /// The layout of `epoch`. Without one, the seat table has the default layout.
     pub fn get_cell_layout(&self, epoch: Epoch) -> Option<&wire::CellLayout> {
         self.cell_layouts.range(..=epoch).next_back().map(|(_, layout)| layout)
     }
@@ -214,13 +259,48 @@ impl Directory {
     pub fn get_roster(&self, epoch: Epoch) -> Option<&Arc<Roster>> {
         self.versions.check_supported(epoch).ok()?;
         let (_, roster) = self.rosters.range(..=epoch).next_back()?;
-        let active_relays = self.relays().filter(|relay| relay.is_active(epoch)).cloned();
-        let create_roster = || Roster::new(&self.network_id, epoch, active_relays, self.get_cell_layout(epoch));
-        roster
-            .get_or_init(|| {
-                create_roster().map(|roster| Arc::new(roster.bind_version(self.versions.get_version(epoch))))
-            })
-            .as_ref()
+        let create_roster = || {
+            let (layout, table) =
+                (self.get_cell_layout(epoch), SeatTable::replay_revisions(&self.seat_revisions, epoch));
+            let roster = Roster::new(&self.network_id, epoch, self.list_active_relays(epoch), layout, table.as_ref())?;
+            Some(Arc::new(roster.bind_version(self.versions.get_version(epoch))))
+        };
+        roster.get_or_init(create_roster).as_ref()
+    }
+
+    /// The epochs in which the roster can differ from the previous epoch's, in ascending order.
+    pub fn list_roster_changes(&self) -> impl Iterator<Item = Epoch> {
+        self.rosters.keys().copied()
+    }
+
+    fn list_active_relays(&self, epoch: Epoch) -> impl Iterator<Item = Arc<RelayInfo>> {
+        self.relays().filter(move |relay| relay.is_active(epoch)).cloned()
+    }
+
+    /// The first epoch of each revision of the seat table. There is none until the registry has activated the table.
+    pub fn list_seat_revisions(&self) -> impl Iterator<Item = Epoch> {
+        self.seat_revisions.iter().map(|revision| Epoch(revision.first_epoch))
+    }
+
+    /// Whether the registry has activated the seat table, which may not have started.
+    pub fn has_seat_table(&self) -> bool {
+        !self.seat_revisions.is_empty()
+    }
+
+    /// Returns this directory with seats for the relays of `first_epoch`, in place of any revision from then on. The first
+    /// call activates the seat table. The registry calls it after each change, with an epoch that it has not leased.
+    pub fn plan_seats(&self, first_epoch: Epoch) -> Self {
+        let mut directory = wire::Directory::decode(self.encoded.clone()).expect("self was decoded from these bytes");
+        directory.seat_revisions.retain(|revision| revision.first_epoch < first_epoch.0);
+        let previous = SeatTable::replay_revisions(&directory.seat_revisions, first_epoch).unwrap_or_default();
+        let default_layout = wire::CellLayout { max_count: CellsSection::default().max_count, ..Default::default() };
+        let layout = self.get_cell_layout(first_epoch).unwrap_or(&default_layout);
+        let relays = order_ring(self.list_active_relays(first_epoch));
+        if relays.len() >= MIN_RELAY_COUNT {
+            directory.seat_revisions.extend(plan_revision(&self.network_id, first_epoch, &relays, layout, &previous));
+        }
+        Self::decode_from_genesis(self.network_id, self.replica_sets[0].clone(), directory.encode_to_vec().into())
+            .expect("a planned revision is valid")
     }
 
     /// The roster of `epoch`, if `head`, a checkpoint that names this directory, has fixed it.

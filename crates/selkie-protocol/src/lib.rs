@@ -9,6 +9,7 @@ mod checkpoint;
 mod custody;
 mod delays;
 mod directory;
+mod domains;
 mod ed25519;
 mod envelope;
 mod evidence;
@@ -28,6 +29,7 @@ mod rejection;
 mod reservation;
 mod roster;
 mod sealing;
+mod seats;
 mod signature_checker;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -58,6 +60,7 @@ pub use checkpoint::{
 };
 pub use delays::{DelayEstimator, compute_backoff};
 pub use directory::{Directory, RelayInfo};
+pub use domains::DomainKind;
 pub use envelope::{
     Ballot, Envelope, MAX_PAYLOAD_BYTES, MessageId, PAYLOAD_OVERHEAD_BYTES, SIZE_CLASSES, Tag, TagPrefix,
     get_size_class,
@@ -84,6 +87,7 @@ pub use rejection::{Rejection, RetryClass, require_field};
 pub use reservation::{Reservation, ReservationDigest, ReservationKey};
 pub use roster::Roster;
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
+pub use seats::Shortfall;
 pub use signature_checker::SignatureChecker;
 pub use text_file::{decode_text, read_text_file};
 pub use ticket::{TICKET_HASH_BYTES, Ticket};

@@ -44,7 +44,7 @@ pub struct NetworkFile {
     /// Periods that all relays must agree on.
     #[serde(default)]
     pub parameters: Parameters,
-    /// The first cells. Without the table, validators form groups on the ring until the operator sets a layout.
+    /// The first cells. Without the table, they have no zones.
     pub cells: Option<CellsSection>,
     /// The first roster. Later ones come from checkpoints.
     pub relays: Vec<RelaySection>,
@@ -127,8 +127,14 @@ pub struct RelaySection {
     pub name: String,
     /// `host:port`.
     pub address: String,
-    /// Relays of one region are spread over the ring.
+    /// The operator's label for the relay's part of the world.
     pub region: String,
+    /// Who controls the relay. By default, the relays of one host have one owner.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub owner: String,
+    /// Who hosts the relay. By default, the relays of one subnet have one provider.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub provider: String,
     /// The relay's Ed25519 key.
     pub public_key: String,
     /// The relay's X25519 key.
@@ -148,6 +154,8 @@ impl RelaySection {
             name: name.into(),
             address: address.into(),
             region: region.into(),
+            owner: String::new(),
+            provider: String::new(),
             public_key: HEXLOWER.encode(keys.public_key().as_bytes()),
             sealing_key: HEXLOWER.encode(&keys.sealing_key().to_bytes()),
             is_replica,
@@ -163,6 +171,9 @@ impl RelaySection {
             name: self.name.clone(),
             address: self.address.clone(),
             region: self.region.clone(),
+            owner: self.owner.clone(),
+            provider: self.provider.clone(),
+            former_domains: Vec::new(),
             first_epoch: 0,
             end_epoch: None,
             coordination_toggle_epochs: Vec::from_iter(self.declines_coordination.then_some(0)),
@@ -220,7 +231,7 @@ pub struct Network {
     pub proving_key_hash: Hash,
     /// Authorizes roster and replica changes.
     pub operator_key: PublicKey,
-    /// The first roster and replica set.
+    /// The first relays and replica set. It has no seat table, which the first checkpoint adds.
     pub genesis: Arc<Directory>,
 }
 
@@ -269,6 +280,11 @@ impl Network {
             .into();
         let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, operator_key, replica_keys)?, encoded)?;
         Ok(Self { id, file, verifying_key, proving_key_hash, operator_key, genesis: Arc::new(genesis) })
+    }
+
+    /// Returns the directory that a new registry publishes first.
+    pub fn plan_first_directory(&self) -> Directory {
+        self.genesis.plan_seats(Epoch(self.file.first_epoch))
     }
 
     /// The periods that all relays agree on.

@@ -1,8 +1,10 @@
 //! The seats of one epoch: which relays form each cell and each group of stores.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
+use crate::seats::{ROW_STRIDE, SeatTable, Seats};
 use crate::{Hash, NetworkId, RelayId, RelayInfo, hash_parts};
 
 /// The fewest relays that a roster has.
@@ -37,6 +39,8 @@ enum Source {
     Ring,
     /// The same for stores. A layout gives the cells.
     RingWithCells,
+    /// The directory lists every seat.
+    Table,
 }
 
 /// The cells and store groups of a roster. A seat holds an index into the roster's relays.
@@ -62,14 +66,39 @@ impl Placement {
         Self { source, cells, stores: list_runs(STORE_GROUP_SIZE) }
     }
 
+    /// Reads the seats of `table`. Returns `None` unless each row has distinct relays of `indices`.
+    pub fn from_table(table: &SeatTable, indices: &BTreeMap<RelayId, u32>) -> Option<Self> {
+        let read_rows = |seats: &Seats, max_size: usize| {
+            let size = max_size.min(indices.len());
+            let holders = seats.0.chunks(ROW_STRIDE).flat_map(|row| &row[..size]);
+            let seats = holders.map(|&holder| indices.get(&holder?).copied()).collect::<Option<Vec<_>>>()?;
+            let is_distinct = |row: &[u32]| (1..size).all(|index| !row[..index].contains(&row[index]));
+            (!seats.is_empty() && seats.chunks(size).all(is_distinct)).then(|| Rows::new(seats, size))
+        };
+        let (cells, stores) =
+            (read_rows(&table.cells, VALIDATOR_GROUP_SIZE)?, read_rows(&table.stores, STORE_GROUP_SIZE)?);
+        Some(Self { source: Source::Table, cells, stores })
+    }
+
+    pub fn has_table(&self) -> bool {
+        self.source == Source::Table
+    }
+
     pub fn has_cells(&self) -> bool {
         self.source != Source::Ring
     }
 
     pub fn compute_hash(&self, network_id: &NetworkId, relays: &[Arc<RelayInfo>]) -> Hash {
-        let seated = self.cells.seats.iter().filter(|_| self.has_cells()).map(|&index| &relays[index as usize]);
+        let seats = self.cells.seats.iter().filter(|_| self.source == Source::RingWithCells);
+        let seated = seats.map(|&index| &relays[index as usize]);
         let public_keys: Vec<u8> = relays.iter().chain(seated).flat_map(|relay| *relay.public_key.as_bytes()).collect();
-        hash_parts("selkie roster v1", &[&network_id.0, &public_keys])
+        if !self.has_table() {
+            return hash_parts("selkie roster v1", &[&network_id.0, &public_keys]);
+        }
+        let counts = [relays.len(), self.cells.count_rows(), self.stores.count_rows()].map(|count| count as u32);
+        let numbers = counts.iter().chain(&self.cells.seats).chain(&self.stores.seats);
+        let seats = Vec::from_iter(numbers.flat_map(|number| number.to_le_bytes()));
+        hash_parts("selkie roster v2", &[&network_id.0, &seats, &public_keys])
     }
 }
 
@@ -77,7 +106,7 @@ impl Placement {
 #[derive(Debug)]
 pub(crate) struct Rows {
     /// One row after another.
-    seats: Vec<u32>,
+    pub seats: Vec<u32>,
     size: usize,
     /// Each seat's relay index and row, sorted on first use.
     seats_by_relay: OnceLock<Vec<(u32, GroupId)>>,

@@ -1,13 +1,15 @@
 //! The relays of one epoch. Who decides a nullifier and stores a tag is a pure function of the key and the roster.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use selkie_rln::Nullifier;
 
 use crate::cells::COORDINATOR_SEATS;
+use crate::domains::Domains;
 use crate::hash::take_prefix;
 use crate::placement::Placement;
+use crate::seats::SeatTable;
 use crate::{
     Epoch, FIRST_VERSION, Group, GroupId, Hash, MIN_RELAY_COUNT, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts,
     wire,
@@ -23,6 +25,11 @@ pub struct Roster {
     placement: Placement,
     coordinator_ids: BTreeSet<RelayId>,
     hash: Hash,
+    /// One of the epochs that have this roster.
+    epoch: Epoch,
+    /// In the order of `relays`, computed on first use.
+    domains: OnceLock<Vec<Domains>>,
+    hash_with_domains: OnceLock<Hash>,
 }
 
 /// Orders `relays` on a ring on which each region's relays are evenly spaced.
@@ -44,19 +51,34 @@ pub(crate) fn order_ring(relays: impl IntoIterator<Item = Arc<RelayInfo>>) -> Ve
 }
 
 impl Roster {
-    /// Places `relays` on the ring for `epoch`, or returns `None` if there are fewer than [`MIN_RELAY_COUNT`].
-    pub fn new(
+    /// Seats `relays` as `table` says, or without one on the ring and by `layout`. Returns `None` if there are fewer than
+    /// [`MIN_RELAY_COUNT`], or if `table` does not fit them.
+    pub(crate) fn new(
         network_id: &NetworkId,
         epoch: Epoch,
         relays: impl IntoIterator<Item = Arc<RelayInfo>>,
         layout: Option<&wire::CellLayout>,
+        table: Option<&SeatTable>,
     ) -> Option<Self> {
         let relays = Some(order_ring(relays)).filter(|relays| relays.len() >= MIN_RELAY_COUNT)?;
         let indices = (0..).zip(&relays).map(|(index, relay)| (relay.id, index)).collect();
-        let cell_seats = layout.map(|layout| layout.place_cells(network_id, epoch, &relays));
-        let placement = Placement::from_ring(relays.len(), cell_seats);
+        let placement = match table {
+            Some(table) => Placement::from_table(table, &indices)?,
+            None => {
+                Placement::from_ring(relays.len(), layout.map(|layout| layout.place_cells(network_id, epoch, &relays)))
+            }
+        };
         let hash = placement.compute_hash(network_id, &relays);
-        let mut roster = Self { relays, indices, placement, coordinator_ids: BTreeSet::new(), hash };
+        let mut roster = Self {
+            relays,
+            indices,
+            placement,
+            coordinator_ids: BTreeSet::new(),
+            hash,
+            epoch,
+            domains: OnceLock::new(),
+            hash_with_domains: OnceLock::new(),
+        };
         let cells = roster.list_cells().filter(|_| roster.has_cells());
         roster.coordinator_ids = cells.flat_map(|cell| cell.ids().take(COORDINATOR_SEATS)).collect();
         Some(roster)
@@ -83,6 +105,43 @@ impl Roster {
     /// Whether `relay_id` is a member. A member can be without a seat.
     pub fn contains(&self, relay_id: RelayId) -> bool {
         self.indices.contains_key(&relay_id)
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The failure domains of each member, in ring order.
+    pub(crate) fn list_domains(&self) -> &[Domains] {
+        self.domains.get_or_init(|| Domains::number_domains(&self.relays, self.epoch))
+    }
+
+    /// Identifies all that decides the successors which this roster gives.
+    pub(crate) fn hash_with_domains(&self) -> &Hash {
+        self.hash_with_domains.get_or_init(|| {
+            let numbers = self.list_domains().iter().filter(|_| self.has_seat_table()).flat_map(|domains| domains.0);
+            hash_parts("selkie roster domains v1", &[&self.hash, &Vec::from_iter(numbers.flat_map(u32::to_le_bytes))])
+        })
+    }
+
+    pub(crate) fn get_domains(&self, relay_id: RelayId) -> Option<Domains> {
+        self.indices.get(&relay_id).map(|&index| self.list_domains()[index as usize])
+    }
+
+    /// Whether the two relays are one, or are members with one owner or one host.
+    pub fn shares_owner(&self, first_id: RelayId, second_id: RelayId) -> bool {
+        let domains = self.get_domains(first_id).zip(self.get_domains(second_id));
+        first_id == second_id || domains.is_some_and(|(first, second)| first.shares_owner(second))
+    }
+
+    /// Whether the seats come from the seat table. Otherwise each run of the ring is a group of stores.
+    pub fn has_seat_table(&self) -> bool {
+        self.placement.has_table()
+    }
+
+    /// The holders of all stores' seats, one group after another, as indices into [`Self::relays`].
+    pub(crate) fn list_store_seats(&self) -> &[u32] {
+        &self.placement.stores.seats
     }
 
     /// Counts the members for which `is_reachable` does not hold. The directory also has departed and joining relays.

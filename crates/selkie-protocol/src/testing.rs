@@ -32,6 +32,8 @@ const G2_GENERATOR: &str = "13e02b6052719f607dacd3a088274f65596bd0d09920b61ab5da
 pub struct TestNetwork {
     /// The validated network file.
     pub network: Arc<Network>,
+    /// The directory of the first checkpoint, which has the seat table.
+    pub directory: Arc<Directory>,
     /// The relays' keys, in the order of the network file.
     pub relay_keys: Vec<RelayKeys>,
     /// The operator's key.
@@ -66,15 +68,37 @@ impl TestNetwork {
             relays: relay_keys.iter().enumerate().map(describe_relay).collect(),
         };
         edit(&mut file);
-        Self { network: Arc::new(Network::new(file).expect("the test network is valid")), relay_keys, operator_keys }
+        Self::from_keys(Arc::new(Network::new(file).expect("the test network is valid")), relay_keys, operator_keys)
+    }
+
+    /// A new `network` whose keys are known.
+    pub fn from_keys(network: Arc<Network>, relay_keys: Vec<RelayKeys>, operator_keys: RelayKeys) -> Self {
+        Self { directory: Arc::new(network.plan_first_directory()), network, relay_keys, operator_keys }
+    }
+
+    /// The same network before the activation of its seat table.
+    pub fn without_seat_table(self) -> Self {
+        Self { directory: self.network.genesis.clone(), ..self }
+    }
+
+    /// The first directory after `edit`, with the seats that a registry plans for each of its rosters.
+    pub fn edit_directory(&self, edit: impl FnOnce(&mut wire::Directory)) -> Directory {
+        let mut directory = wire::Directory::decode(self.directory.encoded().clone()).expect("the directory is valid");
+        edit(&mut directory);
+        self.plan_directory(&directory)
+    }
+
+    /// Decodes `directory`. If it has a seat table, plans that again for each of its rosters.
+    pub fn plan_directory(&self, directory: &wire::Directory) -> Directory {
+        let directory = Directory::decode(&self.network, directory.encode_to_vec().into()).expect("the edit is valid");
+        let first_epoch = directory.list_seat_revisions().next().unwrap_or(Epoch(u64::MAX));
+        let epochs = Vec::from_iter(directory.list_roster_changes().filter(|&epoch| epoch >= first_epoch));
+        epochs.into_iter().fold(directory, |directory, epoch| directory.plan_seats(epoch))
     }
 
     /// The first roster.
     pub fn roster(&self) -> &Arc<Roster> {
-        self.network
-            .genesis
-            .get_roster(Epoch(self.network.file.first_epoch))
-            .expect("a valid network has a first roster")
+        self.directory.get_roster(Epoch(self.network.file.first_epoch)).expect("a valid network has a first roster")
     }
 
     /// The relays' ids, in the order of the network file.
@@ -112,9 +136,8 @@ impl TestNetwork {
     pub fn make_restored_directory(&self, restore_time: crate::Timestamp) -> Arc<Directory> {
         let replicas = self.network.genesis.replicas();
         let public_keys = replicas.keys().iter().map(|key| key.as_bytes().to_vec().into()).collect();
-        let mut directory = wire::Directory::decode(self.network.genesis.encoded().clone()).expect("genesis is valid");
-        directory.handovers.push(crate::sign_restore(&self.operator_keys, replicas, public_keys, restore_time));
-        Arc::new(Directory::decode(&self.network, directory.encode_to_vec().into()).expect("the handover is valid"))
+        let handover = crate::sign_restore(&self.operator_keys, replicas, public_keys, restore_time);
+        Arc::new(self.edit_directory(|directory| directory.handovers.push(handover)))
     }
 
     /// A frame with one checkpoint that leases every roster of `directory`. Its tree is empty.

@@ -99,7 +99,7 @@ mod tests {
     use crate::{Checkpoint, Directory};
 
     fn decode_directory(network: &TestNetwork, activations: &[(u64, u32)]) -> Result<Directory, Rejection> {
-        let mut directory = wire::Directory::decode(network.network.genesis.encoded().clone()).unwrap();
+        let mut directory = wire::Directory::decode(network.directory.encoded().clone()).unwrap();
         let make_activation = |&(first_epoch, version)| wire::VersionActivation { first_epoch, version };
         directory.version_activations = activations.iter().map(make_activation).collect();
         Directory::decode(&network.network, directory.encode_to_vec().into())

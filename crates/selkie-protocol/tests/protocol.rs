@@ -187,7 +187,7 @@ fn a_certificate_passes_on_no_padding() {
 #[test]
 fn batched_votes_of_version_1_are_valid_only_without_cells() {
     for (cells, is_valid) in [(None, true), (Some(CellsSection::default()), false)] {
-        let test = TestNetwork::with_edit(9, |file| file.cells = cells);
+        let test = TestNetwork::with_edit(9, |file| file.cells = cells).without_seat_table();
         let (envelope, roster) = (make_envelope(&test, 0), test.roster());
         let Ballot { nullifier, x, .. } = envelope.ballot();
         let (epoch, incarnations) = (EPOCH.0.to_le_bytes(), 1u64.to_le_bytes().repeat(8));

@@ -120,7 +120,7 @@ impl Model for Cluster {
 pub struct ClusterPlan {
     pub relay_count: usize,
     pub retention_s: u32,
-    /// Otherwise validators form groups on the ring, as in the epochs of version 0.1.
+    /// Otherwise validators and stores form groups on the ring, as in the epochs of version 0.1.
     pub has_cells: bool,
     /// Indices in the group of [`TAG`], each with the epoch at which that relay leaves.
     pub departures: Vec<(usize, Epoch)>,
@@ -150,19 +150,21 @@ impl Cluster {
             (file.first_epoch, file.parameters.retention_s) = (EPOCH.0 - 1, plan.retention_s);
             file.cells.take_if(|_| !plan.has_cells);
         });
-        let stores: Vec<_> = network.roster().get_stores(Tag::from(TAG).prefix()).ids().collect();
-        let relays = network.network.genesis.relays().map(|relay| {
-            let departure = plan.departures.iter().find(|&&(index, _)| stores[index] == relay.id);
-            wire::RelayEntry { end_epoch: departure.map(|(_, epoch)| epoch.0), ..relay.to_wire() }
+        let network = if plan.has_cells { network } else { network.without_seat_table() };
+        let stores = network.roster().get_stores(Tag::from(TAG).prefix());
+        let directory = network.edit_directory(|directory| {
+            for &(index, end_epoch) in &plan.departures {
+                let public_key = stores.get_member(index).unwrap().public_key;
+                let mut entries = directory.relays.iter_mut();
+                entries.find(|entry| entry.public_key == public_key.as_bytes()[..]).unwrap().end_epoch =
+                    Some(end_epoch.0);
+            }
         });
-        let cell_layouts = wire::Directory::decode(network.network.genesis.encoded().clone()).unwrap().cell_layouts;
-        let directory =
-            wire::Directory { relays: relays.collect(), cell_layouts, ..Default::default() }.encode_to_vec();
         let start_time = EPOCH.start_time() - Duration::from_secs(20);
         let mut harness = Harness::new(network.list_relay_ids().chain([TESTER]), start_time);
         harness.paces_reads = false;
         let mut cluster = Self {
-            directory: Directory::decode(&network.network, directory.into()).unwrap(),
+            directory,
             disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
             network,
             lease_end_epoch: plan.lease_end_epoch,

@@ -53,7 +53,7 @@ define_decoders! {
     "frames": decode_frames, build_frames();
     "certificate": decode_certificate, build_certificate().encode_to_vec();
     "checkpoint": |input| Checkpoint::decode(input).is_ok(), build_checkpoint();
-    "directory": decode_directory, TEST.network.genesis.encoded().to_vec();
+    "directory": decode_directory, TEST.directory.encoded().to_vec();
     "registry-request": decode_registry_request, build_registry_requests(&TEST)[0].encode_to_vec();
     "sealed-reply": |input| open_reply_stream().0.open_reply(input).is_ok(), open_reply_stream().1.seal_reply(wire::reply::Body::Subscribed(Default::default()));
     "network-file": decode_network_file, TEST.network.to_toml();

@@ -172,7 +172,8 @@ async fn accepted_messages_survive_a_store_and_reach_each_subscriber_once() {
     let mut receipts = send_messages(0..3).await;
     let (network, epoch) =
         (Network::load(&workspace.join("net/network.toml")).unwrap(), Epoch(receipts[2]["epoch"].as_u64().unwrap()));
-    let stores = network.genesis.get_roster(epoch).unwrap().get_stores(invite.derive_tag(epoch).prefix());
+    let directory = network.plan_first_directory();
+    let stores = directory.get_roster(epoch).unwrap().get_stores(invite.derive_tag(epoch).prefix());
     let kill_store = async { workspace.kill_relay(&stores.get_member(0).unwrap().name) };
     receipts.extend(tokio::join!(send_messages(3..6), kill_store).0);
     receipts.extend(send_messages(6..9).await);

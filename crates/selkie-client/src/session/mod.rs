@@ -355,14 +355,18 @@ mod tests {
                 return Box::pin(std::future::pending());
             };
             let Some(wire::peer_frame::Body::Chain(wire::ChainMessage {
-                body: Some(wire::chain_message::Body::Snapshot(wire::ChainSnapshot { checkpoint, .. })),
-            })) = self.test.make_snapshot(&self.test.network.genesis).body
+                body: Some(wire::chain_message::Body::Snapshot(wire::ChainSnapshot { checkpoint, directory, .. })),
+            })) = self.test.make_snapshot(&self.test.directory).body
             else {
                 unreachable!("make_snapshot returns a snapshot")
             };
             let unreachable_relays = unreachable_ids.iter().map(|id| id.0).collect();
-            let body =
-                Some(proxy_frame::Body::View(wire::View { checkpoint, unreachable_relays, ..Default::default() }));
+            let body = Some(proxy_frame::Body::View(wire::View {
+                checkpoint,
+                directory,
+                unreachable_relays,
+                ..Default::default()
+            }));
             let endpoint = Endpoint::new(self.test.get_keys(relay_id).expose_seed());
             let (client_end, relay_end) = tokio::io::duplex(1 << 16);
             tokio::spawn(async move {

@@ -70,7 +70,7 @@ impl Chain {
             self.tree.apply_changes(&[(1 + height % (LEAF_COUNT - 1), derive_leaf(LEAF_COUNT + height))]).unwrap();
             let previous_hash =
                 self.checkpoints.last().map_or([0; 32], |(previous, _)| hash_bytes(&previous.encode_to_vec()));
-            let directory = self.restored_directory.as_ref().unwrap_or(&test.network.genesis);
+            let directory = self.restored_directory.as_ref().unwrap_or(&test.directory);
             let checkpoint = wire::Checkpoint {
                 height: height.into(),
                 time_ms: self.next_time.0,

@@ -96,7 +96,7 @@ impl Cluster {
         let storage = Storage::new(self.disks[index].clone()).unwrap();
         let services = Services { storage, verifier: Box::new(FirstByteVerifier(0)) };
         self.harness.start_relay(create_setup(&self.test, index, self.harness.get_time().0), services).unwrap();
-        self.harness.send_frame(index, index, self.test.make_snapshot(&self.test.network.genesis));
+        self.harness.send_frame(index, index, self.test.make_snapshot(&self.test.directory));
         for peer in peers.into_iter().chain([self.get_index(COORDINATOR)]) {
             self.harness.link_relays(index, peer);
         }

@@ -152,7 +152,7 @@ fn each_epoch_has_a_new_fanout_at_a_new_moment_with_padded_tags() {
         assert_ne!(seen.target, seen.proxy);
         assert_eq!(seen.content.tags.len(), 4 * Tag::BYTES);
     }
-    let fanouts = subscribes.iter().map(|seen| world.relays.test.network.genesis.get_relay(seen.target).unwrap());
+    let fanouts = subscribes.iter().map(|seen| world.relays.test.directory.get_relay(seen.target).unwrap());
     let nearby_count = fanouts.clone().filter(|relay| relay.region == "region-0").count();
     assert!(3 * nearby_count < 2 * subscribes.len(), "{nearby_count} fanouts are in the phone's region");
     assert_eq!(BTreeSet::from_iter(fanouts.map(|relay| &relay.region)).len(), 3);
@@ -239,7 +239,7 @@ fn replacement_fanouts_are_drawn_from_all_hubs_alike_and_spare_coordinators() {
             world.run_for(Duration::from_millis(200));
             subscribes.extend(world.relays.subscribes.drain(..).find(|seen| seen.content.epoch == seen.time.epoch().0));
         }
-        let directory = &world.relays.test.network.genesis;
+        let directory = &world.relays.test.directory;
         // The phone is in `region-0`, and `region-1` is its nearest hub.
         let hubs = [("region-1", 45), ("far-0", 70), ("far-1", 60)];
         let counts = hubs.map(|(hub, size)| {
@@ -323,7 +323,7 @@ fn messages_and_subscriptions_change_together_among_the_nearest_proxies() {
         let groups = [roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix())];
         if groups.iter().all(|group| !group.contains(subscribe.proxy)) {
             assert_eq!(*proxy, subscribe.proxy);
-            assert_eq!(world.relays.test.network.genesis.get_relay(*proxy).unwrap().region, "region-0");
+            assert_eq!(world.relays.test.directory.get_relay(*proxy).unwrap().region, "region-0");
             first_choices.insert(proxy);
         }
     }
@@ -340,7 +340,7 @@ fn coordinator_gets_a_message_from_its_proxy_only_by_chance() {
             let ids = world.send_many(40);
             world.run_for(EPOCH_DURATION + Duration::from_secs(10));
             assert_eq!(world.list_accepted(&ids).len(), 40);
-            let (roster, directory) = (world.relays.test.roster(), &world.relays.test.network.genesis);
+            let (roster, directory) = (world.relays.test.roster(), &world.relays.test.directory);
             let get_class =
                 |relay_id| (&directory.get_relay(relay_id).unwrap().region, roster.is_coordinator(relay_id));
             for &Seen { proxy, sender, content: (ref envelope, _), .. } in &world.relays.publishes {
@@ -429,7 +429,7 @@ fn count_fanout_regions(reconnect_phone: fn(&mut World)) -> usize {
         reconnect_phone(&mut world);
         world.run_for(Duration::from_millis(600));
     }
-    let directory = &world.relays.test.network.genesis;
+    let directory = &world.relays.test.directory;
     let fanouts = world.relays.subscribes.iter().filter(|seen| seen.content.epoch == seen.time.epoch().0);
     let fanouts = fanouts.map(|seen| directory.get_relay(seen.target).unwrap());
     let mut regions = Vec::from_iter(fanouts.map(|relay| &relay.region));

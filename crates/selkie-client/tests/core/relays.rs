@@ -284,8 +284,13 @@ impl Relays {
             return;
         };
         match (frame.as_mut().and_then(|frame| frame.body.as_mut()), self.withholding_proxy) {
-            (Some(proxy_frame::Body::View(view)), _) => *view = self.build_view(now, proxy),
             (Some(proxy_frame::Body::Echo(_)), _) if self.drops_echoes => return,
+            (Some(proxy_frame::Body::View(view)), _) => {
+                let first_directory = std::mem::replace(view, self.build_view(now, proxy)).directory;
+                if view.directory.is_empty() {
+                    view.directory = first_directory;
+                }
+            }
             (Some(body @ proxy_frame::Body::Admitted(_)), _) if self.full.contains(&proxy) => {
                 *body = proxy_frame::Body::Refusal(Rejection::new(RejectionCode::Overloaded, "scripted").into());
             }

@@ -39,7 +39,7 @@ impl Registry {
     pub fn new(test: Arc<TestNetwork>, now: Timestamp) -> Self {
         let (members, free_leaves, head) = (BTreeMap::new(), (0..512).collect(), Default::default());
         let tree = MerkleTree::from_leaves(&[]).unwrap();
-        let directory = test.network.genesis.clone();
+        let directory = test.directory.clone();
         let mut registry = Self { test, directory, members, free_leaves, tree, height: 0, head };
         registry.cut_checkpoint(now, &[]);
         registry

@@ -52,12 +52,17 @@ pub enum Command {
     AttestedCutV2(AttestedCut),
     /// The same after an earlier version. Later relocations take no leaf that can have been in use before it.
     UpgradeCut(AttestedCut),
+    /// As `AttestedCutV2`. It first activates the seat table, unless the directory has one.
+    AttestedCutV3(AttestedCut),
 }
 
 impl Command {
     /// Returns whether the command appends a checkpoint.
     pub fn is_cut(&self) -> bool {
-        matches!(self, Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_) | Self::UpgradeCut(_))
+        matches!(
+            self,
+            Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_) | Self::AttestedCutV3(_) | Self::UpgradeCut(_)
+        )
     }
 }
 
@@ -66,7 +71,11 @@ impl fmt::Display for Command {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Request(_) => "Request",
-            Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_) | Self::UpgradeCut(_) => "Cut",
+            Self::Cut(_)
+            | Self::AttestedCut(_)
+            | Self::AttestedCutV2(_)
+            | Self::AttestedCutV3(_)
+            | Self::UpgradeCut(_) => "Cut",
             Self::Handover(_) => "Handover",
             Self::DropRelay { .. } => "DropRelay",
         })

@@ -85,7 +85,12 @@ impl StateMachine {
         let index = entry.log_id.index;
         let is_attested_cut = matches!(
             entry.payload,
-            EntryPayload::Normal(Command::AttestedCut(_) | Command::AttestedCutV2(_) | Command::UpgradeCut(_))
+            EntryPayload::Normal(
+                Command::AttestedCut(_)
+                    | Command::AttestedCutV2(_)
+                    | Command::AttestedCutV3(_)
+                    | Command::UpgradeCut(_)
+            )
         );
         let is_snapshot_due = || {
             let applied = self.applied.borrow();
@@ -186,6 +191,10 @@ impl StateMachine {
             Command::Cut(order) => self.apply_cut(log_id, |registry| registry.apply_unattested_cut(order))?,
             Command::AttestedCut(cut) => self.apply_cut(log_id, |registry| registry.apply_attested_cut(&cut, 1))?,
             Command::AttestedCutV2(cut) => self.apply_cut(log_id, |registry| registry.apply_attested_cut(&cut, 2))?,
+            Command::AttestedCutV3(cut) => self.apply_cut(log_id, |registry| {
+                registry.activate_seat_table();
+                registry.apply_attested_cut(&cut, 2)
+            })?,
             Command::UpgradeCut(cut) => self.apply_cut(log_id, |registry| registry.apply_upgrade_cut(&cut))?,
             Command::Handover(handover) => {
                 self.modify_state(log_id, |applied| applied.registry.apply_handover(handover).map(|()| Outcome::Done))

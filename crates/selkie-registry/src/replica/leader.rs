@@ -49,7 +49,7 @@ impl Node {
             if (is_slashing_due || self.is_cut_due(elapsed, start_time < takeover_end_time))
                 && let Some(cut) = self.plan_cut()
                 && let needs_upgrade = self.read_registry(|registry| registry.needs_upgrade())
-                && let command = if needs_upgrade { Command::UpgradeCut(cut) } else { Command::AttestedCutV2(cut) }
+                && let command = if needs_upgrade { Command::UpgradeCut(cut) } else { Command::AttestedCutV3(cut) }
                 && raft.client_write(command).await.is_ok()
             {
                 last_cut_time = Some(start_time);

@@ -26,7 +26,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-use selkie_protocol::{Hash, RelayId, Timestamp};
+use prost::Message;
+use selkie_protocol::{Hash, RelayId, Timestamp, hash_bytes, wire};
 use tokio::time::{Instant, sleep};
 
 use super::messages::{PeerRequest, PeerResponse, Report};
@@ -34,6 +35,7 @@ use super::node::Node;
 use super::raft_checks::is_log_continuation;
 use super::raft_network::VOTE_TIMEOUT;
 use crate::raft::{LogId, Membership, Vote, select_higher_vote};
+use crate::state::decode_directory;
 
 /// After this long, peers that are themselves recovering count if their disks are not empty.
 const FALLBACK_DELAY: Duration = Duration::from_secs(3);
@@ -180,7 +182,9 @@ impl Node {
         // The network file of a replica with a snapshot can have been edited since its first checkpoint.
         let first_cut = self.read_registry(|registry| registry.get_cuts().front().cloned());
         let first_cut = first_cut.filter(|cut| cut.checkpoint.height == 1);
-        let genesis_hash = *first_cut.as_ref().map_or(&self.machine.network.genesis, |cut| &cut.directory).hash();
+        let directory = first_cut.as_ref().map_or(&self.machine.network.genesis, |cut| &cut.directory);
+        let genesis = wire::Directory { seat_revisions: Vec::new(), ..decode_directory(directory) };
+        let genesis_hash = hash_bytes(&genesis.encode_to_vec());
         let (snapshots, log) = (self.machine.snapshots.list_complete(), self.log.read_log());
         Report { is_running, vote: log.vote, last_log_id: log.get_last_log_id(), membership, snapshots, genesis_hash }
     }

@@ -57,6 +57,7 @@ impl Registry {
         let is_urgent = !pending.slashed_secrets.is_empty() || pending.leaves.len() >= MAX_CHANGES_PER_CHECKPOINT / 2;
         let has_changes = !pending.leaves.is_empty()
             || self.get_checkpoint_version() < CHECKPOINT_VERSION
+            || !self.directory.has_seat_table()
             || self.is_restore_pending()
             || self.directory.hash() != last_cut.directory.hash()
             || self.compute_lease_end(now) > last_cut.checkpoint.lease_end_epoch
@@ -104,6 +105,14 @@ impl Registry {
             self.ledger.leaves.exclude_opened_leaves();
         }
         self.apply_attested_cut(cut, 2)
+    }
+
+    /// Starts the seat table, unless the directory has one. Only a log entry does, so that a log without that entry
+    /// replays to the checkpoints that were signed from it.
+    pub fn activate_seat_table(&mut self) {
+        if !self.directory.has_seat_table() {
+            self.directory = self.edit_directory().plan_seats(&self.directory);
+        }
     }
 
     /// Returns whether the entries of a version 1 log have ended.

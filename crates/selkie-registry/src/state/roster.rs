@@ -23,13 +23,14 @@ pub struct DirectoryEditor<'a> {
 }
 
 impl DirectoryEditor<'_> {
-    /// Adds a relay. For a known one, updates its name, address and choice to coordinate, and cancels a removal that is
-    /// not yet leased.
+    /// Adds a relay. For a known one, updates its name, address, owner, provider and choice to coordinate, and cancels a
+    /// removal that is not yet leased.
     pub fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Arc<Directory>, Rejection> {
         let mut relay =
             RelayInfo { first_epoch: self.lease_end_epoch, end_epoch: None, ..RelayInfo::from_wire(entry)? };
         let declines_coordination = relay.declines_coordination(self.lease_end_epoch);
         relay.coordination_toggle_epochs.clear();
+        relay.former_domains.clear();
         if let Some(known) = self.directory.get_relay(relay.id) {
             let is_same_key = known.sealing_key.to_bytes() == relay.sealing_key.to_bytes();
             if known.public_key != relay.public_key || !is_same_key || known.region != relay.region {
@@ -43,6 +44,7 @@ impl DirectoryEditor<'_> {
             relay.first_epoch = known.first_epoch;
             let leased_epochs = known.coordination_toggle_epochs.iter().filter(|&&epoch| epoch < self.lease_end_epoch);
             relay.coordination_toggle_epochs.extend(leased_epochs);
+            self.keep_known_domains(known, &mut relay);
         }
         if relay.declines_coordination(self.lease_end_epoch) != declines_coordination {
             relay.coordination_toggle_epochs.push(self.lease_end_epoch);
@@ -50,11 +52,32 @@ impl DirectoryEditor<'_> {
         check_size(self.replace_relay(&relay))
     }
 
+    /// Gives `relay` the domains of `known` in the leased epochs, whose departures have their successors from them, and
+    /// each declaration that it lacks.
+    fn keep_known_domains(&self, known: &RelayInfo, relay: &mut RelayInfo) {
+        for (label, known_label) in [(&mut relay.owner, &known.owner), (&mut relay.provider, &known.provider)] {
+            if label.is_empty() {
+                label.clone_from(known_label);
+            }
+        }
+        let end_epoch = self.lease_end_epoch.0;
+        relay.former_domains.clone_from(&known.former_domains);
+        if self.directory.has_seat_table() && !relay.has_same_domains(known, self.lease_end_epoch.previous()) {
+            let RelayInfo { address, owner, provider, .. } = known.clone();
+            relay.former_domains.push(wire::FormerDomains { end_epoch, address, owner, provider });
+        }
+    }
+
+    /// Starts or revises the seat table of `directory` when the lease ends, or with the network if nothing is leased.
+    pub fn plan_seats(&self, directory: &Directory) -> Arc<Directory> {
+        Arc::new(directory.plan_seats(self.lease_end_epoch.max(Epoch(self.network.file.first_epoch))))
+    }
+
     /// Starts `layout` when the lease ends, and replaces any layout that is not yet leased.
     pub fn set_cell_layout(&self, layout: wire::CellLayout) -> Result<Arc<Directory>, Rejection> {
         layout.check_values()?;
         let first_epoch = self.lease_end_epoch.0;
-        check_size(self.edit_directory(|directory| {
+        check_size(self.edit_roster(|directory| {
             directory.cell_layouts.retain(|layout| layout.first_epoch < first_epoch);
             if !directory.cell_layouts.last().is_some_and(|leased| leased.has_same_cells(&layout)) {
                 directory.cell_layouts.push(wire::CellLayout { first_epoch, ..layout });
@@ -107,24 +130,37 @@ impl DirectoryEditor<'_> {
     pub fn schedule_changes(&self, epoch: Epoch) -> Arc<Directory> {
         self.edit_directory(|directory| {
             let relay_epochs = directory.relays.iter_mut().flat_map(|relay| {
-                relay.coordination_toggle_epochs.iter_mut().chain([&mut relay.first_epoch]).chain(&mut relay.end_epoch)
+                let former_epochs = relay.former_domains.iter_mut().map(|former| &mut former.end_epoch);
+                let changes = relay.coordination_toggle_epochs.iter_mut().chain(former_epochs);
+                changes.chain([&mut relay.first_epoch]).chain(&mut relay.end_epoch)
             });
             let epochs = relay_epochs.chain(directory.cell_layouts.iter_mut().map(|layout| &mut layout.first_epoch));
             let epochs = epochs.chain(directory.version_activations.iter_mut().map(|entry| &mut entry.first_epoch));
+            let epochs = epochs.chain(directory.seat_revisions.iter_mut().map(|revision| &mut revision.first_epoch));
             epochs.filter(|number| **number == UNSCHEDULED_EPOCH.0).for_each(|number| *number = epoch.0);
         })
     }
 
-    /// Forgets the relays and cell layouts that no roster from `first_retained_epoch` on needs. Returns `None` if there
-    /// are none.
+    /// Forgets the relays, domains, cell layouts and seats that no roster from `first_retained_epoch` on needs. Returns
+    /// `None` if there are none.
     pub fn prune_directory(&self, first_retained_epoch: Epoch) -> Option<Arc<Directory>> {
         let is_expired = |end_epoch: u64| end_epoch <= first_retained_epoch.0;
         let layout_epoch = self.directory.get_cell_layout(first_retained_epoch).map_or(0, |layout| layout.first_epoch);
         let has_expired = self.directory.relays().any(|relay| relay.has_departed(first_retained_epoch))
+            || self
+                .directory
+                .relays()
+                .flat_map(|relay| &relay.former_domains)
+                .any(|former| is_expired(former.end_epoch))
+            || self.directory.list_seat_revisions().nth(1).is_some_and(|epoch| is_expired(epoch.0))
             || layout_epoch.checked_sub(1).is_some_and(|epoch| self.directory.get_cell_layout(Epoch(epoch)).is_some());
         let prune = |directory: &mut wire::Directory| {
             directory.relays.retain(|relay| !relay.end_epoch.is_some_and(is_expired));
             directory.cell_layouts.retain(|layout| layout.first_epoch >= layout_epoch);
+            for relay in &mut directory.relays {
+                relay.former_domains.retain(|former| !is_expired(former.end_epoch));
+            }
+            directory.merge_seat_revisions(first_retained_epoch);
         };
         has_expired.then(|| self.edit_directory(prune))
     }
@@ -135,10 +171,16 @@ impl DirectoryEditor<'_> {
     }
 
     fn replace_relay(&self, relay: &RelayInfo) -> Arc<Directory> {
-        self.edit_directory(|directory| {
+        self.edit_roster(|directory| {
             directory.relays.retain(|entry| entry.public_key != relay.public_key.as_bytes()[..]);
             directory.relays.push(relay.to_wire());
         })
+    }
+
+    /// Applies `edit`, and revises the seat table from the end of the lease.
+    fn edit_roster(&self, edit: impl FnOnce(&mut wire::Directory)) -> Arc<Directory> {
+        let directory = self.edit_directory(edit);
+        if directory.has_seat_table() { self.plan_seats(&directory) } else { directory }
     }
 
     fn edit_directory(&self, edit: impl FnOnce(&mut wire::Directory)) -> Arc<Directory> {

@@ -23,7 +23,7 @@ pub(super) fn write_past(
     end_epoch: Epoch,
 ) -> Result<()> {
     let (relay_keys, operator_keys) = (testbed.keys.relays.clone(), testbed.keys.operator.clone());
-    let test = TestNetwork { network: testbed.network.clone(), relay_keys, operator_keys };
+    let test = TestNetwork::from_keys(testbed.network.clone(), relay_keys, operator_keys);
     let certify_message = |(index, message): (usize, &PlannedMessage)| {
         let epoch = Timestamp(start_time.0 + message.time_ms as u64).epoch();
         let (invite, key) =

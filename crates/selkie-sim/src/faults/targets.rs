@@ -57,12 +57,12 @@ async fn measure_traffic(run: &Run) -> Vec<u64> {
 /// Returns the payload bytes that each relay has just had to store and push. All other traffic is even.
 fn estimate_traffic(run: &Run, time_ms: TimeMs) -> Vec<u64> {
     let testbed = &run.testbed;
-    let mut traffic = vec![0; testbed.relays.len()];
+    let (mut traffic, directory) = (vec![0; testbed.relays.len()], testbed.network.plan_first_directory());
     for message in
         run.schedule.iter().filter(|message| (time_ms - TRAFFIC_WINDOW_MS..time_ms).contains(&message.time_ms))
     {
         let epoch = run.clock.get_timestamp(message.time_ms).epoch();
-        let roster = testbed.network.genesis.get_roster(epoch).expect("the first roster has no end");
+        let roster = directory.get_roster(epoch).expect("the first roster has no end");
         let stores = roster.get_stores(testbed.keys.derive_invite(message.channel).derive_tag(epoch).prefix());
         let copy_count = 1 + testbed.plan.topology.subscribers[message.channel as usize].len() as u64;
         for relay in stores.ids().filter_map(|relay_id| testbed.find_relay(relay_id)) {

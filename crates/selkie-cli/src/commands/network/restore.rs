@@ -138,6 +138,8 @@ fn make_next_network(network: &Network, restored: &Restored) -> Result<Network> 
         name: relay.name.clone(),
         address: relay.address.clone(),
         region: relay.region.clone(),
+        owner: relay.owner.clone(),
+        provider: relay.provider.clone(),
         public_key: HEXLOWER.encode(relay.public_key.as_bytes()),
         sealing_key: HEXLOWER.encode(&relay.sealing_key.to_bytes()),
         // The first replicas are part of the network's id.

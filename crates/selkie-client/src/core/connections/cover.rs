@@ -134,7 +134,7 @@ mod tests {
 
     /// Ring groups make the counts easy to derive.
     fn create_ring(relay_count: usize) -> TestNetwork {
-        TestNetwork::with_edit(relay_count, |file| file.cells = None)
+        TestNetwork::with_edit(relay_count, |file| file.cells = None).without_seat_table()
     }
 
     fn find_blocked_pairs<'a>(roster: &'a Roster, positions: &[usize]) -> BlockedPairs<'a> {

@@ -49,6 +49,7 @@ fn encode_entry_after(entry: &Entry, previous: Option<LogId>) -> Vec<u8> {
             Command::AttestedCut(order) => Payload::OrderV1(order.to_wire()),
             Command::AttestedCutV2(order) => Payload::OrderV2(order.to_wire()),
             Command::UpgradeCut(order) => Payload::UpgradeOrder(order.to_wire()),
+            Command::AttestedCutV3(order) => Payload::OrderV3(order.to_wire()),
         },
     };
     let log_id = Some(entry.log_id).filter(|&log_id| Some(log_id) != get_implied_id(previous));
@@ -79,6 +80,7 @@ fn decode_payload(payload: Payload) -> Result<EntryPayload<Command, Membership>,
         Payload::OrderV1(order) => Command::AttestedCut(WireForm::from_wire(order)?),
         Payload::OrderV2(order) => Command::AttestedCutV2(WireForm::from_wire(order)?),
         Payload::UpgradeOrder(order) => Command::UpgradeCut(WireForm::from_wire(order)?),
+        Payload::OrderV3(order) => Command::AttestedCutV3(WireForm::from_wire(order)?),
     }))
 }
 

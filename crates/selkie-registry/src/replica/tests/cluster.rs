@@ -98,7 +98,7 @@ impl Cluster {
 
     fn with_replicas(replica_count: usize, bulk_load_file: Option<PathBuf>) -> Self {
         crate::exit_on_task_panic();
-        let TestNetwork { network, relay_keys, operator_keys } = make_network_with_replicas(9, replica_count);
+        let TestNetwork { network, relay_keys, operator_keys, .. } = make_network_with_replicas(9, replica_count);
         let make_relay = |keys| Relay {
             keys,
             disk: Arc::default(),

@@ -82,7 +82,7 @@ async fn check_false_orders(is_forced: bool) {
     }
     cluster.register_member(&TestMember::new(2)).await;
     assert!(cluster.get_chain().last().unwrap().lease_end_epoch > cluster.get_time().epoch());
-    assert_eq!(cluster.get_directory().hash(), cluster.network.genesis.hash());
+    assert_eq!(cluster.get_directory().hash(), cluster.network.plan_first_directory().hash());
 }
 
 #[tokio::test(start_paused = true)]

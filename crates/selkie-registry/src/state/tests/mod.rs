@@ -3,6 +3,7 @@ mod members;
 mod relocation;
 mod restore;
 mod roster;
+mod seats;
 mod versions;
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ impl Fixture {
         let (network, now) = (keys.network.clone(), START_EPOCH.start_time());
         let mut fixture =
             Self { registry: Registry::new(network.clone()), keys, network, now, confirmed_height: u64::MAX };
+        fixture.registry.activate_seat_table();
         fixture.cut_after(Duration::ZERO);
         fixture
     }

@@ -17,7 +17,7 @@ use crate::{Request, sign_command};
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Fixture {
-    fn describe_chain(&self) -> PublishedChain {
+    pub(super) fn describe_chain(&self) -> PublishedChain {
         let cuts = self.registry.get_cuts().iter();
         let history: Vec<_> =
             cuts.map(|cut| (cut.checkpoint.clone(), wire::TreeDelta::decode(cut.delta.clone()).ok())).collect();
@@ -40,7 +40,7 @@ impl Fixture {
         leaf_index
     }
 
-    fn restore_backup(&mut self, backup: Registry, chain: &PublishedChain) {
+    pub(super) fn restore_backup(&mut self, backup: Registry, chain: &PublishedChain) {
         assert_eq!(self.restore_incomplete_backup(backup, chain), 0);
     }
 

@@ -24,11 +24,11 @@ impl Fixture {
         sign_command(&self.network, keys, self.registry.get_command_sequence() + 1, action)
     }
 
-    fn run_command(&mut self, action: Action) -> Result<(), RejectionCode> {
+    pub(super) fn run_command(&mut self, action: Action) -> Result<(), RejectionCode> {
         self.apply_request(&self.sign_next_command(&self.keys.operator_keys, action)).map(drop)
     }
 
-    fn make_removal(&self, index: usize) -> Action {
+    pub(super) fn make_removal(&self, index: usize) -> Action {
         Action::RemoveRelay(encode_public_key(&self.keys.relay_keys[index]))
     }
 
@@ -166,8 +166,11 @@ fn relay_declines_a_coordinator_seat_under_every_layout_until_it_accepts_again()
     let relay_id = list_coordinators(&fixture)[0];
     let index = fixture.keys.relay_keys.iter().position(|keys| keys.relay_id() == relay_id).unwrap();
     let [refusal, acceptance] = [true, false].map(|declines| fixture.make_admission(index, declines));
-    for (action, expected) in [(refusal, false), (make_layout(1), false), (acceptance, true)] {
-        fixture.run_command(action).unwrap();
+    // A seat changes hands only once its holder declines it.
+    let other_refusals = (0..9).filter(|&other| other != index).map(|other| fixture.make_admission(other, true));
+    let last_actions = Vec::from_iter(other_refusals.chain([acceptance]));
+    for (actions, expected) in [(vec![refusal], false), (vec![make_layout(1)], false), (last_actions, true)] {
+        actions.into_iter().for_each(|action| fixture.run_command(action).unwrap());
         assert_eq!(list_coordinators(&fixture).contains(&relay_id), expected);
         fixture.cut_after(MINUTE);
     }
@@ -223,7 +226,7 @@ fn largest_cell_layout_fits_in_a_command() {
         fixture.run_command(Action::AdmitRelay(entry)).unwrap();
     }
     let zones = vec![wire::Zone { weight: u32::MAX, regions }; 32];
-    let layout = wire::CellLayout { first_epoch: 0, max_count: 256, zones };
+    let layout = wire::CellLayout { first_epoch: 0, max_count: 256, zones, continents: Vec::new() };
     let mut compact = layout.compact_regions(fixture.registry.get_directory()).unwrap();
     fixture.run_command(Action::SetCompactCellLayout(compact.clone())).unwrap();
     assert_eq!(fixture.registry.get_directory().get_newest_cell_layout().unwrap().zones, layout.zones);

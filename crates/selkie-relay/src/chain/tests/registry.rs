@@ -101,7 +101,7 @@ impl TestRegistry {
             time_ms: time.0,
             previous_hash: self.head_hash.to_vec().into(),
             root: tree.get_root().as_bytes().to_vec().into(),
-            directory_hash: self.network.network.genesis.hash().to_vec().into(),
+            directory_hash: self.network.directory.hash().to_vec().into(),
             lease_end_epoch: (time + self.network.network.parameters().lease()).epoch().0,
             delta_hash: hash_bytes(&delta).to_vec().into(),
             slashed_secrets: std::mem::take(&mut self.slashed_secrets),
@@ -109,14 +109,15 @@ impl TestRegistry {
         });
         self.head_hash = hash_bytes(&signed.checkpoint);
         self.trees.push(tree);
-        self.updates.push(wire::ChainUpdate { checkpoint: Some(signed), delta, directory: Bytes::new() });
+        let directory = if self.updates.is_empty() { self.network.directory.encoded().clone() } else { Bytes::new() };
+        self.updates.push(wire::ChainUpdate { checkpoint: Some(signed), delta, directory });
         self.updates[self.updates.len() - 1].clone()
     }
 
     pub fn make_snapshot(&self) -> wire::ChainSnapshot {
         wire::ChainSnapshot {
             checkpoint: self.updates.last().unwrap().checkpoint.clone(),
-            directory: self.network.network.genesis.encoded().clone(),
+            directory: self.network.directory.encoded().clone(),
             bucket_roots: encode_nodes(&self.get_tree().get_bucket_roots()),
         }
     }

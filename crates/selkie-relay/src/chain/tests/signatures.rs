@@ -24,7 +24,7 @@ fn surplus_data_in_an_update_is_neither_kept_nor_passed_on() {
     ];
     for pad_signatures in paddings {
         let mut cluster = Cluster::start(20);
-        let directory = cluster.network.network.genesis.encoded().clone();
+        let directory = cluster.network.directory.encoded().clone();
         cluster.filter = Box::new(move |from, _, mut body| {
             if let (0, Body::Chain(wire::ChainMessage { body: Some(chain_message::Body::Update(update)) })) =
                 (from, &mut body)
@@ -83,7 +83,7 @@ fn restored_chain_replaces_the_former_replicas_chain_only_with_the_operators_sig
     cluster.run_for(15 * SECOND);
     cluster.deliver_chain_message(1, 1, chain_message::Body::Snapshot(cluster.registry.make_snapshot()));
     // The former replicas' keys sign a successor of the restored checkpoint, with a directory that omits the restore.
-    let (genesis, head) = (&cluster.network.network.genesis, restored.checkpoint.clone().unwrap().checkpoint);
+    let (genesis, head) = (&cluster.network.directory, restored.checkpoint.clone().unwrap().checkpoint);
     let successor = wire::Checkpoint {
         height: cluster.nodes[3].chain.get_height() + 1,
         previous_hash: hash_bytes(&head).to_vec().into(),

@@ -61,7 +61,8 @@ mod tests {
 
     #[test]
     fn only_recent_reports_of_two_relays_of_one_group_confirm_a_liar() {
-        let (test, mut liars) = (TestNetwork::with_edit(40, |file| file.cells = None), Liars::default());
+        let (test, mut liars) =
+            (TestNetwork::with_edit(40, |file| file.cells = None).without_seat_table(), Liars::default());
         let get_id = |position: usize| test.roster().relays()[position].id;
         let verdicts = [0, 0, 20, 21].map(|position| {
             liars.handle_report(Duration::ZERO, test.roster(), get_id(position), get_id(10));

@@ -78,7 +78,7 @@ fn endless_replies_end_their_stream_and_leave_the_member_its_byte_quota() {
 fn view_omits_the_directory_that_the_phone_holds() {
     let mut harness = Harness::new();
     let phone = harness.connect_phone();
-    let directory_hash = harness.network.network.genesis.hash().to_vec().into();
+    let directory_hash = harness.network.directory.hash().to_vec().into();
     let get_view = client_frame::Body::GetView(wire::GetView { directory_hash });
     assert_eq!(harness.send_request(phone, get_view), [View { has_directory: false, unreachable_relays: vec![] }]);
 }

@@ -125,7 +125,7 @@ impl Harness {
     }
 
     fn install_checkpoint(&mut self, height: u64, slashed_secrets: &[IdentitySecret]) {
-        let (directory, now) = (&self.network.network.genesis, self.inner.get_time());
+        let (directory, now) = (&self.network.directory, self.inner.get_time());
         let checkpoint = wire::Checkpoint {
             height,
             time_ms: now.0,

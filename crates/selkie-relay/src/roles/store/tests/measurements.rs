@@ -59,7 +59,7 @@ fn measure_lookup_of_a_day_of_50_channels() {
         indexed_end_epoch: Epoch(0),
         lost_end_epoch: Epoch(0),
         damaged_epochs: Default::default(),
-        directory: network.network.genesis.clone(),
+        directory: network.directory.clone(),
         open_indexes: BTreeMap::new(),
         defects: Default::default(),
     };
@@ -97,7 +97,7 @@ fn measure_writing_freezing_and_checking_a_peak_epoch() {
         store_id: network.relay_keys[0].relay_id(),
         epoch: Epoch(0),
         roster: network.roster().clone(),
-        directory: network.network.genesis.clone(),
+        directory: network.directory.clone(),
         current_epoch: Epoch(1),
     };
     for _ in 0..3 {

@@ -22,6 +22,11 @@ fn restore_chain(cluster: &mut Cluster, joined_id: RelayId, first_epoch: Epoch) 
     entry.unwrap().first_epoch = first_epoch.0;
     let public_keys = replicas.keys().iter().map(|key| key.as_bytes().to_vec().into()).collect();
     directory.handovers.push(sign_restore(&cluster.network.operator_keys, replicas, public_keys, cluster.get_time()));
+    // From `first_epoch` on, the seats are those of the former chain.
+    let former_seats = wire::Directory::decode(cluster.network.directory.encoded().clone()).unwrap().seat_revisions;
+    let mut directory = wire::Directory::decode(cluster.network.plan_directory(&directory).encoded().clone()).unwrap();
+    directory.seat_revisions.retain(|revision| revision.first_epoch < first_epoch.0);
+    directory.seat_revisions.push(wire::SeatRevision { first_epoch: first_epoch.0, ..former_seats[0].clone() });
     cluster.directory = Directory::decode(&cluster.network.network, directory.encode_to_vec().into()).unwrap();
     cluster.list_relays().into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
     cluster.list_relays().into_iter().for_each(|relay_id| cluster.start_relay(relay_id));

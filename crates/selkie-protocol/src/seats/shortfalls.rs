@@ -1,0 +1,99 @@
+//! The rules that a roster does not meet, and the promises that this weakens.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use crate::domains::list_domain_names;
+use crate::{DomainKind, Group, Roster, WRITE_QUORUM};
+
+/// A kind of failure domain of which one has more seats in a cell or a group of stores than [`DomainKind::max_seats`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shortfall {
+    /// What the relays have in common.
+    pub kind: DomainKind,
+    /// The domain with the most seats in one group of stores, or in one cell if no group has too many.
+    pub name: String,
+    /// The roster's domains of this kind.
+    pub domain_count: usize,
+    /// The fewest domains with which the rule can hold.
+    pub required_count: usize,
+    /// The most seats of one domain in a group of stores.
+    pub store_seat_count: usize,
+    /// The most seats of one domain in a cell.
+    pub cell_seat_count: usize,
+    /// The promises that are weaker than `docs/guarantees.md` states, such as `P4`.
+    pub weakened_promises: Vec<&'static str>,
+    /// Whether some messages cannot be accepted while that domain is down.
+    pub stops_messages: bool,
+}
+
+impl Roster {
+    /// Lists the rules for hosts, owners, providers and regions that the seats do not meet.
+    pub fn list_shortfalls(&self) -> Vec<Shortfall> {
+        let mut shortfalls = Vec::from_iter(DomainKind::ALL.into_iter().filter_map(|kind| self.find_shortfall(kind)));
+        // An undeclared owner is its host.
+        shortfalls.dedup_by(|owner, host| {
+            owner.kind == DomainKind::Owner && *host == Shortfall { kind: DomainKind::Host, ..owner.clone() }
+        });
+        shortfalls
+    }
+
+    fn find_shortfall(&self, kind: DomainKind) -> Option<Shortfall> {
+        let count_seats = |group: Group| {
+            let mut counts = BTreeMap::<u32, usize>::new();
+            for domains in group.ids().filter_map(|relay_id| self.get_domains(relay_id)) {
+                *counts.entry(domains.get_domain(kind)).or_default() += 1;
+            }
+            counts.into_iter().map(|(domain, count)| (count, domain)).max()
+        };
+        let (store_seat_count, store_domain) = self.list_store_groups().filter_map(count_seats).max()?;
+        let (cell_seat_count, cell_domain) = self.list_cells().filter_map(count_seats).max()?;
+        if store_seat_count.max(cell_seat_count) <= kind.max_seats() {
+            return None;
+        }
+        let (cell, stores) = (self.list_cells().next()?, self.list_store_groups().next()?);
+        let domain = if store_seat_count > kind.max_seats() { store_domain } else { cell_domain };
+        let names = list_domain_names(self.relays(), self.epoch());
+        let promises = [("P2", cell_seat_count), ("P4", store_seat_count)].into_iter();
+        Some(Shortfall {
+            kind,
+            name: names[domain as usize][kind as usize].clone(),
+            domain_count: BTreeSet::from_iter(names.iter().map(|names| &names[kind as usize])).len(),
+            required_count: cell.size().div_ceil(kind.max_seats()),
+            store_seat_count,
+            cell_seat_count,
+            weakened_promises: promises.filter(|&(_, count)| count > kind.max_seats()).map(|(name, _)| name).collect(),
+            stops_messages: cell_seat_count > cell.size() - cell.vote_quorum()
+                || store_seat_count > stores.size() - WRITE_QUORUM,
+        })
+    }
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, domain_count, required_count, store_seat_count, cell_seat_count, .. } = self;
+        let (kind, max_seats) = (self.kind.name(), self.kind.max_seats());
+        if domain_count < required_count {
+            write!(formatter, "{domain_count} of {required_count} required {kind}s")?;
+        } else {
+            write!(formatter, "too few relays in some of the {domain_count} {kind}s")?;
+        }
+        write!(
+            formatter,
+            ": {name} has up to {store_seat_count} seats in a group of stores and {cell_seat_count} in a cell, "
+        )?;
+        write!(formatter, "above the limit of {max_seats}.")?;
+        if self.weakened_promises.contains(&"P4") {
+            let cause = if *store_seat_count >= WRITE_QUORUM { "Losing its disks" } else { "With further faults, it" };
+            write!(formatter, " {cause} can lose accepted messages (P4).")?;
+        }
+        if self.weakened_promises.contains(&"P2") {
+            let cause = if self.kind < DomainKind::Provider { "Its lies" } else { "Losing its disks" };
+            write!(formatter, " {cause} can let a member exceed the rate limit (P2).")?;
+        }
+        if self.stops_messages {
+            write!(formatter, " Its outage stops messages.")?;
+        }
+        Ok(())
+    }
+}
