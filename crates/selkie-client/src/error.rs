@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, NetworkError, Rejection, RejectionCode, RetryClass};
+use selkie_protocol::{Epoch, NetworkError, Rejection, RejectionCode, RetryClass, UpgradeRequired};
 use selkie_rln::{TreeError, WitnessError};
 use selkie_transport::TransportError;
 use selkie_voucher::IssuerError;
@@ -40,6 +40,9 @@ pub enum Error {
     /// A newer release wrote the database.
     #[error("database version {version} is not supported, expected {supported}")]
     UnsupportedStoreVersion { version: u32, supported: u32 },
+    /// The network has activated a protocol version that this release lacks. The home stays intact.
+    #[error(transparent)]
+    UpgradeRequired(#[from] UpgradeRequired),
     /// The network file is unusable.
     #[error("{0}")]
     Network(Arc<NetworkError>),

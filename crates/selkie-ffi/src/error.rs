@@ -21,6 +21,9 @@ pub enum SelkieError {
     /// The home directory, the network file or the proving key is unusable, or the client must be created again.
     #[error(transparent)]
     Storage(Error),
+    /// The network uses a protocol version that this release lacks. Ask the user to update the app.
+    #[error(transparent)]
+    UpgradeRequired(Error),
 }
 
 impl From<Error> for SelkieError {
@@ -28,6 +31,7 @@ impl From<Error> for SelkieError {
         match error {
             Error::QuotaExhausted { .. } => Self::QuotaExhausted(error),
             _ if error.is_retryable() => Self::Unavailable(error),
+            Error::UpgradeRequired(_) => Self::UpgradeRequired(error),
             Error::Membership(_) => Self::Membership(error),
             Error::NoHome(_)
             | Error::HomeReplaced

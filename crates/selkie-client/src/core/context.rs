@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use selkie_protocol::Timestamp;
+use selkie_protocol::{Directory, Timestamp};
 use selkie_rln::IdentitySecret;
 
 use super::failover::FailoverBudget;
@@ -81,6 +81,14 @@ impl Context {
     /// Like [`Self::is_due`], for a network time.
     pub fn is_network_time_due(&mut self, time: Timestamp) -> bool {
         self.is_due(self.clock_offset.to_local_time(time))
+    }
+
+    /// Fails from the first epoch whose protocol version this program lacks, and wakes the core then.
+    pub fn check_version(&mut self, directory: &Directory) -> Result<()> {
+        let unsupported = directory.versions().find_unsupported();
+        unsupported
+            .filter(|error| self.is_network_time_due(error.first_epoch.start_time()))
+            .map_or(Ok(()), |error| Err(error.into()))
     }
 
     pub fn wake_at(&mut self, time: Timestamp) {

@@ -382,6 +382,10 @@ impl ClientCore {
             self.load_state()?;
         }
         let Some((member, roots)) = &mut self.member else { return Ok(()) };
+        if let Some(online) = &self.online {
+            self.directory = online.requests.view().directory().clone();
+        }
+        self.context.check_version(&self.directory)?;
         if self.online.is_none()
             && member.get_membership().can_send()
             && !roots.is_removed
@@ -397,7 +401,6 @@ impl ClientCore {
                 online.sender.handle_prepare(self.context.now);
             }
             online.advance(&mut self.context, roots, &mut self.mailbox)?;
-            self.directory = online.requests.view().directory().clone();
         }
         if roots.is_removed && member.state == DeviceState::Active {
             // The stored state has changed, and the poll of the registry follows that.

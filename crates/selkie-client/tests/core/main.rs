@@ -23,4 +23,5 @@ mod sleep;
 mod slow_link;
 mod snapshots;
 mod tree_data;
+mod versions;
 mod world;

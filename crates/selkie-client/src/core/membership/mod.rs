@@ -177,6 +177,7 @@ impl RegistryCalls {
                 *directory = view.directory.clone();
             }
         }
+        context.check_version(requests.view().directory())?;
         loop {
             requests.fail_orphaned_requests();
             requests.start_pass(context);
@@ -202,7 +203,7 @@ impl RegistryCalls {
         }
     }
 
-    /// Ends every call if `result` is a failure of the store.
+    /// Ends every call if `result` is an error.
     fn fail_calls_after_error(&mut self, context: &mut Context, result: Result<()>) {
         if let Err(error) = result {
             self.results.extend(std::mem::take(&mut self.calls).into_keys().map(|id| (id, Err(error.clone()))));
