@@ -1,5 +1,7 @@
 # Two homes of one member
 
+This design was deleted once every id was reserved. [devices.md](devices.md) has what replaced it.
+
 ## Problem
 
 After an export and import both phones kept sending, and the member was slashed on its 12th message. Each home draws from the

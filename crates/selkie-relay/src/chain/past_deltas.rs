@@ -8,7 +8,7 @@ use selkie_protocol::wire::{self, chain_message::Body};
 
 use super::history::History;
 
-/// At least 70,000 changes of leaves. A takeover changes two.
+/// At least 70,000 changes of leaves.
 const MAX_PAST_DELTA_BYTES: usize = 12 << 20;
 
 /// The deltas of consecutive checkpoints, up to the one that precedes the ledger's updates.

@@ -44,7 +44,7 @@ pub struct Arguments {
     /// Accept a backup that is older than the unbonding period; members that were refunded since can regain their stake
     #[arg(long)]
     allow_old_backup: bool,
-    /// Accept a chain that lacks changes since the backup; those registrations, removals and takeovers are undone
+    /// Accept a chain that lacks changes since the backup; those registrations and removals are undone
     #[arg(long)]
     allow_incomplete_chain: bool,
     /// Accept a chain whose end no running relay confirms
