@@ -5,7 +5,7 @@ use selkie_client::SendState;
 use selkie_protocol::{RejectionCode, wire};
 
 use crate::relays::Verdict;
-use crate::world::World;
+use crate::world::{RESERVATION_TIME, World};
 
 #[test]
 fn every_send_is_accepted_within_two_seconds_with_a_tenth_of_the_relays_dead_or_paused() {
@@ -141,7 +141,7 @@ fn refusal_for_the_rate_of_a_channel_does_not_hold_back_the_next_message() {
     world.relays.default_verdict = Verdict::Accept;
     let low_priority_count = world.relays.low_priority_count;
     let next_id = world.send("next");
-    world.run_for(Duration::from_millis(400));
+    world.run_for(Duration::from_millis(400) + RESERVATION_TIME);
     assert_eq!(world.list_accepted(&[next_id]).len(), 1);
     assert!(world.relays.low_priority_count <= low_priority_count + 1, "only the refused message is paced");
     world.run_for(Duration::from_secs(5));

@@ -67,7 +67,7 @@ fn false_time_after_a_restore_reuses_no_id() {
         assert_eq!(world.list_accepted(&ids), [used_epoch; 20]);
 
         world.relays.false_view = Some((liar, old_view));
-        world.execute_sql("DELETE FROM bindings; UPDATE device SET first_usable_epoch = NULL");
+        world.execute_sql("DELETE FROM bindings");
         world.restart_phone();
         world.run_for(Duration::from_secs(1));
         world.relays.false_view = None;
@@ -104,8 +104,6 @@ fn time_from_before_the_checkpoint_delays_no_message() {
     world.run_for(10 * EPOCH_DURATION);
     let liar = world.get_first_proxy();
     world.relays.false_view = Some((liar, world.relays.build_view(world.time - 4 * EPOCH_DURATION, liar)));
-    // As after a pruning, the epochs of the false time have no usable id.
-    world.execute_sql(&format!("UPDATE device SET first_usable_epoch = {}", world.time.epoch().0));
     world.relays.default_verdict = Verdict::Refuse(RejectionCode::NoQuorum);
     let id = world.send("hello");
     world.run_for(Duration::from_secs(2));
@@ -165,10 +163,10 @@ fn forged_refusal_is_not_confirmed_by_a_later_one_for_another_cause() {
 #[test]
 fn restored_phone_with_a_wrong_clock_takes_the_time_from_two_proxies() {
     let mut world = World::new(9, 1, -300_000);
-    world.execute_sql("UPDATE device SET first_usable_epoch = NULL");
-    let (used_epoch, id) = (world.time.epoch(), world.send("hello"));
-    world.run_for(EPOCH_DURATION + Duration::from_secs(5));
-    assert_eq!(world.list_accepted(&[id]), [used_epoch.next()]);
+    world.restart_phone();
+    let (epoch, id) = (world.time.epoch(), world.send("hello"));
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&[id]), [epoch]);
 }
 
 #[test]

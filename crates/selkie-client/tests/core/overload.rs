@@ -6,7 +6,7 @@ use selkie_client::{MessageUid, SendState};
 use selkie_protocol::RejectionCode;
 
 use crate::relays::Verdict;
-use crate::world::{Costs, ONE_WAY_DELAY, PROVING_TIME, World};
+use crate::world::{Costs, ONE_WAY_DELAY, PROVING_TIME, RESERVATION_TIME, World};
 
 const MESSAGE_COUNT: usize = 15;
 
@@ -77,7 +77,7 @@ fn refused_and_held_messages_are_deferred_until_they_are_accepted() {
     let mut world = World::connect(9, 4);
     world.relays.default_verdict = Verdict::Refuse(RejectionCode::Overloaded);
     let refused_id = world.send("refused");
-    world.run_for(PROVING_TIME);
+    world.run_for(PROVING_TIME + RESERVATION_TIME);
     assert!(!world.core.is_deferred(refused_id).unwrap());
     world.run_for(4 * ONE_WAY_DELAY);
     let ids = [refused_id, world.send("held")];

@@ -130,10 +130,20 @@ fn long_round_trip_costs_no_connection_and_no_second_request() {
         world.run_for(12 * round_trip);
         assert!(world.core.get_connectivity().is_caught_up, "{round_trip:?}");
         let (proxies, id) = (world.relays.proxies.clone(), world.send("hello"));
-        world.run_for(2 * round_trip + Duration::from_secs(1));
+        // The root, the reservation and the message take one round trip each.
+        world.run_for(3 * round_trip + Duration::from_secs(1));
         assert_eq!(world.list_accepted(&[id]).len(), 1);
         world.run_for(Duration::from_secs(120));
         assert_eq!((world.relays.publishes.len(), world.take_texts().len(), proxies.len()), (1, 1, 2));
+        assert_eq!((world.relays.reservations.len(), &world.relays.proxies), (1, &proxies));
+
+        world.core.prepare(world.time);
+        world.run_for(2 * round_trip + Duration::from_secs(1));
+        let id = world.send("prepared");
+        world.run_for(2 * round_trip + Duration::from_secs(1));
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+        world.run_for(Duration::from_secs(10));
+        assert_eq!((world.relays.reservations.len(), world.relays.publishes.len()), (2, 2));
         assert_eq!(world.relays.proxies, proxies);
     }
 }

@@ -27,6 +27,8 @@ pub const CHANNEL: &str = "friends";
 pub const ONE_WAY_DELAY: Duration = Duration::from_millis(25);
 pub const PROVING_TIME: Duration = Duration::from_millis(200);
 const BACKUP_FILE: &str = "client.sqlite";
+/// What its reservation adds to a message that was not prepared: one round trip to the proxy.
+pub const RESERVATION_TIME: Duration = ONE_WAY_DELAY.saturating_mul(2);
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const COARSE_TIMER_RESOLUTION: Duration = Duration::from_secs(4);
 const START_TIME: Timestamp = Timestamp(30_000_000 * 60_000);
