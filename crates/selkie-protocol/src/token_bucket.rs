@@ -30,6 +30,11 @@ impl TokenBucket {
         (self.balance + refill).min(self.rate.burst)
     }
 
+    /// Whether the bucket is as a new one.
+    pub fn is_full(&self, now: Duration) -> bool {
+        self.get_balance(now) >= self.rate.burst
+    }
+
     /// Takes `cost` tokens if they are all there.
     pub fn try_take(&mut self, now: Duration, cost: f64) -> bool {
         let is_affordable = self.get_balance(now) >= cost;

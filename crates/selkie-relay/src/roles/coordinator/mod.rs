@@ -2,6 +2,7 @@
 
 mod attempt;
 mod byte_window;
+mod reservation_queue;
 mod reserving;
 mod store_limits;
 mod store_order;
@@ -21,7 +22,7 @@ use selkie_protocol::{
 
 use self::attempt::Attempt;
 use self::byte_window::ByteWindow;
-use self::reserving::ReservationRounds;
+use self::reservation_queue::ReservationQueues;
 use self::store_limits::{BusyTagNotices, check_room};
 use self::window::Windows;
 use self::writing::Outcome;
@@ -61,7 +62,7 @@ pub(crate) struct Coordinator {
     byte_window: ByteWindow,
     tag_limiter: TagLimiter,
     pub busy_tags: BusyTagNotices,
-    reservations: ReservationRounds,
+    reservations: ReservationQueues,
     /// Certified nullifiers to report to each voter.
     notices: BTreeMap<(RelayId, Epoch), Vec<u8>>,
     notice_time: Duration,
@@ -84,7 +85,7 @@ impl Coordinator {
             byte_window: ByteWindow::new(),
             tag_limiter: TagLimiter::default(),
             busy_tags: BusyTagNotices::default(),
-            reservations: ReservationRounds::default(),
+            reservations: ReservationQueues::default(),
             notices: BTreeMap::new(),
             notice_time: Duration::ZERO,
         }
@@ -118,7 +119,7 @@ impl Coordinator {
             let Some((request, priority)) = self.pop_request(context) else { break };
             let Some((publish, responder)) = request.open::<wire::Publish>(context) else { continue };
             if let Some(reservation) = &publish.reservation {
-                self.reservations.start_round(context, chain, reservation, responder);
+                self.reservations.queue_reservation(context, chain, reservation, responder, priority);
                 continue;
             }
             match plan_attempt(context, chain, &self.busy_tags, publish, priority) {
@@ -346,7 +347,7 @@ impl Role for Coordinator {
             // An attempt that has ended makes room for a queued request.
             context.trigger_timer(Timer::Flush);
         }
-        self.reservations.finish_rounds(context);
+        self.reservations.flush(context);
         self.windows.are_links_slow = context.peers.are_links_slow();
         self.windows.advance_time(context.uptime);
     }

@@ -13,14 +13,11 @@ use selkie_protocol::{
     Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, SignatureChecker, wire,
 };
 
-use super::reject_overload;
-use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::stream::Responder;
 use crate::roles::shared::stores::compute_attempt_timeout;
-use crate::roles::shared::vote_request::{find_shared_group, send_validation};
+use crate::roles::shared::vote_request::send_validation;
 
-const MAX_OPEN_ROUNDS: usize = 1024;
 /// Added to the round trip for the fsync, before the remaining validators are asked.
 const HEDGE_MARGIN: Duration = Duration::from_millis(50);
 
@@ -90,27 +87,22 @@ impl Round {
 pub struct ReservationRounds(BTreeMap<u64, Round>);
 
 impl ReservationRounds {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn contains(&self, request_id: u64) -> bool {
+        self.0.contains_key(&request_id)
+    }
+
     pub fn start_round(
         &mut self,
         context: &mut Context,
-        chain: &Chain,
-        reservation: &wire::Reservation,
+        roster: Arc<Roster>,
+        reservation: Reservation,
         responder: Responder,
     ) {
-        let checked = Reservation::from_wire(reservation).and_then(|reservation| {
-            if self.0.len() >= MAX_OPEN_ROUNDS {
-                return Err(reject_overload());
-            }
-            if context.is_clock_checked {
-                reservation.epoch.check_within(&context.now.open_epochs())?;
-            }
-            let group = find_shared_group(context, chain, context.id, reservation.epoch, reservation.key.locator())?;
-            Ok((reservation, group, chain.get_roster(reservation.epoch)?.clone()))
-        });
-        let (reservation, group, roster) = match checked {
-            Ok(checked) => checked,
-            Err(rejection) => return responder.refuse(context, rejection),
-        };
+        let group = roster.get_validators(reservation.key.locator());
         let mut unasked_ids = Vec::from_iter(group.ids().filter(|&relay_id| context.peers.is_reachable(relay_id)));
         unasked_ids.sort_by_key(|&relay_id| (relay_id != context.id, context.peers.get_round_trip(relay_id)));
         let (hedge_time, awaited_ids, grants, other_digests) = Default::default();
@@ -118,7 +110,7 @@ impl ReservationRounds {
         let mut round = Round {
             responder,
             reservation,
-            roster,
+            roster: roster.clone(),
             unasked_ids,
             hedge_time,
             awaited_ids,

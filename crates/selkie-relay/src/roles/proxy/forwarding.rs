@@ -16,6 +16,7 @@ use super::limits::{
     MAX_UNAUTHENTICATED_REQUESTS, create_quota_rejection,
 };
 use super::{ConnectionId, Proxy};
+use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::network::flow::{MIN_LARGE_BYTES, NOTICE_INTERVAL, Subject};
 use crate::roles::shared::forwarding::{MIN_COUNTED_REPLY_BYTES, cancel_stream, check_backlog, get_request_limits};
@@ -105,9 +106,10 @@ impl Proxy {
     pub(super) fn accept_forward(
         &mut self,
         context: &mut Context,
+        chain: &Chain,
         id: ConnectionId,
         request_id: u64,
-        forward: wire::Forward,
+        mut forward: wire::Forward,
     ) -> Result<(), Rejection> {
         let (kind, release_time) = (forward.kind(), Timestamp(forward.release_time_ms));
         self.check_open_requests(id, kind)?;
@@ -127,6 +129,12 @@ impl Proxy {
                 return Err(Rejection::new(RejectionCode::Unreachable, detail));
             }
             member.quotas.take_request(context.uptime, kind, forward.sealed.len())?;
+            if kind == RequestKind::Publish
+                && let Ok(roster) = chain.get_roster(context.now.epoch())
+                && !member.quotas.take_coordinator_share(context.uptime, path[1], roster.count_coordinators())
+            {
+                (forward.is_low_priority, forward.is_retry) = (true, false);
+            }
         }
         if is_held {
             self.held_requests.insert(context.now, id, request_id, forward)?;

@@ -1,9 +1,11 @@
 //! What one connection and one member may ask of a proxy. `docs/limits.md` lists these values.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selkie_protocol::{
-    MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rate, Rejection, RejectionCode, RequestKind, TagPrefix, TokenBucket,
+    MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rate, Rejection, RejectionCode, RelayId, RequestKind, TagPrefix,
+    TokenBucket,
 };
 use selkie_transport::FrameLimits;
 
@@ -55,6 +57,9 @@ pub(super) const MAX_DEFERRED_BYTES: usize = 8 * KIB;
 /// Relays in one `Watch`.
 pub(super) const MAX_WATCHED_RELAYS: usize = 128;
 
+/// One coordinator gets at most this many times its even share of a member's publish quota at normal priority.
+const MAX_COORDINATOR_SKEW: f64 = 8.0;
+
 const FRAME_RATE: Rate = Rate { per_second: 200.0, burst: 4000.0 };
 const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 30.0 };
 /// Requests, and the replies to everything but subscriptions.
@@ -75,6 +80,8 @@ pub(super) struct Quotas {
     pub(super) bytes: TokenBucket,
     pub(super) deliveries: TokenBucket,
     requests: [TokenBucket; KIND_COUNT],
+    /// Of the coordinators that have had publish requests recently.
+    coordinator_shares: BTreeMap<RelayId, TokenBucket>,
 }
 
 impl Quotas {
@@ -86,7 +93,23 @@ impl Quotas {
             bytes: TokenBucket::new(BYTE_RATE),
             deliveries: TokenBucket::new(DELIVERY_RATE),
             requests: std::array::from_fn(|index| TokenBucket::new(get_rate(index))),
+            coordinator_shares: BTreeMap::new(),
         }
+    }
+
+    /// Charges a publish request to the share of `coordinator`, which is one of `coordinator_count`, and returns whether
+    /// that covers it. Nullifiers spread honest requests evenly, but a member has a quota at every proxy, and could aim
+    /// them all at one coordinator.
+    pub(super) fn take_coordinator_share(
+        &mut self,
+        now: Duration,
+        coordinator: RelayId,
+        coordinator_count: usize,
+    ) -> bool {
+        let rate = get_request_limits(RequestKind::Publish).rate;
+        self.coordinator_shares.retain(|_, share| !share.is_full(now));
+        let share = self.coordinator_shares.entry(coordinator).or_insert_with(|| TokenBucket::new(rate));
+        share.try_take(now, coordinator_count as f64 / MAX_COORDINATOR_SKEW)
     }
 
     pub(super) fn take_bytes(&mut self, now: Duration, byte_count: usize) -> Result<(), Rejection> {

@@ -131,7 +131,7 @@ impl Proxy {
                 return connection.send_frame(context, request_id, proxy_frame::Body::Statistics(statistics));
             }
             Some(client_frame::Body::Admit(admit)) => self.start_admission(context, chain, id, request_id, &admit),
-            Some(client_frame::Body::Forward(forward)) => self.accept_forward(context, id, request_id, forward),
+            Some(client_frame::Body::Forward(forward)) => self.accept_forward(context, chain, id, request_id, forward),
             Some(client_frame::Body::Watch(watch)) => self.set_watch(id, watch),
             None => Err(Rejection::malformed("the frame's body is missing or unknown")),
         };

@@ -19,8 +19,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An earlier start may have voted by a clock that was this far ahead.
 const CLOCK_MARGIN: Duration = Duration::from_secs(5);
-/// Bounds the records that one peer can make this validator hold for one epoch. It is above what a core can vote on.
-pub const MAX_MERGE_PAGES: usize = 256;
+/// Bounds the records and reservations that one peer can make this validator hold for one epoch. That is twice a cell's
+/// at ten times the peak.
+const MAX_MERGE_PAGES: usize = 512;
 /// Bounds the work for one page, which leaves out the records of the cells that the requester is not in.
 const MAX_SCANNED_RECORDS: usize = 4 * MAX_PAGE_RECORDS;
 /// The most pages that answer one request. A cell has twelve in an epoch at the peak.

@@ -14,7 +14,6 @@ use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::Completion;
 use super::records::{MAX_PAGE_RECORDS, Record, RecordLog};
-use super::recovery::MAX_MERGE_PAGES;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::common::context::Context;
@@ -22,6 +21,8 @@ use crate::roles::shared::vote_request::send_validation;
 
 /// Exists while a repair is unfinished, so that the next start repeats it.
 const MARKER: SegmentId = SegmentId { kind: "share-repair-v1", number: 0 };
+/// The most pages that one peer can make this validator hold. That is twice a cell's epoch at ten times the peak.
+const MAX_REPAIR_PAGES: usize = 256;
 /// Until then, an unreachable peer's link may still be coming up.
 const START_DELAY: Duration = Duration::from_secs(5);
 /// After this time without a page, an attempt goes on without that peer.
@@ -91,7 +92,7 @@ impl EpochRepair {
         has_quorum(roster, own_id, |peer| self.complete_peers.contains(&peer))
     }
 
-    /// Treats the records that only `peer` has sent as confirmed. [`MAX_MERGE_PAGES`] bounds those of a liar.
+    /// Treats the records that only `peer` has sent as confirmed. [`MAX_REPAIR_PAGES`] bounds those of a liar.
     fn accept_unconfirmed_records(&mut self, peer: RelayId) {
         let unconfirmed = self
             .senders
@@ -225,7 +226,7 @@ impl Repair {
         };
         let is_incomplete = cursor.is_incomplete || page.is_incomplete;
         *cursor = Cursor { page_index: cursor.page_index + 1, deadline: None, is_incomplete };
-        if page.is_last || cursor.page_index as usize == MAX_MERGE_PAGES {
+        if page.is_last || cursor.page_index as usize == MAX_REPAIR_PAGES {
             repair.complete_peers.extend((!is_incomplete).then_some(peer));
             repair.cursors.remove(&peer);
         }

@@ -4,11 +4,13 @@
 //! that, and after a start grants none until the merge has brought back those of its peers.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 use prost::Message;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
-    Epoch, Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, ReservationKey, require_field, wire,
+    Epoch, GroupId, Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, ReservationKey, TokenBucket,
+    require_field, wire,
 };
 use selkie_storage::{SegmentId, Storage, StorageError};
 use smallvec::SmallVec;
@@ -16,10 +18,9 @@ use smallvec::SmallVec;
 use super::{Validator, log_failure, reject_disk_failure, reject_not_ready};
 use crate::chain::Chain;
 use crate::common::context::Context;
+use crate::roles::shared::reservation_rate::ReservationRate;
 use crate::roles::shared::vote_request::{find_shared_group, send_validation};
 
-/// For each coordinator and epoch: four times a whole cell's peak. A reservation needs no proof.
-const MAX_RESERVATIONS: usize = 100_000;
 /// One segment for each epoch. A record is the coordinator's id, as 4 little-endian bytes, and a `wire::Reservation`.
 const SEGMENT_KIND: &str = "reservations-v1";
 
@@ -38,21 +39,15 @@ fn get_prefix(key: &ReservationKey) -> KeyPrefix {
     std::array::from_fn(|index| key.locator().as_bytes()[index])
 }
 
-/// No coordinator can use up another's capacity.
-#[derive(Default)]
-struct CoordinatorTable {
-    /// The entry that the coordinator has sent first for each key.
-    indices: HashMap<KeyPrefix, u32>,
-    /// Repeated requests count too, because each is written.
-    request_count: usize,
-}
-
 #[derive(Default)]
 struct EpochReservations {
     /// It only grows, so an index is a stable cursor.
     entries: Vec<Reservation>,
     indices: HashMap<KeyPrefix, SmallVec<[u32; 2]>>,
-    coordinators: BTreeMap<RelayId, CoordinatorTable>,
+    /// The entry that each coordinator has sent first for each key.
+    first_indices: HashMap<(RelayId, KeyPrefix), u32>,
+    /// By coordinator and cell.
+    quotas: BTreeMap<(RelayId, Option<GroupId>), TokenBucket>,
 }
 
 impl EpochReservations {
@@ -119,19 +114,30 @@ impl Reservations {
     fn insert(&mut self, coordinator: RelayId, reservation: Reservation) -> Result<(), Rejection> {
         let (Reservation { epoch, digest, .. }, prefix) = (reservation, get_prefix(&reservation.key));
         let known = self.tables.entry(epoch).or_default();
-        let table = known.coordinators.entry(coordinator).or_default();
-        if table.request_count >= MAX_RESERVATIONS {
-            let detail = format!("the coordinator has its {MAX_RESERVATIONS} reservations of epoch {epoch}");
-            return Err(Rejection::new(RejectionCode::Overloaded, detail));
-        }
-        if table.indices.get(&prefix).is_some_and(|&index| known.entries[index as usize].digest != digest) {
+        let first_index = known.first_indices.get(&(coordinator, prefix));
+        if first_index.is_some_and(|&index| known.entries[index as usize].digest != digest) {
             return Err(Rejection::new(RejectionCode::Conflict, "the coordinator has reserved another digest"));
         }
         let index = known.insert_entry(reservation).ok_or_else(reject_excess_digests)?;
-        let table = known.coordinators.entry(coordinator).or_default();
-        table.indices.insert(prefix, index);
-        table.request_count += 1;
+        known.first_indices.insert((coordinator, prefix), index);
         Ok(())
+    }
+
+    /// Charges a request to its coordinator, so that none uses up another's capacity. Repeated requests count too,
+    /// because each is written.
+    fn take_quota(
+        &mut self,
+        uptime: Duration,
+        epoch: Epoch,
+        coordinator: RelayId,
+        rate: ReservationRate,
+    ) -> Result<(), Rejection> {
+        let quota = self.tables.entry(epoch).or_default().quotas.entry((coordinator, rate.cell_id));
+        if quota.or_insert_with(|| TokenBucket::new(rate.for_validator())).try_take(uptime, 1.0) {
+            return Ok(());
+        }
+        let detail = format!("the coordinator exceeds {} reservations per second", rate.for_validator().per_second);
+        Err(Rejection::new(RejectionCode::Overloaded, detail))
     }
 
     /// Keeps a peer's reservation in memory only, because the next start merges again.
@@ -182,7 +188,11 @@ impl Validator {
     ) -> Result<(), Rejection> {
         self.check_reservation(context, chain, &request)?;
         let ledger = self.ledger.as_mut().ok_or_else(reject_disk_failure)?;
-        ledger.reservations.insert(request.coordinator, request.reservation)?;
+        let (ReservationRequest { coordinator, reservation, .. }, roster) =
+            (request, chain.get_roster(request.reservation.epoch)?);
+        let rate = ReservationRate::new(roster, roster.get_validators(reservation.key.locator()), coordinator);
+        ledger.reservations.take_quota(context.uptime, reservation.epoch, coordinator, rate)?;
+        ledger.reservations.insert(coordinator, reservation)?;
         ledger.waiters.reservations.push(request);
         Ok(())
     }
@@ -244,6 +254,7 @@ impl Validator {
 
 #[cfg(test)]
 mod tests {
+    use selkie_protocol::testing::TestNetwork;
     use selkie_rln::Signal;
 
     use super::*;
@@ -255,13 +266,27 @@ mod tests {
 
     #[test]
     fn flood_displaces_no_reservation_and_blocks_only_its_coordinator() {
-        let mut reservations = Reservations::default();
-        let results = (0..=MAX_RESERVATIONS).map(|index| reservations.insert(RelayId(2), create_reservation(index)));
-        assert_eq!(results.filter(Result::is_ok).count(), MAX_RESERVATIONS);
+        let (mut reservations, network) = (Reservations::default(), TestNetwork::new(8));
+        let (roster, cell) = (network.roster(), network.roster().list_cells().next().unwrap());
+        let mut reserve = |uptime, seat_index, reservation| {
+            let coordinator = cell.ids().nth(seat_index).unwrap();
+            reservations.take_quota(uptime, Epoch(1), coordinator, ReservationRate::new(roster, cell, coordinator))?;
+            reservations.insert(coordinator, reservation)
+        };
+        let mut indices = 0..;
+        // For a whole epoch, one seat sends half of a cell's load at ten times the peak, and another floods.
+        let counts = [(0, 2000), (1, 10_000)].map(|(seat_index, per_second)| {
+            let times = (0..60 * per_second).map(|index| Duration::from_secs(index) / per_second as u32);
+            let results =
+                times.zip(&mut indices).map(|(time, index)| reserve(time, seat_index, create_reservation(index)));
+            results.filter(Result::is_ok).count()
+        });
+        assert_eq!(counts[0], 120_000);
+        assert!(counts[1].abs_diff(10_000 + 60 * 2500) <= 1, "{counts:?}");
         let digest = ReservationDigest::decode_list(&[1; 48], 1).unwrap()[0];
-        assert!(reservations.insert(RelayId(1), Reservation { digest, ..create_reservation(1) }).is_ok());
+        assert!(reserve(Duration::from_secs(60), 2, Reservation { digest, ..create_reservation(1) }).is_ok());
         let count_digests = |index| reservations.list_digests(Epoch(1), create_reservation(index).key).count();
-        assert_eq!([0, 1, MAX_RESERVATIONS].map(count_digests), [1, 2, 0]);
+        assert_eq!([0, 1, 719_998].map(count_digests), [1, 2, 0]);
         reservations.remove_before(Epoch(1));
         assert_eq!(reservations.tables.len(), 1);
         reservations.remove_before(Epoch(2));

@@ -222,3 +222,22 @@ fn only_further_long_reads_of_a_member_have_low_priority() {
         );
     }
 }
+
+#[test]
+fn excess_of_a_member_for_one_coordinator_is_forwarded_as_hedges() {
+    // Ten cells have 30 coordinators, so a request costs 3.75 of the burst of 200.
+    let mut harness = Harness::with_relay_count(80);
+    let [flooder, other_member] = [1, 2].map(|index| harness.connect_member(index));
+    let mut count_normal_requests = |member, target_index| {
+        harness.target_index = target_index;
+        harness.opened_streams.clear();
+        for _ in 0..60 {
+            assert_eq!(harness.forward_request(member, RequestKind::Publish), []);
+            harness.reply_to_stream(true, false);
+            harness.take_outputs(member);
+        }
+        harness.opened_streams.iter().filter(|open| !open.is_low_priority).count()
+    };
+    let requests = [(flooder, 1), (flooder, 1), (flooder, 2), (other_member, 1)];
+    assert_eq!(requests.map(|(member, target_index)| count_normal_requests(member, target_index)), [53, 0, 53, 53]);
+}

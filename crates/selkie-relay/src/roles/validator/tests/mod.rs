@@ -5,6 +5,7 @@ mod disks;
 mod entry_store;
 mod handoffs;
 mod lying_peer;
+mod reservation_floods;
 mod reservations;
 mod restart;
 

@@ -12,7 +12,7 @@ use crate::roles::validator::records::MAX_PAGE_RECORDS;
 use crate::roles::validator::recovery::PAGES_PER_REQUEST;
 
 /// Validators cannot check a key or a digest, so any secret serves.
-fn build_reservation(message: &Message) -> Reservation {
+pub(super) fn build_reservation(message: &Message) -> Reservation {
     let (ballot, secret) = (message.envelope.ballot(), IdentitySecret::from_bytes(&[1; 32]).unwrap());
     let key = ReservationKey::from_bytes(ballot.nullifier.as_bytes()).unwrap();
     Reservation { epoch: ballot.epoch, key, digest: ReservationDigest::compute(&secret, &key, ballot.x.as_bytes()) }

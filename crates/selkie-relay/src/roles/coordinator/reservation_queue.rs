@@ -1,0 +1,128 @@
+//! Shares a coordinator's [`ReservationRate`] among the relays that forward reservations to it.
+//!
+//! The excess gets an unsealed `OVERLOADED`, on which each second hop throttles the proxy that has sent it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, GroupId, Rejection, RelayId, Reservation, Roster, TokenBucket, wire};
+
+use super::reserving::ReservationRounds;
+use super::{MAX_QUEUE_DELAY, MAX_QUEUED_REQUESTS, reject_overload};
+use crate::chain::Chain;
+use crate::common::context::Context;
+use crate::common::fair_queue::FairQueue;
+use crate::common::stream::Responder;
+use crate::roles::shared::forwarding::Priority;
+use crate::roles::shared::reservation_rate::ReservationRate;
+use crate::roles::shared::vote_request::find_shared_group;
+
+/// For each epoch and cell. That allows a seat its whole rate while a round takes up to 400 ms.
+const MAX_OPEN_ROUNDS: usize = 1024;
+
+struct QueuedReservation {
+    reservation: Reservation,
+    responder: Responder,
+    deadline: Duration,
+}
+
+/// The reservations of one epoch and cell.
+struct CellQueue {
+    roster: Arc<Roster>,
+    quota: TokenBucket,
+    /// First requests and retries, then hedges. A proxy marks a member's excess as hedges, which get the spare rate.
+    queues: [FairQueue<RelayId, QueuedReservation>; 2],
+    rounds: ReservationRounds,
+}
+
+impl CellQueue {
+    /// The newest of a source goes first, so that a flood's standing queue expires and delays nothing.
+    fn start_rounds(&mut self, context: &mut Context) {
+        while self.rounds.len() < MAX_OPEN_ROUNDS
+            && let Some(queue) = self.queues.iter_mut().find(|queue| queue.len() > 0)
+            && self.quota.get_refill_delay(context.uptime).is_none_or(|delay| context.is_due(context.uptime + delay))
+            && let Some(QueuedReservation { reservation, responder, .. }) = queue.pop_newest()
+        {
+            self.quota.charge(context.uptime, 1.0);
+            self.rounds.start_round(context, self.roster.clone(), reservation, responder);
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context) {
+        self.rounds.finish_rounds(context);
+        // A new round sends a frame to this relay's validator, so another flush follows and sets its timers.
+        self.start_rounds(context);
+        for queue in &mut self.queues {
+            for expired in queue.take_expired(|queued| context.is_due(queued.deadline)) {
+                expired.responder.refuse_openly(context, reject_overload());
+            }
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.rounds.len() == 0 && self.queues.iter().all(|queue| queue.len() == 0)
+    }
+}
+
+#[derive(Default)]
+pub struct ReservationQueues(BTreeMap<(Epoch, Option<GroupId>), CellQueue>);
+
+impl ReservationQueues {
+    pub fn queue_reservation(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        reservation: &wire::Reservation,
+        responder: Responder,
+        priority: Priority,
+    ) {
+        let (reservation, cell) = match self.find_cell(context, chain, reservation) {
+            Ok(found) => found,
+            Err(rejection) => return responder.refuse(context, rejection),
+        };
+        let (source, deadline) = (responder.key.proxy, context.uptime + MAX_QUEUE_DELAY);
+        let queue = &mut cell.queues[usize::from(priority == Priority::Hedge)];
+        if let Some(shed) = queue.push(source, QueuedReservation { reservation, responder, deadline }) {
+            shed.responder.refuse_openly(context, reject_overload());
+        }
+    }
+
+    fn find_cell(
+        &mut self,
+        context: &Context,
+        chain: &Chain,
+        reservation: &wire::Reservation,
+    ) -> Result<(Reservation, &mut CellQueue), Rejection> {
+        let reservation = Reservation::from_wire(reservation)?;
+        if context.is_clock_checked {
+            reservation.epoch.check_within(&context.now.open_epochs())?;
+        }
+        let group = find_shared_group(context, chain, context.id, reservation.epoch, reservation.key.locator())?;
+        let roster = chain.get_roster(reservation.epoch)?;
+        let rate = ReservationRate::new(roster, group, context.id);
+        let cell = self.0.entry((reservation.epoch, rate.cell_id)).or_insert_with(|| CellQueue {
+            roster: roster.clone(),
+            quota: TokenBucket::new(rate.for_coordinator()),
+            queues: std::array::from_fn(|_| FairQueue::new(MAX_QUEUED_REQUESTS)),
+            rounds: ReservationRounds::default(),
+        });
+        // A restore of the registry can change the roster of an open epoch.
+        cell.roster = roster.clone();
+        Ok((reservation, cell))
+    }
+
+    pub fn handle_answer(&mut self, context: &Context, validator: RelayId, answer: wire::ReservationAnswer) {
+        if let Some(cell) = self.0.values_mut().find(|cell| cell.rounds.contains(answer.request_id)) {
+            cell.rounds.handle_answer(context, validator, answer);
+        }
+    }
+
+    /// Ends the rounds that are decided, starts those that the rate allows, and refuses what has waited too long.
+    pub fn flush(&mut self, context: &mut Context) {
+        self.0.retain(|(epoch, _), cell| {
+            cell.flush(context);
+            !cell.is_idle() || context.now.open_epochs().contains(epoch)
+        });
+    }
+}
