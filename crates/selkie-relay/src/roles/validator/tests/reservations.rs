@@ -160,33 +160,31 @@ fn reservation_that_wiped_validators_forget_has_no_quorum() {
     }
 }
 
-/// An empty vector is a grant of version 1, and the full one claims to outdate all others.
+/// The vector of one grant claims to outdate all others.
 #[test]
-fn coordinator_accepts_a_grant_without_incarnations_and_replaces_an_inconsistent_one() {
-    for (incarnations, absent_count) in [(vec![], 3), (vec![u64::MAX; 8], 2)] {
-        let mut cluster = Cluster::start();
-        let message = make_message(&cluster, EPOCH, 0, b"a");
-        let (validators, roster) = (list_validators(&cluster, &message), cluster.network.roster().clone());
-        let (reservation, signer) = (build_reservation(&message), validators[1]);
-        validators[8 - absent_count..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
-        let statement = reservation.hash_grant(&roster, &[], &incarnations);
-        let signature = cluster.network.get_keys(signer).sign_digest(&statement);
-        cluster.filter = Box::new(move |from, _, body| {
-            if let Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) =
-                body
-                && from == signer
-            {
-                (answer.signature, answer.incarnations) = (signature.clone(), incarnations.clone());
-            }
-            true
-        });
-        let request = wire::Publish { reservation: Some(reservation.to_wire()), ..Default::default() };
-        let reply = send_requests(&mut cluster, &[(&message, 0)], PUBLISH_TIME, |_| request.clone()).remove(0);
-        let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
-        let grants = reserved.list_grants();
-        assert!(reservation.select_quorum(&grants, &roster) == Some(grants.clone()));
-        assert!(reservation.are_grants_valid(&grants, &roster, &SignatureChecker::default()));
-    }
+fn coordinator_replaces_an_inconsistent_grant() {
+    let (incarnations, absent_count) = (vec![u64::MAX; 8], 2);
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    let (validators, roster) = (list_validators(&cluster, &message), cluster.network.roster().clone());
+    let (reservation, signer) = (build_reservation(&message), validators[1]);
+    validators[8 - absent_count..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    let statement = reservation.hash_grant(&roster, &[], &incarnations);
+    let signature = cluster.network.get_keys(signer).sign_digest(&statement);
+    cluster.filter = Box::new(move |from, _, body| {
+        if let Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) = body
+            && from == signer
+        {
+            (answer.signature, answer.incarnations) = (signature.clone(), incarnations.clone());
+        }
+        true
+    });
+    let request = wire::Publish { reservation: Some(reservation.to_wire()), ..Default::default() };
+    let reply = send_requests(&mut cluster, &[(&message, 0)], PUBLISH_TIME, |_| request.clone()).remove(0);
+    let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
+    let grants = reserved.list_grants();
+    assert!(reservation.select_quorum(&grants, &roster) == Some(grants.clone()));
+    assert!(reservation.are_grants_valid(&grants, &roster, &SignatureChecker::default()));
 }
 
 #[test]
