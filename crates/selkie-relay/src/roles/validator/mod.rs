@@ -102,7 +102,7 @@ impl Validator {
             ledger: None,
             is_loading: false,
             early_merge_requests: Vec::new(),
-            recovery: Recovery::new(Incarnations::load(context, storage)?),
+            recovery: Recovery::new(Incarnations::load(context, storage)?, storage.measure_capacity()?),
             handoff: Handoff::default(),
             has_pending_handoffs: true,
             neighbors: Vec::new(),

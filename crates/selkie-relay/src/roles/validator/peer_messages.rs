@@ -206,6 +206,7 @@ impl Validator {
             return Ok(());
         };
         let Some(records) = ledger.get_records(context.now, epoch) else { return Ok(()) };
+        let previous_count = records.as_slice().len();
         for record in merged {
             if !self.recovery.is_recovered(epoch, chain.get_roster(epoch)?.get_validators(&record.nullifier))
                 && let Insertion::Offense(Some(evidence)) = records.insert(record, Origin::Merge)
@@ -213,6 +214,7 @@ impl Validator {
                 self.events.push(ValidatorEvent::Offense(evidence));
             }
         }
+        self.recovery.count_new_records(peer, records.as_slice().len() - previous_count);
         for reservation in reservations.into_iter().filter(|reservation| reservation.epoch == epoch) {
             let group = chain.get_roster(epoch)?.get_validators(reservation.key.locator());
             if group.contains(context.id) && group.contains(peer) && !self.recovery.is_recovered(epoch, group) {

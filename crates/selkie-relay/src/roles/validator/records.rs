@@ -11,6 +11,14 @@ const RECORD_BYTES: usize = 96;
 /// The most records in one merge page, handoff or storage record.
 pub const MAX_PAGE_RECORDS: usize = 2048;
 
+/// A validator's peers in one cell then stay within the eighth of the disk that the store leaves.
+const SINGLE_SOURCE_DISK_DIVISOR: u64 = 64;
+
+/// How many records one peer can add to a disk of `capacity_bytes` by one merge or repair, although it can have made them up.
+pub fn compute_single_source_limit(capacity_bytes: u64) -> u64 {
+    capacity_bytes / SINGLE_SOURCE_DISK_DIVISOR / RECORD_BYTES as u64
+}
+
 /// A share and its nullifier.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Record {

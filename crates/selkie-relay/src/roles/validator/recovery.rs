@@ -8,7 +8,7 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, Group, GroupId, RelayId, Reservation, Roster, wire};
 
 use super::incarnations::{ClaimOutcome, Incarnations};
-use super::records::{MAX_PAGE_RECORDS, Record};
+use super::records::{MAX_PAGE_RECORDS, Record, compute_single_source_limit};
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::roles::shared::vote_request::send_validation;
@@ -71,16 +71,21 @@ pub struct Recovery {
     recovered: BTreeSet<(Epoch, GroupId)>,
     /// The peers that have recorded this incarnation.
     informed_peers: BTreeSet<RelayId>,
+    /// How many records each peer has been the first to send, and the most for which its further pages are taken.
+    new_record_counts: BTreeMap<RelayId, u64>,
+    max_new_record_count: u64,
 }
 
 impl Recovery {
-    pub fn new(incarnations: Incarnations) -> Self {
+    pub fn new(incarnations: Incarnations, capacity_bytes: u64) -> Self {
         Self {
             incarnations,
             last_merge_epoch: None,
             merges: BTreeMap::new(),
             recovered: BTreeSet::new(),
             informed_peers: BTreeSet::new(),
+            new_record_counts: BTreeMap::new(),
+            max_new_record_count: compute_single_source_limit(capacity_bytes),
         }
     }
 
@@ -208,6 +213,9 @@ impl Recovery {
             return None;
         }
         self.informed_peers.insert(peer);
+        if self.new_record_counts.get(&peer).is_some_and(|&count| count > self.max_new_record_count) {
+            return None;
+        }
 
         let peer_number = find_claim(peer)?.number;
         let merge = self
@@ -236,6 +244,11 @@ impl Recovery {
         let recovered_groups =
             page.recovered_groups.iter().copied().take(chain.get_directory().relays().count()).collect();
         Some(Some(Answer { peer, epoch, own_number: own_claim.number, peer_number, recovered_groups }))
+    }
+
+    /// Notes that a page of `peer` has added `count` records to the disk.
+    pub fn count_new_records(&mut self, peer: RelayId, count: usize) {
+        *self.new_record_counts.entry(peer).or_default() += count as u64;
     }
 
     /// Counts an answer whose records are on disk, and marks the groups that it completes.

@@ -3,23 +3,25 @@
 //! A certified share waits on its voters' disks for the handoff of an offender's other share. Only an absent validator can
 //! still have that, so an epoch is repaired only if one of its validators is unreachable. It stays pending until a vote
 //! quorum has answered in full. Meanwhile the validator takes what it can get, because one voter can be the last.
+//! That voter can also lie, so its records get only a small part of the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Group, RelayId, Roster, wire};
+use selkie_protocol::{Epoch, Group, RelayId, Roster, Timestamp, wire};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::Completion;
-use super::records::{MAX_PAGE_RECORDS, Record, RecordLog};
+use super::records::{MAX_PAGE_RECORDS, Record, RecordLog, compute_single_source_limit};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::roles::shared::vote_request::send_validation;
 
-/// Exists while a repair is unfinished, so that the next start repeats it.
+/// Exists while a repair is unfinished, so that the next start repeats it. Its first record is a zero byte. Each other
+/// is a peer's id and the number of unconfirmed records taken from it, in 4 and 8 little-endian bytes.
 const MARKER: SegmentId = SegmentId { kind: "share-repair-v1", number: 0 };
 /// The most pages that one peer can make this validator hold. That is twice a cell's epoch at ten times the peak.
 const MAX_REPAIR_PAGES: usize = 256;
@@ -92,32 +94,59 @@ impl EpochRepair {
         has_quorum(roster, own_id, |peer| self.complete_peers.contains(&peer))
     }
 
-    /// Treats the records that only `peer` has sent as confirmed. [`MAX_REPAIR_PAGES`] bounds those of a liar.
-    fn accept_unconfirmed_records(&mut self, peer: RelayId) {
-        let unconfirmed = self
-            .senders
-            .iter()
-            .filter(|&(encoded, &sender)| sender == peer && !self.confirmed_records.contains_key(encoded));
-        let decode_entry =
-            |(encoded, _): (&Bytes, _)| Some((encoded.clone(), Record::decode_list(encoded).ok()?.pop()?));
-        let records = Vec::from_iter(unconfirmed.filter_map(decode_entry));
-        self.confirmed_records.extend(records);
-    }
-
-    /// Appends the confirmed records that the disk lacks.
-    fn start_write(self, context: &mut Context) {
-        let (Self { epoch, confirmed_records: mut records, .. }, time) = (self, context.now);
+    /// Appends the records that the disk lacks: the confirmed ones, and those that only one of `single_sources` has sent.
+    fn start_write(self, context: &mut Context, single_sources: BTreeSet<RelayId>) {
+        let time = context.now;
         context.spawn(Lane::Records, move |services| {
-            let scanned = RecordLog::ALL.scan_pages(&services.storage, epoch, |_, page| {
-                page.iter().for_each(|record| _ = records.remove(&Record::encode_list([record])));
-            });
-            let records = Vec::from_iter(records.into_values());
-            Completion::Repaired(
-                epoch,
-                scanned.and_then(|_| RecordLog::ALL.append(&services.storage, epoch, time, &records)),
-            )
+            Completion::Repaired(self.epoch, self.write_records(&services.storage, time, &single_sources))
         });
     }
+
+    fn write_records(
+        mut self,
+        storage: &Storage,
+        time: Timestamp,
+        single_sources: &BTreeSet<RelayId>,
+    ) -> Result<(), StorageError> {
+        RecordLog::ALL.scan_pages(storage, self.epoch, |_, page| {
+            page.iter().for_each(|record| _ = self.senders.remove(&Record::encode_list([record])));
+        })?;
+        let (max_count, mut counts) =
+            (compute_single_source_limit(storage.measure_capacity()?), read_single_source_counts(storage)?);
+        let (mut records, mut limited_peers) = (Vec::new(), BTreeSet::new());
+        for (encoded, sender) in self.senders {
+            if let Some(&record) = self.confirmed_records.get(&encoded) {
+                records.push(record);
+            } else if single_sources.contains(&sender) {
+                let count = counts.entry(sender).or_default();
+                if *count < max_count {
+                    *count += 1;
+                    records.extend(Record::decode_list(&encoded).into_iter().flatten());
+                } else {
+                    limited_peers.insert(sender);
+                }
+            }
+        }
+        for peer in limited_peers {
+            tracing::warn!(%peer, epoch = %self.epoch, max_count, "dropped shares that no other validator confirms");
+        }
+        RecordLog::ALL.append(storage, self.epoch, time, &records)?;
+        if single_sources.is_empty() { Ok(()) } else { write_marker(storage, &counts) }
+    }
+}
+
+/// Returns how many unconfirmed records the running repair has taken from each peer, in earlier starts too.
+fn read_single_source_counts(storage: &Storage) -> Result<BTreeMap<RelayId, u64>, StorageError> {
+    let decode_count = |(_, bytes): (_, Bytes)| {
+        let (peer, count) = bytes.split_first_chunk()?;
+        Some((RelayId(u32::from_le_bytes(*peer)), u64::from_le_bytes(count.try_into().ok()?)))
+    };
+    Ok(storage.scan_intact(MARKER)?.into_iter().filter_map(decode_count).collect())
+}
+
+fn write_marker(storage: &Storage, counts: &BTreeMap<RelayId, u64>) -> Result<(), StorageError> {
+    let records = counts.iter().map(|(peer, count)| [&peer.0.to_le_bytes()[..], &count.to_le_bytes()].concat());
+    storage.replace(MARKER, [vec![0]].into_iter().chain(records)).map(drop)
 }
 
 #[derive(Default)]
@@ -148,7 +177,8 @@ impl Repair {
                 Some(first_epoch.through(context.now.epoch()).map(|epoch| (epoch, PendingEpoch::default())).collect());
             self.resume_time = context.uptime + START_DELAY;
             context.spawn(Lane::Records, |services| {
-                Completion::Maintained(services.storage.replace(MARKER, [[0]]).map(drop))
+                let counts = read_single_source_counts(&services.storage).unwrap_or_default();
+                Completion::Maintained(write_marker(&services.storage, &counts))
             });
         }
         if let Some(mut repair) = self.current.take()
@@ -160,14 +190,14 @@ impl Repair {
                 return;
             }
             self.partial_sources = (!repair.is_complete(roster, context.id)).then(|| repair.complete_peers.clone());
-            for &peer in self.partial_sources.iter().flat_map(|peers| peers.difference(&pending.merged_peers)) {
-                repair.accept_unconfirmed_records(peer);
-            }
-            if repair.confirmed_records.is_empty() {
+            let single_sources =
+                self.partial_sources.as_ref().map(|peers| peers - &pending.merged_peers).unwrap_or_default();
+            if repair.confirmed_records.is_empty() && !repair.senders.values().any(|peer| single_sources.contains(peer))
+            {
                 self.finish_epoch(context, repair.epoch, true);
             } else {
                 self.resume_time = Duration::MAX;
-                repair.start_write(context);
+                repair.start_write(context, single_sources);
             }
         }
         if context.uptime >= self.resume_time {

@@ -612,8 +612,7 @@ fn share_repair_takes_every_record_of_a_busy_epoch_from_the_last_voter() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one peer's records fill the disk")]
-fn known_issue_liar_fills_the_disk_of_a_wiped_validator_in_a_cell_without_a_quorum() {
+fn liar_does_not_fill_the_disk_of_a_wiped_validator_in_a_cell_without_a_quorum() {
     let measure_disk = |record_count, budget_bytes| -> u64 {
         let (cluster, wiped) = repair_from_last_voter(record_count, budget_bytes);
         cluster.disks[&wiped].list_files().unwrap().iter().map(|(_, length)| length).sum()
@@ -622,7 +621,18 @@ fn known_issue_liar_fills_the_disk_of_a_wiped_validator_in_a_cell_without_a_quor
     let budget_bytes = measure_disk(20_000, None).max(1_000_000) / 32 * 33;
     let used_bytes = measure_disk(20_000, Some(budget_bytes));
     // From this size on, a store refuses all messages.
-    assert!(used_bytes < budget_bytes / 16 * 15, "known issue: one peer's records fill the disk: {used_bytes} bytes");
+    assert!(used_bytes < budget_bytes / 16 * 15, "one peer's records fill the disk: {used_bytes} bytes");
+}
+
+#[test]
+fn last_voter_gets_a_sixty_fourth_of_the_disk_however_often_the_repair_restarts() {
+    let (mut cluster, wiped) = repair_from_last_voter(3000, Some(64 * 96 * 1000));
+    for _ in 0..2 {
+        cluster.kill_relay(wiped);
+        assert_eq!(RecordLog::ALL.read_records(&cluster.open_storage(wiped), EPOCH).unwrap().len(), 1000);
+        cluster.start_relay(wiped);
+        cluster.run_for(Duration::from_secs(60));
+    }
 }
 
 #[test]

@@ -135,3 +135,28 @@ fn known_issue_coordinator_that_discards_the_second_share_hides_no_offender() {
     cluster.run_for(Duration::from_secs(30));
     assert!(has_evidence.get(), "known issue: the offender is not exposed");
 }
+
+#[test]
+fn endless_merge_pages_get_a_sixty_fourth_of_the_disk() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"text");
+    let validators = list_validators(&cluster, &message);
+    let (victim, liar, template) = (validators[0], validators[1], forge_record(&message, 0));
+    let mut records = (0_u32..).map(move |index| {
+        let value = Signal::derive("filler", &[&index.to_le_bytes()]);
+        Record { nullifier: Nullifier::from_bytes(value.as_bytes()).unwrap(), ..template }
+    });
+    cluster.filter = Box::new(move |from, _, body| {
+        let Some(Validation::MergePage(page)) = get_validation(body) else { return true };
+        (page.records, page.is_last) = (Record::encode_list(&Vec::from_iter(records.by_ref().take(400))), false);
+        // Without the pages of its other peers, the victim cannot finish the merge.
+        from == liar
+    });
+    cluster.disk_budget_bytes = 64 * 96 * 1000;
+    restart_relay(&mut cluster, victim);
+    // The page that exceeds the limit is the last.
+    assert_eq!(count_records(&cluster), 1200);
+    cluster.filter = Box::new(|_, _, _| true);
+    cluster.run_for(Duration::from_secs(10));
+    assert!(cluster.get_relay(victim).get_heartbeat().is_voting);
+}
