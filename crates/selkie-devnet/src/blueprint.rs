@@ -55,6 +55,7 @@ impl Blueprint<'_> {
             first_epoch: self.first_epoch.0,
             operator_key: HEXLOWER.encode(self.operator_keys.public_key().as_bytes()),
             restore_time_ms: None,
+            first_uncertain_epoch: None,
             proof: ProofSection::new(self.verifying_key, &proving_key, Path::new(PROVING_KEY_FILE), true),
             issuer: IssuerSection { url: self.issuer_url.clone(), public_key: issuer_key },
             parameters: self.parameters,

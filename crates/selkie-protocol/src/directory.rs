@@ -1,6 +1,7 @@
 //! The relays of a network over time, and the roster of each epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -135,6 +136,7 @@ pub struct Directory {
     cell_layouts: BTreeMap<Epoch, wire::CellLayout>,
     seat_revisions: Vec<wire::SeatRevision>,
     versions: VersionSchedule,
+    uncertain_periods: Vec<Range<Epoch>>,
     /// The roster from each epoch at which it changes, laid out on first use.
     rosters: BTreeMap<Epoch, OnceLock<Option<Arc<Roster>>>>,
 }
@@ -180,6 +182,8 @@ impl Directory {
             changes.chain(seat_changes).chain(table_changes.map(Epoch)).map(|epoch| (epoch, OnceLock::new())).collect();
         let departure_epochs = relays.values().filter_map(|relay| relay.end_epoch).collect();
         let hash = hash_bytes(&encoded);
+        let to_range = |period: &wire::UncertainPeriod| Some(Epoch(period.first_epoch)..Epoch(period.end_epoch?));
+        let uncertain_periods = directory.uncertain_periods.iter().filter_map(to_range).collect();
         Ok(Self {
             network_id,
             hash,
@@ -190,6 +194,7 @@ impl Directory {
             cell_layouts,
             seat_revisions,
             versions,
+            uncertain_periods,
             rosters,
         })
     }
@@ -227,6 +232,16 @@ impl Directory {
     /// The distinct `end_epoch`s after `epoch`, in ascending order.
     pub(crate) fn list_departures_after(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
         self.departure_epochs.range(epoch.next()..).copied()
+    }
+
+    /// The periods whose rosters a restore may have changed, so that accepted messages may be missing from any read.
+    pub fn uncertain_periods(&self) -> &[Range<Epoch>] {
+        &self.uncertain_periods
+    }
+
+    /// Whether `epoch` is in one of [`Directory::uncertain_periods`].
+    pub fn is_uncertain(&self, epoch: Epoch) -> bool {
+        self.uncertain_periods.iter().any(|period| period.contains(&epoch))
     }
 
     /// The newest replica set.

@@ -37,6 +37,8 @@ pub struct NetworkFile {
     pub operator_key: String,
     /// The time of the registry's last restore. Phones and the issuer believe no replica set from before it.
     pub restore_time_ms: Option<u64>,
+    /// The first epoch whose roster that restore may have changed. A later restore from an earlier chain needs it.
+    pub first_uncertain_epoch: Option<u64>,
     /// The proof system and its keys.
     pub proof: ProofSection,
     /// The service that sells stake.

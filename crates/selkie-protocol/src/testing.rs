@@ -61,6 +61,7 @@ impl TestNetwork {
             first_epoch: 0,
             operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
             restore_time_ms: None,
+            first_uncertain_epoch: None,
             proof: ProofSection::new(&make_placeholder_key(), &[], Path::new("proving.key"), true),
             issuer: IssuerSection { url: "http://issuer.invalid".into(), public_key: String::new() },
             parameters: Parameters::default(),

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use openraft::EntryPayload;
-use selkie_protocol::{Network, RelayKeys, ReplicaSet, Timestamp, sign_checkpoint, wire};
+use selkie_protocol::{Epoch, Network, RelayKeys, ReplicaSet, Timestamp, sign_checkpoint, wire};
 use selkie_storage::Storage;
 
 use crate::codec::to_invalid_data;
@@ -48,6 +48,8 @@ pub struct Restored {
     pub update: wire::ChainUpdate,
     /// The network file's next `restore_time_ms`.
     pub restore_time: Timestamp,
+    /// The network file's next `first_uncertain_epoch`.
+    pub first_uncertain_epoch: Option<Epoch>,
     /// The height of the backup's last checkpoint.
     pub backup_height: u64,
     /// The members that are active after the restore.
@@ -87,7 +89,7 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
     let restore_kind =
         if order.discard_later_checkpoints { wire::RestoreKind::Unconditional } else { wire::RestoreKind::Conditional };
     let cut = registry.continue_chain(chain, operator_keys, replicas, restore_time, restore_kind)?;
-    let member_count = registry.get_member_count();
+    let (member_count, first_uncertain_epoch) = (registry.get_member_count(), registry.find_first_uncertain_epoch());
     let meta = make_meta(cut.directory.replicas(), restore_time);
     let (vote, purged) = (Some(Vote::new(restore_time.0, 0)), meta.last_log_id);
     let snapshots = &machine.snapshots;
@@ -112,7 +114,7 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         delta: cut.delta.clone(),
         directory: cut.directory.encoded().clone(),
     };
-    Ok(Restored { update, restore_time, backup_height, member_count, unknown_checkpoint_count })
+    Ok(Restored { update, restore_time, first_uncertain_epoch, backup_height, member_count, unknown_checkpoint_count })
 }
 
 /// Returns the highest log index, term or command sequence that the registry has used. They count on from the last

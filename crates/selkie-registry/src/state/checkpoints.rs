@@ -158,6 +158,7 @@ impl Registry {
         let restore_kind = if order.time_ms == 0 { self.get_restore_kind() } else { wire::RestoreKind::Unspecified };
         if restore_kind != self.get_restore_kind() {
             self.directory = self.edit_directory().schedule_changes(self.compute_lease_end(time));
+            self.close_uncertain_period(time);
         }
         let parameters = *self.network.parameters();
         let first_retained_epoch =

@@ -13,6 +13,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tiered_table;
+mod uncertain_periods;
 mod withdrawals;
 
 use std::collections::{BTreeMap, VecDeque};

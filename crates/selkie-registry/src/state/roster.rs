@@ -152,6 +152,7 @@ impl DirectoryEditor<'_> {
                 .relays()
                 .flat_map(|relay| &relay.former_domains)
                 .any(|former| is_expired(former.end_epoch))
+            || self.directory.uncertain_periods().iter().any(|period| is_expired(period.end.0))
             || self.directory.list_seat_revisions().nth(1).is_some_and(|epoch| is_expired(epoch.0))
             || layout_epoch.checked_sub(1).is_some_and(|epoch| self.directory.get_cell_layout(Epoch(epoch)).is_some());
         let prune = |directory: &mut wire::Directory| {
@@ -160,6 +161,7 @@ impl DirectoryEditor<'_> {
             for relay in &mut directory.relays {
                 relay.former_domains.retain(|former| !is_expired(former.end_epoch));
             }
+            directory.uncertain_periods.retain(|period| !period.end_epoch.is_some_and(is_expired));
             directory.merge_seat_revisions(first_retained_epoch);
         };
         has_expired.then(|| self.edit_directory(prune))
@@ -183,7 +185,7 @@ impl DirectoryEditor<'_> {
         if directory.has_seat_table() { self.plan_seats(&directory) } else { directory }
     }
 
-    fn edit_directory(&self, edit: impl FnOnce(&mut wire::Directory)) -> Arc<Directory> {
+    pub fn edit_directory(&self, edit: impl FnOnce(&mut wire::Directory)) -> Arc<Directory> {
         let mut directory = decode_directory(self.directory);
         edit(&mut directory);
         Arc::new(Directory::decode(self.network, directory.encode_to_vec().into()).expect("each edit is validated"))

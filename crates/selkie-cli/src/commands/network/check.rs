@@ -22,6 +22,7 @@ pub(super) struct CheckInput<'a> {
     pub relays: &'a [RelayReport],
     pub departures: &'a [Departure],
     pub registry_problems: &'a [String],
+    pub uncertain_periods: &'a [[u64; 2]],
     /// The relays with these names or ids count as unreachable.
     pub ignored_names: &'a [String],
     pub allows_lost_epochs: bool,
@@ -57,6 +58,10 @@ pub(super) fn check_network(input: &CheckInput) -> Result<()> {
         Some(format!("{} has no link to {}", relay.name, Vec::from_iter(peer_names).join(", ")))
     }));
     Err(if causes.is_empty() { anyhow!(message) } else { anyhow!(causes.join("; ")).context(message) })
+}
+
+pub(super) fn describe_uncertain_period([first_epoch, last_epoch]: &[u64; 2]) -> String {
+    format!("a restore has left the epochs {first_epoch} to {last_epoch} uncertain")
 }
 
 /// Returns how many relays of `roster` may be down while every cell and every group of stores has its quorum.
@@ -161,7 +166,8 @@ impl Check<'_> {
                 Handover::Missing | Handover::Unreachable | Handover::Done => false,
             })
             .map(|departure| format!("the handover from {} is pending", departure.name));
-        losses.chain(handovers)
+        let uncertain_periods = self.input.uncertain_periods.iter().filter(|_| !self.input.allows_lost_epochs);
+        losses.chain(uncertain_periods.map(describe_uncertain_period)).chain(handovers)
     }
 }
 
@@ -221,6 +227,7 @@ mod tests {
                 relays,
                 departures,
                 registry_problems: &[],
+                uncertain_periods: &[],
                 ignored_names,
                 allows_lost_epochs,
             };

@@ -89,6 +89,7 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
         first_epoch: Timestamp::from(SystemTime::now()).epoch().previous().0,
         operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
         restore_time_ms: None,
+        first_uncertain_epoch: None,
         proof: ProofSection::new(&verifying_key, &proving_key, Path::new(PROVING_KEY_FILE), arguments.test_key),
         issuer: IssuerSection { url: url.clone(), public_key: issuer_key.get_public_key().to_string() },
         parameters: Parameters {

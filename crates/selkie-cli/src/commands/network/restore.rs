@@ -17,7 +17,7 @@ use serde_json::json;
 
 use crate::commands::network_wait::apply_relay_timeout;
 use crate::commands::relay::read_entry_file;
-use crate::output::{Output, start_spinner};
+use crate::output::{Output, describe_epoch, start_spinner};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -110,7 +110,9 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
          for half of the other active relays, replaced replicas included. If those are wiped or will not return, run \
          `selkie roster force-recovery`. Delete every copy of the file once the registry runs.\n\
          Then publish {output_directory}/network.toml, and restart the issuer with it: it revokes the former \
-         replicas' keys."
+         replicas' keys.\nThe chain's lease ends before {}. If the registry starts later, the epochs in between are \
+         uncertain, and readers are told that their messages may be incomplete.",
+        describe_epoch(chain.head.lease_end_epoch)
     );
     let json = json!({
         "backup_height": backup_height,
@@ -126,7 +128,11 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
 /// relays that have joined since `network` was written, and the next replicas at their current addresses.
 fn make_next_network(network: &Network, restored: &Restored) -> Result<Network> {
     let directory = Directory::decode(network, restored.update.directory.clone())?;
-    let mut file = NetworkFile { restore_time_ms: Some(restored.restore_time.0), ..network.file.clone() };
+    let mut file = NetworkFile {
+        restore_time_ms: Some(restored.restore_time.0),
+        first_uncertain_epoch: restored.first_uncertain_epoch.map(|epoch| epoch.0),
+        ..network.file.clone()
+    };
     for section in &mut file.relays {
         let relay_id = RelayInfo::from_wire(section.to_wire()?)?.id;
         if let Some(address) = directory.get_address(relay_id).filter(|_| directory.replicas().contains(relay_id)) {

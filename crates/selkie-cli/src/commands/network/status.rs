@@ -12,7 +12,7 @@ use selkie_client::{Environment, Error, NetworkView, Session};
 use selkie_protocol::{Directory, EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire};
 use serde::{Serialize, Serializer};
 
-use super::check::{CheckInput, check_network};
+use super::check::{CheckInput, check_network, describe_uncertain_period};
 use super::departures::{Departure, Handover, list_departures, render_departures};
 use super::protocol::ProtocolReport;
 use super::registry_check::list_registry_problems;
@@ -40,7 +40,7 @@ pub struct Arguments {
     /// Can be repeated
     #[arg(long, value_name = "NAME", requires = "check")]
     ignore: Vec<String>,
-    /// Pass although epochs are lost, which otherwise fail the check until they expire
+    /// Pass although epochs are lost or uncertain, which otherwise fail the check until they expire
     #[arg(long, requires = "check")]
     allow_lost_epochs: bool,
 }
@@ -64,6 +64,8 @@ struct Report {
     has_registry_answered: bool,
     /// Why the registry does not work, beyond a missing leader or replica.
     registry_problems: Vec<String>,
+    /// The first and last epoch of each retained period whose rosters a restore may have changed.
+    uncertain_periods: Vec<[u64; 2]>,
     /// Rates and counts are those of the last whole epoch, summed over the relays that answered.
     accepted_per_s: f64,
     deliveries_per_s: f64,
@@ -159,6 +161,7 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
         relays: &report.relays,
         departures: &report.departures,
         registry_problems: &report.registry_problems,
+        uncertain_periods: &report.uncertain_periods,
         ignored_names: &arguments.ignore,
         allows_lost_epochs: arguments.allow_lost_epochs,
     };
@@ -220,6 +223,9 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     Ok(Report {
         pending_replacement: replacement
             .map(|ids| PendingReplacement { replica: ids.old_id.map(get_name), successor: ids.new_id.map(get_name) }),
+        uncertain_periods: (directory.uncertain_periods().iter().filter(|period| period.end > first_retained_epoch))
+            .map(|period| [period.start.max(first_retained_epoch).0, period.end.previous().0])
+            .collect(),
         registry_problems: list_registry_problems(checkpoint.time, view_time, registry.as_ref(), &relays),
         departures,
         name: environment.network.file.name.clone(),
@@ -321,7 +327,9 @@ fn render_report(report: &Report) -> String {
     let replacement = report.pending_replacement.as_ref().map(|PendingReplacement { replica, successor }| {
         format!("{} is pending", describe_change(replica.as_deref(), successor.as_deref()))
     });
-    let registry = [&[registry], replacement.as_slice(), &report.registry_problems[..]].concat().join("; ");
+    let uncertain_periods = Vec::from_iter(report.uncertain_periods.iter().map(describe_uncertain_period));
+    let registry =
+        [&[registry], replacement.as_slice(), &report.registry_problems, &uncertain_periods].concat().join("; ");
     let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();
     let rejections = if rejections.is_empty() { "none".into() } else { rejections.join(", ") };
     let mut tables = vec![render_relays(&report.relays)];

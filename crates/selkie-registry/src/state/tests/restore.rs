@@ -153,18 +153,60 @@ fn restore_from_an_old_chain_changes_no_roster_that_later_checkpoints_have_lease
     assert!(is_cut_due);
 }
 
+/// Returns the chain from before an admission, and the last checkpoint of the chain that has it, three leases later.
+fn lose_admission(fixture: &mut Fixture) -> (PublishedChain, std::sync::Arc<crate::state::Cut>) {
+    let chain = fixture.describe_chain();
+    fixture.run_command(Action::AdmitRelay(make_new_relay(1).1)).unwrap();
+    (chain, fixture.cut_after(3 * fixture.network.parameters().lease()))
+}
+
 #[test]
-#[should_panic(expected = "known issue: the restore has changed a leased roster")]
-fn known_issue_restore_from_a_chain_without_an_admission_changes_its_rosters() {
+fn every_past_epoch_whose_roster_a_restore_changes_is_uncertain_until_it_expires() {
     let mut fixture = Fixture::new(9);
-    let (backup, chain) = (fixture.registry.clone(), fixture.describe_chain());
-    let admission = Action::AdmitRelay(make_new_relay(1).1);
-    fixture.expect_outcome(&sign_command(&fixture.network, &fixture.keys.operator_keys, 1, admission), Outcome::Done);
-    let lost = fixture.cut_after(3 * fixture.network.parameters().lease());
+    let backup = fixture.registry.clone();
+    let (chain, lost) = lose_admission(&mut fixture);
     fixture.restore_backup(backup, &chain);
-    let cuts = [lost, fixture.cut_after(SECOND)];
-    let [expected, actual] = cuts.map(|cut| *cut.directory.get_roster(fixture.now.epoch()).unwrap().hash());
-    assert_eq!(actual, expected, "known issue: the restore has changed a leased roster");
+    // A second restore continues one that has never started.
+    fixture.now = fixture.now + SECOND;
+    let restored_chain = fixture.describe_chain();
+    fixture.restore_backup(fixture.registry.clone(), &restored_chain);
+    let restored = fixture.cut_after(SECOND).directory.clone();
+    let last_epoch = *fixture.now.open_epochs().end();
+    assert_eq!(restored.uncertain_periods(), std::slice::from_ref(&(chain.head.lease_end_epoch..last_epoch.next())));
+    for epoch in START_EPOCH.through(last_epoch) {
+        let [old, new] = [&lost.directory, &restored].map(|directory| *directory.get_roster(epoch).unwrap().hash());
+        assert_eq!(restored.is_uncertain(epoch), old != new, "epoch {epoch}");
+    }
+    let retention = fixture.network.parameters().retention();
+    assert!(fixture.cut_after(retention).directory.is_uncertain(last_epoch));
+    assert!(fixture.cut_after(300 * SECOND).directory.uncertain_periods().is_empty());
+}
+
+#[test]
+fn restore_within_the_lease_leaves_no_uncertain_epoch() {
+    let mut fixture = Fixture::new(9);
+    let chain = fixture.describe_chain();
+    fixture.restore_backup(fixture.registry.clone(), &chain);
+    fixture.cut_after(fixture.network.parameters().lease() - 60 * SECOND);
+    assert_eq!(fixture.registry.find_first_uncertain_epoch(), None);
+}
+
+#[test]
+fn restore_that_brings_a_later_chain_back_keeps_the_epochs_of_the_first_restore_uncertain() {
+    let mut fixture = Fixture::new(9);
+    let backup = fixture.registry.clone();
+    let (old_chain, _) = lose_admission(&mut fixture);
+    let (mut later_backup, later_chain) = (fixture.registry.clone(), fixture.describe_chain());
+    fixture.restore_backup(backup, &old_chain);
+    let mut file = fixture.network.file.clone();
+    file.restore_time_ms = Some(fixture.now.0);
+    file.first_uncertain_epoch = fixture.registry.find_first_uncertain_epoch().map(|epoch| epoch.0);
+    fixture.cut_after(600 * SECOND);
+
+    later_backup.network = selkie_protocol::Network::new(file).unwrap().into();
+    fixture.restore_backup(later_backup, &later_chain);
+    let restored = fixture.cut_after(SECOND).directory.clone();
+    assert!(old_chain.head.lease_end_epoch.through(fixture.now.epoch()).all(|epoch| restored.is_uncertain(epoch)));
 }
 
 #[test]

@@ -157,13 +157,6 @@ pub(super) fn read_message(storage: &Storage, epoch: Epoch, entry: &Entry) -> Re
     }
 }
 
-/// Returns the encoded `CertifiedEnvelope` of the log's first record, if there is one and it is readable.
-pub(super) fn read_first_message(storage: &Storage, epoch: Epoch) -> Option<Bytes> {
-    let segment = Some(get_log_segment(epoch)).filter(|&segment| storage.get_length(segment) > 0)?;
-    let record = storage.read(segment, Location::FIRST).ok()?;
-    Record::decode(segment, Location::FIRST, record).ok().map(|(_, record)| record.get_message())
-}
-
 /// Returns the messages of the first `entries`, up to the one that reaches `max_bytes`.
 pub(super) fn read_page(
     storage: &Storage,

@@ -49,7 +49,6 @@ use self::read::phone_reads::PhoneReads;
 use self::repair::backfill::Backfill;
 use self::repair::fetcher::{Fetched, Fetcher, Listing};
 use self::repair::holdings::Holdings;
-use self::repair::invalidated_epochs::InvalidatedEpochs;
 use self::repair::progress::ProgressMarks;
 use self::repair::reconciler::Reconciler;
 #[cfg(test)]
@@ -99,7 +98,6 @@ pub(crate) enum Completion {
     RollbackBackupRead(Vec<BackupRecords<RollbackRecord>>),
     Fetched(Fetched),
     EpochScrubbed { epoch: Epoch, log_bytes: u64, error: Option<StorageError> },
-    RostersChecked(Vec<Epoch>),
     LengthsChecked(Result<Vec<SegmentId>, StorageError>),
 }
 
@@ -119,7 +117,6 @@ pub(crate) struct Store {
     scrubber: Scrubber,
     progress_marks: ProgressMarks,
     rollbacks: Rollbacks,
-    invalidated_epochs: InvalidatedEpochs,
     generation: LogGeneration,
     status: StoreStatus,
     /// The earliest uptime of the next custody report.
@@ -158,7 +155,6 @@ impl Store {
             backfill: Backfill::default(),
             fetcher: Fetcher::default(),
             scrubber: Scrubber::default(),
-            invalidated_epochs: InvalidatedEpochs::default(),
             generation,
             status: StoreStatus { repair_backlog_epochs: 1, ..StoreStatus::default() },
             report_time: Duration::ZERO,
@@ -226,9 +222,6 @@ impl Store {
             Some(store_message::Body::RollbackNotice(notice)) => {
                 return self.rollbacks.handle_notice(context, chain, notice);
             }
-            Some(store_message::Body::InvalidatedEpochs(report)) => {
-                return self.invalidated_epochs.handle_report(peer, &report);
-            }
             // The coordinator gets these.
             Some(store_message::Body::BusyTags(_)) | None => return,
         };
@@ -294,7 +287,6 @@ impl Store {
                     self.handle_disk_error(context, epoch, &error);
                 }
             }
-            Completion::RostersChecked(epochs) => self.invalidated_epochs.finish_check(epochs),
             Completion::LengthsChecked(Ok(truncated_segments)) => {
                 for segment in truncated_segments {
                     self.handle_disk_error(
@@ -446,7 +438,6 @@ impl Role for Store {
             self.rollbacks.remove_expired(chain, step.first_retained_epoch);
             self.apply_lifecycle_step(context, step);
         }
-        self.invalidated_epochs.handle_timeout(context, chain);
         self.capacity.handle_timeout(context);
         self.check_unattested(context, chain);
         self.receipts.remove_expired(context);
@@ -483,7 +474,6 @@ impl Role for Store {
             lost_end_epoch,
             store_id,
             notices: self.rollbacks.notices.clone(),
-            roster_reports: self.invalidated_epochs.peer_reports.clone(),
             indexed_end_epoch: self.lifecycle.indexed_end_epoch,
             damaged_epochs: self.lifecycle.damaged_epochs.clone(),
             directory: chain.get_directory().clone(),
@@ -497,7 +487,6 @@ impl Role for Store {
     fn handle_link_up(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.progress_marks.handle_link_up(context, peer);
         self.rollbacks.handle_link_up(context, peer);
-        self.invalidated_epochs.send_report(context, peer);
     }
 
     fn handle_link_down(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {

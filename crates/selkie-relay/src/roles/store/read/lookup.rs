@@ -1,5 +1,6 @@
 //! Finds the messages of a list of prefixes, a slice at a time, so that a long request delays no other.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
@@ -7,8 +8,8 @@ use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, Coverage};
 use selkie_protocol::{
-    Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RelayId, Roster, TagPrefix,
-    mark_prefix_complete,
+    CertifiedMessage, Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RelayId, Roster,
+    SignatureChecker, TagPrefix, mark_prefix_complete,
 };
 use selkie_storage::{Location, Storage, StorageError};
 
@@ -20,7 +21,6 @@ use crate::roles::store::markers::Marker;
 use crate::roles::store::open_index::OpenIndexes;
 use crate::roles::store::provenance::RollbackNotices;
 use crate::roles::store::repair::epoch_states::DefectsSnapshot;
-use crate::roles::store::repair::invalidated_epochs::{PeerReports, RosterState, find_changed_roster, is_certified};
 
 /// The index headers and prefixes that one slice looks up.
 const SLICE_STEPS: usize = 256;
@@ -48,7 +48,6 @@ pub(crate) struct StoreView {
     pub lost_end_epoch: Epoch,
     pub store_id: RelayId,
     pub notices: RollbackNotices,
-    pub roster_reports: PeerReports,
     /// The store has indexed its epochs before this one.
     pub indexed_end_epoch: Epoch,
     /// The epochs whose logs had lost records at the start. An index on disk overrides this with its coverage.
@@ -61,6 +60,12 @@ enum Completeness {
     Incomplete,
     Unrecoverable,
     Complete,
+}
+
+/// Whether the `encoded` `CertifiedEnvelope` has a valid certificate under `roster`.
+fn is_certified(encoded: &[u8], roster: &Roster, checker: &SignatureChecker) -> bool {
+    wire::CertifiedEnvelope::decode(encoded)
+        .is_ok_and(|message| CertifiedMessage::from_wire(message, roster, checker).is_ok())
 }
 
 /// A `Read` or `ListPrefixes` in progress.
@@ -133,12 +138,12 @@ impl Lookup {
             let prefix_count = queries.take_while(|query| query.0 == epoch).count();
             remaining_steps = remaining_steps.saturating_sub(1 + prefix_count);
             let end_index = self.next_index + prefix_count;
-            let changed_roster = find_changed_roster(storage, &view.directory, epoch);
-            let result = self.search_epoch(storage, view, epoch, end_index, changed_roster);
+            let uncertain_roster = view.directory.get_roster(epoch).filter(|_| view.directory.is_uncertain(epoch));
+            let result = self.search_epoch(storage, view, epoch, end_index, uncertain_roster.map(Arc::as_ref));
             if !self.is_truncated {
                 (self.next_index, self.next_location) = (end_index, Location::FIRST);
             }
-            if !matches!(result, Ok(false)) || changed_roster.is_some() {
+            if !matches!(result, Ok(false)) {
                 self.lost_end_epoch = self.lost_end_epoch.max(epoch.next());
             }
             if let Err(error) = result {
@@ -155,7 +160,7 @@ impl Lookup {
         view: &StoreView,
         epoch: Epoch,
         end_index: usize,
-        changed_roster: Option<&Roster>,
+        uncertain_roster: Option<&Roster>,
     ) -> Result<bool, StorageError> {
         // The marker covers a repair that has removed the index since `view` was taken.
         let defects = view.defects.get(&epoch);
@@ -166,25 +171,23 @@ impl Lookup {
         };
         if let Some(index) = view.open_indexes.get(&epoch) {
             let list_entries = |first, max_count| Ok((index.list_entries(first, max_count), Completeness::Incomplete));
-            return self.search_prefixes(storage, end_index, changed_roster, list_entries).map(|()| is_damaged());
+            return self.search_prefixes(storage, end_index, uncertain_roster, list_entries).map(|()| is_damaged());
         }
         let Some(roster) = view.directory.get_roster(epoch) else { return Ok(false) };
         let unrecoverable = defects.and_then(|defects| defects.unrecoverable.as_ref());
         let mut is_lost = false;
         let result = read_index(storage, epoch, |index| {
-            self.search_prefixes(storage, end_index, changed_roster, |first, max_count| {
+            self.search_prefixes(storage, end_index, uncertain_roster, |first, max_count| {
                 let group = roster.get_stores(first.prefix);
                 let group_id = group.id();
                 let entries = index.list_entries(group_id, first, max_count, |entry| entry.prefix == first.prefix)?;
                 let coverage = index.header.get_group(group_id).map(|header| {
                     view.notices.remove_void_sources(epoch, group, view.store_id, header.get_provenance()).coverage
                 });
-                let roster_state = view.roster_reports.get_state(&view.directory, epoch, group, view.store_id);
-                is_lost |= coverage == Some(Coverage::Lost) || roster_state == RosterState::Changed;
-                let completeness = if roster_state == RosterState::Changed {
-                    Completeness::Unrecoverable
-                } else if coverage == Some(Coverage::Complete) && roster_state == RosterState::Unchanged {
-                    Completeness::Complete
+                is_lost |= coverage == Some(Coverage::Lost) || uncertain_roster.is_some();
+                let completeness = if coverage == Some(Coverage::Complete) {
+                    // The store has what this roster's group holds, and another roster's group may have held more.
+                    uncertain_roster.map_or(Completeness::Complete, |_| Completeness::Unrecoverable)
                 } else if unrecoverable.is_some_and(|groups| groups.group_ids.contains(&group_id)) {
                     Completeness::Unrecoverable
                 } else {
@@ -202,9 +205,10 @@ impl Lookup {
         &mut self,
         storage: &Storage,
         end_index: usize,
-        changed_roster: Option<&Roster>,
+        uncertain_roster: Option<&Roster>,
         mut list_entries: impl FnMut(Entry, usize) -> Result<(Vec<Entry>, Completeness), StorageError>,
     ) -> Result<(), StorageError> {
+        let checker = LazyCell::new(SignatureChecker::with_tables);
         while self.next_index < end_index {
             let (epoch, prefix) = self.queries[self.next_index];
             let first = Entry::make_lower_bound(prefix, self.next_location);
@@ -216,9 +220,9 @@ impl Lookup {
                     return Ok(());
                 }
                 // A reader discards an answer that has an invalid certificate, and with it the report of the loss.
-                if let Some(roster) = changed_roster {
+                if let Some(roster) = uncertain_roster {
                     let message = read_message(storage, epoch, &entry)?;
-                    if !is_certified(&message, roster) {
+                    if !is_certified(&message, roster, &checker) {
                         self.message_bytes += message.len();
                         continue;
                     }
@@ -231,7 +235,7 @@ impl Lookup {
                 self.entries.push(entry);
                 self.prefix_indices.push(self.next_index as u32);
             }
-            match changed_roster.map_or(completeness, |_| Completeness::Unrecoverable) {
+            match completeness {
                 Completeness::Complete => mark_prefix_complete(&mut self.complete, self.next_index),
                 Completeness::Unrecoverable => {
                     self.unrecoverable.resize(self.complete.len(), 0);

@@ -4,7 +4,6 @@ pub(super) mod backfill;
 pub(super) mod epoch_states;
 pub(super) mod fetcher;
 pub(super) mod holdings;
-pub(super) mod invalidated_epochs;
 pub(super) mod progress;
 pub(super) mod reconciler;
 pub(super) mod rollbacks;

@@ -131,7 +131,11 @@ fn poll_merge(
         None
     } else if tally.is_complete(members.size(), custodians.len()) {
         Some(MergeResult::Complete)
-    } else if tally.custodian_count == custodians.len() || group.was_unrecoverable {
+    } else if tally.custodian_count == custodians.len()
+        || group.was_unrecoverable
+        // A source with messages of another roster fails for good.
+        || frozen.directory.is_uncertain(frozen.epoch)
+    {
         Some(MergeResult::Unrecoverable(failed_sources))
     } else if group.has_leaver && tally.intersects_write_quorums(members.size()) {
         failed_sources.retain(|id| custodians.contains(id));

@@ -53,7 +53,6 @@ fn measure_lookup_of_a_day_of_50_channels() {
     }
 
     let view = StoreView {
-        roster_reports: Default::default(),
         notices: Default::default(),
         store_id: Default::default(),
         indexed_end_epoch: Epoch(0),
