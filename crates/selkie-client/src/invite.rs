@@ -8,7 +8,7 @@ use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, XNonce};
 use data_encoding::HEXLOWER;
 use rand::{CryptoRng, RngExt};
-use selkie_protocol::{Epoch, PAYLOAD_OVERHEAD_BYTES, Tag, get_size_class, take_prefix};
+use selkie_protocol::{Epoch, PAYLOAD_OVERHEAD_BYTES, Tag, Timestamp, get_size_class, take_prefix};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::Result;
@@ -45,8 +45,17 @@ impl fmt::Debug for MessageUid {
 pub(crate) struct InviteDate {
     /// Where a subscriber starts to read. It comes from a verified time if possible, so that no clock makes it too late.
     pub first_epoch: Epoch,
-    /// The epoch by the inviter's clock. Epochs over half the retention before it are never reported as expired or lost.
+    /// The epoch by the inviter's clock, which nobody can verify. Whether the channel existed between the two is unknown.
     pub invite_epoch: Epoch,
+}
+
+impl InviteDate {
+    /// Returns the date of an invite that was made at `clock_time`, and certainly not before `verified_time`.
+    pub fn new(verified_time: Option<Timestamp>, clock_time: Timestamp) -> Self {
+        // A message that is sent at some time can carry any epoch that validators accept then.
+        let first_epoch = verified_time.map_or(Epoch(0), |time| *time.open_epochs().start());
+        Self { first_epoch, invite_epoch: clock_time.epoch() }
+    }
 }
 
 /// The secret of a channel, and the time from which a new subscriber reads. Whoever has it can read and write the
@@ -69,12 +78,13 @@ impl PartialEq for Invite {
 impl Eq for Invite {}
 
 impl Invite {
-    /// Draws the secret of a new channel.
+    /// Draws the secret of a new channel. The invite has no date, like that of [`Self::from_bytes`].
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
         Self::from_bytes(rng.random())
     }
 
-    /// Derives a channel's keys from its `secret`.
+    /// Derives a channel's keys from its `secret`. The invite has no date, so a subscriber reads all that the network
+    /// retains, and the time before that is [unknown](crate::Client::list_unknown).
     pub fn from_bytes(secret: [u8; 32]) -> Self {
         Self {
             secret,
@@ -82,6 +92,11 @@ impl Invite {
             encryption_key: blake3::derive_key("selkie channel encryption key v1", &secret),
             date: None,
         }
+    }
+
+    /// Declares that the channel has no message from before the network time `time`, so that a subscriber starts there.
+    pub fn with_start_time(self, time: Timestamp) -> Self {
+        self.with_date(InviteDate::new(Some(time), time))
     }
 
     pub(crate) fn with_date(mut self, date: InviteDate) -> Self {

@@ -108,6 +108,9 @@ pub enum CatchUpResult {
     /// Messages may be missing, however many stores have answered: a channel has a [lost](crate::Client::list_lost)
     /// period, or an [expired](crate::Client::list_expired) one. No result covers an expired period that was dismissed.
     Incomplete,
+    /// Nobody can tell whether messages are missing: a channel has an [unknown](crate::Client::list_unknown) period that is
+    /// not dismissed. [`Self::Incomplete`] takes precedence.
+    Unknown,
 }
 
 /// How many more messages the member can send in the current epoch.
@@ -186,8 +189,10 @@ pub struct Status {
     pub is_subscribed: bool,
     /// Pairs of a channel and a frozen epoch that were not read from two complete stores yet.
     pub missing_epoch_count: u64,
-    /// The epochs of all [`ExpiredPeriod`]s, dismissed ones included.
+    /// The epochs of all [expired](crate::Client::list_expired) periods, dismissed ones included.
     pub expired_epoch_count: u64,
+    /// The same for the [unknown](crate::Client::list_unknown) periods.
+    pub unknown_epoch_count: u64,
     /// Those of the missing epochs that the network [cannot recover](crate::Client::list_lost).
     pub lost_epoch_count: u64,
     /// Messages in the outbox that are neither accepted nor rejected.

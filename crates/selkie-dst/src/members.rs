@@ -29,10 +29,9 @@ impl World<'_> {
             let mut core =
                 ClientCore::new(Store::open_in_memory(&self.test.network.id)?, environment.clone(), rng.random(), now)?;
             core.adopt_identity(now, identity.clone(), index as u32)?;
-            self.invites
-                .iter()
-                .enumerate()
-                .try_for_each(|(channel, invite)| core.join_channel(now, &channel.to_string(), invite))?;
+            self.invites.iter().enumerate().try_for_each(|(channel, invite)| {
+                core.join_channel(now, &channel.to_string(), &invite.clone().with_start_time(now))
+            })?;
             Ok::<_, selkie_client::Error>(core)
         };
         let core = create_core().expect("a phone starts on an empty store");

@@ -200,7 +200,12 @@ impl Client {
         Ok(self.0.list_lost(channel.as_deref())?.into_iter().map(Into::into).collect())
     }
 
-    /// Removes `period`, and its channel's earlier ones, from `list_expired`.
+    /// Like `list_expired`, for the periods in which nobody can tell whether the channel existed yet.
+    pub fn list_unknown(&self, channel: Option<String>) -> Result<Vec<ExpiredPeriod>> {
+        Ok(self.0.list_unknown(channel.as_deref())?.into_iter().map(Into::into).collect())
+    }
+
+    /// Removes `period`, and its channel's earlier ones, from `list_expired` and `list_unknown`.
     pub fn dismiss_expired(&self, period: ExpiredPeriod) -> Result<()> {
         Ok(self.0.dismiss_expired(&period.into())?)
     }

@@ -97,7 +97,7 @@ pub struct HistoryCursor {
 }
 
 /// `Unconfirmed` means that so few stores have answered that a lying one can have hidden a message. `Incomplete` means
-/// that a channel has a lost period, or an expired one that is not dismissed.
+/// that a channel has a lost period, or an expired one that is not dismissed. `Unknown` means that `list_unknown` has one.
 pub type CatchUpResult = client::CatchUpResult;
 
 #[uniffi::remote(Enum)]
@@ -105,6 +105,7 @@ pub enum CatchUpResult {
     Confirmed,
     Unconfirmed,
     Incomplete,
+    Unknown,
 }
 
 /// How far a sent message has come.
@@ -218,6 +219,9 @@ pub struct Status {
     /// The same for the minutes that `list_lost` returns.
     #[uniffi(default = 0)]
     pub lost_epoch_count: u64,
+    /// The same for the minutes of the unknown periods, dismissed ones included.
+    #[uniffi(default = 0)]
+    pub unknown_epoch_count: u64,
 }
 
 impl From<client::Status> for Status {
@@ -231,6 +235,7 @@ impl From<client::Status> for Status {
             unread_count: status.unread_count,
             expired_epoch_count: status.expired_epoch_count,
             lost_epoch_count: status.lost_epoch_count,
+            unknown_epoch_count: status.unknown_epoch_count,
         }
     }
 }

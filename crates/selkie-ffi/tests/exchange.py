@@ -238,6 +238,8 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     assert [entry.id for entry in receiver.list_history_before("friends", newest_entry.cursor, 10)] == [message_id]
     assert receiver.list_expired(None) == []
     assert receiver.list_lost(None) == []
+    assert receiver.list_unknown(None) == []
+    assert receiver.get_rebuild_report() is None
 
     await check_cancelled_receives(sender, receiver)
     await check_dropped_results(sender, receiver)

@@ -112,7 +112,7 @@ impl Script<'_> {
         let now = self.cluster.get_time();
         let identity = Identity { secret: MEMBERS[0].clone(), ..Identity::generate(&mut create_rng()) };
         self.phone.core.adopt_identity(now, identity, 0).unwrap();
-        self.phone.core.join_channel(now, CHANNEL, &Invite::from_bytes([2; 32])).unwrap();
+        self.phone.core.join_channel(now, CHANNEL, &Invite::from_bytes([2; 32]).with_start_time(now)).unwrap();
         self.phone.core.send(now, CHANNEL, TEXT).unwrap();
         (0..3).for_each(|_| self.run_tick());
         assert_eq!(self.phone.core.take_message(None).unwrap().unwrap().payload, TEXT);

@@ -131,6 +131,7 @@ async fn run_catch_up(client: &Client) -> selkie_client::Result<()> {
         CatchUpResult::Confirmed => return Ok(()),
         CatchUpResult::Unconfirmed => "Too few stores have answered to rule out that one of them hides a message",
         CatchUpResult::Incomplete => "Messages may be missing: a channel of this home has a lost or expired period",
+        CatchUpResult::Unknown => "It is unknown whether a channel of this home had messages that have expired",
     };
     print_notice(format_args!("{notice}"));
     Ok(())
@@ -138,7 +139,16 @@ async fn run_catch_up(client: &Client) -> selkie_client::Result<()> {
 
 /// Names each period of `channel` that has expired unread, once, on standard error.
 fn report_expired(client: &Client, channel: &str) -> Result<()> {
-    for period in client.list_expired(Some(channel))? {
+    // A dismissal covers the earlier periods of both lists, and the unknown ones come first.
+    let expired_periods = client.list_expired(Some(channel))?;
+    for period in client.list_unknown(Some(channel))? {
+        print_notice(format_args!(
+            "It is unknown whether the channel existed {}. Any messages of that time have expired",
+            describe_period(&period)
+        ));
+        client.dismiss_expired(&period)?;
+    }
+    for period in expired_periods {
         print_notice(format_args!(
             "Any messages sent {} expired before this home could read them",
             describe_period(&period)

@@ -55,6 +55,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
         unread_count,
         channel_count,
         expired_epoch_count,
+        unknown_epoch_count,
         lost_epoch_count,
         ..
     } = client.get_status()?;
@@ -73,6 +74,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
          channels    {channel_count}\n\
          unread      {unread_count}\n\
          expired     {expired_epoch_count} unread epochs\n\
+         unknown     {unknown_epoch_count} expired epochs that may precede their channel\n\
          lost        {lost_epoch_count} epochs that relays cannot recover\n\
          pending     {pending_count}{held}",
         describe_membership(membership),
@@ -91,6 +93,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
         "channel_count": channel_count,
         "unread_count": unread_count,
         "expired_epoch_count": expired_epoch_count,
+        "unknown_epoch_count": unknown_epoch_count,
         "lost_epoch_count": lost_epoch_count,
         "pending_count": pending_count,
         "held_count": held_count,

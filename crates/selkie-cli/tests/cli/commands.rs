@@ -98,13 +98,16 @@ async fn check_loss_reports(workspace: &Workspace, home: &str) {
 async fn check_expiry_reports(workspace: &Workspace, home: &str) {
     let database = rusqlite::Connection::open(workspace.find_database(home)).unwrap();
     database.execute_batch("UPDATE device SET verified_time_ms = verified_time_ms + 8 * 86400000").unwrap();
+    database.execute_batch("UPDATE channels SET invite_epoch = first_epoch + 100").unwrap();
     for is_first_listen in [true, false] {
         let output =
             workspace.run_with_input(["--home", home, "listen", "chat", "--count", "0", "--timeout", "0"], b"").await;
         assert_eq!(String::from_utf8_lossy(&output.stderr).contains("expired before"), is_first_listen);
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("unknown whether the channel"), is_first_listen);
     }
     let status = workspace.run_json(&format!("--home {home} status")).await;
-    assert!((1439..1450).contains(&status["expired_epoch_count"].as_u64().unwrap()), "{status}");
+    let [expired, unknown] = ["expired_epoch_count", "unknown_epoch_count"].map(|key| status[key].as_u64().unwrap());
+    assert!((1439..1450).contains(&(expired + unknown)) && (90..=100).contains(&unknown), "{status}");
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use selkie_protocol::Epoch;
 
 use super::{Client, Role, State};
 use crate::home::claims::{Claim, ClaimKey, RELEASE_POLL_INTERVAL};
+use crate::store::Expiry;
 use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, Result};
 
 /// An unread message that [`Client::claim_message`] and [`Client::receive`] skip, in all processes, while this value lives.
@@ -135,7 +136,13 @@ impl Client {
     /// Returns the periods of `channel`, or of all channels, whose messages the network deleted before this phone had read
     /// them, as of the last contact with the network. Those of one channel are in order.
     pub fn list_expired(&self, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
-        self.read_store(|store| store.list_expired(&self.environment().network, channel))
+        self.read_store(|store| store.list_expired(&self.environment().network, channel, Expiry::Expired))
+    }
+
+    /// Like [`Self::list_expired`], for the periods in which nobody can tell whether the channel existed yet: those between
+    /// an invite's verified start and the date that its maker's clock gave it, or before the join if it has no date.
+    pub fn list_unknown(&self, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
+        self.read_store(|store| store.list_expired(&self.environment().network, channel, Expiry::Unknown))
     }
 
     /// Returns the periods of `channel`, or of all channels, from which accepted messages may be missing, because too many of
@@ -145,7 +152,8 @@ impl Client {
         self.read_store(|store| store.find_lost(&self.environment().network, &store.select_channels(channel)?))
     }
 
-    /// Removes `period`, and its channel's earlier ones, from [`Self::list_expired`]. Call it once the user was told.
+    /// Removes `period`, and its channel's earlier ones, from [`Self::list_expired`] and [`Self::list_unknown`]. Call it
+    /// once the user was told.
     pub fn dismiss_expired(&self, period: &ExpiredPeriod) -> Result<()> {
         self.update_store(|store| store.dismiss_expired(period))
     }

@@ -23,7 +23,6 @@ use self::network_file::{NETWORK_FILE, NetworkFileWatcher, install_network};
 use crate::home::Home;
 use crate::home::claims::Claims;
 use crate::home::ownership::{Ownership, REQUEST_INTERVAL, Request};
-use crate::invite::InviteDate;
 use crate::{
     CatchUpResult, ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, RebuildReport, Result,
     SendState, Status, Store,
@@ -257,17 +256,13 @@ impl Client {
 
     /// Creates and joins a channel, and returns the invite for its other subscribers.
     pub fn create_channel(&self, name: &str) -> Result<Invite> {
-        let mut invite = Invite::generate(&mut rand::rng());
-        if self.read_store(Store::load_verified_time)?.is_none() {
-            // Only the phone's clock could date the invite, and a fast one would hide the first messages from joiners.
-            let invite_epoch = self.shared.get_time().epoch();
-            invite = invite.with_date(InviteDate { first_epoch: Epoch(0), invite_epoch });
-        }
-        self.join_channel(name, &invite)?;
+        let date = self.read_store(|store| store.get_current_date(self.shared.get_time()))?;
+        self.join_channel(name, &Invite::generate(&mut rand::rng()).with_date(date))?;
         self.get_invite(name)
     }
 
-    /// Subscribes to a channel under a local `name`. It delivers every retained message since `invite` was made.
+    /// Subscribes to a channel under a local `name`. It delivers every retained message since `invite` was made, or all
+    /// of them if it has no date.
     pub fn join_channel(&self, name: &str, invite: &Invite) -> Result<()> {
         self.update_core(Request::Reload, |core, now| core.join_channel(now, name, invite))?;
         // Otherwise `get_status` could report a subscription before the driver has seen the channel.
@@ -407,16 +402,15 @@ impl Client {
 
     /// Waits until every channel is subscribed, and the inbox has every message that was accepted before the call. It keeps
     /// waiting while too few stores answer to tell. The result says whether enough have answered to rule out a
-    /// lie, or that a period is lost or has expired. Each call reads the open epochs from the stores, so do not poll with it.
+    /// lie, or that a period is lost, has expired or is unknown. Each call reads the open epochs from the stores, so do not poll with it.
     pub async fn wait_until_caught_up(&self) -> Result<CatchUpResult> {
         let result = self.wait_for_store_answers().await?;
         let core = &self.shared.lock_state().core;
-        let is_incomplete =
-            core.store().record_unreadable_epochs(&core.environment().network, self.shared.get_time())?;
-        Ok(if is_incomplete { CatchUpResult::Incomplete } else { result })
+        let (network, now) = (&core.environment().network, self.shared.get_time());
+        Ok(core.store().record_unreadable_epochs(network, now)?.unwrap_or(result))
     }
 
-    /// Has the home's owner catch up. The result is never [`CatchUpResult::Incomplete`], which only the database shows.
+    /// Has the home's owner catch up. The result never says that a period is unreadable, which only the database shows.
     async fn wait_for_store_answers(&self) -> Result<CatchUpResult> {
         self.update_state(|state, now| state.core.request_catch_up(now));
         let own_catch_up = self.wait_for_connectivity(|state| state.core.get_catch_up_result());

@@ -8,7 +8,7 @@ use super::catch_up::get_readable_epochs;
 use super::{CallId, ClientCore, Goal, Outcome};
 use crate::device_state::DeviceState;
 use crate::identity::derive_uid;
-use crate::store::Member;
+use crate::store::{Expiry, Member};
 use crate::{
     CatchUpResult, Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, Result, SendState,
     Status, Store,
@@ -169,7 +169,8 @@ impl ClientCore {
             is_connected: self.connectivity.is_connected,
             is_subscribed: self.connectivity.is_subscribed,
             missing_epoch_count: missing_epochs.count() as u64,
-            expired_epoch_count: store.count_expired(&self.context.environment.network, &channels)?,
+            expired_epoch_count: store.count_expired(&self.context.environment.network, &channels, Expiry::Expired)?,
+            unknown_epoch_count: store.count_expired(&self.context.environment.network, &channels, Expiry::Unknown)?,
             lost_epoch_count: store.count_lost(&self.context.environment.network, &channels)?,
             pending_count: store.count_pending()?,
             unread_count: store.count_unread()?,

@@ -99,11 +99,6 @@ impl Channel {
     }
 }
 
-/// A message that is sent after the join can still carry any epoch that validators accept at that time.
-fn get_first_epoch(joined_time: Timestamp) -> Epoch {
-    *joined_time.open_epochs().start()
-}
-
 impl Store {
     /// Joins a channel at `now`, by the phone's clock. Joining it again under the same name can only move its start back.
     pub(crate) fn add_channel(&self, name: &str, invite: &Invite, now: Timestamp) -> Result<()> {
@@ -261,43 +256,24 @@ impl Store {
         self.save_cursor(&channel)
     }
 
-    /// Returns the date of `invite`. One that has none counts as made at `now`, by the phone's clock.
-    fn get_invite_date(&self, invite: &Invite, now: Timestamp) -> Result<InviteDate> {
-        let verified_time = self.load_verified_time()?;
-        let network_time = self.estimate_network_time(now)?;
-        Ok(match invite.date {
-            // The inviter's clock or this phone's is wrong, so the invite can be of any age.
-            Some(date) if date.first_epoch > network_time.epoch() => InviteDate { first_epoch: Epoch(0), ..date },
-            // An invite precedes its join, so only its verified time is reliable.
-            Some(date) if date.invite_epoch > network_time.epoch() => {
-                let is_verified = date.first_epoch > Epoch(0);
-                let invite_epoch = if is_verified { date.first_epoch } else { get_first_epoch(network_time) };
-                InviteDate { invite_epoch, ..date }
-            }
-            Some(date) => date,
-            None => InviteDate {
-                first_epoch: get_first_epoch(verified_time.unwrap_or(network_time)),
-                invite_epoch: network_time.epoch(),
-            },
-        })
+    /// Returns the date of an invite that is made at `now`, by the phone's clock.
+    pub(crate) fn get_current_date(&self, now: Timestamp) -> Result<InviteDate> {
+        Ok(InviteDate::new(self.load_verified_time()?, self.estimate_network_time(now)?))
     }
 
-    /// Corrects the channels that a fast clock has made start after `current_epoch`. Their true start is unknown, so they
-    /// read all that the network retains. A date after `current_epoch` falls back to the verified start, if there is one.
+    /// Returns the date of `invite`, which is no later than its join at `now`, by the phone's clock.
+    fn get_invite_date(&self, invite: &Invite, now: Timestamp) -> Result<InviteDate> {
+        let undated = InviteDate::new(None, self.estimate_network_time(now)?);
+        // After a start in the future, the inviter's clock or this phone's is wrong, so the invite can be of any age.
+        let date = invite.date.filter(|date| date.first_epoch <= undated.invite_epoch).unwrap_or(undated);
+        Ok(InviteDate { invite_epoch: date.invite_epoch.min(undated.invite_epoch), ..date })
+    }
+
+    /// Applies [`Self::get_invite_date`] again, now that the network is known to be in `current_epoch`.
     pub(crate) fn correct_future_dates(&self, current_epoch: Epoch) -> Result<()> {
         let sql = "UPDATE channels SET first_epoch = iif(first_epoch > ?1, 0, first_epoch),
-                       invite_epoch = iif(first_epoch BETWEEN 1 AND ?1, first_epoch, min(invite_epoch, ?1))
-                   WHERE max(first_epoch, invite_epoch) > ?1";
+                   invite_epoch = min(invite_epoch, ?1) WHERE max(first_epoch, invite_epoch) > ?1";
         self.execute(sql, [current_epoch.0]).map(drop)
-    }
-
-    /// Lets a channel's date fall back to its verified start if a message of `epoch` shows that the date is too late.
-    /// Without a verified start it falls back to `epoch`. A message that is sent just after the invite was made can
-    /// carry the previous epoch.
-    pub(super) fn correct_invite_epoch(&self, channel_id: ChannelId, epoch: Epoch) -> Result<()> {
-        let sql = "UPDATE channels SET invite_epoch = iif(first_epoch > 0, first_epoch, ?2)
-                   WHERE id = ?1 AND first_epoch <= ?2 AND invite_epoch > ?2 + 1";
-        self.execute(sql, (channel_id.0, epoch.0)).map(drop)
     }
 
     /// Moves each channel's start back to where `offset` puts the join, if that is earlier.
@@ -305,7 +281,7 @@ impl Store {
         let read_row = |row: &Row| Ok((row.get::<_, i64>(0)?, Timestamp(row.get(1)?)));
         for (id, joined_time) in self.query_rows("SELECT id, joined_local_ms FROM channels", [], read_row)? {
             let sql = "UPDATE channels SET first_epoch = ?1 WHERE id = ?2 AND first_epoch > ?1";
-            self.execute(sql, (get_first_epoch(offset.to_network_time(joined_time)).0, id))?;
+            self.execute(sql, (offset.to_network_time(joined_time).open_epochs().start().0, id))?;
         }
         Ok(())
     }

@@ -1,20 +1,34 @@
 //! The epochs that the network has deleted or lost before this phone read them.
 
+use std::ops::Range;
+
 use selkie_protocol::{Epoch, Network, Timestamp};
 
 use super::{CacheKey, Channel, Store};
-use crate::{ExpiredPeriod, Result};
+use crate::{CatchUpResult, ExpiredPeriod, Result};
 
 /// Returns the oldest epoch that the stores hold at `time`.
 pub(crate) fn get_oldest_retained_epoch(network: &Network, time: Timestamp) -> Epoch {
     (time - network.parameters().retention()).epoch().max(Epoch(network.file.first_epoch))
 }
 
-/// Returns the first epoch in which `channel` may have existed. An invite does not show whether its maker was offline
-/// since `first_epoch` or had a fast clock. The tolerance is below the retention, so a new channel has no expired period.
-fn get_first_reported_epoch(network: &Network, channel: &Channel) -> Epoch {
-    let clock_tolerance = network.parameters().retention() / 2;
-    (channel.invite_epoch.start_time() - clock_tolerance).epoch().max(Epoch(network.file.first_epoch))
+/// What the phone knows of an epoch that has expired unread.
+#[derive(Clone, Copy)]
+pub(crate) enum Expiry {
+    /// It is not before the invite's date, so the channel existed.
+    Expired,
+    /// It lies between the invite's verified start and its date. An invite does not show whether its maker was offline for
+    /// that long or had a fast clock.
+    Unknown,
+}
+
+impl Expiry {
+    fn select_epochs(self, channel: &Channel, epochs: Range<Epoch>) -> Range<Epoch> {
+        match self {
+            Self::Expired => epochs.start.max(channel.invite_epoch)..epochs.end,
+            Self::Unknown => epochs.start..epochs.end.min(channel.invite_epoch),
+        }
+    }
 }
 
 fn count_epochs(periods: &[ExpiredPeriod]) -> u64 {
@@ -40,33 +54,40 @@ impl Store {
     }
 
     /// Returns the periods that are not dismissed, of `channel` or of all channels.
-    pub(crate) fn list_expired(&self, network: &Network, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
+    pub(crate) fn list_expired(
+        &self,
+        network: &Network,
+        channel: Option<&str>,
+        expiry: Expiry,
+    ) -> Result<Vec<ExpiredPeriod>> {
         let (channels, end_epoch) = (self.select_channels(channel)?, self.get_expiry_end(network)?);
-        Ok(Self::find_expired(network, &channels, end_epoch, |channel| channel.dismissed_end_epoch))
+        Ok(Self::find_expired(network, &channels, expiry, end_epoch, |channel| channel.dismissed_end_epoch))
     }
 
-    /// Returns whether a catch-up at the phone's time `now` has skipped a lost epoch, or an expired one that is not dismissed.
-    /// A catch-up skips by the network time, which can be an epoch ahead of the verified time. This records such an
-    /// epoch for [`Self::list_expired`].
-    pub(crate) fn record_unreadable_epochs(&self, network: &Network, now: Timestamp) -> Result<bool> {
+    /// Returns the result of a catch-up at the phone's time `now` if that has skipped a lost epoch, or an expired one that
+    /// is not dismissed. A catch-up skips by the network time, which can be an epoch ahead of the verified time. This
+    /// records such an epoch for [`Self::list_expired`].
+    pub(crate) fn record_unreadable_epochs(&self, network: &Network, now: Timestamp) -> Result<Option<CatchUpResult>> {
         let channels = self.load_channels()?;
         let end_epoch = get_oldest_retained_epoch(network, self.estimate_network_time(now)?);
-        let expired = Self::find_expired(network, &channels, end_epoch, |channel| channel.dismissed_end_epoch);
+        let [has_expired, has_unknown] = [Expiry::Expired, Expiry::Unknown].map(|expiry| {
+            !Self::find_expired(network, &channels, expiry, end_epoch, |channel| channel.dismissed_end_epoch).is_empty()
+        });
         // The limit keeps a wrong clock or a lying proxy from hiding retained epochs behind a dismissal.
         let skipped_end_epoch = end_epoch.min(self.get_verified_expiry_end(network)?.next());
-        if !expired.is_empty() && skipped_end_epoch > self.get_expiry_end(network)? {
+        if (has_expired || has_unknown) && skipped_end_epoch > self.get_expiry_end(network)? {
             self.save_cached(CacheKey::SkippedEndEpoch, &skipped_end_epoch.0)?;
         }
-        Ok(!expired.is_empty() || self.count_lost(network, &channels)? > 0)
+        let is_incomplete = has_expired || self.count_lost(network, &channels)? > 0;
+        Ok(if is_incomplete { Some(CatchUpResult::Incomplete) } else { has_unknown.then_some(CatchUpResult::Unknown) })
     }
 
     /// Returns the retained periods of `channels` that the stores cannot recover.
     pub(crate) fn find_lost(&self, network: &Network, channels: &[Channel]) -> Result<Vec<ExpiredPeriod>> {
         let first_retained_epoch = self.get_expiry_end(network)?;
         let periods = channels.iter().flat_map(|channel| {
-            let min_epoch = first_retained_epoch.max(get_first_reported_epoch(network, channel));
             (channel.lost_epochs.iter())
-                .flat_map(move |lost| channel.list_gaps(Epoch(lost.start).max(min_epoch)..Epoch(lost.end)))
+                .flat_map(move |lost| channel.list_gaps(Epoch(lost.start).max(first_retained_epoch)..Epoch(lost.end)))
                 .map(|gap| ExpiredPeriod { channel: channel.name.clone(), epochs: Epoch(gap.start)..Epoch(gap.end) })
         });
         Ok(periods.collect())
@@ -82,8 +103,8 @@ impl Store {
     }
 
     /// Counts the expired epochs of `channels`, dismissed or not.
-    pub(crate) fn count_expired(&self, network: &Network, channels: &[Channel]) -> Result<u64> {
-        Ok(count_epochs(&Self::find_expired(network, channels, self.get_expiry_end(network)?, |_| Epoch(0))))
+    pub(crate) fn count_expired(&self, network: &Network, channels: &[Channel], expiry: Expiry) -> Result<u64> {
+        Ok(count_epochs(&Self::find_expired(network, channels, expiry, self.get_expiry_end(network)?, |_| Epoch(0))))
     }
 
     pub(crate) fn dismiss_expired(&self, period: &ExpiredPeriod) -> Result<()> {
@@ -108,12 +129,13 @@ impl Store {
     fn find_expired(
         network: &Network,
         channels: &[Channel],
+        expiry: Expiry,
         end_epoch: Epoch,
         get_min_epoch: impl Fn(&Channel) -> Epoch,
     ) -> Vec<ExpiredPeriod> {
         let periods = channels.iter().flat_map(|channel| {
-            let start_epoch = get_min_epoch(channel).max(get_first_reported_epoch(network, channel));
-            (channel.list_unread_gaps(start_epoch..end_epoch).into_iter())
+            let start_epoch = get_min_epoch(channel).max(Epoch(network.file.first_epoch));
+            (channel.list_unread_gaps(expiry.select_epochs(channel, start_epoch..end_epoch)).into_iter())
                 .map(|gap| ExpiredPeriod { channel: channel.name.clone(), epochs: Epoch(gap.start)..Epoch(gap.end) })
         });
         periods.collect()

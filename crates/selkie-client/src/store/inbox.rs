@@ -52,8 +52,8 @@ impl Store {
              WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = ?2)
              ON CONFLICT DO NOTHING",
             (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload, self.is_own_message(delivery)?),
-        )?;
-        self.correct_invite_epoch(*channel_id, *epoch)
+        )
+        .map(drop)
     }
 
     /// Adds `ids`, and keeps the newest `max_count`. Call it in the transaction that inserts their deliveries.

@@ -8,12 +8,15 @@ use selkie_protocol::{EPOCH_DURATION, Epoch, Timestamp};
 
 use super::tests::{EPOCH, NETWORK_ID, TIME, create_delivery, create_store_with_channel};
 use super::*;
-use crate::{ExpiredPeriod, Invite, MessageUid};
+use crate::{CatchUpResult, ExpiredPeriod, Invite, MessageUid};
 
+const EXPIRIES: [Expiry; 2] = [Expiry::Unknown, Expiry::Expired];
 const ALL_EPOCHS: std::ops::Range<Epoch> = Epoch(0)..Epoch(u64::MAX);
 
 fn add_channel(store: &Store, name: &str, secret: [u8; 32]) -> Channel {
-    store.add_channel(name, &Invite::from_bytes(secret), TIME).unwrap();
+    store
+        .add_channel(name, &Invite::from_bytes(secret).with_date(store.get_current_date(TIME).unwrap()), TIME)
+        .unwrap();
     store.find_channel(name).unwrap()
 }
 
@@ -71,13 +74,15 @@ fn expired_gaps_are_listed_until_dismissed_and_hold_no_cursor_back() {
     store.save_cursor(&channel).unwrap();
     store.record_verified_time(TIME + network.parameters().retention() + 9 * EPOCH_DURATION).unwrap();
 
-    let periods = [EPOCH.0 - 50..EPOCH.0 + 2, EPOCH.0 + 5..EPOCH.0 + 9]
+    let periods = [EPOCH.0 - 50..EPOCH.0, EPOCH.0..EPOCH.0 + 2, EPOCH.0 + 5..EPOCH.0 + 9]
         .map(|epochs| ExpiredPeriod { channel: "friends".into(), epochs: Epoch(epochs.start)..Epoch(epochs.end) });
-    assert_eq!(store.list_expired(&network, None).unwrap(), periods);
+    let list_periods = || EXPIRIES.map(|expiry| store.list_expired(&network, Some("friends"), expiry).unwrap());
+    assert_eq!(list_periods(), [&periods[..1], &periods[1..]]);
     assert_eq!(store.find_first_incomplete_epoch(&network).unwrap(), Some(Epoch(EPOCH.0 + 9)));
-    store.dismiss_expired(&periods[0]).unwrap();
-    assert_eq!(store.list_expired(&network, Some("friends")).unwrap(), periods[1..]);
-    assert_eq!(store.count_expired(&network, &store.load_channels().unwrap()).unwrap(), 56);
+    store.dismiss_expired(&periods[1]).unwrap();
+    assert_eq!(list_periods(), [&[], &periods[2..]]);
+    let channels = store.load_channels().unwrap();
+    assert_eq!(EXPIRIES.map(|expiry| store.count_expired(&network, &channels, expiry).unwrap()), [50, 6]);
 }
 
 #[test]
@@ -200,97 +205,48 @@ fn sent_messages_stay_in_order_when_the_clock_jumps() {
     assert!(history.iter().all(|entry| entry.time.epoch() == TIME.epoch()));
 }
 
-/// Returns the first expired epoch of a store that has read nothing, once `EPOCH` has expired.
-fn find_first_expired_epoch(store: &Store) -> Option<Epoch> {
-    let network = TestNetwork::new(5).network;
-    store.record_verified_time(TIME + network.parameters().retention() + EPOCH_DURATION).unwrap();
-    store.list_expired(&network, None).unwrap().first().map(|period| period.epochs.start)
-}
-
+/// Whatever the inviter's clock says, every epoch since the channel's true start is reported once it has expired unread.
 #[test]
 fn invite_from_a_fast_clock_hides_no_expired_or_lost_epoch() {
-    let (zero, hour, year) = (std::time::Duration::ZERO, 60 * EPOCH_DURATION, 365 * 1440 * EPOCH_DURATION);
-    for (clock_error, join_delay) in [(hour, zero), (year, zero), (hour, 2 * hour)] {
-        let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
-        inviter.record_verified_time(TIME).unwrap();
-        inviter.add_channel("friends", &Invite::from_bytes([2; 32]), TIME + clock_error).unwrap();
-        joiner.add_channel("friends", &inviter.find_channel("friends").unwrap().invite, TIME + join_delay).unwrap();
-        assert!(joiner.find_channel("friends").unwrap().invite_epoch <= (TIME + join_delay).epoch());
-        for store in [inviter, joiner] {
-            let context = format!("clock_error = {clock_error:?}, join_delay = {join_delay:?}");
-            store.correct_future_dates((TIME + 100 * hour).epoch()).unwrap();
-            let mut channel = store.find_channel("friends").unwrap();
-            let first_epoch = channel.first_epoch;
-            channel.lost_epochs.insert(EPOCH.0..EPOCH.0 + 1);
-            assert_eq!(store.count_lost(&TestNetwork::new(5).network, &[channel]).unwrap(), 1, "{context}");
-            assert_eq!(find_first_expired_epoch(&store), Some(first_epoch), "{context}");
+    let (network, hour) = (TestNetwork::new(5).network, 60 * EPOCH_DURATION);
+    let (zero, retention) = (std::time::Duration::ZERO, network.parameters().retention());
+    let delays = [zero, hour, 2 * hour, retention, 2 * retention, 52 * retention];
+    for (clock_error, join_delay) in delays.into_iter().flat_map(|error| delays.map(|delay| (error, delay))) {
+        for is_verified in [false, true] {
+            let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
+            is_verified.then(|| inviter.record_verified_time(TIME).unwrap());
+            let invite = Invite::from_bytes([2; 32]).with_date(inviter.get_current_date(TIME + clock_error).unwrap());
+            inviter.add_channel("friends", &invite, TIME + clock_error).unwrap();
+            joiner.add_channel("friends", &invite, TIME + join_delay).unwrap();
+            for store in [inviter, joiner] {
+                let context = format!("clock_error = {clock_error:?}, join_delay = {join_delay:?}, {is_verified}");
+                store.correct_future_dates((TIME + join_delay).epoch()).unwrap();
+                let mut channel = store.find_channel("friends").unwrap();
+                channel.lost_epochs.insert(EPOCH.0..EPOCH.0 + 1);
+                assert_eq!(store.count_lost(&network, &[channel]).unwrap(), 1, "{context}");
+                store.record_verified_time(TIME + retention + EPOCH_DURATION).unwrap();
+                let lists = EXPIRIES.map(|expiry| store.list_expired(&network, None, expiry).unwrap());
+                let is_listed = lists.map(|periods| periods.iter().any(|period| period.epochs.contains(&EPOCH)));
+                let is_unknown = clock_error > zero && join_delay > zero;
+                assert_eq!(is_listed, [is_unknown, !is_unknown], "{context}");
+            }
         }
     }
 }
 
 #[test]
-fn new_channel_of_a_home_that_was_long_offline_has_no_expired_period() {
+fn new_channel_of_a_home_that_was_long_offline_has_an_unknown_period_and_no_expired_one() {
     let (store, network) = (Store::open_in_memory(&NETWORK_ID).unwrap(), TestNetwork::new(5).network);
     let now = TIME + 3 * network.parameters().retention();
     store.record_verified_time(TIME).unwrap();
-    store.add_channel("friends", &Invite::from_bytes([2; 32]), now).unwrap();
-    store.record_verified_time(now + network.parameters().retention() / 2).unwrap();
-    assert_eq!(store.list_expired(&network, None).unwrap(), []);
-}
-
-#[test]
-fn message_from_before_the_date_of_an_invite_reveals_the_expired_epochs() {
-    let invite_time = TIME + TestNetwork::new(5).network.parameters().retention();
-    for (lead_epoch_count, has_expired_epoch) in [(0, false), (1, false), (2, true), (1000, true)] {
-        let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
-        inviter.record_verified_time(TIME).unwrap();
-        inviter.add_channel("friends", &Invite::from_bytes([2; 32]), invite_time).unwrap();
-        joiner.add_channel("friends", &inviter.find_channel("friends").unwrap().invite, invite_time).unwrap();
-        let (channel, epoch) =
-            (joiner.find_channel("friends").unwrap(), Epoch(invite_time.epoch().0 - lead_epoch_count));
-        joiner.insert_delivery(&create_delivery(&channel, epoch, "hello"), invite_time).unwrap();
-        let expected = has_expired_epoch.then_some(channel.first_epoch);
-        assert_eq!(find_first_expired_epoch(&joiner), expected, "lead_epoch_count = {lead_epoch_count}");
-    }
-}
-
-#[test]
-fn message_from_before_the_date_of_an_unverified_invite_dates_the_channel() {
-    let invite_time = TIME + TestNetwork::new(5).network.parameters().retention();
-    for (epoch, has_expired_epoch) in [(Epoch(invite_time.epoch().0 - 2), false), (TIME.epoch().next(), true)] {
-        let joiner = Store::open_in_memory(&NETWORK_ID).unwrap();
-        let date = crate::invite::InviteDate { first_epoch: Epoch(0), invite_epoch: invite_time.epoch() };
-        joiner.add_channel("friends", &Invite::from_bytes([2; 32]).with_date(date), invite_time).unwrap();
-        let channel = joiner.find_channel("friends").unwrap();
-        joiner.insert_delivery(&create_delivery(&channel, epoch, "hello"), invite_time).unwrap();
-        assert_eq!(find_first_expired_epoch(&joiner).is_some(), has_expired_epoch, "epoch = {epoch:?}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a recent message does not reveal the expired start")]
-fn known_issue_recent_message_leaves_the_start_of_an_unverified_invite_hidden() {
-    let invite_time = TIME + 2 * TestNetwork::new(5).network.parameters().retention();
-    let joiner = Store::open_in_memory(&NETWORK_ID).unwrap();
-    // The inviter's true time was `TIME`.
-    let date = crate::invite::InviteDate { first_epoch: Epoch(0), invite_epoch: invite_time.epoch() };
-    joiner.add_channel("friends", &Invite::from_bytes([2; 32]).with_date(date), invite_time).unwrap();
-    let epoch = (TIME + TestNetwork::new(5).network.parameters().retention()).epoch();
-    joiner
-        .insert_delivery(&create_delivery(&joiner.find_channel("friends").unwrap(), epoch, "hello"), invite_time)
-        .unwrap();
-    find_first_expired_epoch(&joiner).expect("known issue: a recent message does not reveal the expired start");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the date of a late-joined invite hides an expired epoch")]
-fn known_issue_invite_dated_over_half_the_retention_ahead_hides_an_expired_epoch() {
-    let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
-    let invite_time = TIME + TestNetwork::new(5).network.parameters().retention();
-    inviter.record_verified_time(TIME).unwrap();
-    inviter.add_channel("friends", &Invite::from_bytes([2; 32]), invite_time).unwrap();
-    joiner.add_channel("friends", &inviter.find_channel("friends").unwrap().invite, invite_time).unwrap();
-    find_first_expired_epoch(&joiner).expect("known issue: the date of a late-joined invite hides an expired epoch");
+    let invite = Invite::from_bytes([2; 32]).with_date(store.get_current_date(now).unwrap());
+    store.add_channel("friends", &invite, now).unwrap();
+    store.record_verified_time(now).unwrap();
+    let [unknown, expired] = EXPIRIES.map(|expiry| store.list_expired(&network, None, expiry).unwrap());
+    assert_eq!((unknown.len(), expired), (1, Vec::new()));
+    assert_eq!(store.record_unreadable_epochs(&network, now).unwrap(), Some(CatchUpResult::Unknown));
+    store.dismiss_expired(&unknown[0]).unwrap();
+    assert_eq!(store.record_unreadable_epochs(&network, now).unwrap(), None);
 }
 
 #[test]

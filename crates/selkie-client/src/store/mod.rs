@@ -38,7 +38,7 @@ use selkie_protocol::{NetworkId, Timestamp};
 
 pub(crate) use cache::CacheKey;
 pub(crate) use channels::{Channel, ChannelId, ExportedChannel};
-pub(crate) use expiry::get_oldest_retained_epoch;
+pub(crate) use expiry::{Expiry, get_oldest_retained_epoch};
 pub(crate) use inbox::Delivery;
 pub(crate) use member::Member;
 pub(crate) use outbox::Outgoing;

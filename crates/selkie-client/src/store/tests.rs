@@ -21,7 +21,7 @@ fn derive_signal(text: &str) -> Signal {
 
 pub(super) fn create_store_with_channel() -> (Store, Channel) {
     let store = Store::open_in_memory(&NETWORK_ID).unwrap();
-    store.add_channel("friends", &Invite::from_bytes([2; 32]), TIME).unwrap();
+    store.add_channel("friends", &Invite::from_bytes([2; 32]).with_start_time(TIME), TIME).unwrap();
     let channel = store.find_channel("friends").unwrap();
     (store, channel)
 }

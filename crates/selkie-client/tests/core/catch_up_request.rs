@@ -76,7 +76,11 @@ fn three_of_nine_relays_down_delay_no_request() {
         for index in 0..8 {
             world
                 .core
-                .join_channel(world.time, &format!("channel-{index}"), &Invite::generate(&mut world.rng))
+                .join_channel(
+                    world.time,
+                    &format!("channel-{index}"),
+                    &Invite::generate(&mut world.rng).with_start_time(world.time),
+                )
                 .unwrap();
         }
         world.core.suspend(world.time);
@@ -150,7 +154,7 @@ fn request_covers_a_channel_that_was_just_joined() {
     world.relays.store_message(message, false);
     let stores = world.relays.test.roster().get_stores(invite.derive_tag(world.time.epoch()).prefix());
     world.relays.hiding = world.relays.test.list_relay_ids().filter(|&id| !stores.contains(id)).collect();
-    world.core.join_channel(world.time, "new", &invite).unwrap();
+    world.core.join_channel(world.time, "new", &invite.clone().with_start_time(world.time)).unwrap();
     wait_until_caught_up(&mut world, SECOND);
     assert_eq!(world.take_texts(), ["earlier"]);
 }

@@ -44,6 +44,17 @@ async fn joiner_reads_from_the_time_of_its_invite() {
 }
 
 #[test]
+fn undated_invite_reads_the_whole_retention() {
+    let mut world = World::connect(9, 1);
+    let invite = Invite::from_bytes([2; 32]);
+    publish_text(&mut world, &invite, "hi");
+    world.run_for(10 * EPOCH_DURATION);
+    world.core.join_channel(world.time, "derived", &invite).unwrap();
+    world.run_for(2 * SECOND);
+    assert_eq!(world.take_texts(), ["hi"]);
+}
+
+#[test]
 fn join_under_a_fast_clock_skips_nothing() {
     // In the second case the join's false time has passed by the next connection, so nothing shows that it was false.
     for (mut world, offline_duration) in [(World::new(9, 2, 0), 5 * EPOCH_DURATION), (World::connect(9, 2), 2 * HOUR)] {

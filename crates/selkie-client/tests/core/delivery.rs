@@ -148,7 +148,7 @@ fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
     let mut world = World::new(400, 7, 0);
     let invites: Vec<_> = (0..49).map(|_| Invite::generate(&mut world.rng)).collect();
     for (index, invite) in invites.iter().enumerate() {
-        world.core.join_channel(world.time, &index.to_string(), invite).unwrap();
+        world.core.join_channel(world.time, &index.to_string(), &invite.clone().with_start_time(world.time)).unwrap();
     }
     let (first_epoch, mut messages) = (world.time.epoch(), Vec::new());
     for index in 0..500 {
@@ -174,7 +174,10 @@ fn create_idle_world(relay_count: usize) -> World {
     let mut world = World::connect(relay_count, 8);
     world.use_coarse_timers();
     for index in 1..8 {
-        world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
+        world
+            .core
+            .join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng).with_start_time(world.time))
+            .unwrap();
     }
     world.run_for(HOUR / 4);
     world.costs = Costs::default();

@@ -12,7 +12,7 @@ const CHANNEL_COUNT: usize = 1000;
 fn join_channels(world: &mut World, indices: std::ops::Range<usize>, interval: Duration) -> Vec<Invite> {
     let join_channel = |index: usize| {
         let invite = Invite::generate(&mut world.rng);
-        world.core.join_channel(world.time, &index.to_string(), &invite).unwrap();
+        world.core.join_channel(world.time, &index.to_string(), &invite.clone().with_start_time(world.time)).unwrap();
         world.run_for(interval);
         invite
     };

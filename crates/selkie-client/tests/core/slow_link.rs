@@ -78,7 +78,10 @@ fn large_messages_cross_8_kb_per_s_once_in_each_direction() {
 fn short_runs_add_up_to_a_catch_up_that_none_of_them_can_finish() {
     let mut world = World::new(9, 7, 0);
     for index in 0..49 {
-        world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
+        world
+            .core
+            .join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng).with_start_time(world.time))
+            .unwrap();
     }
     world.skip_offline_time(1440 * EPOCH_DURATION, &[]);
     for _ in 0..9 {
@@ -96,7 +99,10 @@ fn short_runs_add_up_to_a_catch_up_that_none_of_them_can_finish() {
 fn text_is_accepted_beside_a_catch_up_that_needs_minutes_of_the_uplink() {
     let mut world = World::new(9, 7, 0);
     for index in 0..49 {
-        world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
+        world
+            .core
+            .join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng).with_start_time(world.time))
+            .unwrap();
     }
     world.skip_offline_time(1440 * EPOCH_DURATION, &[]);
     world.link = Link { bytes_per_ms: 8, ..Link::default() };

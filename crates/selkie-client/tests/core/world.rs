@@ -124,7 +124,7 @@ impl World {
         let chain = Chain::new(identity.secret.compute_commitment().into(), START_TIME - Duration::from_secs(120));
         let secret = identity.secret.clone();
         core.adopt_identity(now, identity, 0).unwrap();
-        core.join_channel(now, CHANNEL, &invite).unwrap();
+        core.join_channel(now, CHANNEL, &invite.clone().with_start_time(now)).unwrap();
         let (relays, tasks, costs) =
             (Relays::new(test, chain, cluster), BTreeMap::from([((START_TIME, 0), Task::Tick)]), Costs::default());
         Self {

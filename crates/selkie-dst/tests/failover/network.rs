@@ -304,7 +304,7 @@ impl Network {
         let rng = self.streams.get_rng("phone", index);
         let mut core = ClientCore::new(store, environment, rng.random(), now).unwrap();
         core.adopt_identity(now, Identity { secret, ..Identity::generate(rng) }, index as u32).unwrap();
-        core.join_channel(now, "channel", &self.invites[index / CHANNEL_SIZE]).unwrap();
+        core.join_channel(now, "channel", &self.invites[index / CHANNEL_SIZE].clone().with_start_time(now)).unwrap();
         self.phones.push_mut(Phone::new(index, core, 0, rng.random())).perform_actions(&mut self.harness);
     }
 

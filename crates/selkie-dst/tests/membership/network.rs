@@ -198,7 +198,9 @@ impl Network {
     pub fn register_member(&mut self, phone: usize, identity: &Identity, timeout: Duration) -> Result<Membership> {
         let voucher = ISSUER_KEY.issue_voucher(&self.test.network.id.0, &identity.owner_key).unwrap();
         let result = self.run_call(phone, timeout, |core, now| core.start_registration(now, identity.clone(), voucher));
-        self.update_phone(phone, |core, now| core.join_channel(now, CHANNEL, &Invite::from_bytes([1; 32])))?;
+        self.update_phone(phone, |core, now| {
+            core.join_channel(now, CHANNEL, &Invite::from_bytes([1; 32]).with_start_time(now))
+        })?;
         result
     }
 

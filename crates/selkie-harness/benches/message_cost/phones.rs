@@ -114,7 +114,7 @@ impl<'a> Phones<'a> {
         match step {
             Step::Start { channels } => {
                 for channel in channels {
-                    core.join_channel(now, &channel.to_string(), &derive_invite(channel))?;
+                    core.join_channel(now, &channel.to_string(), &derive_invite(channel).with_start_time(now))?;
                 }
             }
             Step::Prepare => core.prepare(now),

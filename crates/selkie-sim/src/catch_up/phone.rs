@@ -86,7 +86,7 @@ pub(super) async fn measure_return(
     let channels = (0..).zip(&plan.topology.subscribers).filter(|(_, subscribers)| subscribers.contains(&member));
     let channels: BTreeSet<_> = channels.map(|(channel, _)| channel).collect();
     for channel in &channels {
-        client.join_channel(&channel.to_string(), &testbed.keys.derive_invite(*channel))?;
+        client.join_channel(&channel.to_string(), &testbed.keys.derive_invite(*channel).with_start_time(start_time))?;
     }
     let messages = (0..).zip(schedule).filter(|(_, message)| channels.contains(&message.channel));
     let expected: BTreeSet<_> = messages.map(|(index, _)| MessageKey::new(KeySpace::Schedule, index)).collect();

@@ -65,7 +65,8 @@ impl Subscribers {
 async fn connect_phone(testbed: Arc<Testbed>, member: MemberIndex, channels: Vec<ChannelIndex>) -> Result<Phone> {
     let (client, dialer) = testbed.open_client(member)?;
     for channel in channels {
-        client.join_channel(&channel.to_string(), &testbed.keys.derive_invite(channel))?;
+        let invite = testbed.keys.derive_invite(channel).with_start_time(client.environment().clock.get_time());
+        client.join_channel(&channel.to_string(), &invite)?;
     }
     client.wait_until_caught_up().await?;
     Ok(Phone { client, dialer, is_online: AtomicBool::new(true) })
