@@ -1,4 +1,4 @@
-//! An identity code as an encrypted file and a short key, because a QR code holds only a few dozen channels.
+//! An identity code as an encrypted file and a short key, because a QR code holds only about 20 channels.
 
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};

@@ -45,12 +45,16 @@ impl Identity {
     }
 }
 
+/// Returns the key of [`derive_uid`].
+pub(crate) fn derive_uid_key(owner_seed: &[u8; 32]) -> Zeroizing<[u8; 32]> {
+    Zeroizing::new(blake3::derive_key("selkie message uid v1", owner_seed))
+}
+
 /// Returns the id of a message: the first half of `nonce`, and a MAC by which each device of this member recognizes
 /// the message. To everyone else it is random, also after a slashing.
-pub(crate) fn derive_uid(owner_seed: &[u8; 32], mut nonce: [u8; 16], invite: &Invite, payload: &[u8]) -> MessageUid {
-    let key = Zeroizing::new(blake3::derive_key("selkie message uid v1", owner_seed));
+pub(crate) fn derive_uid(key: &[u8; 32], mut nonce: [u8; 16], invite: &Invite, payload: &[u8]) -> MessageUid {
     let (prefix, mac) = nonce.split_at_mut(8);
-    blake3::Hasher::new_keyed(&key)
+    blake3::Hasher::new_keyed(key)
         .update(prefix)
         .update(invite.expose_secret())
         .update(payload)
@@ -71,6 +75,8 @@ pub(crate) struct Backup {
     pub channels: Zeroizing<Vec<ExportedChannel>>,
     /// With it, the member registers again after a restore of the registry.
     pub voucher_signature: Option<Vec<u8>>,
+    /// See [`Store::load_former_uid_keys`](crate::Store::load_former_uid_keys).
+    pub former_uid_keys: Zeroizing<Vec<u8>>,
 }
 
 #[derive(Message, ZeroizeOnDrop)]
@@ -98,6 +104,8 @@ struct EncodedBackup {
     state: Option<String>,
     #[prost(uint64, optional, tag = "11")]
     refund_time_ms: Option<u64>,
+    #[prost(bytes, tag = "12")]
+    former_uid_keys: Vec<u8>,
 }
 
 impl Backup {
@@ -112,6 +120,7 @@ impl Backup {
             restore_time_ms: self.restore_time.0,
             channels: self.channels.to_vec(),
             voucher_signature: self.voucher_signature.clone(),
+            former_uid_keys: self.former_uid_keys.to_vec(),
             state: Some(state.into()),
             refund_time_ms,
         };
@@ -137,6 +146,7 @@ impl Backup {
             restore_time: Timestamp(encoded.restore_time_ms),
             channels: encoded.channels.clone().into(),
             voucher_signature: encoded.voucher_signature.clone(),
+            former_uid_keys: encoded.former_uid_keys.clone().into(),
             state: state.filter(|&state| state != DeviceState::Unregistered).ok_or(CodeError::Malformed)?,
         })
     }

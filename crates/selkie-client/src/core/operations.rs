@@ -7,7 +7,7 @@ use selkie_voucher::{IssuerError, Voucher};
 use super::catch_up::get_readable_epochs;
 use super::{CallId, ClientCore, Goal, Outcome};
 use crate::device_state::DeviceState;
-use crate::identity::derive_uid;
+use crate::identity::{derive_uid, derive_uid_key};
 use crate::store::{Expiry, Member};
 use crate::{
     CatchUpResult, Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, Result, SendState,
@@ -241,7 +241,7 @@ impl ClientCore {
             if requires_quota && let Quota { remaining: 0, epoch, resets_in, .. } = self.get_quota(now)? {
                 return Err(Error::QuotaExhausted { epoch, resets_in });
             }
-            let uid = derive_uid(identity.owner_key.expose_seed(), nonce, invite, payload);
+            let uid = derive_uid(&derive_uid_key(identity.owner_key.expose_seed()), nonce, invite, payload);
             self.store().enqueue_message(uid, invite, payload, self.store().estimate_network_time(now)?)?;
             Ok(uid)
         })?;

@@ -21,7 +21,7 @@ use super::context::Context;
 use super::requests::{Reply, Requests, Schedule};
 use crate::device_state::Finding;
 use crate::error::reject_unexpected_reply;
-use crate::store::{CacheKey, Member};
+use crate::store::{CacheKey, DeviceNumber, Member};
 use crate::tree::{BucketVersion, check_epoch_root, check_newest_root};
 use crate::{MemberPath, Result};
 
@@ -69,7 +69,7 @@ pub struct Roots {
     first_settled_epoch: Option<Epoch>,
     /// The epoch whose root was last tried in place of a newest root of the previous epoch.
     early_epoch: Option<Epoch>,
-    /// See [`CacheKey::LateRootTime`].
+    /// See [`DeviceNumber::LateRootTime`].
     late_root_time: Timestamp,
     /// The first path that this pass asked for and did not get.
     missing: Option<Target>,
@@ -102,13 +102,13 @@ impl Roots {
             is_removed: false,
             latest: latest.map(|version| (version.path.clone(), version.path.checkpoint.time)),
             version,
-            newest_period: context.store.load_cached(CacheKey::NewestRootPeriod)?,
+            newest_period: Some(context.store.load_number(DeviceNumber::NewestRootPeriod)?),
             epoch_paths: BTreeMap::new(),
             provisional_epochs: BTreeSet::new(),
             unchecked_epoch: None,
             first_settled_epoch: None,
             early_epoch: None,
-            late_root_time: Timestamp(context.store.load_cached(CacheKey::LateRootTime)?.unwrap_or_default()),
+            late_root_time: Timestamp(context.store.load_number(DeviceNumber::LateRootTime)?),
             missing: None,
             fetch: None,
             failure_count: 0,
@@ -179,7 +179,7 @@ impl Roots {
     /// Notes that a proof of `epoch` is about to use `checkpoint`.
     pub fn record_use(&mut self, context: &Context, epoch: Epoch, checkpoint: &Checkpoint) -> Result<()> {
         if is_late_root(checkpoint, epoch.next()) && checkpoint.time != self.late_root_time {
-            context.store.save_cached(CacheKey::LateRootTime, &checkpoint.time.0)?;
+            context.store.save_number(DeviceNumber::LateRootTime, checkpoint.time.0)?;
             self.late_root_time = checkpoint.time;
         }
         Ok(())
@@ -383,7 +383,7 @@ impl Roots {
         if target.is_none() {
             let period = self.newest_period.insert(get_period(context));
             if requests.view().has_opened(context.now, context.get_network_time().epoch()) {
-                context.store.save_cached(CacheKey::NewestRootPeriod, period)?;
+                context.store.save_number(DeviceNumber::NewestRootPeriod, *period)?;
             }
         }
         self.latest = Some((path.clone(), context.get_network_time()));

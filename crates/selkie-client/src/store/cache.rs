@@ -12,16 +12,6 @@ pub(crate) enum CacheKey {
     View,
     /// A `Tree` with the member's whole bucket.
     Tree,
-    /// The number of the period in which `Tree` counts as the newest root.
-    NewestRootPeriod,
-    /// The time of the last checkpoint that a proof has used and that is newer than the next epoch's root.
-    LateRootTime,
-    /// The outbox's last `sequence` that a backup may hold as pending.
-    BackupSequence,
-    /// The end of the unread epochs that a catch-up has skipped as expired.
-    SkippedEndEpoch,
-    /// See [`Store::load_rollback_counts`].
-    RollbackCounts,
     /// Present from when the redials were used up until the next completed handshake.
     IsRedialBudgetSpent,
 }
@@ -31,12 +21,7 @@ impl CacheKey {
         match self {
             Self::View => "view",
             Self::Tree => "tree",
-            Self::NewestRootPeriod => "newest_root_period",
-            Self::LateRootTime => "late_root_time",
-            Self::BackupSequence => "backup_sequence",
-            Self::SkippedEndEpoch => "skipped_end_epoch",
             Self::IsRedialBudgetSpent => "is_redial_budget_spent",
-            Self::RollbackCounts => "rollback_counts_v1",
         }
     }
 }
@@ -81,7 +66,11 @@ impl Store {
     }
 
     /// An entry that does not decode counts as missing.
-    fn load_message<T: Message + Default>(&self, sql: &str, parameters: impl rusqlite::Params) -> Result<Option<T>> {
+    pub(super) fn load_message<T: Message + Default>(
+        &self,
+        sql: &str,
+        parameters: impl rusqlite::Params,
+    ) -> Result<Option<T>> {
         Ok(self.query_optional(sql, parameters, |row| Ok(T::decode(row.get_ref(0)?.as_blob()?).ok()))?.flatten())
     }
 }

@@ -9,7 +9,8 @@ use selkie_protocol::wire::RollbackRange;
 use selkie_protocol::{Epoch, Timestamp};
 use zeroize::Zeroize;
 
-use super::{CacheKey, Store};
+use super::Store;
+use super::read_marks::ReadMark;
 use crate::invite::InviteDate;
 use crate::rollback_counts::{FINAL_COUNT, RollbackCounts, create_range};
 use crate::view::ClockOffset;
@@ -21,9 +22,10 @@ pub const MAX_CHANNELS: usize = 4096;
 pub const MAX_CHANNEL_NAME_BYTES: usize = 256;
 /// The lowest number that an import appends to an ambiguous name.
 const FIRST_SUFFIX: u32 = 2;
+const SELECT_ROLLBACK_COUNTS: &str = "SELECT rollback_counts FROM device WHERE rollback_counts IS NOT NULL";
 const SELECT_CHANNELS: &str =
     "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch, lost_epochs,
-    ifnull((SELECT content FROM cache WHERE cache.name = 'reopened_epochs_v1:' || id), x'') FROM channels";
+    reopened_epochs FROM channels";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChannelId(pub i64);
@@ -61,9 +63,12 @@ pub(crate) struct ExportedChannel {
     #[prost(bytes, tag = "5")]
     read_epochs: Vec<u8>,
     // Tag 6 is reserved: unreleased builds wrote a join time.
+    /// The read messages of the other epochs.
+    #[prost(message, repeated, tag = "7")]
+    read_marks: Vec<ReadMark>,
 }
 
-/// The content of [`CacheKey::RollbackCounts`].
+/// The content of the column `rollback_counts`.
 #[derive(prost::Message, PartialEq)]
 #[prost(skip_debug)]
 struct StoredRollbackCounts {
@@ -136,7 +141,6 @@ impl Store {
             for table in ["inbox", "pruned_digests", "known_ids"] {
                 self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [channel.id.0])?;
             }
-            self.save_reopened_epochs(channel.id, &RangeSet::new())?;
             self.execute("DELETE FROM channels WHERE id = ?", [channel.id.0]).map(drop)
         })
     }
@@ -155,25 +159,16 @@ impl Store {
     }
 
     pub(crate) fn save_cursor(&self, channel: &Channel) -> Result<()> {
-        let [complete, lost] = [&channel.complete_epochs, &channel.lost_epochs].map(encode_epochs);
-        let sql = "UPDATE channels SET complete_epochs = ?, lost_epochs = ? WHERE id = ?";
-        self.execute(sql, (complete, lost, channel.id.0))?;
-        self.save_reopened_epochs(channel.id, &channel.reopened_epochs)
-    }
-
-    fn save_reopened_epochs(&self, channel_id: ChannelId, epochs: &RangeSet<u64>) -> Result<()> {
-        let name = format!("reopened_epochs_v1:{}", channel_id.0);
-        if epochs.is_empty() {
-            return self.execute("DELETE FROM cache WHERE name = ?", [name]).map(drop);
-        }
-        let sql = "REPLACE INTO cache SELECT ?, ? FROM channels WHERE id = ?";
-        self.execute(sql, (name, encode_epochs(epochs), channel_id.0)).map(drop)
+        let [complete, lost, reopened] =
+            [&channel.complete_epochs, &channel.lost_epochs, &channel.reopened_epochs].map(encode_epochs);
+        let sql = "UPDATE channels SET complete_epochs = ?, lost_epochs = ?, reopened_epochs = ? WHERE id = ?";
+        self.execute(sql, (complete, lost, reopened, channel.id.0)).map(drop)
     }
 
     /// Returns the rollbacks that the cursors account for. The epochs that an earlier release has completed are final,
     /// because it can have imported them.
     pub(crate) fn load_rollback_counts(&self) -> Result<RollbackCounts> {
-        if let Some(stored) = self.load_cached::<StoredRollbackCounts>(CacheKey::RollbackCounts)? {
+        if let Some(stored) = self.load_message::<StoredRollbackCounts>(SELECT_ROLLBACK_COUNTS, [])? {
             return Ok(stored.ranges.into_iter().collect());
         }
         let complete_epochs = self.load_channels()?.into_iter().flat_map(|channel| channel.complete_epochs);
@@ -184,8 +179,8 @@ impl Store {
     pub(crate) fn raise_rollback_counts(&self, ranges: impl Iterator<Item = RollbackRange>) -> Result<()> {
         let counts = RollbackCounts::from_iter(self.load_rollback_counts()?.list_ranges().chain(ranges));
         let stored = StoredRollbackCounts { ranges: counts.list_ranges().collect() };
-        if self.load_cached(CacheKey::RollbackCounts)?.as_ref() != Some(&stored) {
-            self.save_cached(CacheKey::RollbackCounts, &stored)?;
+        if self.load_message(SELECT_ROLLBACK_COUNTS, [])?.as_ref() != Some(&stored) {
+            self.execute("UPDATE device SET rollback_counts = ?", [prost::Message::encode_to_vec(&stored)])?;
         }
         Ok(())
     }
@@ -203,6 +198,7 @@ impl Store {
                 first_epoch: channel.first_epoch.0,
                 invite_epoch: Some(channel.invite_epoch.0),
                 read_epochs: encode_epochs(&read_epochs),
+                read_marks: self.export_read_marks(channel.id, &read_epochs)?,
             })
         };
         self.load_channels()?.into_iter().map(export_channel).collect()
@@ -252,6 +248,7 @@ impl Store {
         // The inbox lacks the messages that were read in another home, and would deliver them again.
         let imported_epochs = read_epochs.iter().flat_map(|epochs| channel.complete_epochs.gaps(epochs));
         self.raise_rollback_counts(imported_epochs.map(|epochs| create_range(epochs, FINAL_COUNT)))?;
+        self.import_read_marks(channel.id, &exported.read_marks)?;
         channel.complete_epochs.extend(read_epochs);
         self.save_cursor(&channel)
     }

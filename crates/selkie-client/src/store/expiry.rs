@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use selkie_protocol::{Epoch, Network, Timestamp};
 
-use super::{CacheKey, Channel, Store};
+use super::{Channel, DeviceNumber, Store};
 use crate::{CatchUpResult, ExpiredPeriod, Result};
 
 /// Returns the oldest epoch that the stores hold at `time`.
@@ -76,7 +76,7 @@ impl Store {
         // The limit keeps a wrong clock or a lying proxy from hiding retained epochs behind a dismissal.
         let skipped_end_epoch = end_epoch.min(self.get_verified_expiry_end(network)?.next());
         if (has_expired || has_unknown) && skipped_end_epoch > self.get_expiry_end(network)? {
-            self.save_cached(CacheKey::SkippedEndEpoch, &skipped_end_epoch.0)?;
+            self.save_number(DeviceNumber::SkippedEndEpoch, skipped_end_epoch.0)?;
         }
         let is_incomplete = has_expired || self.count_lost(network, &channels)? > 0;
         Ok(if is_incomplete { Some(CatchUpResult::Incomplete) } else { has_unknown.then_some(CatchUpResult::Unknown) })
@@ -118,7 +118,7 @@ impl Store {
     }
 
     fn get_expiry_end(&self, network: &Network) -> Result<Epoch> {
-        let skipped_end_epoch = Epoch(self.load_cached(CacheKey::SkippedEndEpoch)?.unwrap_or(0));
+        let skipped_end_epoch = Epoch(self.load_number(DeviceNumber::SkippedEndEpoch)?);
         Ok(self.get_verified_expiry_end(network)?.max(skipped_end_epoch))
     }
 

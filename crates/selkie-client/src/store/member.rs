@@ -5,9 +5,11 @@ use rusqlite::types::FromSqlError;
 use selkie_protocol::{NetworkId, Timestamp};
 use selkie_rln::IdentitySecret;
 use selkie_voucher::OwnerKey;
+use zeroize::Zeroizing;
 
-use super::{CacheKey, Store};
+use super::{CacheKey, DeviceNumber, Store};
 use crate::device_state::{DeviceState, Finding};
+use crate::identity::derive_uid_key;
 use crate::{Error, Identity, Membership, Result};
 
 #[derive(Clone)]
@@ -55,13 +57,17 @@ impl Store {
     pub(crate) fn save_member(&self, member: &Member) -> Result<()> {
         self.run_transaction(|| {
             let Identity { secret, owner_key } = &member.identity;
+            let mut former_uid_keys = Zeroizing::default();
             if let Some(stored) = self.load_member()?.filter(|stored| stored.identity.secret != *secret) {
                 match stored.state {
                     DeviceState::Unregistered if self.may_hold_voucher()? || self.load_credential()?.is_some() => {
                         return Err(Error::RegistrationUnfinished);
                     }
                     DeviceState::Unregistered => {}
-                    _ if stored.identity.derive_successor().secret == *secret => {}
+                    _ if stored.identity.derive_successor().secret == *secret => {
+                        former_uid_keys = self.load_former_uid_keys()?;
+                        former_uid_keys.extend(*derive_uid_key(stored.identity.owner_key.expose_seed()));
+                    }
                     _ => return Err(Error::IdentityExists),
                 }
                 self.remove_member()?;
@@ -70,8 +76,20 @@ impl Store {
             self.execute(sql, (secret.expose_bytes(), owner_key.expose_seed()))?;
             let sql = "UPDATE member SET leaf_index = ?, included_height = ?, restore_time_ms = 0, revision = revision + 1";
             self.execute(sql, (member.leaf_index, member.included_height))?;
+            self.add_former_uid_keys(&former_uid_keys)?;
             self.save_state(member.state)
         })
+    }
+
+    /// Returns the keys that recognize the messages of the identities whose refunds have paid for this one, 32 bytes each.
+    pub(crate) fn load_former_uid_keys(&self) -> Result<Zeroizing<Vec<u8>>> {
+        self.query_value("SELECT former_uid_keys FROM member", []).map(Zeroizing::new)
+    }
+
+    /// Each list of keys continues its predecessor's, so the longest has all.
+    pub(crate) fn add_former_uid_keys(&self, keys: &[u8]) -> Result<()> {
+        self.execute("UPDATE member SET former_uid_keys = ?1 WHERE length(former_uid_keys) < length(?1)", [keys])
+            .map(drop)
     }
 
     /// Takes the member to the state that [`DeviceState::apply_finding`] gives.
@@ -166,7 +184,8 @@ impl Store {
                 return Err(Error::WrongNetwork);
             }
             self.execute_batch("DELETE FROM cache; DELETE FROM admissions")?;
-            let sql = "UPDATE device SET network_id = ?, clock_offset_ms = 0, verified_time_ms = NULL";
+            let sql = "UPDATE device SET network_id = ?, clock_offset_ms = 0, verified_time_ms = NULL, newest_root_period = 0,
+                       late_root_time_ms = 0, skipped_end_epoch = 0, rollback_counts = NULL";
             self.execute(sql, [network_id.0]).map(drop)
         })
     }
@@ -176,7 +195,8 @@ impl Store {
         self.execute("DELETE FROM member", [])?;
         self.execute("DELETE FROM admissions", [])?;
         self.drop_held_messages()?;
-        [CacheKey::Tree, CacheKey::NewestRootPeriod].into_iter().try_for_each(|key| self.remove_cached(key))
+        self.save_number(DeviceNumber::NewestRootPeriod, 0)?;
+        self.remove_cached(CacheKey::Tree)
     }
 }
 

@@ -6,6 +6,7 @@ mod cache;
 mod channels;
 mod connection;
 mod database;
+mod device;
 #[cfg(test)]
 mod erasure_tests;
 mod expiry;
@@ -16,6 +17,7 @@ mod inbox_tests;
 mod key_file;
 mod member;
 mod outbox;
+mod read_marks;
 mod rebuild_report;
 #[cfg(all(test, target_os = "linux"))]
 mod resource_tests;
@@ -38,6 +40,7 @@ use selkie_protocol::{NetworkId, Timestamp};
 
 pub(crate) use cache::CacheKey;
 pub(crate) use channels::{Channel, ChannelId, ExportedChannel};
+pub(crate) use device::DeviceNumber;
 pub(crate) use expiry::{Expiry, get_oldest_retained_epoch};
 pub(crate) use inbox::Delivery;
 pub(crate) use member::Member;

@@ -7,9 +7,9 @@ use rusqlite::{Connection, Row};
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
 use zeroize::Zeroizing;
 
-use super::{CacheKey, Delivery, Store};
+use super::{Delivery, DeviceNumber, Store};
 use crate::home::Home;
-use crate::identity::derive_uid;
+use crate::identity::{derive_uid, derive_uid_key};
 use crate::{Error, Invite, MessageUid, Result, SendState};
 
 /// The most messages that can wait in the outbox: over three hours of quota.
@@ -127,7 +127,7 @@ impl Store {
         let result = self.run_transaction(|| {
             self.mark_pending_as_attempted()?;
             let is_recorded = sequence <= self.load_recorded_sequence()?;
-            if is_recorded { Ok(()) } else { self.save_cached(CacheKey::BackupSequence, &sequence) }
+            if is_recorded { Ok(()) } else { self.save_number(DeviceNumber::BackupSequence, sequence) }
         });
         result.or_else(|error| self.run_transaction(|| self.home().ok_or(error)?.raise_backup_sequence(sequence)))
     }
@@ -160,7 +160,7 @@ impl Store {
     /// The part of [`Self::load_backup_sequence`] that other processes see too.
     fn load_recorded_sequence(&self) -> Result<i64> {
         let marked_sequence = self.home().map(Home::read_backup_sequence).transpose()?;
-        Ok(marked_sequence.max(self.load_cached(CacheKey::BackupSequence)?).unwrap_or(0))
+        Ok(marked_sequence.unwrap_or(0).max(self.load_number(DeviceNumber::BackupSequence)?))
     }
 
     /// Rejects each pending message of the backup at `path` that was rejected here between its copy and [`Self::record_backup`].
@@ -199,18 +199,21 @@ impl Store {
         self.execute("UPDATE outbox SET is_held = FALSE WHERE is_held", []).map(drop)
     }
 
-    /// Whether this member has sent `delivery`, from this home or another.
+    /// Whether this member has sent `delivery`, from any device, and also before a refund.
     pub(super) fn is_own_message(&self, Delivery { channel_id, uid, payload, .. }: &Delivery) -> Result<bool> {
         // A home without history keeps no payload.
         let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE uid = ? AND payload IN (?, x''))";
         if self.query_value(sql, (uid.0, payload))? {
             return Ok(true);
         }
-        let sql = "SELECT owner_seed, channels.secret FROM member, channels WHERE id = ?";
+        let sql = "SELECT owner_seed, former_uid_keys, channels.secret FROM member, channels WHERE id = ?";
         let keys = self.query_optional(sql, [channel_id.0], |row| {
-            Ok((Zeroizing::new(row.get(0)?), Invite::from_bytes(row.get(1)?)))
+            let own_key = derive_uid_key(&Zeroizing::new(row.get(0)?));
+            Ok((Zeroizing::new([&own_key[..], row.get_ref(1)?.as_blob()?].concat()), Invite::from_bytes(row.get(2)?)))
         })?;
-        Ok(keys.is_some_and(|(owner_seed, invite)| derive_uid(&owner_seed, uid.0, &invite, payload) == *uid))
+        Ok(keys.is_some_and(|(keys, invite)| {
+            keys.as_chunks().0.iter().any(|key| derive_uid(key, uid.0, &invite, payload) == *uid)
+        }))
     }
 
     pub(crate) fn get_send_state(&self, uid: MessageUid) -> Result<SendState> {

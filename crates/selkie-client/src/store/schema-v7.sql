@@ -23,12 +23,12 @@ ALTER TABLE device ADD COLUMN rebuild_cause TEXT;
 CREATE TABLE credentials (network_id BLOB PRIMARY KEY, credential TEXT NOT NULL) STRICT;
 INSERT INTO credentials SELECT network_id, credential FROM device, member WHERE credential IS NOT NULL;
 ALTER TABLE member DROP COLUMN credential;
-DELETE FROM cache WHERE name = 'has_proxy_refused';
 
 -- The cache holds these values in protobuf: a tag, and then a varint, or a varint length and the bytes.
 CREATE TEMPORARY TABLE cached_integers AS
 WITH RECURSIVE digits (name, rest, value) AS (
-    SELECT name, substr(hex(content), 3), 0 FROM cache WHERE name IN ('restore_time', 'refund_restore_time')
+    SELECT name, substr(hex(content), 3), 0 FROM cache
+    WHERE name IN ('restore_time', 'refund_restore_time', 'newest_root_period', 'late_root_time', 'backup_sequence', 'skipped_end_epoch')
     UNION ALL
     SELECT name, substr(rest, 1, length(rest) - 2), value * 128
         + (instr('0123456789ABCDEF', substr(rest, -2, 1)) - 1) % 8 * 16 + instr('0123456789ABCDEF', substr(rest, -1)) - 1
@@ -47,7 +47,23 @@ UPDATE member SET
     refund_voucher_signature = (SELECT substr(content, 4) FROM cache WHERE name = 'refund_voucher_signature'),
     restore_time_ms = ifnull((SELECT value FROM cached_integers WHERE name = 'restore_time'), 0),
     refund_restore_time_ms = ifnull((SELECT value FROM cached_integers WHERE name = 'refund_restore_time'), 0);
-DELETE FROM cache WHERE name IN ('voucher_signature', 'refund_voucher_signature', 'restore_time', 'refund_restore_time');
+-- DeviceNumber describes these four.
+ALTER TABLE device ADD COLUMN newest_root_period INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE device ADD COLUMN late_root_time_ms INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE device ADD COLUMN backup_sequence INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE device ADD COLUMN skipped_end_epoch INTEGER NOT NULL DEFAULT 0;
+-- The rollbacks that the channels' cursors account for. NULL until a cursor is saved.
+ALTER TABLE device ADD COLUMN rollback_counts BLOB;
+UPDATE device SET
+    newest_root_period = ifnull((SELECT value FROM cached_integers WHERE name = 'newest_root_period'), 0),
+    late_root_time_ms = ifnull((SELECT value FROM cached_integers WHERE name = 'late_root_time'), 0),
+    backup_sequence = ifnull((SELECT value FROM cached_integers WHERE name = 'backup_sequence'), 0),
+    skipped_end_epoch = ifnull((SELECT value FROM cached_integers WHERE name = 'skipped_end_epoch'), 0),
+    rollback_counts = (SELECT content FROM cache WHERE name = 'rollback_counts_v1');
+-- The epochs that were complete and have to be read again, encoded like complete_epochs.
+ALTER TABLE channels ADD COLUMN reopened_epochs BLOB NOT NULL DEFAULT x'';
+UPDATE channels SET reopened_epochs = content FROM cache WHERE cache.name = 'reopened_epochs_v1:' || id;
+DELETE FROM cache WHERE name NOT IN ('view', 'tree');
 DROP TABLE cached_integers;
 
 -- Every home is a device of its member. One that was moved, imported or in a takeover can have a vacated leaf, and checks that.
@@ -59,5 +75,9 @@ ALTER TABLE device DROP COLUMN is_takeover_requested;
 ALTER TABLE device DROP COLUMN may_share_leaf;
 ALTER TABLE device DROP COLUMN first_usable_epoch;
 DROP TABLE foreign_leaves;
+-- The keys that recognize the messages of the identities whose refunds have paid for this one.
+ALTER TABLE member ADD COLUMN former_uid_keys BLOB NOT NULL DEFAULT x'';
+-- Set for a message that another device had read before an import.
+ALTER TABLE pruned_digests ADD COLUMN epoch INTEGER;
 
 -- Channels and received messages.

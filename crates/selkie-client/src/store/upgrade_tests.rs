@@ -5,7 +5,7 @@ use selkie_protocol::Timestamp;
 
 use super::schema::MIGRATIONS;
 use super::tests::NETWORK_ID;
-use super::{Member, Store};
+use super::{DeviceNumber, Member, Store};
 use crate::device_state::DeviceState;
 use crate::{Error, Identity, MessageUid, SendState};
 
@@ -83,6 +83,37 @@ fn cached_vouchers_and_restore_times_move_into_the_member() {
         assert_eq!(store.load_restore_time().unwrap(), Timestamp(time_ms));
         assert_eq!(store.load_refund_restore_time().unwrap(), Timestamp(2 * time_ms));
     }
+}
+
+#[test]
+fn cached_state_moves_into_the_device_and_its_channels() {
+    use prost::Message;
+    let numbers = [
+        ("newest_root_period", DeviceNumber::NewestRootPeriod, 149_961_200_u64),
+        ("late_root_time", DeviceNumber::LateRootTime, 1_799_534_403_217),
+        ("backup_sequence", DeviceNumber::BackupSequence, 3),
+        ("skipped_end_epoch", DeviceNumber::SkippedEndEpoch, 29_992_240),
+    ];
+    let range =
+        selkie_protocol::wire::RollbackRange { relay_count: 2, ..crate::rollback_counts::create_range(5..9, 0) };
+    let (_directory, store) = migrate_database(6, "active", |database| {
+        let sql =
+            "INSERT INTO channels (id, name, secret, joined_local_ms, first_epoch) VALUES (4, 'a', zeroblob(32), 0, 0)";
+        database.execute_batch(sql).unwrap();
+        let blobs = [
+            ("reopened_epochs_v1:4", [5_u64, 9].map(u64::to_le_bytes).concat()),
+            // A message whose first field is `range`.
+            ("rollback_counts_v1", range.encode_to_vec().encode_to_vec()),
+        ];
+        for entry in numbers.map(|(name, _, value)| (name, value.encode_to_vec())).into_iter().chain(blobs) {
+            database.execute("INSERT INTO cache VALUES (?, ?)", entry).unwrap();
+        }
+    });
+    for (name, number, value) in numbers {
+        assert_eq!(store.load_number::<u64>(number).unwrap(), value, "{name}");
+    }
+    assert!(store.find_channel("a").unwrap().reopened_epochs.into_iter().eq(std::iter::once(5..9)));
+    assert!(store.load_rollback_counts().unwrap().list_ranges().eq([range]));
 }
 
 #[test]

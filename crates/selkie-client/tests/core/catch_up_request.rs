@@ -376,13 +376,12 @@ fn known_issue_expiry_of_an_epoch_with_three_rollbacks_is_not_reported() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the import repeats a message")]
-fn known_issue_export_of_an_epoch_that_a_write_quorum_has_rolled_back_repeats_its_messages() {
+fn export_of_an_epoch_that_a_write_quorum_has_rolled_back_repeats_no_message() {
     let mut world = create_reopened_world(4);
     let mut imported_home = world.import_into_new_home();
     world.swap_home(&mut imported_home);
     wait_until_caught_up(&mut world, 20 * SECOND);
-    assert!(world.take_texts().is_empty(), "known issue: the import repeats a message");
+    assert!(world.take_texts().is_empty());
 }
 
 #[test]
@@ -417,7 +416,7 @@ fn known_issue_upgraded_home_is_not_told_of_the_reopening_of_an_earlier_epoch() 
         let (mut world, epoch) = create_caught_up_world(5);
         if is_upgraded {
             // 0.2.0 stores its cursors without rollback counts.
-            world.execute_sql("DELETE FROM cache WHERE name = 'rollback_counts_v1'");
+            world.execute_sql("UPDATE device SET rollback_counts = NULL");
         }
         world.restart_phone();
         wait_until_caught_up(&mut world, 20 * SECOND);

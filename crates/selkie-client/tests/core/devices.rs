@@ -8,6 +8,9 @@ use selkie_rln::Nullifier;
 
 use crate::world::World;
 
+const FAIL_BACKUP_MARK: &str =
+    "CREATE TRIGGER fail_write BEFORE UPDATE OF backup_sequence ON device BEGIN SELECT RAISE(ABORT, 'full'); END";
+
 fn get_membership(world: &World) -> Membership {
     world.core.get_status(world.time).unwrap().membership
 }
@@ -21,6 +24,25 @@ fn imported_home_sends_at_once_and_the_first_keeps_the_rest_of_the_quota() {
         world.run_for(Duration::from_secs(12));
         assert_eq!(world.list_accepted(&ids), vec![epoch; message_count]);
         world.swap_home(&mut other_home);
+    }
+}
+
+#[test]
+fn import_keeps_the_read_marks_of_open_and_partly_read_epochs_through_two_devices() {
+    for age in [Duration::from_secs(2), 3 * EPOCH_DURATION] {
+        let mut world = World::connect(9, 1);
+        world.publish_text("read");
+        world.run_for(Duration::from_secs(2));
+        assert_eq!(world.take_texts(), ["read"]);
+        world.publish_text("unread");
+        world.run_for(age);
+        for _ in 0..2 {
+            let mut new_home = world.import_into_new_home();
+            world.swap_home(&mut new_home);
+            world.run_for(Duration::from_secs(5));
+            assert_eq!(world.core.get_status(world.time).unwrap().unread_count, 1, "age = {age:?}");
+        }
+        assert_eq!(world.take_texts(), ["unread"]);
     }
 }
 
@@ -129,7 +151,7 @@ fn refuse_after_backup(is_disk_full: bool) -> SendState {
         world.run_for(Duration::from_millis(10));
     }
     if is_disk_full {
-        world.execute_sql("CREATE TRIGGER fail_write BEFORE INSERT ON cache BEGIN SELECT RAISE(ABORT, 'full'); END");
+        world.execute_sql(FAIL_BACKUP_MARK);
     }
     world.use_second_client(|client| client.write_backup(&backup.path().join("client.sqlite")).unwrap());
     world.execute_sql("DROP TRIGGER IF EXISTS fail_write");
@@ -155,7 +177,7 @@ fn backup_fails_only_if_the_home_cannot_mark_a_pending_message() {
         if has_pending_message {
             world.send("pending");
         }
-        world.execute_sql("CREATE TRIGGER fail_write BEFORE INSERT ON cache BEGIN SELECT RAISE(ABORT, 'full'); END");
+        world.execute_sql(FAIL_BACKUP_MARK);
         // The link's target cannot be created, so the marker file fails too.
         let marker_path = world.home.path().join("backup-sequence-v1");
         _ = std::fs::remove_file(&marker_path);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use selkie_client::{BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Membership, TcpDialer};
+use selkie_client::{BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Membership};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, registry_request, registry_response, reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, RequestKind, Timestamp, open_request};
@@ -230,8 +230,13 @@ impl Dialer for Network {
         Box::pin(async { Ok(Box::new(client_end) as BoxedStream) })
     }
 
+    /// Connects without yielding, because the paused clock would run ahead of a real handshake.
     fn dial_issuer(&self, address: &str) -> DialFuture {
-        TcpDialer.dial_issuer(address)
+        let stream = std::net::TcpStream::connect(address).and_then(|stream| {
+            stream.set_nonblocking(true)?;
+            Ok(Box::new(tokio::net::TcpStream::from_std(stream)?) as BoxedStream)
+        });
+        Box::pin(std::future::ready(stream))
     }
 }
 

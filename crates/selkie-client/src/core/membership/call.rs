@@ -14,7 +14,7 @@ use super::question::{Answer, Ending, Listing, Question, check_checkpoint_age, r
 use crate::core::context::Context;
 use crate::core::requests::{Reply, Requests};
 use crate::device_state::{DeviceState, Finding};
-use crate::store::{CacheKey, Member};
+use crate::store::{CacheKey, DeviceNumber, Member};
 use crate::{Error, Identity, Membership, Result, Store};
 
 /// Nobody signs that a member is unknown, and a withdrawal takes one checkpoint to reach the tree. Such an answer counts
@@ -315,7 +315,7 @@ impl Round {
         }
         if let Goal::Withdraw(_) = goal {
             // The cached root still holds the member, and the next start must not take it for the newest.
-            store.remove_cached(CacheKey::NewestRootPeriod)?;
+            store.save_number(DeviceNumber::NewestRootPeriod, 0)?;
             // The replicas have certified any other state, so no request can still change the outcome.
             if outcome.membership != Membership::Leaving {
                 store.clear_withdrawal_deadline()?;
