@@ -30,6 +30,9 @@ struct Arguments {
     /// Call `prepare` before each send, so that ids are reserved ahead of their messages.
     #[arg(long, conflicts_with = "replicas")]
     prepare: bool,
+    /// Give each member two devices, which send side by side.
+    #[arg(long, conflicts_with_all = ["replicas", "zone_cut", "prepare"])]
+    devices: bool,
     /// Print each fault, send, lie and frame to standard error.
     #[arg(long)]
     trace: bool,
@@ -46,7 +49,7 @@ fn group_violations(violations: &[String]) -> impl Iterator<Item = (&String, usi
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, tamper, replicas, zone_cut, prepare, trace } = Arguments::parse();
+    let Arguments { seed, count, tamper, replicas, zone_cut, prepare, devices, trace } = Arguments::parse();
     if trace {
         tracing_subscriber::fmt()
             .with_env_filter("selkie=debug")
@@ -67,8 +70,11 @@ fn main() -> ExitCode {
         (_, true) => Scenario::generate_zone_cut,
         _ => Scenario::generate,
     };
-    let generate_scenario =
-        |seed| if prepare { generate_scenario(seed).prepare_messages() } else { generate_scenario(seed) };
+    let generate_scenario = |seed| match (prepare, devices) {
+        (true, _) => generate_scenario(seed).prepare_messages(),
+        (_, true) => generate_scenario(seed).pair_devices(),
+        _ => generate_scenario(seed),
+    };
     let run_seed = |seed| {
         let outcome = std::panic::catch_unwind(|| {
             if replicas { run_replicas(seed) } else { run_scenario(&generate_scenario(seed), trace) }

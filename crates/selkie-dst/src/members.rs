@@ -24,11 +24,12 @@ impl World<'_> {
         let rng = self.streams.get_rng("phone", index);
         let skew_ms = if index == 0 { 0 } else { rng.random_range(-MAX_SKEW_MS..MAX_SKEW_MS) };
         let now = Timestamp(self.harness.get_time().0.saturating_add_signed(skew_ms));
-        let identity = Identity { secret: self.members[index].clone(), ..Identity::generate(rng) };
+        let member = index - index % self.scenario.device_count;
+        let identity = Identity { secret: self.members[member].clone(), ..Identity::generate(rng) };
         let mut create_core = || {
             let mut core =
                 ClientCore::new(Store::open_in_memory(&self.test.network.id)?, environment.clone(), rng.random(), now)?;
-            core.adopt_identity(now, identity.clone(), index as u32)?;
+            core.adopt_identity(now, identity.clone(), member as u32)?;
             self.invites.iter().enumerate().try_for_each(|(channel, invite)| {
                 core.join_channel(now, &channel.to_string(), &invite.clone().with_start_time(now))
             })?;
@@ -42,6 +43,13 @@ impl World<'_> {
     pub fn prepare_message(&mut self, phone: usize) {
         let now = self.phones[phone].read_clock(&self.harness);
         self.phones[phone].core.prepare(now);
+        self.phones[phone].perform_actions(&mut self.harness);
+    }
+
+    pub fn interrupt_phone(&mut self, phone: usize) {
+        let now = self.phones[phone].read_clock(&self.harness);
+        self.phones[phone].core.suspend(now);
+        self.phones[phone].core.resume(now);
         self.phones[phone].perform_actions(&mut self.harness);
     }
 

@@ -217,7 +217,8 @@ impl World<'_> {
                 let message_id = Ballot::from_wire(cast.ballot.as_ref()).map(|ballot| ballot.compute_message_id());
                 self.observe_votes(message_id.expect("an honest vote names its message"), cast.vote.as_slice(), false);
             }
-            Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(_)) }) => {
+            Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) => {
+                self.oracle.totals.add("reservation conflicts", u64::from(!answer.other_digests.is_empty()));
                 self.oracle.totals.add("reservation answers", 1);
             }
             Body::Write(wire::Write { message: Some(message), .. }) => self.observe_message(message.clone()),

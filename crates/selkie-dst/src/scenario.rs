@@ -21,6 +21,7 @@ pub const REPLICA_COUNT: usize = 5;
 const FIRST_STEP_MS: u64 = 3_000;
 const LAST_STEP_MS: u64 = 90_000;
 const MAX_PREPARE_LEAD: Duration = Duration::from_millis(FIRST_STEP_MS);
+const MAX_DEVICE_LAG: Duration = Duration::from_millis(300);
 /// The design tolerates two lost disks beside a liar.
 const MAX_LOST_DISKS: usize = 2;
 
@@ -96,6 +97,10 @@ pub enum Step {
     Wake {
         phone: usize,
     },
+    /// The app is suspended and resumed, which loses its connections, attempts and placeholders.
+    Interrupt {
+        phone: usize,
+    },
     Attack(Attack),
     Zone(ZoneStep),
     StartFault(usize),
@@ -118,6 +123,8 @@ pub struct Scenario {
     /// Whether the cells follow the continents.
     pub(crate) has_zones: bool,
     pub(crate) lease_epochs: u64,
+    /// How many consecutive phones have one identity.
+    pub(crate) device_count: usize,
     pub(crate) liar: Option<usize>,
     pub(crate) lie_mode: LieMode,
     pub(crate) offender_count: usize,
@@ -157,6 +164,23 @@ impl Scenario {
         self
     }
 
+    /// Makes each pair of phones the devices of one member. Both send at nearly the same times, half of their messages
+    /// prepared, and some are interrupted on the way.
+    pub fn pair_devices(mut self) -> Self {
+        let mut rng = derive_rng(self.seed, "devices", 0);
+        for (time, step) in self.steps.clone() {
+            let Step::Send { phone, channel } = step else { continue };
+            let other_time = time + rng.random_range(Duration::ZERO..MAX_DEVICE_LAG);
+            self.steps.push((other_time, Step::Send { phone: phone ^ 1, channel }));
+            for (time, phone) in [(time, phone), (other_time, phone ^ 1)] {
+                let [lead, lag] = [MAX_PREPARE_LEAD, MAX_DEVICE_LAG].map(|max| rng.random_range(Duration::ZERO..max));
+                self.steps.extend(rng.random_bool(0.5).then_some((time - lead, Step::Prepare { phone })));
+                self.steps.extend(rng.random_bool(0.1).then_some((time + lag, Step::Interrupt { phone })));
+            }
+        }
+        Self { device_count: 2, ..self }
+    }
+
     fn draw_scenario(seed: u64, lie_mode: LieMode) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let initial_relay_count = *[5, 6, 7, 8, 8, 9, 9, 9, 12].choose(&mut rng).expect("the list is not empty");
@@ -170,6 +194,7 @@ impl Scenario {
             phone_regions: draw_regions(PHONE_COUNT),
             has_zones: false,
             lease_epochs: LEASE_EPOCHS,
+            device_count: 1,
             lie_mode,
             liar: (rng.random_bool(0.4) || lie_mode == LieMode::General)
                 .then(|| rng.random_range(0..initial_relay_count)),

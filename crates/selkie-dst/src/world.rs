@@ -225,6 +225,7 @@ impl<'a> World<'a> {
             Step::Send { phone, channel } => _ = self.send_message(phone, channel),
             Step::Prepare { phone } => self.prepare_message(phone),
             Step::Wake { phone } => self.phones[phone].handle_event(&mut self.harness, selkie_client::Event::Woken),
+            Step::Interrupt { phone } => self.interrupt_phone(phone),
             Step::Attack(ref attack) => self.run_attack(attack),
             Step::Zone(step) => self.take_zone_step(step),
             Step::StartFault(index) => self.start_fault(index),

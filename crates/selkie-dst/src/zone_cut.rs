@@ -64,6 +64,7 @@ impl Scenario {
             phone_regions: phone_regions.into(),
             has_zones: true,
             lease_epochs: LEASE_EPOCHS,
+            device_count: 1,
             liar: None,
             lie_mode: LieMode::Scripted,
             offender_count: 1,

@@ -6,6 +6,7 @@ use selkie_dst::{Outcome, Scenario, Totals, run_replicas, run_scenario};
 const QUICK_SEED_COUNT: u64 = 64;
 const TAMPERING_SEED_COUNT: u64 = 32;
 const PREPARATION_SEED_COUNT: u64 = 16;
+const DEVICE_SEED_COUNT: u64 = 24;
 const ZONE_CUT_SEED_COUNT: u64 = 2;
 const REPLICA_SEED_COUNT: u64 = 15;
 
@@ -38,6 +39,15 @@ fn every_promise_holds_while_phones_prepare_their_messages() {
     check_seeds(2 * PREPARATION_SEED_COUNT, Scenario::generate);
     check_seeds(PREPARATION_SEED_COUNT, Scenario::generate_with_tampering);
     check_seeds(ZONE_CUT_SEED_COUNT, Scenario::generate_zone_cut);
+}
+
+/// Pitfall test (quota): Two devices that send side by side get nobody slashed, while offenders still are.
+#[test]
+fn every_promise_holds_while_each_member_has_two_devices() {
+    let totals = run_seeds(DEVICE_SEED_COUNT, |seed| run_scenario(&Scenario::generate(seed).pair_devices(), false));
+    for kind in ["crashes", "offenders", "reservation conflicts"] {
+        assert!(totals.0[kind] >= DEVICE_SEED_COUNT, "too few cases of {kind}: {totals}");
+    }
 }
 
 /// In both, a store restarts between a failed fsync and a repeated write.
