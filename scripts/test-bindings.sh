@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Sends and receives from Python and Kotlin on a local network.
+# Sends and receives from Python, Kotlin and, if it is installed, Swift on a local network.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -24,4 +24,9 @@ network_file=$scratch/network/network.toml
 PYTHONPATH=target/bindings/python timeout 180 python crates/selkie-ffi/tests/exchange.py "$network_file" "$scratch/python"
 timeout 180 java --enable-native-access=ALL-UNNAMED -classpath "$classpath:$scratch/exchange.jar" \
     -Djna.library.path=target/bindings/kotlin ExchangeKt "$network_file" "$scratch/kotlin"
-echo "bindings: 2 passed, 0 failed"
+if command -v swiftc >/dev/null; then
+    timeout 300 scripts/test-swift.sh "$network_file" "$scratch/swift"
+    echo "bindings: 3 passed, 0 failed"
+else
+    echo "bindings: 2 passed, 0 failed; Swift is not tested, because swiftc is missing"
+fi

@@ -1,7 +1,7 @@
 //! Passes uniffi's continuations to a thread of Python's own.
 //!
 //! A finalizing interpreter ends each thread that asks for the GIL with `pthread_exit`, which aborts the process if that thread
-//! has Rust frames. So the library's threads never call Python. See `scripts/generate-bindings.sh`.
+//! has Rust frames. So the library's threads never call Python. See `bindings/selkie.py`.
 
 #![expect(unsafe_code, reason = "Python finds the functions by name")]
 

@@ -1,21 +1,24 @@
 //! Kotlin, Swift and Python bindings of [`selkie_client::Client`]. They convert types, and keep the work of
 //! asynchronous calls off the caller's thread.
+//!
+//! The wrappers in `bindings/` add what needs the foreign language: `create`, `receive`, and cancellation in Swift.
 
 mod continuation_queue;
 mod error;
 mod message_claim;
+mod pending_client;
 mod pending_receive;
 mod types;
 
-use std::path::Path;
 use std::time::SystemTime;
 
 pub use error::SelkieError;
 pub use message_claim::MessageClaim;
+pub use pending_client::PendingClient;
 pub use pending_receive::PendingReceive;
 pub use selkie_client::DeviceLink;
 use selkie_protocol::Timestamp;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 pub use types::{
     CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, RebuildReport, SendState, Status,
 };
@@ -53,14 +56,6 @@ impl Client {
 
 #[uniffi::export(async_runtime = "tokio")]
 impl Client {
-    /// Opens the directory `home`, and first installs `network_file` in it. A corrected file of the same network replaces
-    /// the old one.
-    #[uniffi::constructor]
-    pub async fn create(home: String, network_file: String) -> Result<Self> {
-        let task = spawn_blocking(move || selkie_client::Client::create(Path::new(&home), Path::new(&network_file)));
-        Ok(Self(task.await.expect("the client does not panic")?))
-    }
-
     /// Gets a voucher from the issuer with `credential`, such as an invitation code, and joins the network. Repeating
     /// the call continues the same registration.
     pub async fn register(&self, credential: Option<String>) -> Result<()> {

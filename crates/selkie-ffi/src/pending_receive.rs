@@ -1,7 +1,7 @@
 //! The Rust part of Python's `receive` without a handler.
 //!
 //! A foreign task can be cancelled after its Rust future has finished. uniffi then drops the result and tells Rust
-//! nothing, so `scripts/generate-bindings.sh` adds a `receive` that calls [`PendingReceive::cancel`].
+//! nothing, so `bindings/selkie.py` adds a `receive` that calls [`PendingReceive::cancel`].
 
 use std::sync::Arc;
 

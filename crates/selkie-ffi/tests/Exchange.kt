@@ -114,6 +114,7 @@ fun main(arguments: Array<String>) =
         checkCancelledReceives(sender, receiver)
         checkCancelledCreates("$directory/cancelled", networkFile)
 
+        check(receiver.handleAlarm() != null) { "a connected client needs an alarm" }
         val error = runCatching { sender.send("unknown", ByteArray(0)) }.exceptionOrNull()
         check(error is SelkieException.Invalid) { "expected SelkieException.Invalid, got $error" }
     }

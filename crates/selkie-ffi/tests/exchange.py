@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import fcntl
-import glob
 import gc
+import glob
 import itertools
 import os
 import sys
@@ -227,7 +227,9 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     message = await receiver.receive(None)
     assert (message.id, message.payload.decode(), message.is_own) == (message_id, "grüß dich\0", False)
 
+    assert await receiver.handle_alarm() is not None
     receiver.go_offline()
+    assert receiver.get_next_deadline() is None
     await sender.wait_until_settled(sender.send("friends", bytes(65536)))
     receiver.go_online()
     await receiver.wait_until_caught_up()

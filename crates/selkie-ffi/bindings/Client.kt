@@ -1,0 +1,49 @@
+package selkie
+
+import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.withContext
+
+/**
+ * One identity with its channels, outbox and inbox. It is safe to share between threads. The methods that do not suspend
+ * use only the local database.
+ */
+class Client private constructor(
+    private val native: NativeClient,
+) : NativeClientInterface by native,
+    AutoCloseable by native {
+    /**
+     * Waits for the oldest unread message, passes it to [handle], and marks it as read once [handle] has returned. If the
+     * call is cancelled before that, or [handle] throws, the message stays unread. Concurrent calls get different messages.
+     */
+    @Throws(SelkieException::class)
+    suspend fun receive(
+        channel: String?,
+        handle: suspend (Message) -> Unit,
+    ) {
+        startClaim().use { claim ->
+            var isHandled = false
+            try {
+                handle(claim.claimMessage(channel))
+                isHandled = true
+            } finally {
+                withContext(NonCancellable) { claim.releaseMessage(isHandled) }
+            }
+        }
+    }
+
+    companion object {
+        /**
+         * Opens the directory [home], and first installs [networkFile] in it. A corrected file of the same network replaces
+         * the old one.
+         */
+        @Throws(SelkieException::class)
+        suspend fun create(
+            home: String,
+            networkFile: String,
+        ): Client =
+            PendingClient().use { call ->
+                call.openHome(home, networkFile)
+                Client(call.getClient())
+            }
+    }
+}

@@ -1,0 +1,65 @@
+import Foundation
+import Selkie
+
+struct HandlerError: Error {}
+
+/// Two members exchange a message on a live network. Arguments: a network file and a scratch directory.
+@main @MainActor struct Exchange {
+    static func main() async throws {
+        let networkFile = CommandLine.arguments[1], directory = CommandLine.arguments[2]
+        let sender = try await Client.create(home: "\(directory)/sender", networkFile: networkFile)
+        let receiver = try await Client.create(home: "\(directory)/receiver", networkFile: networkFile)
+        try await sender.register(credential: nil)
+        try await receiver.register(credential: nil)
+        try receiver.joinChannel(name: "friends", inviteCode: sender.createChannel(name: "friends"))
+
+        let payload = Data("grüß dich".utf8)
+        let id = try sender.send(channel: "friends", payload: payload)
+        guard case .accepted = try await sender.waitUntilSettled(id: id) else { fatalError("not accepted") }
+        do {
+            try await receiver.receive(channel: "friends") { _ in throw HandlerError() }
+            fatalError("the handler's error was dropped")
+        } catch is HandlerError {}
+        // The handler may use the main actor's state.
+        var received: [Message] = []
+        try await receiver.receive(channel: "friends") { received.append($0) }
+        precondition(received.map(\.id) == [id] && received[0].payload == payload)
+        do {
+            _ = try sender.send(channel: "unknown", payload: Data())
+            fatalError("an unknown channel was accepted")
+        } catch SelkieError.Invalid {}
+
+        try await checkCancelledCalls(sender: sender, receiver: receiver)
+        let deadline = try await receiver.handleAlarm()
+        precondition(deadline != nil, "a connected client needs an alarm")
+    }
+
+    /// Each call would otherwise wait for ever. A cancellation also neither loses nor repeats a message.
+    static func checkCancelledCalls(sender: Client, receiver: Client) async throws {
+        receiver.goOffline()
+        let calls = [
+            Task { try await receiver.receive(channel: "friends") { _ in fatalError("the inbox is empty") } },
+            Task { _ = try await receiver.peek(channel: nil) },
+            Task { _ = try await receiver.waitUntilCaughtUp() },
+        ]
+        try await Task.sleep(for: .milliseconds(200))
+        for call in calls {
+            call.cancel()
+            guard case .failure(is CancellationError) = await call.result else { fatalError("expected a cancellation") }
+        }
+        receiver.goOnline()
+
+        let ids = try (0..<3).map { try sender.send(channel: "friends", payload: Data([$0])) }
+        while try receiver.getStatus().unreadCount < ids.count { try await Task.sleep(for: .milliseconds(10)) }
+        var handledIds: [Data] = []
+        var delay = Duration.zero
+        while try receiver.getStatus().unreadCount > 0 {
+            let call = Task { try await receiver.receive(channel: "friends") { handledIds.append($0.id) } }
+            delay += delay / 8 + .microseconds(10)
+            try await Task.sleep(for: delay)
+            call.cancel()
+            _ = await call.result
+        }
+        precondition(handledIds.count == ids.count && Set(handledIds) == Set(ids), "a message was lost or repeated")
+    }
+}
