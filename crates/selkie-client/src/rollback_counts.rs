@@ -49,7 +49,7 @@ impl RollbackCounts {
 }
 
 pub fn create_range(epochs: Range<u64>, relay_count: u32) -> RollbackRange {
-    RollbackRange { first_epoch: epochs.start, end_epoch: epochs.end, relay_count }
+    RollbackRange { first_epoch: epochs.start, end_epoch: epochs.end, relay_count, relay_ids: Vec::new() }
 }
 
 /// Takes the highest count of each epoch.

@@ -7,8 +7,9 @@ use std::time::Duration;
 use prost::Message;
 use rand::{Rng, RngExt};
 use selkie_protocol::{
-    CertifiedMessage, Checkpoint, Directory, Epoch, Group, MAX_ROLLBACK_RANGES, MIN_ROLLBACK_RELAYS, Rejection,
-    RejectionCode, RelayId, RelayInfo, Roster, Timestamp, hash_bytes, require_field, wire,
+    CertifiedMessage, Checkpoint, Directory, Epoch, Group, MAX_ROLLBACK_RANGES, MAX_ROLLBACK_RELAY_IDS,
+    MIN_ROLLBACK_RELAYS, Rejection, RejectionCode, RelayId, RelayInfo, Roster, TagPrefix, Timestamp, WRITE_QUORUM,
+    hash_bytes, require_field, wire,
 };
 
 use crate::Environment;
@@ -35,6 +36,8 @@ pub struct NetworkView {
     pub(crate) round_trips: Vec<(String, Duration)>,
     /// The phone cannot verify these.
     pub(crate) rollback_counts: RollbackCounts,
+    /// The ranges with at least [`WRITE_QUORUM`] relays.
+    large_rollbacks: Vec<wire::RollbackRange>,
 }
 
 impl NetworkView {
@@ -67,10 +70,13 @@ impl NetworkView {
         let unreachable_member_count =
             roster.map_or(unreachable_relays.len(), |roster| roster.count_unreachable(is_reachable));
         let is_minority = roster.is_some_and(|roster| roster.is_minority(is_reachable));
-        let rollback_counts = (view.rollback_ranges.iter().take(MAX_ROLLBACK_RANGES))
-            .filter(|range| (MIN_ROLLBACK_RELAYS..=relay_count as u32).contains(&range.relay_count))
-            .copied()
-            .collect();
+        let rollback_ranges = (view.rollback_ranges.iter().take(MAX_ROLLBACK_RANGES)).filter(|range| {
+            (MIN_ROLLBACK_RELAYS..=relay_count as u32).contains(&range.relay_count)
+                && range.relay_ids.len() <= MAX_ROLLBACK_RELAY_IDS
+        });
+        let rollback_counts = rollback_ranges.clone().cloned().collect();
+        let large_rollbacks =
+            rollback_ranges.filter(|range| range.relay_count as usize >= WRITE_QUORUM).cloned().collect();
         Ok(Self {
             checkpoint,
             directory,
@@ -79,6 +85,19 @@ impl NetworkView {
             is_minority,
             round_trips,
             rollback_counts,
+            large_rollbacks,
+        })
+    }
+
+    /// Whether the proxy reports so many rollbacks among the stores of `prefix` that they can have lost an accepted message.
+    pub(crate) fn reports_quorum_rollback(&self, epoch: Epoch, prefix: TagPrefix) -> bool {
+        let mut ranges =
+            self.large_rollbacks.iter().filter(|range| (range.first_epoch..range.end_epoch).contains(&epoch.0));
+        ranges.any(|range| {
+            let roster = self.directory.get_roster(epoch).filter(|_| !range.relay_ids.is_empty());
+            roster.is_none_or(|roster| {
+                roster.get_stores(prefix).ids().filter(|id| range.relay_ids.contains(&id.0)).count() >= WRITE_QUORUM
+            })
         })
     }
 

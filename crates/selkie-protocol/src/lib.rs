@@ -70,7 +70,7 @@ pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, take_prefix, to_array
 pub use keys::{PublicKey, RelayId, RelayKeys};
 pub use limits::{
     COMPLETE_STORE_QUORUM, DELAY_NOTICE_VALIDITY, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_ROLLBACK_RANGES,
-    MAX_SUBSCRIBE_TAGS, MIN_ROLLBACK_RELAYS, UPLOAD_REPORT_BYTES,
+    MAX_ROLLBACK_RELAY_IDS, MAX_SUBSCRIBE_TAGS, MIN_ROLLBACK_RELAYS, UPLOAD_REPORT_BYTES,
 };
 pub use listing::{compute_epoch_digest, hash_message_ids, is_prefix_complete, mark_prefix_complete};
 pub use member_status::StatusStatement;

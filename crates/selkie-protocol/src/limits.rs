@@ -8,6 +8,8 @@ pub const MAX_READ_PREFIXES: usize = 32_768;
 pub const MAX_KNOWN_IDS: usize = 16_384;
 /// Entries of `rollback_ranges` in one View.
 pub const MAX_ROLLBACK_RANGES: usize = 128;
+/// The most `relay_ids` of a `RollbackRange`. A range with more relays names none, and counts for every channel.
+pub const MAX_ROLLBACK_RELAY_IDS: usize = 64;
 /// Relays whose rollback notices must name an epoch before phones read it again. One liar could name all epochs.
 pub const MIN_ROLLBACK_RELAYS: u32 = 2;
 /// Complete stores that a reader must hear from, so that one liar hides nothing.

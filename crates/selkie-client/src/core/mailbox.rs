@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use selkie_protocol::wire::RollbackRange;
-use selkie_protocol::{CertifiedMessage, Epoch, MessageId, Timestamp, WRITE_QUORUM};
+use selkie_protocol::{CertifiedMessage, Epoch, MessageId, TagPrefix, Timestamp, WRITE_QUORUM};
 
 use super::context::Context;
 use crate::Result;
@@ -113,7 +113,12 @@ impl Mailbox {
 
     /// Makes holes of the `readable_epochs` for which `ranges` count more rollbacks than before. It does so in all
     /// channels, so the reads do not show which stores a channel has had.
-    pub fn reopen_epochs(&mut self, ranges: impl Iterator<Item = RollbackRange>, readable_epochs: &Range<Epoch>) {
+    pub fn reopen_epochs(
+        &mut self,
+        ranges: impl Iterator<Item = RollbackRange>,
+        readable_epochs: &Range<Epoch>,
+        has_quorum_rollback: impl Fn(Epoch, TagPrefix) -> bool,
+    ) {
         if self.is_stale {
             return;
         }
@@ -129,14 +134,22 @@ impl Mailbox {
                     self.unsaved_cursors.insert(channel.id);
                     self.has_unconfirmed_epochs = true;
                 }
-                // So many rollbacks can have lost an accepted message, so the earlier read no longer counts.
                 if range.relay_count as usize >= WRITE_QUORUM {
-                    for channel in
-                        self.channels.values_mut().filter(|channel| channel.reopened_epochs.overlaps(&epochs))
-                    {
-                        channel.reopened_epochs.remove(epochs.clone());
-                        self.unsaved_cursors.insert(channel.id);
-                    }
+                    self.discard_reads(epochs, &has_quorum_rollback);
+                }
+            }
+        }
+    }
+
+    /// Treats reopened `epochs` as never read where their stores can have lost an accepted message.
+    fn discard_reads(&mut self, epochs: Range<u64>, has_quorum_rollback: impl Fn(Epoch, TagPrefix) -> bool) {
+        for channel in self.channels.values_mut().filter(|channel| channel.reopened_epochs.overlaps(&epochs)) {
+            for epoch in epochs.clone().map(Epoch) {
+                if channel.reopened_epochs.contains(&epoch.0)
+                    && has_quorum_rollback(epoch, channel.invite.derive_tag(epoch).prefix())
+                {
+                    channel.reopened_epochs.remove(epoch.0..epoch.next().0);
+                    self.unsaved_cursors.insert(channel.id);
                 }
             }
         }

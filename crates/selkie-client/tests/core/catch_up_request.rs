@@ -244,9 +244,14 @@ fn create_caught_up_world(seed: u64) -> (World, Epoch) {
 
 /// Has `proxies`, or else all, report that `relay_count` relays have rolled `epoch` back, and alert the phone.
 fn announce_rollbacks(world: &mut World, proxies: Option<&[RelayId]>, epoch: Epoch, relay_count: u32) {
-    let range = wire::RollbackRange { first_epoch: epoch.0, end_epoch: epoch.next().0, relay_count };
+    let range =
+        wire::RollbackRange { first_epoch: epoch.0, end_epoch: epoch.next().0, relay_count, relay_ids: Vec::new() };
+    announce_range(world, proxies, &range);
+}
+
+fn announce_range(world: &mut World, proxies: Option<&[RelayId]>, range: &wire::RollbackRange) {
     let reporters = world.relays.test.list_relay_ids().filter(|id| proxies.is_none_or(|ids| ids.contains(id)));
-    world.relays.rollback_ranges.extend(reporters.map(|proxy| (proxy, range)));
+    world.relays.rollback_ranges.extend(reporters.map(|proxy| (proxy, range.clone())));
     let alert = wire::ProxyFrame { request_id: 0, body: Some(wire::proxy_frame::Body::Alert(wire::Alert {})) };
     world.relays.output.extend(world.relays.proxies.keys().map(|&connection_id| (connection_id, Some(alert.clone()))));
 }
@@ -366,6 +371,44 @@ fn is_expiry_reported(relay_count: u32) -> bool {
 #[test]
 fn expiry_of_an_epoch_that_a_write_quorum_has_rolled_back_is_reported() {
     assert!(is_expiry_reported(4));
+}
+
+/// Returns a suspended phone that has reopened its finished epoch for the rollbacks of four relays, of which `store_count`
+/// are stores of its channel.
+fn create_world_with_four_rollbacks(store_count: usize) -> World {
+    let (mut world, epoch) = create_caught_up_world(5);
+    let stores = world.relays.test.roster().get_stores(world.invite.derive_tag(epoch).prefix());
+    let others = world.relays.test.list_relay_ids().filter(|&id| !stores.contains(id));
+    let relay_ids = Vec::from_iter(stores.ids().take(store_count).chain(others).take(4).map(|id| id.0));
+    assert_eq!(relay_ids.len(), 4);
+    let read_count = count_reads(&world, epoch);
+    announce_range(
+        &mut world,
+        None,
+        &wire::RollbackRange { first_epoch: epoch.0, end_epoch: epoch.next().0, relay_count: 4, relay_ids },
+    );
+    world.run_for(2 * SECOND);
+    world.core.suspend(world.time);
+    assert_eq!(count_reads(&world, epoch), read_count);
+    world
+}
+
+#[test]
+fn four_unrelated_rollbacks_repeat_no_message_after_an_export() {
+    let mut world = create_world_with_four_rollbacks(3);
+    let mut imported_home = world.import_into_new_home();
+    world.swap_home(&mut imported_home);
+    assert_eq!(wait_until_caught_up(&mut world, 20 * SECOND), CatchUpResult::Confirmed);
+    assert!(world.take_texts().is_empty());
+}
+
+#[test]
+fn expiry_is_reported_only_if_the_four_rollbacks_are_among_the_stores_of_the_channel() {
+    let mut control = create_caught_up_world(5).0;
+    control.run_for(2 * SECOND);
+    let control_count = count_expired(control);
+    let counts = [3, 4].map(|store_count| count_expired(create_world_with_four_rollbacks(store_count)));
+    assert_eq!(counts, [control_count, control_count + 1]);
 }
 
 /// Three rollbacks and one wiped disk can lose a message.

@@ -263,7 +263,7 @@ impl Relays {
             checkpoint: Some(self.chain.sign_head(&self.test)),
             unreachable_relays: self.dead.iter().map(|relay_id| relay_id.0).collect(),
             round_trips: (0..3).map(measure).collect(),
-            rollback_ranges: self.rollback_ranges.get(&proxy).into_iter().copied().collect(),
+            rollback_ranges: self.rollback_ranges.get(&proxy).into_iter().cloned().collect(),
             directory: self
                 .chain
                 .restored_directory

@@ -91,7 +91,8 @@ impl CatchUp {
         loop {
             if self.round.is_none() {
                 // Only between rounds, because a running one can hold answers from before the reopening.
-                mailbox.reopen_epochs(requests.connections.list_rollback_ranges(), &epochs);
+                let has_quorum_rollback = |epoch, prefix| requests.connections.has_quorum_rollback(epoch, prefix);
+                mailbox.reopen_epochs(requests.connections.list_rollback_ranges(), &epochs, has_quorum_rollback);
                 if std::mem::take(&mut mailbox.has_unconfirmed_epochs) {
                     self.retry_time.get_or_insert(context.now + context.draw_duration(CONFIRMATION_DELAYS));
                 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Checkpoint, RelayId, RelayInfo, Timestamp, wire};
+use selkie_protocol::{Checkpoint, Epoch, RelayId, RelayInfo, TagPrefix, Timestamp, wire};
 
 use super::{Connections, Proxy};
 use crate::NetworkView;
@@ -122,6 +122,13 @@ impl Connections {
             let others = self.list_rollback_reports().filter(move |&(other_id, _)| other_id < relay_id);
             others.flat_map(|(_, other_counts)| counts.list_common_ranges(other_counts))
         })
+    }
+
+    /// Whether two proxies report the rollback of a write quorum among the stores of `prefix`.
+    pub fn has_quorum_rollback(&self, epoch: Epoch, prefix: TagPrefix) -> bool {
+        let views = self.proxies.iter().filter_map(|proxy| Some((proxy.relay.id, proxy.view.as_ref()?)));
+        let mut reporters = views.filter(|(_, view)| view.reports_quorum_rollback(epoch, prefix));
+        reporters.next().is_some_and(|(first_id, _)| reporters.any(|(relay_id, _)| relay_id != first_id))
     }
 
     /// Whether a proxy reports rollbacks, and no other has sent a view yet.

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use selkie_protocol::wire::{Coverage, LogSource, RollbackNotice, RollbackRange};
-use selkie_protocol::{Epoch, Group, MAX_ROLLBACK_RANGES, MIN_ROLLBACK_RELAYS, RelayId};
+use selkie_protocol::{
+    Epoch, Group, MAX_ROLLBACK_RANGES, MAX_ROLLBACK_RELAY_IDS, MIN_ROLLBACK_RELAYS, RelayId, WRITE_QUORUM,
+};
 
 use super::completeness::Tally;
 
@@ -65,9 +67,11 @@ impl RollbackNotices {
                 .for_each(|(relay_id, change)| *notice_counts.entry(relay_id).or_default() += change);
             notice_counts.retain(|_, count| *count > 0);
             let relay_count = notice_counts.len() as u32;
-            if relay_count != range.relay_count {
+            let is_named = (WRITE_QUORUM..=MAX_ROLLBACK_RELAY_IDS).contains(&notice_counts.len());
+            let relay_ids = Vec::from_iter(notice_counts.keys().copied().filter(|_| is_named));
+            if relay_count != range.relay_count || relay_ids != range.relay_ids {
                 ranges.push(RollbackRange { end_epoch: epoch, ..range });
-                range = RollbackRange { first_epoch: epoch, end_epoch: epoch, relay_count };
+                range = RollbackRange { first_epoch: epoch, end_epoch: epoch, relay_count, relay_ids };
             }
         }
         ranges.retain(|range| range.relay_count >= MIN_ROLLBACK_RELAYS && range.end_epoch > first_retained_epoch.0);
@@ -132,5 +136,26 @@ impl MergedSources {
             || tally_sources(final_count).intersects_write_quorums(group.size())
             || !provenance.intersects_write_quorums(group);
         if coverage == Coverage::Complete && is_final { Provenance::new(coverage) } else { provenance }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn range_names_its_relays_once_they_can_be_a_write_quorum() {
+        let notices = [(1, 10, 19), (2, 10, 19), (3, 10, 19), (4, 12, 13), (5, 14, 15)].map(
+            |(relay_id, first_epoch, last_epoch)| RollbackNotice {
+                relay_id,
+                first_epoch,
+                last_epoch,
+                ..Default::default()
+            },
+        );
+        let ranges = RollbackNotices(Arc::new(notices.into())).list_ranges(Epoch(0));
+        let ranges =
+            Vec::from_iter(ranges.into_iter().map(|range| (range.first_epoch, range.relay_count, range.relay_ids)));
+        assert_eq!(ranges, [(10, 3, vec![]), (12, 4, vec![1, 2, 3, 4]), (14, 4, vec![1, 2, 3, 5]), (16, 3, vec![])]);
     }
 }
