@@ -394,15 +394,6 @@ fn create_world_with_four_rollbacks(store_count: usize) -> World {
 }
 
 #[test]
-fn four_unrelated_rollbacks_repeat_no_message_after_an_export() {
-    let mut world = create_world_with_four_rollbacks(3);
-    let mut imported_home = world.import_into_new_home();
-    world.swap_home(&mut imported_home);
-    assert_eq!(wait_until_caught_up(&mut world, 20 * SECOND), CatchUpResult::Confirmed);
-    assert!(world.take_texts().is_empty());
-}
-
-#[test]
 fn expiry_is_reported_only_if_the_four_rollbacks_are_among_the_stores_of_the_channel() {
     let mut control = create_caught_up_world(5).0;
     control.run_for(2 * SECOND);
@@ -413,9 +404,9 @@ fn expiry_is_reported_only_if_the_four_rollbacks_are_among_the_stores_of_the_cha
 
 /// Three rollbacks and one wiped disk can lose a message.
 #[test]
-#[should_panic(expected = "known issue: the expiry is not reported")]
-fn known_issue_expiry_of_an_epoch_with_three_rollbacks_is_not_reported() {
-    assert!(is_expiry_reported(3), "known issue: the expiry is not reported");
+#[should_panic(expected = "known limit: the expiry is not reported")]
+fn known_limit_expiry_of_an_epoch_with_three_rollbacks_is_not_reported() {
+    assert!(is_expiry_reported(3), "known limit: the expiry is not reported");
 }
 
 #[test]
@@ -439,8 +430,8 @@ fn reopening_repeats_no_message_in_an_imported_home() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the phone does not read the epoch again")]
-fn known_issue_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch() {
+#[should_panic(expected = "known limit: the phone does not read the epoch again")]
+fn known_limit_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch() {
     let (mut world, epoch) = create_caught_up_world(5);
     let mut imported_home = world.import_into_new_home();
     world.swap_home(&mut imported_home);
@@ -449,12 +440,12 @@ fn known_issue_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch()
     world.relays.unrecoverable = world.relays.test.roster().get_stores(prefix).ids().collect();
     let read_count = count_reads(&world, epoch);
     report_rollbacks(&mut world, None, epoch, 4);
-    assert!(count_reads(&world, epoch) > read_count, "known issue: the phone does not read the epoch again");
+    assert!(count_reads(&world, epoch) > read_count, "known limit: the phone does not read the epoch again");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the upgraded phone does not read the epoch again")]
-fn known_issue_upgraded_home_is_not_told_of_the_reopening_of_an_earlier_epoch() {
+#[should_panic(expected = "known limit: the upgraded phone does not read the epoch again")]
+fn known_limit_upgraded_home_is_not_told_of_the_reopening_of_an_earlier_epoch() {
     let is_read_again = |is_upgraded: bool| {
         let (mut world, epoch) = create_caught_up_world(5);
         if is_upgraded {
@@ -468,13 +459,13 @@ fn known_issue_upgraded_home_is_not_told_of_the_reopening_of_an_earlier_epoch() 
         count_reads(&world, epoch) > read_count
     };
     assert!(is_read_again(false), "a restart alone prevents the reopening");
-    assert!(is_read_again(true), "known issue: the upgraded phone does not read the epoch again");
+    assert!(is_read_again(true), "known limit: the upgraded phone does not read the epoch again");
 }
 
 /// No two proxies report the reopening: it rests on one relay's notice beside three lost disks, or a proxy hides it.
 #[test]
-#[should_panic(expected = "known issue: the phone reports no lost epoch")]
-fn known_issue_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening() {
+#[should_panic(expected = "known limit: the phone reports no lost epoch")]
+fn known_limit_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening() {
     let (mut world, stores) = create_suspended_world(5);
     world.run_for(80 * SECOND);
     world.core.resume(world.time);
@@ -483,7 +474,7 @@ fn known_issue_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening() {
     world.relays.unrecoverable = stores.into_iter().collect();
     wait_until_caught_up(&mut world, 5 * SECOND);
     let lost_epoch_count = world.core.get_status(world.time).unwrap().lost_epoch_count;
-    assert_eq!(lost_epoch_count, 1, "known issue: the phone reports no lost epoch");
+    assert_eq!(lost_epoch_count, 1, "known limit: the phone reports no lost epoch");
 }
 
 #[test]

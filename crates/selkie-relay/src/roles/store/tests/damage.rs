@@ -152,9 +152,9 @@ fn rollback_within_an_incarnation_leaves_the_epoch_incomplete() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rollback of every relay")]
-fn known_issue_rollback_of_every_relay_at_once_is_not_detected() {
-    assert_eq!(count_complete_after_rollback(5, 5), 0, "known issue: a rollback of every relay looks like an outage");
+#[should_panic(expected = "known limit: a rollback of every relay")]
+fn known_limit_rollback_of_every_relay_at_once_is_not_detected() {
+    assert_eq!(count_complete_after_rollback(5, 5), 0, "known limit: a rollback of every relay looks like an outage");
 }
 
 #[test]
@@ -324,12 +324,12 @@ fn rollback_is_detected_after_all_peers_have_restarted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rollback that no running relay knows of")]
-fn known_issue_rollback_of_a_write_in_a_partition_is_detected_without_its_side() {
+#[should_panic(expected = "known limit: a rollback that no running relay knows of")]
+fn known_limit_rollback_of_a_write_in_a_partition_is_detected_without_its_side() {
     let mut cluster = Cluster::start();
     cluster.set_partition(&cluster.list_stores()[..4]);
     let is_detected = is_rollback_detected_in(cluster, 3 * SECOND, false);
-    assert!(is_detected, "known issue: a rollback that no running relay knows of looks like a restart");
+    assert!(is_detected, "known limit: a rollback that no running relay knows of looks like a restart");
 }
 
 #[test]

@@ -120,8 +120,8 @@ fn notice_from_another_relay_than_the_coordinator_suppresses_no_handoff() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the offender is not exposed")]
-fn known_issue_coordinator_that_discards_the_second_share_hides_no_offender() {
+#[should_panic(expected = "known limit: the offender is not exposed")]
+fn known_limit_coordinator_that_discards_the_second_share_hides_no_offender() {
     let mut cluster = Cluster::start();
     let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
     assert_eq!(publish(&mut cluster, &first, 0), Ok(()));
@@ -133,7 +133,7 @@ fn known_issue_coordinator_that_discards_the_second_share_hides_no_offender() {
     });
     assert!(publish(&mut cluster, &second, 1).is_err());
     cluster.run_for(Duration::from_secs(30));
-    assert!(has_evidence.get(), "known issue: the offender is not exposed");
+    assert!(has_evidence.get(), "known limit: the offender is not exposed");
 }
 
 #[test]
