@@ -34,3 +34,12 @@ real processes. With files split 3:2, the member and the message from before the
 
 No automatic repair was built. A replica sees only that its relay's chain contradicts its state. It sees the same if it holds the last state of the true chain,
 and its relay has copied a second registry's. Discarding the state would then destroy the backup that a restore needs.
+
+**Replaced by a signed first directory.** `network create` now signs the first directory into the network file, and replicas start from that alone. The hash in
+recovery reports, the periodic comparison, the dropped votes and the stored copy of the file are gone, and the open case above passes. The check of a log
+against the published chain remains for logs of earlier releases that have no snapshot.
+
+The plan was to sign the whole first checkpoint, as a restore does. That was not built. The directory is the only input that differed between files. A signed checkpoint
+would also fix a time and a lease days before the first start, and a tree that a test network's bulk load contradicts. Nor would it remove `relay.first-start`,
+since wiped replicas would still have the file. A first start that is killed before other relays have a checkpoint still needs `force-recovery`, because they
+look like wiped relays; with the checkpoint in the file, the same would happen one height later.

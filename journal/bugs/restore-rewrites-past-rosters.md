@@ -70,3 +70,18 @@ A second restore that brings the roster back ends the report, but a store can st
 
 **Open.** No fix was tried, for lack of time. The reconciler could mark a group unrecoverable once its roster counts as changed.
 `known_issue_wiped_store_ends_its_repair_of_an_epoch_whose_roster_has_changed` shows it.
+
+## Replaced by uncertain periods
+
+The stores' evidence could not be made complete: it needed two reachable holders, and vanished when a second restore brought the roster back. The restore itself knows which
+epochs can be affected. It now records, in the directory, the period from its chain's lease end to the restored registry's first checkpoint. A store filters that period's
+messages by their certificates, reports it as unrecoverable instead of complete, and ends a failing repair in the same state. The scan, its store message and its timeout are gone.
+The three open cases above are now reported, and their tests pass.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which restores record a period? | Only those with `--allow-unconfirmed-chain`. A relay that confirms a chain can itself be behind, and the lost replicas never answer. | All. A restore within the lease records nothing. A later one can report a loss where nothing was sent. |
+| When does a store report it? | At once. A reader would stop before the repair has brought messages that are valid, as all are if no roster changed. | Where it would otherwise be complete or stuck. |
+| How does a restore from the original chain learn of an earlier restore's period? | From the relays, which may all be stopped. | From `first_uncertain_epoch` in the network file that the earlier restore wrote. With an older file it stays unreported. |
+
+**Cost.** Each read of an uncertain epoch verifies its messages again. Restores by release 0.3.0 have no period, and lose the former report.

@@ -56,12 +56,14 @@ impl Blueprint<'_> {
             operator_key: HEXLOWER.encode(self.operator_keys.public_key().as_bytes()),
             restore_time_ms: None,
             first_uncertain_epoch: None,
+            first_directory: None,
             proof: ProofSection::new(self.verifying_key, &proving_key, Path::new(PROVING_KEY_FILE), true),
             issuer: IssuerSection { url: self.issuer_url.clone(), public_key: issuer_key },
             parameters: self.parameters,
             cells: Some(self.cells.clone()),
             relays: self.relays.iter().map(RelayBlueprint::to_section).collect(),
-        })?;
+        })?
+        .sign_first_directory(self.operator_keys);
         fs_err::create_dir_all(layout.get_directory())?;
         fs_err::write(layout.get_directory().join(PROVING_KEY_FILE), proving_key)?;
         write_key_file(&layout.get_operator_key_file(), self.operator_keys)?;

@@ -39,6 +39,9 @@ pub struct NetworkFile {
     pub restore_time_ms: Option<u64>,
     /// The first epoch whose roster that restore may have changed. A later restore from an earlier chain needs it.
     pub first_uncertain_epoch: Option<u64>,
+    /// The directory from which the registry starts, in Base64: the operator's signature, then the encoded directory.
+    /// The files of networks that were created before release 0.4.0 have none.
+    pub first_directory: Option<String>,
     /// The proof system and its keys.
     pub proof: ProofSection,
     /// The service that sells stake.
@@ -48,7 +51,7 @@ pub struct NetworkFile {
     pub parameters: Parameters,
     /// The first cells. Without the table, they have no zones.
     pub cells: Option<CellsSection>,
-    /// The first roster. Later ones come from checkpoints.
+    /// The relays that are known before any checkpoint. At the network's creation, they are the first roster.
     pub relays: Vec<RelaySection>,
 }
 
@@ -282,6 +285,34 @@ impl Network {
             .into();
         let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, operator_key, replica_keys)?, encoded)?;
         Ok(Self { id, file, verifying_key, proving_key_hash, operator_key, genesis: Arc::new(genesis) })
+    }
+
+    /// Fixes `genesis` as the directory from which the registry starts, whatever later edits of the file say.
+    pub fn sign_first_directory(mut self, operator_keys: &RelayKeys) -> Self {
+        let signature = operator_keys.sign_digest(&self.hash_first_directory(self.genesis.encoded()));
+        self.file.first_directory = Some(BASE64.encode(&[signature, self.genesis.encoded().clone()].concat()));
+        self
+    }
+
+    /// Returns the directory from which the registry starts, or `None` if the file has none. Only replicas need it.
+    pub fn verify_first_directory(&self) -> Result<Option<Directory>, NetworkError> {
+        let Some(text) = &self.file.first_directory else { return Ok(None) };
+        let bytes = BASE64.decode(text.trim().as_bytes()).unwrap_or_default();
+        match bytes.split_at_checked(ed25519_dalek::SIGNATURE_LENGTH) {
+            Some((signature, encoded))
+                if self.operator_key.has_signed(&self.hash_first_directory(encoded), signature) =>
+            {
+                Ok(Some(Directory::decode(self, encoded.to_vec().into())?))
+            }
+            _ => Err(NetworkError::Invalid(
+                "first_directory is not signed for this network; its keys, parameters and replicas cannot be edited"
+                    .into(),
+            )),
+        }
+    }
+
+    fn hash_first_directory(&self, encoded: &[u8]) -> Hash {
+        hash_parts("selkie first directory v1", &[&self.id.0, encoded])
     }
 
     /// Returns the directory that a new registry publishes first.

@@ -62,6 +62,7 @@ impl TestNetwork {
             operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
             restore_time_ms: None,
             first_uncertain_epoch: None,
+            first_directory: None,
             proof: ProofSection::new(&make_placeholder_key(), &[], Path::new("proving.key"), true),
             issuer: IssuerSection { url: "http://issuer.invalid".into(), public_key: String::new() },
             parameters: Parameters::default(),
@@ -69,7 +70,11 @@ impl TestNetwork {
             relays: relay_keys.iter().enumerate().map(describe_relay).collect(),
         };
         edit(&mut file);
-        Self::from_keys(Arc::new(Network::new(file).expect("the test network is valid")), relay_keys, operator_keys)
+        Self::from_keys(
+            Arc::new(Network::new(file).expect("the test network is valid").sign_first_directory(&operator_keys)),
+            relay_keys,
+            operator_keys,
+        )
     }
 
     /// A new `network` whose keys are known.

@@ -1,46 +1,33 @@
-//! Selects the network file that reproduces the published chain.
+//! Selects the network file from which the log of an earlier release reproduces the published chain.
 //!
-//! A log without a snapshot is replayed from the file's roster, which every checkpoint's hash covers. A replica saves a
-//! snapshot soon after its first checkpoint, and relies on a copy of the file until then. Earlier versions kept no copy, and
-//! 0.1.0 saved no snapshot for 10,000 entries.
+//! Without `first_directory`, a log is replayed from the file's editable roster until the replica has a snapshot. Release
+//! 0.1.0 saved none for 10,000 entries, and 0.3.0 kept a copy of the file until it had one.
 
 use std::io;
 use std::sync::Arc;
 
-use selkie_protocol::{Checkpoint, Network, RelayId};
+use selkie_protocol::{Checkpoint, Network};
 use selkie_storage::{SegmentId, Storage};
 
 use crate::raft::log_store::LogStore;
 use crate::raft::snapshot_store::SnapshotStore;
 use crate::raft::state_machine::StateMachine;
 
-/// Its record is the network file, as TOML, of the last start before the log had a cut.
+/// Its record is the network file, as TOML, that release 0.3.0 has stored.
 const SEGMENT: SegmentId = SegmentId { kind: "registry-genesis-v1", number: 0 };
 
-/// Returns the network file for the replica of `relay_id` in `storage`: `network`, or its stored earlier version. Returns
+/// Returns the network file for the replica in `storage`: `network`, or its stored earlier version. Returns
 /// `None` if both would give another checkpoint than the one that `find_published` returns. Blocks.
 pub fn select_network_file(
     network: &Arc<Network>,
-    relay_id: RelayId,
     storage: &Storage,
     find_published: impl FnOnce() -> Option<Checkpoint>,
 ) -> io::Result<Option<Arc<Network>>> {
-    let is_genesis_replica = network.genesis.replicas().contains(relay_id);
-    if !(is_genesis_replica || LogStore::exists(storage)) || SnapshotStore::exists(storage)? {
+    if network.file.first_directory.is_some() || !LogStore::exists(storage) || SnapshotStore::exists(storage)? {
         return Ok(Some(network.clone()));
     }
     let stored = read_stored_file(storage).filter(|stored| stored.id == network.id).map(Arc::new);
-    let Some(published) = find_published() else {
-        // Another replica can have applied the cut to its copy already. An unreadable log can have one.
-        if stored.is_some() && has_cut(storage).unwrap_or(true) {
-            return Ok(stored);
-        }
-        storage.replace(SEGMENT, [network.to_toml()]).map_err(io::Error::other)?;
-        return Ok(Some(network.clone()));
-    };
-    if !LogStore::exists(storage) {
-        return Ok(Some(network.clone()));
-    }
+    let Some(published) = find_published() else { return Ok(Some(stored.unwrap_or(network.clone()))) };
     for candidate in stored.into_iter().chain([network.clone()]) {
         // A log that cannot be replayed here, as after a bulk load, contradicts no file.
         if !has_edited_genesis(&candidate, storage, &published).unwrap_or(false) {
@@ -53,11 +40,6 @@ pub fn select_network_file(
 fn read_stored_file(storage: &Storage) -> Option<Network> {
     let (_, record) = storage.scan(SEGMENT).ok()?.pop()?;
     Network::parse(str::from_utf8(&record).ok()?).ok()
-}
-
-fn has_cut(storage: &Storage) -> io::Result<bool> {
-    let storage = storage.clone().with_strict_reads(true);
-    Ok(LogStore::exists(&storage) && LogStore::open(storage)?.read_log().count_cuts_after(None) > 0)
 }
 
 /// Returns whether the log in `storage` would derive another checkpoint from `network` than `published`.

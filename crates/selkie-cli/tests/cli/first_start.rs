@@ -29,7 +29,7 @@ async fn wait_for_common_chain(workspace: &Workspace) {
 }
 
 #[tokio::test]
-async fn registry_starts_from_the_network_file_of_a_majority() {
+async fn registry_starts_although_a_majority_has_an_edited_network_file() {
     let (_machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());
     create_network(&workspace, &mut ports).await;
     let _minority = ["a", "b"].map(|name| start_relay(&workspace, name));

@@ -58,11 +58,14 @@ impl StateMachine {
     /// Loads the snapshot in `storage`, or else the initial state. Blocks.
     pub fn open(network: Arc<Network>, storage: Storage, bulk_load_file: Option<&Path>) -> io::Result<Self> {
         let (snapshots, applied) = SnapshotStore::open(storage, network.clone())?;
-        let start_from = |registry| Applied { registry, meta: SnapshotMeta::default(), next_snapshot_index: None };
+        let start_from = |mut registry: Registry| {
+            registry.load_first_directory()?;
+            io::Result::Ok(Applied { registry, meta: SnapshotMeta::default(), next_snapshot_index: None })
+        };
         let applied = match (applied, bulk_load_file) {
             (Some(applied), _) => applied,
-            (None, Some(path)) => start_from(read_bulk_load_file(network.clone(), path)?),
-            (None, None) => start_from(Registry::new(network.clone())),
+            (None, Some(path)) => start_from(read_bulk_load_file(network.clone(), path)?)?,
+            (None, None) => start_from(Registry::new(network.clone()))?,
         };
         Ok(Self {
             verifier: Arc::new(RequestVerifier::new(network.clone())?),

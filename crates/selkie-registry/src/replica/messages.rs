@@ -139,8 +139,6 @@ pub struct Report {
     pub membership: Option<Membership>,
     /// Oldest first.
     pub snapshots: Vec<Descriptor>,
-    /// Of the directory of the sender's first checkpoint while it retains that, and otherwise of its network file.
-    pub genesis_hash: Hash,
 }
 
 /// Sent by every replica to every other, whether or not Raft runs.

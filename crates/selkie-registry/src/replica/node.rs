@@ -112,11 +112,6 @@ impl Node {
                     biased;
                     _ = async { has_conflict.wait_for(|&has_conflict| has_conflict).await.is_ok() } => {}
                     never = self.supervise_raft() => match never {},
-                    () = self.wait_for_file_mismatch() => {
-                        tracing::warn!("a majority has other [[relays]] in its network files; recovering again");
-                        self.stop_raft().await;
-                        continue;
-                    }
                 }
                 self.host.has_failed.store(true, Ordering::Relaxed);
                 self.stop_raft().await;

@@ -26,8 +26,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-use prost::Message;
-use selkie_protocol::{Hash, RelayId, Timestamp, hash_bytes, wire};
+use selkie_protocol::{RelayId, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::messages::{PeerRequest, PeerResponse, Report};
@@ -35,12 +34,9 @@ use super::node::Node;
 use super::raft_checks::is_log_continuation;
 use super::raft_network::VOTE_TIMEOUT;
 use crate::raft::{LogId, Membership, Vote, select_higher_vote};
-use crate::state::decode_directory;
 
 /// After this long, peers that are themselves recovering count if their disks are not empty.
 const FALLBACK_DELAY: Duration = Duration::from_secs(3);
-/// How often a replica that runs Raft before the first checkpoint compares its network file again.
-const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that a replica whose log is longer than all others' gets to win an election. Its claim may be a lie.
 const UNCONFIRMED_LOG_TIMEOUT: Duration = Duration::from_secs(10);
@@ -127,18 +123,12 @@ impl Round {
         last_log_id.is_some_and(|id| self.restore_time.0 == 0 || id.index > self.restore_time.0)
     }
 
-    fn find_highest_vote(&self) -> Option<Vote> {
-        self.reports.values().map(|report| report.vote).fold(None, select_higher_vote)
+    fn has_snapshot(&self) -> bool {
+        self.reports.values().any(|report| !report.snapshots.is_empty())
     }
 
-    /// Before the first election, drops the votes of replicas that have stopped Raft on a file without `genesis_hash`.
-    /// They no longer campaign, and Raft does not initialize the log of a replica that has adopted a vote.
-    fn discard_abandoned_votes(&mut self, genesis_hash: &Hash) {
-        if !self.reports.values().any(has_state) {
-            for report in self.reports.values_mut().filter(|it| !it.is_running && it.genesis_hash != *genesis_hash) {
-                report.vote = None;
-            }
-        }
+    fn find_highest_vote(&self) -> Option<Vote> {
+        self.reports.values().map(|report| report.vote).fold(None, select_higher_vote)
     }
 
     /// Returns the reports from the most up-to-date log down.
@@ -179,14 +169,8 @@ impl Node {
     /// Returns what this replica holds.
     pub fn make_report(&self) -> Report {
         let (is_running, membership) = (self.has_recovered(), self.find_membership());
-        // The network file of a replica with a snapshot can have been edited since its first checkpoint.
-        let first_cut = self.read_registry(|registry| registry.get_cuts().front().cloned());
-        let first_cut = first_cut.filter(|cut| cut.checkpoint.height == 1);
-        let directory = first_cut.as_ref().map_or(&self.machine.network.genesis, |cut| &cut.directory);
-        let genesis = wire::Directory { seat_revisions: Vec::new(), ..decode_directory(directory) };
-        let genesis_hash = hash_bytes(&genesis.encode_to_vec());
         let (snapshots, log) = (self.machine.snapshots.list_complete(), self.log.read_log());
-        Report { is_running, vote: log.vote, last_log_id: log.get_last_log_id(), membership, snapshots, genesis_hash }
+        Report { is_running, vote: log.vote, last_log_id: log.get_last_log_id(), membership, snapshots }
     }
 
     /// Returns whether Raft runs, with a log that has reached what the recovery found on honest peers.
@@ -228,22 +212,22 @@ impl Node {
         let published_height = self.host.get_chain_height();
         let reports = self.collect_reports(REPORT_TIMEOUT).await;
         let restore_time = self.get_newest_directory().replicas().restore_time();
-        let mut round = Round { own_id: self.host.id, elapsed, reports, restore_time };
+        let round = Round { own_id: self.host.id, elapsed, reports, restore_time };
         self.check_answers(&round)?;
-        round.discard_abandoned_votes(self.machine.network.genesis.hash());
 
-        // The log starts from the network file as it was then, and perhaps a bulk load. A snapshot has both.
+        // The log starts from the first directory, and perhaps a bulk load. A snapshot has both.
         let needs_snapshot = snapshot_end.is_none() && !self.can_start_from_file(&round);
         if needs_snapshot || snapshot_end.is_none() && self.host.config.bulk_load_file.is_none() {
             self.install_snapshot_after(&round, None).await?;
         }
         if needs_snapshot {
             self.recovery.allow_single_source();
-            return Err(io::Error::other(match round.reports.values().all(|report| report.snapshots.is_empty()) {
-                true => {
-                    "the [[relays]] of this relay's network file differ from other replicas'; give all replicas one file"
+            return Err(io::Error::other(match round.has_snapshot() {
+                true => "no second replica confirms the registry's snapshot",
+                false => {
+                    "no replica has a snapshot, and the network file has no first_directory; if the network has never run, \
+                     run `selkie network create` again, and otherwise `selkie network restore`"
                 }
-                false => "no second replica confirms the registry's snapshot",
             }));
         }
         let own_report = self.make_report();
@@ -289,37 +273,11 @@ impl Node {
         Ok(())
     }
 
-    /// Returns whether a majority has the same directory in their network files, or this replica has started its log
-    /// and knows of no other file. The network id omits addresses, but the first checkpoint covers them. A replica that
-    /// runs Raft on another file would apply the majority's log to that, so it must return to its recovery first.
+    /// Returns whether the log can be replayed from the network file. Without `first_directory` that is editable, so only
+    /// a replica that has begun its log does so, and only while no snapshot is known. `genesis_check.rs` has checked it.
     fn can_start_from_file(&self, round: &Round) -> bool {
-        let own_report = self.make_report();
-        let has_same_file = |report: &Report| report.genesis_hash == own_report.genesis_hash;
-        // A snapshot follows the first applied cut, which fixes a replica's directory.
-        let runs_on_other_file =
-            |report: &Report| report.is_running && report.snapshots.is_empty() && !has_same_file(report);
-        let has_majority =
-            self.is_majority(|id| id == round.own_id || round.reports.get(&id).is_some_and(has_same_file));
-        has_majority && !round.reports.values().any(runs_on_other_file)
-            || has_state(&own_report) && (round.reports.values().all(has_same_file) || self.recovery.is_forced())
-    }
-
-    /// Returns once a majority has restarted with other network files while this replica runs Raft at height 0.
-    pub async fn wait_for_file_mismatch(&self) {
-        let has_applied_cut = || self.read_registry(|registry| registry.get_height() > 0);
-        while !has_applied_cut() {
-            sleep(FILE_CHECK_INTERVAL).await;
-            let own_report = self.make_report();
-            if !own_report.is_running || has_applied_cut() {
-                continue;
-            }
-            let reports = self.collect_reports(REPORT_TIMEOUT).await;
-            let has_other_file = |id| reports.get(&id).is_some_and(|it| it.genesis_hash != own_report.genesis_hash);
-            if self.is_majority(has_other_file) && !has_applied_cut() {
-                return;
-            }
-        }
-        std::future::pending().await
+        self.machine.network.file.first_directory.is_some()
+            || has_state(&self.make_report()) && (!round.has_snapshot() || self.recovery.is_forced())
     }
 
     /// Fails if this replica, whose log ends at `last_log_id`, could start a second chain after `height`.

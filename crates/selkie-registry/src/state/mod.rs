@@ -118,6 +118,14 @@ impl Registry {
         Ok(registry)
     }
 
+    /// Gives the state before the first command the directory that the operator has signed, if the network file has one.
+    pub fn load_first_directory(&mut self) -> io::Result<()> {
+        if let Some(directory) = self.network.verify_first_directory().map_err(to_invalid_data)? {
+            self.directory = Arc::new(directory);
+        }
+        Ok(())
+    }
+
     /// Returns the number of members that have neither withdrawn nor been slashed.
     pub fn get_member_count(&self) -> u64 {
         self.ledger.member_count

@@ -115,7 +115,7 @@ async fn run_event_loop(
     let shared = Arc::new(Shared::new(&setup.keys, environment, input_queues, bandwidth));
     let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
     let mut relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
-    let replica_network = registry::check_network_file(&config, &network, shared.relay_id, &storage)?;
+    let replica_network = registry::check_network_file(&config, &network, &storage)?;
     if config.trust_wall_clock {
         warn!("trust_wall_clock is set; remove it once the network runs");
         relay.trust_wall_clock();

@@ -18,11 +18,10 @@ use crate::{Config, list_stored_checkpoints};
 pub(super) fn check_network_file(
     config: &Config,
     network: &Arc<Network>,
-    relay_id: RelayId,
     storage: &Storage,
 ) -> Result<Arc<Network>, RunError> {
     let find_oldest = || list_stored_checkpoints(storage).ok()?.into_iter().min_by_key(|checkpoint| checkpoint.height);
-    let selected = select_network_file(network, relay_id, storage, find_oldest).unwrap_or(Some(network.clone()));
+    let selected = select_network_file(network, storage, find_oldest).unwrap_or(Some(network.clone()));
     selected.ok_or_else(|| RunError::EditedGenesis(config.network_file.clone()))
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use selkie_protocol::Network;
 use selkie_registry::select_network_file;
 use selkie_relay::RunError;
-use selkie_storage::Storage;
+use selkie_storage::{SegmentId, Storage};
 use selkie_transport::{connect_as_phone, connect_tcp};
 
 use crate::cluster::{Cluster, RELAY_COUNT, RunningRelay, fetch_path, finish_in_time};
@@ -39,7 +39,7 @@ async fn replicas_that_stopped_before_their_first_snapshot_accept_a_corrected_ne
 }
 
 #[tokio::test]
-async fn file_of_a_committed_cut_is_selected_before_the_first_checkpoint_is_stored() {
+async fn file_that_an_earlier_release_has_stored_is_selected_before_the_first_checkpoint_is_stored() {
     let cluster = Cluster::create(Ipv4Addr::new(127, 77, 1, 7));
     let (original, data_directory) = (&cluster.network.network, &cluster.configs[0].data_directory);
     let mut relays = cluster.start_relays().await;
@@ -49,10 +49,11 @@ async fn file_of_a_committed_cut_is_selected_before_the_first_checkpoint_is_stor
     remove_data_files(&cluster, SNAPSHOT_FILE);
 
     let mut file = original.file.clone();
+    file.first_directory = None;
     file.relays[1].address = "127.77.1.5:7400".into();
     let (edited, storage) = (Arc::new(Network::new(file).unwrap()), Storage::open(data_directory).unwrap());
-    let relay_id = cluster.network.relay_keys[0].relay_id();
-    let selected = select_network_file(&edited, relay_id, &storage, || None).unwrap().unwrap();
+    storage.replace(SegmentId { kind: "registry-genesis-v1", number: 0 }, [original.to_toml()]).unwrap();
+    let selected = select_network_file(&edited, &storage, || None).unwrap().unwrap();
     assert!(selected.to_toml() == original.to_toml(), "an edited network file replaces the file of a committed cut");
 }
 
@@ -104,15 +105,16 @@ async fn replica_without_a_snapshot_refuses_an_edited_network_file() {
     stop_relays(cluster.start_relays().await);
     // Version 0.1.0 left a young registry with a log only.
     remove_data_files(&cluster, SNAPSHOT_FILE);
-    remove_data_files(&cluster, "registry-genesis-v1-0.seg");
 
     let mut file = cluster.network.network.file.clone();
+    file.first_directory = None;
+    let original = Network::new(file.clone()).unwrap();
     file.relays[1].address = "127.77.1.5:7400".into();
     std::fs::write(&config.network_file, Network::new(file).unwrap().to_toml()).unwrap();
     let outcomes = cluster.configs.iter().map(|config| RunningRelay::start(config).stop());
     // A majority has the entry of the first checkpoint.
     assert!(outcomes.filter(|outcome| matches!(outcome, Err(RunError::EditedGenesis(_)))).count() > RELAY_COUNT / 2);
-    std::fs::write(&config.network_file, cluster.network.network.to_toml()).unwrap();
+    std::fs::write(&config.network_file, original.to_toml()).unwrap();
     stop_relays(cluster.start_relays().await);
 }
 

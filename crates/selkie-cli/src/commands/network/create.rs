@@ -90,6 +90,7 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
         operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
         restore_time_ms: None,
         first_uncertain_epoch: None,
+        first_directory: None,
         proof: ProofSection::new(&verifying_key, &proving_key, Path::new(PROVING_KEY_FILE), arguments.test_key),
         issuer: IssuerSection { url: url.clone(), public_key: issuer_key.get_public_key().to_string() },
         parameters: Parameters {
@@ -99,7 +100,8 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
             unbonding_s: arguments.unbonding,
         },
         relays,
-    })?;
+    })?
+    .sign_first_directory(&operator_keys);
     drop(spinner);
 
     // --dir may be the directory of --proving-key.

@@ -308,7 +308,6 @@ impl WireForm for Report {
             last_log_id: self.last_log_id.to_wire(),
             membership: self.membership.to_wire(),
             snapshots: self.snapshots.to_wire(),
-            genesis_hash: self.genesis_hash.to_wire(),
         }
     }
 
@@ -319,7 +318,6 @@ impl WireForm for Report {
             last_log_id: WireForm::from_wire(wire.last_log_id)?,
             membership: WireForm::from_wire(wire.membership)?,
             snapshots: WireForm::from_wire(wire.snapshots)?,
-            genesis_hash: WireForm::from_wire(wire.genesis_hash)?,
         })
     }
 }

@@ -3,23 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Hash, Network};
-use selkie_storage::Storage;
+use selkie_protocol::{Hash, Network, NetworkFile};
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, LINK_DELAY};
 use crate::replica::messages::{Message, PeerRequest};
-use crate::select_network_file;
 use crate::testing::TestMember;
 
-/// Starts the relays `indices` with the file that each selects if its operator has installed `network`.
+/// Starts the relays `indices` with the file `network`.
 fn start_relays(cluster: &Cluster, network: &Arc<Network>, indices: impl IntoIterator<Item = usize>) {
-    for index in indices {
-        let (storage, mut cluster) = (Storage::new(cluster.get_disk(index)).unwrap(), cluster.clone());
-        let selected = select_network_file(network, cluster.get_keys(index).relay_id(), &storage, || None);
-        cluster.network = selected.unwrap().unwrap();
-        cluster.start_relay(index);
-    }
+    let mut cluster = cluster.clone();
+    cluster.network = network.clone();
+    indices.into_iter().for_each(|index| cluster.start_relay(index));
 }
 
 #[tokio::test(start_paused = true)]
@@ -91,8 +86,7 @@ async fn replicas_have_one_first_checkpoint_if_two_keep_running_during_the_edit(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a replica that ran cut off during the edit has another first checkpoint")]
-async fn known_issue_replica_that_runs_cut_off_during_the_edit_has_the_same_first_checkpoint() {
+async fn replica_that_runs_cut_off_during_the_edit_has_the_same_first_checkpoint() {
     let cluster = Cluster::new(None);
     start_relays(&cluster, &cluster.network, 0..9);
     let (leader, followers) = cluster.find_leader().await;
@@ -100,7 +94,7 @@ async fn known_issue_replica_that_runs_cut_off_during_the_edit_has_the_same_firs
     restart_with_corrected_file(&cluster, &[leader, followers[0], followers[1]], Some(followers[2])).await;
     cluster.register_member(&TestMember::new(1)).await;
     let index = followers[2];
-    // The leader's entries arrive before the replica's next comparison of the files.
+    // The replica learns nothing from the others before the leader's entries arrive.
     cluster.edit_messages(index, |message| {
         if let Message::Request { request: request @ PeerRequest::GetReport, .. } = message {
             *request = PeerRequest::GetEntryHashes { previous: None };
@@ -111,6 +105,51 @@ async fn known_issue_replica_that_runs_cut_off_during_the_edit_has_the_same_firs
     assert_eq!(
         get_first_cut_hash(&cluster, index),
         Some(cluster.get_chain()[0].hash),
-        "known issue: a replica that ran cut off during the edit has another first checkpoint"
+        "a replica that ran cut off during the edit has another first checkpoint"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_checkpoint_has_the_signed_directory_although_every_replica_has_another_file() {
+    let cluster = Cluster::new(None);
+    for index in 0..9 {
+        let mut file = cluster.network.file.clone();
+        file.relays[8].address = format!("edited-{index}.invalid:1");
+        start_relays(&cluster, &Arc::new(Network::new(file).unwrap()), [index]);
+    }
+    cluster.register_member(&TestMember::new(1)).await;
+    assert_eq!(cluster.get_directory().hash(), cluster.network.plan_first_directory().hash());
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_of_an_earlier_release_resumes_a_registry_and_starts_none() {
+    let cluster = Cluster::new(None);
+    let file = NetworkFile { first_directory: None, ..cluster.network.file.clone() };
+    let unsigned = Arc::new(Network::new(file).unwrap());
+    start_relays(&cluster, &unsigned, 0..9);
+    sleep(Duration::from_secs(20)).await;
+    assert!((0..5).all(|index| !cluster.is_running(index)));
+
+    for (seed, network) in [(1, &cluster.network), (2, &unsigned)] {
+        (0..9).for_each(|index| cluster.kill_relay(index));
+        cluster.replace_disk(0, Default::default());
+        start_relays(&cluster, network, 0..9);
+        cluster.register_member(&TestMember::new(seed)).await;
+        cluster.expect_member_count(0..5, seed).await;
+    }
+}
+
+#[test]
+fn first_directory_is_refused_after_an_edit_of_it_or_of_the_network_id() {
+    let edits: [fn(&mut NetworkFile); 3] = [
+        |file| file.parameters.lease_s += 1,
+        |file| file.first_directory = file.first_directory.as_ref().map(|text| format!("AAAA{}", &text[4..])),
+        |file| file.first_directory = Some("not Base64".into()),
+    ];
+    for edit in edits {
+        let mut file = crate::testing::make_network(5).network.file.clone();
+        edit(&mut file);
+        let error = Network::new(file).unwrap().verify_first_directory().unwrap_err().to_string();
+        assert!(error.contains("first_directory is not signed for this network"), "{error}");
+    }
 }
