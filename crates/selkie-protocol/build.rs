@@ -16,6 +16,7 @@ const PRINTABLE_MESSAGES: &[&str] = &[
     "Refusal",
     "RelayEntry",
     "Heartbeat",
+    "SeatPressure",
     "EpochOpening",
 ];
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::hash::take_prefix;
-use crate::{Directory, Epoch, Group, Hash, RelayInfo, Roster, TagPrefix, hash_parts};
+use crate::{Directory, Epoch, Group, Hash, RelayId, RelayInfo, Roster, TagPrefix, hash_parts};
 
 /// A successor is the best among this many seats. Each group has what variety the roster allows, so more add little.
 const MAX_EXAMINED_SEATS: usize = 128;
@@ -45,7 +45,7 @@ impl Directory {
         group: Group<'a>,
         current_epoch: Epoch,
     ) -> Vec<&'a Arc<RelayInfo>> {
-        self.apply_departures(epoch, group, current_epoch, |_| {})
+        self.apply_departures(epoch, group, current_epoch, |_, _| {})
     }
 
     /// The past, present and future custodians of `group`: its members, then the successor of each published departure.
@@ -53,8 +53,16 @@ impl Directory {
     /// Those that have not departed copy the group, so a successor starts before its predecessor leaves. Those without
     /// an `end_epoch` are the custodians after all published departures.
     pub fn list_group_holders<'a>(&'a self, epoch: Epoch, group: Group<'a>) -> Vec<&'a Arc<RelayInfo>> {
-        let mut holders: Vec<_> = group.members().collect();
-        self.apply_departures(epoch, group, Epoch(u64::MAX), |successor| holders.push(successor));
+        self.list_seat_holders(epoch, group).into_iter().map(|(_, relay)| relay).collect()
+    }
+
+    /// The same, each with the index of its seat in `group`, which a successor takes from its predecessor.
+    pub fn list_seat_holders<'a>(&'a self, epoch: Epoch, group: Group<'a>) -> Vec<(usize, &'a Arc<RelayInfo>)> {
+        let mut holders: Vec<_> = group.members().enumerate().collect();
+        self.apply_departures(epoch, group, Epoch(u64::MAX), |predecessor_id, successor| {
+            let predecessor = holders.iter().rfind(|(_, relay)| relay.id == predecessor_id);
+            holders.push((predecessor.expect("every custodian is a holder").0, successor));
+        });
         holders
     }
 
@@ -70,13 +78,13 @@ impl Directory {
         )
     }
 
-    /// Returns the custodians as of `current_epoch`, and calls `visit` with each successor.
+    /// Returns the custodians as of `current_epoch`, and calls `visit` with each departed relay and its successor.
     fn apply_departures<'a>(
         &'a self,
         epoch: Epoch,
         group: Group<'a>,
         current_epoch: Epoch,
-        mut visit: impl FnMut(&'a Arc<RelayInfo>),
+        mut visit: impl FnMut(RelayId, &'a Arc<RelayInfo>),
     ) -> Vec<&'a Arc<RelayInfo>> {
         let mut custodians: Vec<_> = group.members().collect();
         loop {
@@ -88,8 +96,8 @@ impl Directory {
             let draw = u64::from_le_bytes(take_prefix(&hash_parts("selkie successor v1", &[seed.as_flattened()])));
             match self.get_roster(end_epoch).and_then(|roster| draw_successor(roster, &custodians, draw)) {
                 Some(successor) => {
+                    visit(custodians[index].id, successor);
                     custodians[index] = successor;
-                    visit(successor);
                 }
                 None => drop(custodians.remove(index)),
             }
@@ -99,22 +107,19 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
-    use prost::Message;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use super::*;
     use crate::testing::TestNetwork;
-    use crate::{RelayId, wire};
+    use crate::wire;
 
     /// Relay `index` is active from `first_epoch` until `end_epoch`, for each `(index, first_epoch, end_epoch)`.
     fn make_directory(relay_count: usize, changes: &[(usize, u64, Option<u64>)]) -> Directory {
-        let network = TestNetwork::new(relay_count).network;
-        let mut relays: Vec<_> = network.genesis.relays().map(|relay| relay.to_wire()).collect();
-        for &(index, first_epoch, end_epoch) in changes {
-            (relays[index].first_epoch, relays[index].end_epoch) = (first_epoch, end_epoch);
-        }
-        Directory::decode(&network, wire::Directory { relays, ..Default::default() }.encode_to_vec().into()).unwrap()
+        TestNetwork::new(relay_count).edit_directory(|wire::Directory { relays, .. }| {
+            for &(index, first_epoch, end_epoch) in changes {
+                (relays[index].first_epoch, relays[index].end_epoch) = (first_epoch, end_epoch);
+            }
+        })
     }
 
     fn list_custodians(directory: &Directory, key: u8, current_epoch: u64) -> BTreeSet<RelayId> {
@@ -142,6 +147,44 @@ mod tests {
         let departures = [(0, 0, Some(10)), (1, 0, Some(10))];
         let [first, second] = [1, 2].map(|count| make_directory(12, &departures[..count]));
         assert_ne!(first.hash_recent_departures(Epoch(11)), second.hash_recent_departures(Epoch(11)));
+    }
+
+    /// Two relays leave at the epochs 10 and 11. Ten of the 24 relays have one owner, and six one provider.
+    fn make_departures(has_seat_table: bool) -> (TestNetwork, wire::Directory) {
+        let test = TestNetwork::with_edit(24, |file| {
+            file.relays[14..].iter_mut().for_each(|relay| relay.owner = "alice".into());
+            file.relays[8..14].iter_mut().for_each(|relay| relay.provider = "acme".into());
+            file.relays[6..8].iter_mut().for_each(|relay| relay.provider = "other".into());
+        });
+        let test = if has_seat_table { test } else { test.without_seat_table() };
+        let mut directory: wire::Directory = prost::Message::decode(test.directory.encoded().clone()).unwrap();
+        (10..).zip(&mut directory.relays[..2]).for_each(|(epoch, entry)| entry.end_epoch = Some(epoch));
+        (test, directory)
+    }
+
+    #[test]
+    fn successors_keep_the_limits_on_owners_and_providers_and_take_their_predecessors_seats() {
+        let (test, directory) = make_departures(true);
+        let directory = test.plan_directory(&directory);
+        for (epoch, group) in (0..10).flat_map(|epoch| test.roster().list_store_groups().map(move |it| (epoch, it))) {
+            let group = directory.get_roster(Epoch(epoch)).unwrap().get_store_group(group.id());
+            let custodians = directory.get_group_custodians(Epoch(epoch), group, Epoch(20));
+            assert!(custodians.iter().filter(|relay| relay.owner == "alice").count() <= 1);
+            assert!(custodians.iter().filter(|relay| relay.provider == "acme").count() <= 2);
+            let last_holders = BTreeMap::from_iter(directory.list_seat_holders(Epoch(epoch), group));
+            assert!(last_holders.into_values().eq(custodians));
+        }
+    }
+
+    #[test]
+    fn activation_of_the_table_changes_only_the_successors_of_later_departures() {
+        let (test, directory) = make_departures(false);
+        let ring = test.plan_directory(&directory);
+        let table = ring.plan_seats(Epoch(11));
+        let is_unchanged =
+            |epoch| (0..50).all(|key| list_custodians(&ring, key, epoch) == list_custodians(&table, key, epoch));
+        assert_eq!([5, 10, 11].map(is_unchanged), [true, true, false]);
+        assert_ne!(ring.hash_recent_departures(Epoch(9)), table.hash_recent_departures(Epoch(9)));
     }
 
     #[test]

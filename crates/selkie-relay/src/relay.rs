@@ -334,7 +334,7 @@ impl Relay {
             opened_epoch,
             recorded_time_ms,
             opening,
-            ..*self.get_heartbeat()
+            ..self.get_heartbeat().clone()
         }
     }
 
@@ -439,6 +439,7 @@ impl Relay {
             is_voting: self.validator.is_voting(&self.context, &self.chain),
             is_storing: self.store.is_storing(&self.context) && !self.chain.is_disk_failing(),
             disk_pressure: self.store.capacity.get_pressure(),
+            seat_pressures: self.store.capacity.list_seat_pressures(),
             disk_shortfall_mb: self.store.capacity.get_shortfall_mb(),
             has_unloaded_shares: self.validator.has_unloaded_shares(),
             ..wire::Heartbeat::default()

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use rand::RngExt;
-use selkie_protocol::{PAYLOAD_OVERHEAD_BYTES, Rejection, RejectionCode, SIZE_CLASSES, WRITE_QUORUM, wire};
+use selkie_protocol::{GroupId, PAYLOAD_OVERHEAD_BYTES, Rejection, RejectionCode, SIZE_CLASSES, WRITE_QUORUM, wire};
 
 /// The pressure of a full bucket.
 pub(crate) const MAX_PRESSURE: u32 = 1_000_000;
@@ -26,20 +26,28 @@ pub(crate) fn find_limited_class(pressure: u32) -> Option<usize> {
 
 /// The pressures by which a group of stores is judged.
 pub(crate) struct GroupPressure {
-    /// The second highest, because one store may lie.
+    /// The second highest, because one store may lie. The highest counts as far as the group's seats in two stores confirm
+    /// it, so one store can hold the group to its share of the rate, and no lower.
     pub for_large_messages: u32,
     /// At most that of the best write quorum: a few small disks fill up, but do not limit their groups.
     pub for_texts: u32,
 }
 
 impl GroupPressure {
-    pub fn new<'a>(heartbeats: impl Iterator<Item = &'a wire::Heartbeat>) -> Self {
-        let mut stores = Vec::from_iter(heartbeats.map(|heartbeat| (heartbeat.disk_pressure, heartbeat.is_storing)));
+    pub fn new<'a>(group_id: GroupId, heartbeats: impl Iterator<Item = &'a wire::Heartbeat>) -> Self {
+        let (mut stores, mut seats) = (Vec::new(), Vec::new());
+        for wire::Heartbeat { disk_pressure, seat_pressures, is_storing, .. } in heartbeats {
+            let seat_index = seat_pressures.binary_search_by_key(&group_id.0, |seat| seat.group_id);
+            seats.push(seat_index.map_or(0, |index| seat_pressures[index].pressure).max(*disk_pressure));
+            stores.push((*disk_pressure, *is_storing));
+        }
         stores.sort_unstable();
-        let for_large_messages = stores.iter().nth_back(1).map_or(0, |&(pressure, _)| pressure);
+        seats.sort_unstable();
+        let second_highest = stores.iter().nth_back(1).map_or(0, |&(pressure, _)| pressure);
         let last_of_quorum = stores.iter().filter(|(_, is_storing)| *is_storing).nth(WRITE_QUORUM - 1);
-        let for_texts = last_of_quorum.map_or(u32::MAX, |&(pressure, _)| pressure).min(for_large_messages);
-        Self { for_large_messages, for_texts }
+        let for_texts = last_of_quorum.map_or(u32::MAX, |&(pressure, _)| pressure).min(second_highest);
+        let highest = stores.last().map_or(0, |&(pressure, _)| pressure);
+        Self { for_large_messages: seats.into_iter().nth_back(1).unwrap_or(0).min(highest), for_texts }
     }
 
     pub fn has_room(&self, class_index: usize, rng: &mut impl RngExt) -> bool {

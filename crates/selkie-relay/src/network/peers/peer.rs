@@ -46,13 +46,16 @@ pub(super) struct Capabilities {
     is_clock_checked: bool,
     is_voting: bool,
     is_storing: bool,
-    /// `None` while the disk pressure causes no refusals.
+    /// The sum over the disk and its seats, or `None` while no pressure causes refusals.
     pressure_level: Option<u32>,
 }
 
 impl From<&wire::Heartbeat> for Capabilities {
-    fn from(&wire::Heartbeat { is_clock_checked, is_voting, is_storing, disk_pressure, .. }: &wire::Heartbeat) -> Self {
-        let pressure_level = find_limited_class(disk_pressure).map(|_| disk_pressure / PRESSURE_STEP);
+    fn from(heartbeat: &wire::Heartbeat) -> Self {
+        let &wire::Heartbeat { is_clock_checked, is_voting, is_storing, disk_pressure, .. } = heartbeat;
+        let pressures = heartbeat.seat_pressures.iter().map(|seat| seat.pressure).chain([disk_pressure]);
+        let limiting = pressures.filter(|&pressure| find_limited_class(pressure).is_some());
+        let pressure_level = limiting.map(|pressure| pressure / PRESSURE_STEP).reduce(u32::wrapping_add);
         Self { is_clock_checked, is_voting, is_storing, pressure_level }
     }
 }

@@ -18,7 +18,7 @@ const MIN_REPORTING_STORES: usize = 2;
 /// rate that they allow.
 pub fn check_room(context: &mut Context, roster: &Roster, envelope: &Envelope) -> Result<f64, Rejection> {
     let (stores, class_index) = (roster.get_stores(envelope.tag().prefix()), get_class_index(envelope.payload().len()));
-    let pressure = GroupPressure::new(stores.ids().filter_map(|store| context.peers.get_heartbeat(store)));
+    let pressure = GroupPressure::new(stores.id(), stores.ids().filter_map(|store| context.peers.get_heartbeat(store)));
     let has_room = pressure.has_room(class_index, &mut context.rng);
     if has_room { Ok(pressure.compute_rate_share()) } else { Err(reject_class(class_index)) }
 }

@@ -58,8 +58,8 @@ pub(crate) struct RepairPlan {
 
 pub(super) struct IncompleteGroup {
     pub custodians: Vec<RelayId>,
-    /// All relays that may hold messages of the group, departed ones included.
-    pub holders: Vec<RelayId>,
+    /// All relays that may hold messages of the group, departed ones included, each with the index of its seat.
+    pub holders: Vec<(usize, RelayId)>,
     /// Without its void sources.
     pub provenance: Provenance,
     pub digest: Bytes,
@@ -253,7 +253,9 @@ impl FrozenEpoch {
         };
         let describe_group = |group_id: GroupId| IncompleteGroup {
             custodians: self.list_custodians(group_id),
-            holders: self.list_holders(group_id).into_iter().map(|relay| relay.id).collect(),
+            holders: (self.directory.list_seat_holders(self.epoch, self.get_group(group_id)).into_iter())
+                .map(|(seat_index, relay)| (seat_index, relay.id))
+                .collect(),
             provenance: self.apply_notices(group_id, &coverages[&group_id]),
             digest: header[group_id].digest.clone(),
             was_unrecoverable: unrecoverable_group_ids.contains(&group_id.into()),

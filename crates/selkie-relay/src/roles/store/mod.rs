@@ -279,7 +279,7 @@ impl Store {
             Completion::MarkBackupRead(results) => self.progress_marks.finish_backup_read(context, results),
             Completion::RollbacksWritten { is_written } => self.rollbacks.finish_write(context, is_written),
             Completion::RollbackBackupRead(results) => self.rollbacks.finish_backup_read(context, results),
-            Completion::Fetched(fetched) => self.store_fetched(context, fetched),
+            Completion::Fetched(fetched) => self.store_fetched(context, chain, fetched),
             Completion::EpochScrubbed { epoch, log_bytes, error } => {
                 self.scrubber.finish_check(context.uptime, log_bytes);
                 if let Some(error) = error {
@@ -352,14 +352,14 @@ impl Store {
         }
     }
 
-    fn store_fetched(&mut self, context: &mut Context, fetched: Fetched) {
+    fn store_fetched(&mut self, context: &mut Context, chain: &Chain, fetched: Fetched) {
         let Fetched { request, messages, is_sufficient } = fetched;
         let mut taken_count = messages.len();
         if request.listing.epoch < self.lifecycle.get_first_open_epoch() {
             self.reconciler.append_messages(context, request.listing.epoch, messages);
-        } else {
+        } else if let Ok(roster) = chain.get_roster(request.listing.epoch) {
             let queue_write =
-                |message| self.queue_write(context, &message, Notice::Except(Default::default()), None).ok();
+                |message| self.queue_write(context, roster, &message, Notice::Except(Default::default()), None).ok();
             taken_count = messages.into_iter().filter_map(queue_write).count();
         }
         self.fetcher.finish_request(context.uptime, &request, is_sufficient && taken_count > 0);

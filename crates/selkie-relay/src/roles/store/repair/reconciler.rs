@@ -107,7 +107,8 @@ fn poll_merge(
     let mut merged_sources = MergedSources::default();
     let mut tally = Tally { was_merged: group.was_merged, ..Tally::default() };
     let (mut failed_sources, mut is_running) = (Vec::new(), false);
-    for id in holders {
+    let mut complete_seats = BTreeSet::new();
+    for (seat_index, id) in holders {
         let own_state = (*id == context.id)
             .then(|| TransferState::Finished { provenance: group.provenance.clone(), has_unread_backup: false });
         match own_state.unwrap_or_else(|| fetcher.poll_transfer(context, *id, listing)) {
@@ -117,7 +118,13 @@ fn poll_merge(
                     failed_sources.push(*id);
                 }
                 let provenance = frozen.notices.remove_void_sources(frozen.epoch, members, *id, provenance);
-                tally.add_store(provenance.coverage, members.contains(*id), custodians.contains(id));
+                // A successor only copies, so it does not confirm that its predecessor is complete.
+                let is_repeated = provenance.coverage == Coverage::Complete && !complete_seats.insert(seat_index);
+                tally.add_store(
+                    if is_repeated { Coverage::Unknown } else { provenance.coverage },
+                    members.contains(*id),
+                    custodians.contains(id),
+                );
                 merged_sources.add_copy(members, *id, provenance);
             }
             TransferState::Failed => failed_sources.push(*id),
@@ -399,7 +406,7 @@ impl Job {
             else {
                 return true;
             };
-            self.holders.extend(&group.holders);
+            self.holders.extend(group.holders.iter().map(|&(_, id)| id));
             let members = self.frozen.get_group(group_id);
             let coverage = match (&result, group.provenance.coverage) {
                 (MergeResult::Complete, _) => Coverage::Complete,

@@ -41,6 +41,29 @@ fn successors_copy_the_frozen_epochs_before_the_departure() {
 }
 
 #[test]
+fn leaver_and_its_successor_count_as_one_complete_store() {
+    let end_epoch = Epoch(EPOCH.0 + 20);
+    let plan = ClusterPlan { relay_count: 15, departures: vec![(0, end_epoch)], ..ClusterPlan::default() };
+    let mut cluster = Cluster::start_with(plan);
+    let (stores, prefix) = (cluster.list_stores(), Tag::from(TAG).prefix());
+    let successor = cluster.directory.get_custodians(EPOCH, prefix, end_epoch)[0].id;
+    let id = cluster.store_message(&stores);
+    cluster.run_past_freeze(EPOCH.next());
+    assert!(cluster.get_relay(successor).get_custody().complete_end_epoch > EPOCH.0);
+
+    stores[2..].iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.replace_disk(stores[1], MemoryDisk::new());
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.list_durable_ids(stores[1]), [id]);
+    let listing = cluster.send_read(stores[1], &make_read(EPOCH, [prefix])).listing.unwrap();
+    assert!(!is_prefix_complete(&listing.complete, 0));
+
+    cluster.start_relay(stores[2]);
+    cluster.run_for(60 * SECOND);
+    cluster.assert_complete(&stores[1..2], EPOCH, &[id]);
+}
+
+#[test]
 fn successors_report_the_last_epoch_only_once_they_hold_it() {
     let (mut cluster, stores, _) = start_cluster();
     let last_epoch = END_EPOCH.previous();

@@ -5,18 +5,24 @@
 //! it gets only the rate that smaller classes leave. Before any text is refused for its size, the busiest channels are
 //! slowed down.
 //!
+//! One store's pressure alone refuses nothing, because it may lie, and no other store shares all its groups. So each seat
+//! also has a bucket, with an equal share of the rate. By those, the other members confirm a flood of one store's groups.
+//!
 //! The coordinator decides, before the vote: a certified message is delivered, and copied to all stores of its group,
 //! whichever of them refuse it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_protocol::{EPOCH_DURATION, Epoch, Rejection, Timestamp};
+use selkie_protocol::{EPOCH_DURATION, Epoch, GroupId, Rejection, Timestamp, wire};
 use selkie_storage::{Location, Storage, StorageError};
 
 use crate::Lane;
 use crate::common::context::Context;
 use crate::common::entry::Entry;
-use crate::network::disk_pressure::{MAX_PRESSURE, PRESSURE_LIMITS, get_class_index, is_text, reject_class};
+use crate::network::disk_pressure::{
+    MAX_PRESSURE, PRESSURE_LIMITS, find_limited_class, get_class_index, is_text, reject_class,
+};
 use crate::roles::store::{Completion, log};
 
 /// A store itself refuses this far above a limit, which only a coordinator that ignores heartbeats reaches.
@@ -30,13 +36,15 @@ const BURST_SHARE: f64 = 0.175;
 const EXPIRY_DELAY: Duration = Duration::from_secs(3 * EPOCH_DURATION.as_secs());
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(10);
 
-/// One store's leaky bucket.
+/// One store's leaky buckets.
 pub(crate) struct Capacity {
     retention: Duration,
     budget_bytes: u64,
     /// The budget, or less if the file system is smaller.
     pub capacity_bytes: u64,
     level_bytes: f64,
+    /// The level that the store would have if all its seats were as busy as this one. Empty buckets are left out.
+    seat_levels: BTreeMap<GroupId, f64>,
     /// The start of the newest stored epoch. The bucket is drained from then once the clock is checked.
     last_log_time: Option<Timestamp>,
     drain_time: Duration,
@@ -51,6 +59,7 @@ impl Capacity {
             budget_bytes: storage.get_budget_bytes(),
             capacity_bytes: storage.measure_capacity()?,
             level_bytes: 0.0,
+            seat_levels: BTreeMap::new(),
             last_log_time: None,
             drain_time: context.uptime,
             measurement_time: context.uptime + MEASUREMENT_INTERVAL,
@@ -64,17 +73,30 @@ impl Capacity {
         Ok(capacity)
     }
 
-    /// Counts a log record of `record_bytes` and its index entry.
+    /// Counts a log record of `record_bytes` and its index entry, in one of the store's `seat_count` groups.
     ///
-    /// Larger messages than texts count twice. One store's pressure refuses nothing, so its two neighbors on the ring,
-    /// one of which is in each of its groups, must keep what it gets within its rate.
-    pub fn record_write(&mut self, ciphertext_bytes: usize, record_bytes: usize) {
+    /// Larger messages than texts count twice. That protects a store with up to twice the seats of its groups' other members.
+    pub fn record_write(&mut self, group_id: GroupId, seat_count: usize, ciphertext_bytes: usize, record_bytes: usize) {
         let weight = if is_text(get_class_index(ciphertext_bytes)) { 1.0 } else { 2.0 };
-        self.level_bytes += weight * Location(0).skip_record(record_bytes + Entry::BYTES).0 as f64;
+        let bytes = weight * Location(0).skip_record(record_bytes + Entry::BYTES).0 as f64;
+        self.level_bytes += bytes;
+        *self.seat_levels.entry(group_id).or_default() += bytes * seat_count as f64;
     }
 
     pub fn get_pressure(&self) -> u32 {
-        ((self.level_bytes / self.get_burst_bytes() * f64::from(MAX_PRESSURE)) as u32).min(MAX_PRESSURE)
+        self.compute_pressure(self.level_bytes)
+    }
+
+    /// Returns `Heartbeat.seat_pressures`.
+    pub fn list_seat_pressures(&self) -> Vec<wire::SeatPressure> {
+        let seats = self.seat_levels.iter().filter(|&(_, &level_bytes)| level_bytes > self.level_bytes);
+        let seats =
+            seats.map(|(id, &level)| wire::SeatPressure { group_id: id.0, pressure: self.compute_pressure(level) });
+        seats.filter(|seat| find_limited_class(seat.pressure).is_some()).collect()
+    }
+
+    fn compute_pressure(&self, level_bytes: f64) -> u32 {
+        ((level_bytes / self.get_burst_bytes() * f64::from(MAX_PRESSURE)) as u32).min(MAX_PRESSURE)
     }
 
     /// Returns by how much the file system falls short of the budget.
@@ -101,7 +123,12 @@ impl Capacity {
 
     fn drain_bucket(&mut self, duration: Duration) {
         let drained_bytes = compute_sustained_rate(self.capacity_bytes, self.retention) * duration.as_secs_f64();
-        self.level_bytes = (self.level_bytes - drained_bytes).clamp(0.0, self.get_burst_bytes());
+        let burst_bytes = self.get_burst_bytes();
+        self.level_bytes = (self.level_bytes - drained_bytes).clamp(0.0, burst_bytes);
+        self.seat_levels.retain(|_, level_bytes| {
+            *level_bytes = (*level_bytes - drained_bytes).min(burst_bytes);
+            *level_bytes > 0.0
+        });
     }
 
     fn get_burst_bytes(&self) -> f64 {
@@ -119,7 +146,7 @@ pub fn compute_sustained_rate(capacity_bytes: u64, retention: Duration) -> f64 {
 mod tests {
     use rand::SeedableRng;
     use rand::rngs::SmallRng;
-    use selkie_protocol::{Parameters, SIZE_CLASSES, STORE_GROUP_SIZE, wire};
+    use selkie_protocol::{Parameters, SIZE_CLASSES, STORE_GROUP_SIZE};
 
     use super::*;
     use crate::config::DEFAULT_DISK_BUDGET_MB;
@@ -138,28 +165,49 @@ mod tests {
     /// The position of a group, the index of a size class, and the bytes that one decision admits or refuses.
     type Offer = (usize, usize, f64);
 
+    fn run_ring(list_offers: impl Fn(usize) -> Vec<Offer>) -> Vec<[(u32, u32); SIZE_CLASSES.len()]> {
+        let list_members = |first| Vec::from_iter((first..first + STORE_GROUP_SIZE).map(|index| index % STORE_COUNT));
+        run_stores(&Vec::from_iter((0..STORE_COUNT).map(list_members)), list_offers)
+    }
+
     /// Runs 16 days with heartbeats that are up to a step old, checks that no disk fills, and returns the numbers of
     /// admitted and refused offers by step and class.
-    fn run_ring(list_offers: impl Fn(usize) -> Vec<Offer>) -> Vec<[(u32, u32); SIZE_CLASSES.len()]> {
-        let mut stores = [(); STORE_COUNT].map(|()| Capacity {
+    fn run_stores(
+        groups: &[Vec<usize>],
+        list_offers: impl Fn(usize) -> Vec<Offer>,
+    ) -> Vec<[(u32, u32); SIZE_CLASSES.len()]> {
+        let store_count = groups.iter().flatten().max().unwrap() + 1;
+        let mut stores = Vec::from_iter((0..store_count).map(|_| Capacity {
             retention: Parameters::default().retention(),
             budget_bytes: BUDGET_BYTES,
             capacity_bytes: BUDGET_BYTES,
             level_bytes: 0.0,
+            seat_levels: BTreeMap::new(),
             last_log_time: None,
             drain_time: Duration::ZERO,
             measurement_time: Duration::ZERO,
-        });
-        let (mut rng, mut totals) = (SmallRng::seed_from_u64(1), vec![[0.0; STORE_COUNT]]);
+        }));
+        let (mut rng, mut totals) = (SmallRng::seed_from_u64(1), vec![vec![0.0; store_count]]);
         let run_step = |step: usize| {
-            let heartbeats = stores.each_ref().map(|store| make_heartbeat(store.get_pressure()));
-            let (mut counts, mut total) = ([(0, 0); SIZE_CLASSES.len()], totals[step]);
+            let heartbeats = Vec::from_iter(stores.iter().map(|store| wire::Heartbeat {
+                seat_pressures: store.list_seat_pressures(),
+                ..make_heartbeat(store.get_pressure())
+            }));
+            let (mut counts, mut total) = ([(0, 0); SIZE_CLASSES.len()], totals[step].clone());
             for (position, class_index, bytes) in list_offers(step) {
-                let group = (position..position + STORE_GROUP_SIZE).map(|index| index % STORE_COUNT);
-                if GroupPressure::new(group.clone().map(|index| &heartbeats[index])).has_room(class_index, &mut rng) {
+                let group = groups[position % groups.len()].iter().copied();
+                let group_id = GroupId((position % groups.len()) as u32);
+                if GroupPressure::new(group_id, group.clone().map(|index| &heartbeats[index]))
+                    .has_room(class_index, &mut rng)
+                {
                     for index in group {
                         total[index] += bytes;
-                        stores[index].record_write(SIZE_CLASSES[class_index], bytes as usize);
+                        stores[index].record_write(
+                            group_id,
+                            STORE_GROUP_SIZE,
+                            SIZE_CLASSES[class_index],
+                            bytes as usize,
+                        );
                     }
                     counts[class_index].0 += 1;
                 } else {
@@ -208,6 +256,15 @@ mod tests {
     }
 
     #[test]
+    fn flood_of_the_groups_of_one_store_does_not_fill_its_disk() {
+        // The first store is in every group, and each other store in one.
+        let list_members = |group: usize| Vec::from_iter([0].into_iter().chain(1 + 6 * group..7 + 6 * group));
+        let groups = Vec::from_iter((0..7).map(list_members));
+        let steps = run_stores(&groups, |_| (0..28).map(|index| (index % 7, 4, FLOOD_BYTES / 28.0)).collect());
+        assert!(steps.chunks(STEPS_PER_DAY).all(|day| day.iter().any(|counts| counts[4].0 > 0)));
+    }
+
+    #[test]
     fn texts_beyond_the_capacity_are_accepted_at_a_steady_rate() {
         let steps = run_ring(|_| (0..5 * STORE_COUNT).map(|position| (position, 0, PEAK_BYTES / 5.0)).collect());
         for hour in steps[STEPS_PER_DAY * 2..].chunks(60) {
@@ -232,8 +289,8 @@ mod tests {
             let heartbeats =
                 [0, 1, 2, 3, 4, 5, 6].map(|index| make_heartbeat(u32::MAX * u32::from(index < full_count)));
             for class_index in 0..SIZE_CLASSES.len() {
-                let is_admitted =
-                    GroupPressure::new(heartbeats.iter()).has_room(class_index, &mut SmallRng::seed_from_u64(1));
+                let is_admitted = GroupPressure::new(GroupId(0), heartbeats.iter())
+                    .has_room(class_index, &mut SmallRng::seed_from_u64(1));
                 assert_eq!(is_admitted, class_index < admitted_class_count, "{full_count} full, class {class_index}");
             }
         }

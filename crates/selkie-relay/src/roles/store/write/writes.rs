@@ -109,7 +109,7 @@ impl Store {
             }
         }
         self.receipts.start_collection(context, (statement, message.envelope().id()), coordinator, &stores);
-        self.write_for_receipt(context, &message, notice, (own_id, statement));
+        self.write_for_receipt(context, roster, &message, notice, (own_id, statement));
         Ok(())
     }
 
@@ -129,7 +129,9 @@ impl Store {
         let own_id = context.id;
         let receipt = (entry_store, hash_receipt(roster, message.envelope()));
         // Without a write there is no announcement, and the other stores must check and announce.
-        if self.write_for_receipt(context, &message, Notice::AfterPush(take_prefix(&digest)), receipt) && is_attester {
+        if self.write_for_receipt(context, roster, &message, Notice::AfterPush(take_prefix(&digest)), receipt)
+            && is_attester
+        {
             let attestation = wire::Attestation { digests: Bytes::copy_from_slice(&digest) };
             let body = wrap_store_message(store_message::Body::Attestation(attestation));
             for (_, store) in list_stores(context, roster, &message) {
@@ -143,10 +145,11 @@ impl Store {
 
     fn accept_replica(&mut self, context: &mut Context, chain: &Chain, replica: Replica) -> Result<(), Rejection> {
         let message = replica.message.accept_attested();
-        let statement = hash_receipt(chain.get_roster(message.envelope().epoch())?, message.envelope());
+        let roster = chain.get_roster(message.envelope().epoch())?;
+        let statement = hash_receipt(roster, message.envelope());
         let is_large = message.envelope().payload().len() >= MIN_LARGE_BYTES;
         let notice = if is_large && context.peers.are_links_slow() { Notice::Local } else { Notice::None };
-        self.write_for_receipt(context, &message, notice, (replica.entry_store, statement));
+        self.write_for_receipt(context, roster, &message, notice, (replica.entry_store, statement));
         Ok(())
     }
 
@@ -173,11 +176,12 @@ impl Store {
     fn write_for_receipt(
         &mut self,
         context: &mut Context,
+        roster: &Roster,
         message: &CertifiedMessage,
         notice: Notice,
         receipt: (RelayId, Hash),
     ) -> bool {
-        self.queue_write(context, message, notice, Some(receipt))
+        self.queue_write(context, roster, message, notice, Some(receipt))
             .map_err(|rejection| send_refusal(context, receipt, rejection))
             .is_ok()
     }
@@ -186,6 +190,7 @@ impl Store {
     pub(crate) fn queue_write(
         &mut self,
         context: &Context,
+        roster: &Roster,
         message: &CertifiedMessage,
         notice: Notice,
         receipt: Option<(RelayId, Hash)>,
@@ -198,7 +203,9 @@ impl Store {
         self.writer.check_capacity(first_copy.is_some())?;
         if let Some((record, _)) = &first_copy {
             receipt.map_or(Ok(()), |_| self.capacity.check_write(envelope.payload().len()))?;
-            self.capacity.record_write(envelope.payload().len(), record.as_ref().len());
+            let (group_id, seat_count) =
+                (roster.get_stores(prefix).id(), roster.list_store_groups_of(context.id).count());
+            self.capacity.record_write(group_id, seat_count, envelope.payload().len(), record.as_ref().len());
             if receipt.is_some() {
                 self.tag_meter.record_message(context.uptime, envelope.tag());
             }
