@@ -1,5 +1,6 @@
 //! Reads the holes in the cursors from the stores. A hole that stays open is retried, and holds nothing else up.
 
+mod batch;
 mod blocked;
 mod hole;
 mod preview;

@@ -8,12 +8,11 @@
 //! are open, further ones ask for ids alone, and then take turns to download what is still missing.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
@@ -21,11 +20,11 @@ use selkie_protocol::{
     Timestamp,
 };
 
+use super::batch::{Batch, BatchState, Batches, Entry, WAVE_MARGIN};
 use super::blocked::BlockedHoles;
 use super::hole::{Hole, Quorum};
 use super::preview::Preview;
 use crate::core::RequestId;
-use crate::core::connections::Proxy;
 use crate::core::context::Context;
 use crate::core::mailbox::{MAX_IDS_PER_REQUEST, Mailbox};
 use crate::core::requests::{Reply, Requests, Route, Schedule};
@@ -50,14 +49,10 @@ const MAX_OPEN_READS: usize = 64;
 const NARROW_WAVE_COUNT: u32 = 3;
 /// The open reads of one hole beyond which a store is first asked for ids alone.
 const MAX_HOLE_DOWNLOADS: usize = 2;
-/// Added to the round trips before a wave stops waiting for a store that makes no progress.
-const WAVE_MARGIN: Duration = Duration::from_millis(700);
 /// A read that makes no progress for this long is cancelled.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// Stores whose distances differ by less are drawn at random.
 const DISTANCE_STEP_MS: u128 = 60;
-/// How many random prefixes are tried, per relay, to find one of the asked store's.
-const PADDING_DRAWS_PER_RELAY: usize = 2;
 /// The pause after a refusal for overload or quota.
 const OVERLOAD_DELAY: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(600);
 const MAX_BATCH_REFUSALS: u32 = 3;
@@ -75,13 +70,7 @@ pub struct Round {
     wave_count: u32,
     /// When the wave stops waiting for its open reads.
     wave_deadline: Timestamp,
-    queued: VecDeque<Batch>,
-    open: BTreeMap<RequestId, Batch>,
-    paused: VecDeque<Batch>,
-    /// Each has listed a missing message, which the open read with that id may be delivering.
-    deferred: Vec<(RequestId, Batch)>,
-    /// These wait for an admitted proxy other than their store.
-    unrouted: Vec<Batch>,
+    batches: Batches,
     /// The epoch as of which the round's custodians are chosen, so that no store answers twice.
     custody_epoch: Epoch,
     resume_time: Timestamp,
@@ -89,38 +78,6 @@ pub struct Round {
     delivery_time: Timestamp,
     /// What the fastest request has taken. On a link with a long queue, no other is faster.
     min_request_duration: Option<Duration>,
-}
-
-/// The prefixes that one request asks of one store.
-struct Batch {
-    store: Arc<RelayInfo>,
-    /// Sorted, so that their order does not show which are padding.
-    entries: Vec<Entry>,
-    cursor: Bytes,
-    /// Whether the open request asks for ids alone.
-    is_ids_only: bool,
-    preview: Option<Preview>,
-    /// How long the last request took, if it has listed the id of a missing message without delivering it.
-    listing_duration: Option<Duration>,
-    /// When it first asked for the messages of a preview. Later ones do not count, because a store can list false ids.
-    first_preview_read_time: Option<Timestamp>,
-    progress_time: Timestamp,
-    request_time: Timestamp,
-    refusal_count: u32,
-    /// Of its requests so far.
-    second_hop_ids: Vec<RelayId>,
-    /// Whether the current page has a message that the phone had already.
-    has_duplicate: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Entry {
-    epoch: Reverse<Epoch>,
-    prefix: TagPrefix,
-    /// `None` for padding.
-    hole_index: Option<usize>,
-    /// Whether the store was in the prefix's group during the epoch.
-    is_member: bool,
 }
 
 fn create_hole(channel: &Channel, epoch: Epoch, quorum: Quorum) -> Hole {
@@ -202,11 +159,7 @@ impl Round {
             open_epoch_stores: BTreeSet::new(),
             wave_count: 0,
             wave_deadline: now,
-            queued: VecDeque::new(),
-            open: BTreeMap::new(),
-            paused: VecDeque::new(),
-            deferred: Vec::new(),
-            unrouted: Vec::new(),
+            batches: Batches::default(),
             custody_epoch: context.get_network_time().epoch(),
             resume_time: now,
             delivery_time: now,
@@ -222,67 +175,75 @@ impl Round {
         mailbox: &Mailbox,
         view: &NetworkView,
     ) -> bool {
-        self.open.retain(|&request_id, batch| {
-            let is_expired = context.is_timed_out(batch.progress_time + READ_TIMEOUT);
-            if is_expired {
-                requests.expire_request(context, request_id);
+        let ended_batches = self.batches.take_all(|batch| match batch.state {
+            BatchState::Open(_) => context.is_timed_out(batch.progress_time + READ_TIMEOUT),
+            BatchState::Paused => !batch.is_needed(&self.holes),
+            BatchState::Unrouted => {
+                !batch.is_needed(&self.holes) || context.is_timed_out(batch.progress_time + READ_TIMEOUT)
             }
-            !is_expired
+            BatchState::Queued | BatchState::Deferred(_) => false,
         });
-        self.paused.retain(|batch| batch.is_needed(&self.holes));
-        self.unrouted
-            .retain(|batch| batch.is_needed(&self.holes) && !context.is_timed_out(batch.progress_time + READ_TIMEOUT));
-        self.queued.extend(self.unrouted.extract_if(.., |batch| batch.choose_proxy(context.now, requests).is_some()));
+        for request_id in ended_batches.iter().filter_map(Batch::get_request_id) {
+            requests.expire_request(context, request_id);
+        }
+        let is_routable =
+            |batch: &Batch| batch.state == BatchState::Unrouted && batch.choose_proxy(context.now, requests).is_some();
+        for batch in self.batches.take_all(is_routable) {
+            self.batches.push(BatchState::Queued, batch);
+        }
         self.resume_deferred(context, mailbox, view);
-        while self.queued.is_empty() && self.has_further_reads() {
-            if let Some(&late_id) = self.open.keys().next() {
+        while !self.batches.has_state(BatchState::Queued) && self.has_further_reads() {
+            if let Some((late_id, _)) = self.batches.list_open().next() {
                 if !context.is_timed_out(self.wave_deadline + 2 * view.get_longest_round_trip()) {
                     return true;
                 }
                 requests.probe_request_proxy(context, late_id);
             }
-            match self.paused.pop_front() {
-                Some(batch) => self.queued.push_back(Batch { progress_time: context.now, ..batch }),
+            match self.batches.take_first(BatchState::Paused) {
+                Some((_, batch)) => {
+                    self.batches.push(BatchState::Queued, Batch { progress_time: context.now, ..batch })
+                }
                 None => self.plan_wave(context, requests, view),
             }
         }
         self.replace_silent_hops(context, requests, view);
-        while self.open.len() < MAX_OPEN_READS
-            && !self.queued.is_empty()
+        while self.batches.list_open().count() < MAX_OPEN_READS
+            && self.batches.has_state(BatchState::Queued)
             && requests.connections.has_read_capacity(context.now)
             && context.is_due(self.resume_time)
         {
-            let batch = self.queued.pop_front().expect("the queue is not empty");
+            let (_, batch) = self.batches.take_first(BatchState::Queued).expect("a batch is queued");
             match self.find_active_download(context, view, &batch) {
-                Some(request_id) => self.deferred.push((request_id, batch)),
+                Some(request_id) => self.batches.push(BatchState::Deferred(request_id), batch),
                 None => self.send_batch(context, requests, mailbox, batch),
             }
             context.wake_at(self.wave_deadline);
         }
-        let is_needed = |batch: &Batch| batch.is_needed(&self.holes);
-        let deferred = self.deferred.iter().map(|(_, batch)| batch);
-        let is_waiting = self.open.values().chain(&self.unrouted).chain(deferred).any(is_needed);
-        if self.queued.is_empty() && !self.has_further_reads() && !is_waiting {
-            for &request_id in self.open.keys() {
-                requests.cancel_request(context, request_id);
-            }
-            return false;
+        let is_awaited = |batch: &Batch| batch.state == BatchState::Queued || batch.is_needed(&self.holes);
+        if self.has_further_reads() || self.batches.iter().any(is_awaited) {
+            return true;
         }
-        true
+        for (request_id, _) in self.batches.list_open() {
+            requests.cancel_request(context, request_id);
+        }
+        false
     }
 
     /// Queues the batches that wait for a download which has ended or stalled.
     fn resume_deferred(&mut self, context: &mut Context, mailbox: &Mailbox, view: &NetworkView) {
-        let now = context.now;
-        let resumed = self.deferred.extract_if(.., |(request_id, batch)| {
-            self.open.get(request_id).is_none_or(|download| !batch.should_wait_for(context, view, download))
-        });
-        for (_, mut batch) in resumed.filter(|(_, batch)| batch.is_needed(&self.holes)) {
+        let mut is_resumed = Vec::from_iter(self.batches.iter().map(|batch| {
+            let BatchState::Deferred(request_id) = batch.state else { return false };
+            let download = self.batches.iter().find(|other| other.state == BatchState::Open(request_id));
+            download.is_none_or(|download| !batch.should_wait_for(context, view, download))
+        }))
+        .into_iter();
+        let resumed = self.batches.take_all(|_| is_resumed.next() == Some(true));
+        for mut batch in resumed.into_iter().filter(|batch| batch.is_needed(&self.holes)) {
             let known_ids = batch.list_known_ids(&self.holes, mailbox);
             if batch.preview.as_ref().is_some_and(|preview| preview.is_covered_by(known_ids)) {
                 (batch.preview, batch.listing_duration) = (None, None);
             }
-            self.queued.push_back(Batch { progress_time: now, ..batch });
+            self.batches.push(BatchState::Queued, Batch { progress_time: context.now, ..batch });
         }
     }
 
@@ -291,18 +252,18 @@ impl Round {
         batch.listing_duration?;
         let mut is_in_batch = vec![false; self.holes.len()];
         batch.list_hole_indices().for_each(|index| is_in_batch[index] = true);
-        let download = self.open.iter().find(|(_, other)| {
+        let download = self.batches.list_open().find(|(_, other)| {
             !other.is_ids_only
                 && other.list_hole_indices().any(|index| is_in_batch[index])
                 && batch.should_wait_for(context, view, other)
         });
-        download.map(|(&request_id, _)| request_id)
+        download.map(|(request_id, _)| request_id)
     }
 
     /// Whether a hole of `batch` has [`MAX_HOLE_DOWNLOADS`].
     fn has_max_downloads(&self, batch: &Batch) -> bool {
         let mut counts = vec![0u8; self.holes.len()];
-        let downloads = self.open.values().filter(|other| !other.is_ids_only);
+        let downloads = self.batches.list_open().map(|(_, other)| other).filter(|other| !other.is_ids_only);
         downloads.flat_map(Batch::list_hole_indices).for_each(|index| counts[index] += 1);
         batch.list_hole_indices().any(|index| usize::from(counts[index]) >= MAX_HOLE_DOWNLOADS)
     }
@@ -314,20 +275,21 @@ impl Round {
         }
         let deadline =
             self.wave_deadline + (2 * view.get_longest_round_trip()).max(self.min_request_duration.unwrap_or_default());
-        let is_silent = |_: &RequestId, batch: &mut Batch| {
-            (1..MAX_SECOND_HOPS).contains(&batch.second_hop_ids.len())
+        let is_silent = |batch: &Batch| {
+            batch.get_request_id().is_some()
+                && (1..MAX_SECOND_HOPS).contains(&batch.second_hop_ids.len())
                 && batch.progress_time <= batch.request_time
                 && batch.list_hole_indices().any(|index| self.holes[index].lacks_answers())
                 && context.is_timed_out(deadline)
         };
-        for (request_id, batch) in Vec::from_iter(self.open.extract_if(.., is_silent)) {
-            requests.cancel_request(context, request_id);
-            self.queued.push_back(batch);
+        for batch in self.batches.take_all(is_silent) {
+            requests.cancel_request(context, batch.get_request_id().expect("the batch is open"));
+            self.batches.push(BatchState::Queued, batch);
         }
     }
 
     fn has_further_reads(&self) -> bool {
-        self.wave_count <= NARROW_WAVE_COUNT || !self.paused.is_empty()
+        self.wave_count <= NARROW_WAVE_COUNT || self.batches.has_state(BatchState::Paused)
     }
 
     pub fn has_open_holes(&self) -> bool {
@@ -354,7 +316,7 @@ impl Round {
         mailbox: &mut Mailbox,
         reply: Reply,
     ) {
-        let Some(mut batch) = self.open.remove(&reply.request_id) else { return };
+        let Some((index, mut batch)) = self.batches.take_first(BatchState::Open(reply.request_id)) else { return };
         let result = match reply.body {
             Ok(reply::Body::Delivery(message)) if !reply.is_last => {
                 self.handle_delivery(context, requests, mailbox, &mut batch, message)
@@ -367,8 +329,7 @@ impl Round {
             Err(rejection) => Err(rejection),
         };
         let Err(rejection) = result else {
-            self.open.insert(reply.request_id, batch);
-            return;
+            return self.batches.insert(index, batch.state, batch);
         };
         tracing::debug!(%rejection, "read failed");
         requests.cancel_request(context, reply.request_id);
@@ -377,7 +338,7 @@ impl Round {
         {
             batch.refusal_count += 1;
             self.resume_time = context.now + context.draw_duration(OVERLOAD_DELAY);
-            self.queued.push_back(batch);
+            self.batches.push(BatchState::Queued, batch);
         }
     }
 
@@ -436,14 +397,16 @@ impl Round {
             }
         }
         for (store, entries) in entries.into_values() {
-            self.queued.extend(entries.chunks(MAX_BATCH_PREFIXES).map(|chunk| Batch::new(context, view, store, chunk)));
+            for chunk in entries.chunks(MAX_BATCH_PREFIXES) {
+                self.batches.push(BatchState::Queued, Batch::new(context, view, store, chunk));
+            }
         }
     }
 
     fn send_batch(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &Mailbox, mut batch: Batch) {
         let Some(proxy) = batch.choose_proxy(context.now, requests) else {
             context.wake_at(batch.progress_time + READ_TIMEOUT);
-            return self.unrouted.push(batch);
+            return self.batches.push(BatchState::Unrouted, batch);
         };
         let Some(schedule) = self.draw_schedule(context, requests, proxy.relay.id, &batch) else { return };
         if let Schedule::Via(relay_id) = schedule
@@ -472,7 +435,8 @@ impl Round {
         }
         self.wave_deadline = self.wave_deadline.max(batch.progress_time + proxy.round_trip.get_mean() + WAVE_MARGIN);
         context.wake_at(batch.progress_time + READ_TIMEOUT);
-        self.open.insert(requests.send_request(context, &route, RequestKind::Read, &request, schedule), batch);
+        let request_id = requests.send_request(context, &route, RequestKind::Read, &request, schedule);
+        self.batches.push(BatchState::Open(request_id), batch);
     }
 
     /// Gives a read of an open epoch a second hop, because the phone may yet send under its tags. A hop in the store's
@@ -560,7 +524,7 @@ impl Round {
             batch.listing_duration = Some(duration);
             // Its second hop has answered, so the next request has all its tries.
             batch.second_hop_ids.clear();
-            return self.queued.push_front(batch);
+            return self.batches.insert(0, BatchState::Queued, batch);
         }
         let final_count = if listing.truncated {
             batch.entries.len().min(listing.next_prefix_index as usize)
@@ -584,65 +548,9 @@ impl Round {
             batch.cursor = listing.cursor.clone();
             // A pause renews the batch's timeout, so it needs a new message too, which a lying store cannot make up.
             match std::mem::take(&mut batch.has_duplicate) && self.delivery_time > batch.request_time {
-                true => self.paused.push_back(batch),
-                false => self.queued.push_front(batch),
+                true => self.batches.push(BatchState::Paused, batch),
+                false => self.batches.insert(0, BatchState::Queued, batch),
             }
-        }
-    }
-}
-
-impl Batch {
-    fn choose_proxy<'a>(&self, now: Timestamp, requests: &'a Requests) -> Option<&'a Proxy> {
-        requests
-            .connections
-            .choose_proxy(now, |proxy| (proxy.is_admitted() && proxy.relay.id != self.store.id).then_some(()))
-    }
-
-    fn list_hole_indices(&self) -> impl Iterator<Item = usize> {
-        self.entries.iter().filter_map(|entry| entry.hole_index)
-    }
-
-    fn list_known_ids(&self, holes: &[Hole], mailbox: &Mailbox) -> impl Iterator<Item = MessageId> {
-        mailbox.list_known_ids(self.list_hole_indices().map(|index| (holes[index].epoch, holes[index].channel_id)))
-    }
-
-    /// Whether `download` has not stalled, given that its replies can take as long as this batch's listing.
-    fn should_wait_for(&self, context: &mut Context, view: &NetworkView, download: &Batch) -> bool {
-        let start_time = download.progress_time.max(download.first_preview_read_time.unwrap_or_default());
-        let timeout = WAVE_MARGIN + 2 * view.get_longest_round_trip() + self.listing_duration.unwrap_or_default();
-        !context.is_timed_out(start_time + timeout)
-    }
-
-    fn is_needed(&self, holes: &[Hole]) -> bool {
-        self.list_hole_indices().any(|index| !holes[index].is_closed)
-    }
-
-    /// Pads `entries` with random prefixes of the same store and epochs, to a number with three significant bits.
-    fn new(context: &mut Context, view: &NetworkView, store: &Arc<RelayInfo>, entries: &[Entry]) -> Self {
-        let padded_count = entries.len().next_multiple_of((entries.len().next_power_of_two() / 8).max(4));
-        let padding = (entries.len()..padded_count).filter_map(|_| {
-            let epoch = entries[context.rng.random_range(..entries.len())].epoch;
-            let roster = view.directory.get_roster(epoch.0)?;
-            let draws = (0..PADDING_DRAWS_PER_RELAY * roster.relays().len())
-                .map(|_| context.rng.random::<[u8; TagPrefix::BYTES]>().into());
-            let prefix = draws.into_iter().find(|&prefix| roster.get_stores(prefix).contains(store.id))?;
-            Some(Entry { epoch, prefix, hole_index: None, is_member: false })
-        });
-        let mut entries: Vec<_> = entries.iter().copied().chain(padding).collect();
-        entries.sort_unstable();
-        Self {
-            store: store.clone(),
-            entries,
-            cursor: Bytes::new(),
-            is_ids_only: false,
-            preview: None,
-            listing_duration: None,
-            first_preview_read_time: None,
-            progress_time: context.now,
-            request_time: context.now,
-            refusal_count: 0,
-            second_hop_ids: Vec::new(),
-            has_duplicate: false,
         }
     }
 }
