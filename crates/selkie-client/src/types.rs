@@ -191,7 +191,7 @@ pub struct Status {
     pub missing_epoch_count: u64,
     /// The epochs of all [expired](crate::Client::list_expired) periods, dismissed ones included.
     pub expired_epoch_count: u64,
-    /// The same for the [unknown](crate::Client::list_unknown) periods.
+    /// The same for the [unknown](crate::Client::list_unknown) periods. One of a restore counts only until its dismissal.
     pub unknown_epoch_count: u64,
     /// Those of the missing epochs that the network [cannot recover](crate::Client::list_lost).
     pub lost_epoch_count: u64,

@@ -195,7 +195,8 @@ impl Client {
         Ok(self.0.list_lost(channel.as_deref())?.into_iter().map(Into::into).collect())
     }
 
-    /// Like `list_expired`, for the periods in which nobody can tell whether the channel existed yet.
+    /// Like `list_expired`, for the periods in which the channel may not have existed yet, or which a restore of the
+    /// registry has left uncertain.
     pub fn list_unknown(&self, channel: Option<String>) -> Result<Vec<ExpiredPeriod>> {
         Ok(self.0.list_unknown(channel.as_deref())?.into_iter().map(Into::into).collect())
     }

@@ -131,7 +131,9 @@ async fn run_catch_up(client: &Client) -> selkie_client::Result<()> {
         CatchUpResult::Confirmed => return Ok(()),
         CatchUpResult::Unconfirmed => "Too few stores have answered to rule out that one of them hides a message",
         CatchUpResult::Incomplete => "Messages may be missing: a channel of this home has a lost or expired period",
-        CatchUpResult::Unknown => "It is unknown whether a channel of this home had messages that have expired",
+        CatchUpResult::Unknown => {
+            "It is unknown whether messages are missing: a channel of this home has an unknown period"
+        }
     };
     print_notice(format_args!("{notice}"));
     Ok(())
@@ -143,7 +145,8 @@ fn report_expired(client: &Client, channel: &str) -> Result<()> {
     let expired_periods = client.list_expired(Some(channel))?;
     for period in client.list_unknown(Some(channel))? {
         print_notice(format_args!(
-            "It is unknown whether the channel existed {}. Any messages of that time have expired",
+            "It is unknown whether messages sent {} are missing: that time has expired and may precede the channel, \
+             or the registry was restored in it",
             describe_period(&period)
         ));
         client.dismiss_expired(&period)?;

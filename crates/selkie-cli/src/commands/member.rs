@@ -74,7 +74,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
          channels    {channel_count}\n\
          unread      {unread_count}\n\
          expired     {expired_epoch_count} unread epochs\n\
-         unknown     {unknown_epoch_count} expired epochs that may precede their channel\n\
+         unknown     {unknown_epoch_count} epochs that may lack messages\n\
          lost        {lost_epoch_count} epochs that relays cannot recover\n\
          pending     {pending_count}{held}",
         describe_membership(membership),

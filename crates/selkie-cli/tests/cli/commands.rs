@@ -103,7 +103,7 @@ async fn check_expiry_reports(workspace: &Workspace, home: &str) {
         let output =
             workspace.run_with_input(["--home", home, "listen", "chat", "--count", "0", "--timeout", "0"], b"").await;
         assert_eq!(String::from_utf8_lossy(&output.stderr).contains("expired before"), is_first_listen);
-        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("unknown whether the channel"), is_first_listen);
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("unknown whether messages sent"), is_first_listen);
     }
     let status = workspace.run_json(&format!("--home {home} status")).await;
     let [expired, unknown] = ["expired_epoch_count", "unknown_epoch_count"].map(|key| status[key].as_u64().unwrap());

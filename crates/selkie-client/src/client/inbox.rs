@@ -139,8 +139,9 @@ impl Client {
         self.read_store(|store| store.list_expired(&self.environment().network, channel, Expiry::Expired))
     }
 
-    /// Like [`Self::list_expired`], for the periods in which nobody can tell whether the channel existed yet: those between
-    /// an invite's verified start and the date that its maker's clock gave it, or before the join if it has no date.
+    /// Like [`Self::list_expired`], for the periods of which nobody can tell whether they could hold messages: the expired time
+    /// between an invite's verified start and its date, or before the join if it has no date, and the epochs that a
+    /// restore of the registry has left uncertain.
     pub fn list_unknown(&self, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
         self.read_store(|store| store.list_expired(&self.environment().network, channel, Expiry::Unknown))
     }
@@ -152,9 +153,9 @@ impl Client {
         self.read_store(|store| store.find_lost(&self.environment().network, &store.select_channels(channel)?))
     }
 
-    /// Removes `period`, and its channel's earlier ones, from [`Self::list_expired`] and [`Self::list_unknown`]. Call it
+    /// Removes `period`, and its channel's earlier expired ones, from [`Self::list_expired`] and [`Self::list_unknown`]. Call it
     /// once the user was told.
     pub fn dismiss_expired(&self, period: &ExpiredPeriod) -> Result<()> {
-        self.update_store(|store| store.dismiss_expired(period))
+        self.update_store(|store| store.dismiss_expired(&self.environment().network, period))
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 use selkie_protocol::wire::RollbackRange;
 use selkie_protocol::{CertifiedMessage, Epoch, MessageId, TagPrefix, Timestamp, WRITE_QUORUM};
 
@@ -36,6 +37,7 @@ pub struct Mailbox {
     unsaved_completions: Vec<(Epoch, ChannelId)>,
     unsaved_deliveries: Vec<Delivery>,
     unsaved_cursors: BTreeSet<ChannelId>,
+    unsaved_uncertain_epochs: BTreeMap<ChannelId, RangeSet<u64>>,
     /// The rollbacks that the cursors account for.
     rollback_counts: RollbackCounts,
     /// See [`Store::load_verified_time`](crate::Store::load_verified_time).
@@ -99,6 +101,14 @@ impl Mailbox {
         self.record_verified_time(epoch.freeze_time());
         if self.known_ids.extract_if(select_ids(epoch, channel_id), |_| true).count() > 0 {
             self.unsaved_completions.push((epoch, channel_id));
+        }
+    }
+
+    /// Finishes an epoch that a restore of the registry has left uncertain, so that no later read could complete it.
+    pub fn mark_uncertain(&mut self, channel_id: ChannelId, epoch: Epoch) {
+        if self.channels.get(&channel_id).is_some_and(|channel| channel.needs_epoch(epoch)) {
+            self.unsaved_uncertain_epochs.entry(channel_id).or_default().insert(epoch.0..epoch.next().0);
+            self.mark_complete(channel_id, epoch);
         }
     }
 
@@ -182,6 +192,9 @@ impl Mailbox {
             self.unsaved_deliveries.iter().try_for_each(|delivery| store.insert_delivery(delivery, time))?;
             store.insert_known_ids(&self.unsaved_ids, MAX_REMEMBERED_IDS)?;
             self.unsaved_completions.iter().try_for_each(|&(epoch, id)| store.delete_known_ids(epoch, id))?;
+            for (&channel_id, epochs) in &self.unsaved_uncertain_epochs {
+                store.update_uncertain_epochs(channel_id, |stored| stored.extend(epochs.iter().cloned()))?;
+            }
             if !self.unsaved_cursors.is_empty() {
                 store.raise_rollback_counts(self.rollback_counts.list_ranges())?;
             }
@@ -191,7 +204,7 @@ impl Mailbox {
         if !std::mem::take(&mut self.unsaved_deliveries).is_empty() {
             context.last_activity_time = context.now;
         }
-        (self.unsaved_ids, self.unsaved_completions) = Default::default();
+        (self.unsaved_ids, self.unsaved_completions, self.unsaved_uncertain_epochs) = Default::default();
         self.unsaved_cursors.clear();
         self.saved_verified_epoch = self.verified_time.epoch();
         context.revision += 1;

@@ -25,7 +25,7 @@ const FIRST_SUFFIX: u32 = 2;
 const SELECT_ROLLBACK_COUNTS: &str = "SELECT rollback_counts FROM device WHERE rollback_counts IS NOT NULL";
 const SELECT_CHANNELS: &str =
     "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch, lost_epochs,
-    reopened_epochs FROM channels";
+    reopened_epochs, uncertain_epochs FROM channels";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChannelId(pub i64);
@@ -41,6 +41,8 @@ pub(crate) struct Channel {
     pub lost_epochs: RangeSet<u64>,
     /// The epochs that were complete, and that the phone has to read again because fewer relays than a write quorum were rolled back.
     pub reopened_epochs: RangeSet<u64>,
+    /// The finished epochs that a restore of the registry has left uncertain, and of which the user was not told yet.
+    pub uncertain_epochs: RangeSet<u64>,
     /// See [`InviteDate::invite_epoch`].
     pub invite_epoch: Epoch,
     /// The user was told of the expired epochs before this one.
@@ -165,6 +167,18 @@ impl Store {
         self.execute(sql, (complete, lost, reopened, channel.id.0)).map(drop)
     }
 
+    /// Applies `change` to the stored [`Channel::uncertain_epochs`], which any process can dismiss.
+    pub(crate) fn update_uncertain_epochs(&self, id: ChannelId, change: impl FnOnce(&mut RangeSet<u64>)) -> Result<()> {
+        self.run_transaction(|| {
+            let sql = "SELECT uncertain_epochs FROM channels WHERE id = ?";
+            let stored = self.query_optional(sql, [id.0], |row| Ok(decode_epochs(row.get_ref(0)?.as_blob()?)))?;
+            let mut epochs = stored.unwrap_or_default();
+            change(&mut epochs);
+            self.execute("UPDATE channels SET uncertain_epochs = ? WHERE id = ?", (encode_epochs(&epochs), id.0))
+                .map(drop)
+        })
+    }
+
     /// Returns the rollbacks that the cursors account for. The epochs that an earlier release has completed are final,
     /// because it can have imported them.
     pub(crate) fn load_rollback_counts(&self) -> Result<RollbackCounts> {
@@ -188,6 +202,8 @@ impl Store {
     pub(crate) fn export_channels(&self) -> Result<Vec<ExportedChannel>> {
         let export_channel = |channel: Channel| {
             let mut read_epochs = channel.collect_finished_epochs();
+            // The importing home then reports them too.
+            channel.uncertain_epochs.iter().for_each(|epochs| read_epochs.remove(epochs.clone()));
             let sql = "SELECT DISTINCT epoch FROM inbox WHERE channel_id = ? AND NOT is_read";
             for epoch in self.query_rows(sql, [channel.id.0], |row| row.get::<_, u64>(0))? {
                 read_epochs.remove(epoch..epoch + 1);
@@ -316,6 +332,7 @@ fn read_channel(row: &Row) -> rusqlite::Result<Channel> {
         complete_epochs: decode_epochs(row.get_ref(4)?.as_blob()?),
         lost_epochs: decode_epochs(row.get_ref(7)?.as_blob()?),
         reopened_epochs: decode_epochs(row.get_ref(8)?.as_blob()?),
+        uncertain_epochs: decode_epochs(row.get_ref(9)?.as_blob()?),
         invite_epoch,
         dismissed_end_epoch: Epoch(row.get(6)?),
     })

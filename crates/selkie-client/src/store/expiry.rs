@@ -12,13 +12,13 @@ pub(crate) fn get_oldest_retained_epoch(network: &Network, time: Timestamp) -> E
     (time - network.parameters().retention()).epoch().max(Epoch(network.file.first_epoch))
 }
 
-/// What the phone knows of an epoch that has expired unread.
+/// What the phone knows of a period that it will never read completely.
 #[derive(Clone, Copy)]
 pub(crate) enum Expiry {
-    /// It is not before the invite's date, so the channel existed.
+    /// It has expired unread, and is not before the invite's date, so the channel existed.
     Expired,
-    /// It lies between the invite's verified start and its date. An invite does not show whether its maker was offline for
-    /// that long or had a fast clock.
+    /// It has expired unread between the invite's verified start and its date: an invite does not show whether its maker
+    /// was offline for that long or had a fast clock. Or it is one of the [`Channel::uncertain_epochs`].
     Unknown,
 }
 
@@ -107,9 +107,15 @@ impl Store {
         Ok(count_epochs(&Self::find_expired(network, channels, expiry, self.get_expiry_end(network)?, |_| Epoch(0))))
     }
 
-    pub(crate) fn dismiss_expired(&self, period: &ExpiredPeriod) -> Result<()> {
+    pub(crate) fn dismiss_expired(&self, network: &Network, period: &ExpiredPeriod) -> Result<()> {
+        let (channel, epochs) = (self.find_channel(&period.channel)?, period.epochs.start.0..period.epochs.end.0);
+        // It can be recent, so its dismissal must not cover the earlier epochs that have yet to expire.
+        if !epochs.is_empty() && channel.uncertain_epochs.gaps(&epochs).next().is_none() {
+            return self.update_uncertain_epochs(channel.id, |uncertain_epochs| uncertain_epochs.remove(epochs));
+        }
         let sql = "UPDATE channels SET dismissed_end_epoch = max(dismissed_end_epoch, ?) WHERE id = ?";
-        self.execute(sql, (period.epochs.end.0, self.find_channel(&period.channel)?.id.0)).map(drop)
+        // A repeated dismissal of an uncertain period arrives here too.
+        self.execute(sql, (epochs.end.min(self.get_expiry_end(network)?.0), channel.id.0)).map(drop)
     }
 
     pub(crate) fn find_first_incomplete_epoch(&self, network: &Network) -> Result<Option<Epoch>> {
@@ -135,7 +141,9 @@ impl Store {
     ) -> Vec<ExpiredPeriod> {
         let periods = channels.iter().flat_map(|channel| {
             let start_epoch = get_min_epoch(channel).max(Epoch(network.file.first_epoch));
+            let uncertain_periods = channel.uncertain_epochs.iter().filter(|_| matches!(expiry, Expiry::Unknown));
             (channel.list_unread_gaps(expiry.select_epochs(channel, start_epoch..end_epoch)).into_iter())
+                .chain(uncertain_periods.cloned())
                 .map(|gap| ExpiredPeriod { channel: channel.name.clone(), epochs: Epoch(gap.start)..Epoch(gap.end) })
         });
         periods.collect()

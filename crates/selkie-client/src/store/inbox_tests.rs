@@ -79,10 +79,25 @@ fn expired_gaps_are_listed_until_dismissed_and_hold_no_cursor_back() {
     let list_periods = || EXPIRIES.map(|expiry| store.list_expired(&network, Some("friends"), expiry).unwrap());
     assert_eq!(list_periods(), [&periods[..1], &periods[1..]]);
     assert_eq!(store.find_first_incomplete_epoch(&network).unwrap(), Some(Epoch(EPOCH.0 + 9)));
-    store.dismiss_expired(&periods[1]).unwrap();
+    store.dismiss_expired(&network, &periods[1]).unwrap();
     assert_eq!(list_periods(), [&[], &periods[2..]]);
     let channels = store.load_channels().unwrap();
     assert_eq!(EXPIRIES.map(|expiry| store.count_expired(&network, &channels, expiry).unwrap()), [50, 6]);
+}
+
+#[test]
+fn dismissal_of_an_uncertain_period_hides_no_earlier_epoch_that_expires_later() {
+    let ((store, mut channel), network) = (create_store_with_channel(), TestNetwork::new(5).network);
+    let epochs = EPOCH.0 + 2..EPOCH.0 + 5;
+    channel.complete_epochs.insert(epochs.clone());
+    store.save_cursor(&channel).unwrap();
+    store.update_uncertain_epochs(channel.id, |uncertain_epochs| uncertain_epochs.insert(epochs)).unwrap();
+    assert_eq!(store.record_unreadable_epochs(&network, TIME).unwrap(), Some(CatchUpResult::Unknown));
+    let period = store.list_expired(&network, None, Expiry::Unknown).unwrap().remove(0);
+    (0..2).for_each(|_| store.dismiss_expired(&network, &period).unwrap());
+    assert_eq!(store.record_unreadable_epochs(&network, TIME).unwrap(), None);
+    store.record_verified_time(TIME + network.parameters().retention() + EPOCH_DURATION).unwrap();
+    assert_eq!(store.list_expired(&network, None, Expiry::Expired).unwrap()[0].epochs, EPOCH..EPOCH.next());
 }
 
 #[test]
@@ -245,7 +260,7 @@ fn new_channel_of_a_home_that_was_long_offline_has_an_unknown_period_and_no_expi
     let [unknown, expired] = EXPIRIES.map(|expiry| store.list_expired(&network, None, expiry).unwrap());
     assert_eq!((unknown.len(), expired), (1, Vec::new()));
     assert_eq!(store.record_unreadable_epochs(&network, now).unwrap(), Some(CatchUpResult::Unknown));
-    store.dismiss_expired(&unknown[0]).unwrap();
+    store.dismiss_expired(&network, &unknown[0]).unwrap();
     assert_eq!(store.record_unreadable_epochs(&network, now).unwrap(), None);
 }
 

@@ -81,3 +81,6 @@ ALTER TABLE member ADD COLUMN former_uid_keys BLOB NOT NULL DEFAULT x'';
 ALTER TABLE pruned_digests ADD COLUMN epoch INTEGER;
 
 -- Channels and received messages.
+
+-- The finished epochs that a restore of the registry has left uncertain, until their dismissal. Encoded like complete_epochs.
+ALTER TABLE channels ADD COLUMN uncertain_epochs BLOB NOT NULL DEFAULT x'';

@@ -230,6 +230,23 @@ fn epoch_that_two_stores_cannot_recover_is_reported_until_it_completes() {
     }
 }
 
+#[test]
+fn epoch_that_a_restore_has_left_uncertain_is_read_once_and_reported_as_unknown() {
+    let (mut world, _) = create_suspended_world(5);
+    let period =
+        selkie_protocol::wire::UncertainPeriod { first_epoch: 0, end_epoch: Some(world.time.epoch().next().0) };
+    let directory = world.relays.test.edit_directory(|directory| directory.uncertain_periods.push(period));
+    world.relays.chain.restored_directory = Some(directory.into());
+    world.run_for(80 * SECOND);
+    (world.relays.is_completion_blocked, world.relays.unrecoverable) =
+        (true, world.relays.test.list_relay_ids().collect());
+    world.core.resume(world.time);
+    wait_until_caught_up(&mut world, 5 * SECOND);
+    assert_eq!(world.take_texts(), ["missed"]);
+    let status = world.core.get_status(world.time).unwrap();
+    assert_eq!((status.unknown_epoch_count, status.lost_epoch_count, status.missing_epoch_count), (2, 0, 0));
+}
+
 /// Returns a phone that has finished with the epoch of its one message, and that epoch.
 fn create_caught_up_world(seed: u64) -> (World, Epoch) {
     let (mut world, _) = create_suspended_world(seed);

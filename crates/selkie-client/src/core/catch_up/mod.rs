@@ -132,10 +132,10 @@ impl CatchUp {
                     return Ok(());
                 }
             }
-            let Some(round) = self.round.take_if(|round| !round.advance(context, requests, mailbox, &view)) else {
+            let Some(mut round) = self.round.take_if(|round| !round.advance(context, requests, mailbox, &view)) else {
                 return Ok(());
             };
-            round.record_end(context)?;
+            round.record_end(context, mailbox, &view)?;
             self.blocked.add_holes(context, round.list_blocked_holes());
             self.lacks_confirmation |= context.is_catch_up_requested && round.lacks_confirmation();
             if self.request_progress == RequestProgress::Serving && round.lacks_answers() {

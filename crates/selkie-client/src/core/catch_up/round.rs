@@ -121,8 +121,15 @@ impl Round {
         Ok(Self { remainder_end, next_hole_limit, ..Self::from_holes(context, holes) })
     }
 
-    /// Stores that the round was not interrupted.
-    pub fn record_end(&self, context: &Context) -> Result<()> {
+    /// Finishes the uncertain epochs, which every reachable store has now been asked for, and stores that the round was not
+    /// interrupted.
+    pub fn record_end(&mut self, context: &Context, mailbox: &mut Mailbox, view: &NetworkView) -> Result<()> {
+        for hole in self.holes.iter_mut().filter(|hole| !hole.is_closed && hole.quorum == Quorum::Complete) {
+            if hole.is_lost() && view.directory.is_uncertain(hole.epoch) {
+                hole.is_closed = true;
+                mailbox.mark_uncertain(hole.channel_id, hole.epoch);
+            }
+        }
         self.next_hole_limit.map_or(Ok(()), |hole_limit| context.store.save_round_hole_limit(hole_limit))
     }
 
