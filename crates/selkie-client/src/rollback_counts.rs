@@ -5,7 +5,7 @@ use std::ops::Range;
 use rangemap::RangeMap;
 use selkie_protocol::wire::RollbackRange;
 
-/// The count of an epoch that is never read again, because the inbox may not recognize its messages.
+/// The count of an epoch that is never read again, because the phone may not recognize its messages.
 pub const FINAL_COUNT: u32 = u32::MAX;
 
 /// A count for each epoch, which is zero unless it was raised.

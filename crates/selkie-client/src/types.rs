@@ -21,7 +21,7 @@ pub struct Message {
     pub payload: Vec<u8>,
     /// Whether this member sent it, from any of its devices.
     pub is_own: bool,
-    /// Names the message in this home's inbox.
+    /// Names the message among those that this home has received.
     pub sequence: i64,
 }
 

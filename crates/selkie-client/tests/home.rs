@@ -360,7 +360,7 @@ fn create_readers(message_count: u8) -> (TempDir, [Client; 2]) {
 fn insert_messages(home: &Path, message_count: u8) {
     let database = rusqlite::Connection::open(get_database_path(home)).unwrap();
     for index in 0..message_count {
-        let sql = "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
+        let sql = "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, is_own, payload)
                    SELECT id, ?1, ?1, 1, 60000, FALSE, ?2 FROM channels";
         database.execute(sql, ([index; 16], [index])).unwrap();
     }

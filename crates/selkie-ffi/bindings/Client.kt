@@ -4,7 +4,7 @@ import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.withContext
 
 /**
- * One identity with its channels, outbox and inbox. It is safe to share between threads. The methods that do not suspend
+ * One identity with its channels, outbox and received messages. It is safe to share between threads. The methods that do not suspend
  * use only the local database.
  */
 class Client private constructor(

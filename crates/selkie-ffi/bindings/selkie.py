@@ -16,7 +16,7 @@ from selkie_ffi import Message, NativeClient, PendingClient
 
 
 class Client(NativeClient):
-    """One identity with its channels, outbox and inbox. The methods that are not async use only the local database."""
+    """One identity with its channels, outbox and received messages. The methods that are not async use only the local database."""
 
     @classmethod
     async def create(cls, home: str, network_file: str) -> "Client":

@@ -34,7 +34,7 @@ pub struct DeviceLink {
 
 type Result<T> = std::result::Result<T, SelkieError>;
 
-/// One identity with its channels, outbox and inbox. It is safe to share between threads. The methods that are not
+/// One identity with its channels, outbox and received messages. It is safe to share between threads. The methods that are not
 /// asynchronous use only the local database.
 #[derive(uniffi::Object)]
 pub struct Client(selkie_client::Client);
@@ -206,7 +206,7 @@ impl Client {
         Ok(self.0.dismiss_expired(&period.into())?)
     }
 
-    /// Returns the membership, the quota and the sizes of the outbox and inbox.
+    /// Returns the membership, the quota and the numbers of queued and unread messages.
     pub fn get_status(&self) -> Result<Status> {
         Ok(self.0.get_status()?.into())
     }
@@ -227,7 +227,7 @@ impl Client {
         self.0.resume();
     }
 
-    /// Waits until the inbox has every message that was accepted before the call, as far as its stores answer. A
+    /// Waits until the phone has every message that was accepted before the call, as far as its stores answer. A
     /// background task calls it between `go_online` and `go_offline`. It keeps waiting while the phone is offline.
     /// The result says whether enough stores have answered to rule out a lie, or that a period is lost or has expired.
     pub async fn wait_until_caught_up(&self) -> Result<CatchUpResult> {

@@ -28,7 +28,7 @@ pub struct Message {
     pub payload: Vec<u8>,
     /// Whether this phone sent it.
     pub is_own: bool,
-    /// Names the message in this home's inbox.
+    /// Names the message among those that this home has received.
     #[uniffi(default = 0)]
     pub sequence: i64,
 }

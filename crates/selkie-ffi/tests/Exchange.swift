@@ -38,7 +38,7 @@ struct HandlerError: Error {}
     static func checkCancelledCalls(sender: Client, receiver: Client) async throws {
         receiver.goOffline()
         let calls = [
-            Task { try await receiver.receive(channel: "friends") { _ in fatalError("the inbox is empty") } },
+            Task { try await receiver.receive(channel: "friends") { _ in fatalError("no message is unread") } },
             Task { _ = try await receiver.peek(channel: nil) },
             Task { _ = try await receiver.waitUntilCaughtUp() },
         ]

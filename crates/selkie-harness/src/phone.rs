@@ -54,10 +54,10 @@ impl Phone {
         }
     }
 
-    /// Empties the inbox.
+    /// Takes the unread messages.
     pub fn take_messages(&mut self) -> impl Iterator<Item = Message> {
         let has_changed = std::mem::replace(&mut self.revision, self.core.get_revision()) != self.revision;
-        std::iter::from_fn(move || has_changed.then(|| self.core.take_message(None).expect("the inbox is readable"))?)
+        std::iter::from_fn(move || has_changed.then(|| self.core.take_message(None).expect("the store is readable"))?)
     }
 
     pub fn receive_packet(

@@ -61,7 +61,7 @@ async fn print_until_done(
         });
     };
     let print_all = async {
-        // Messages that are already in the inbox are printed whatever the outcome.
+        // Messages that are already received are printed whatever the outcome.
         _ = tokio::time::timeout(CATCH_UP_DELAY, client.wait_until_caught_up()).await;
         while count.is_none_or(|count| printed_count < count) {
             start_write(&mut write, client.claim_message(Some(&name)).await?);

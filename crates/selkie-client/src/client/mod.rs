@@ -2,9 +2,9 @@
 
 mod devices;
 mod driver;
-mod inbox;
 mod membership;
 mod network_file;
+mod received;
 mod retry;
 mod sleep;
 
@@ -18,8 +18,8 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use self::driver::Driver;
-pub use self::inbox::ClaimedMessage;
 use self::network_file::{NETWORK_FILE, NetworkFileWatcher, install_network};
+pub use self::received::ClaimedMessage;
 use crate::home::Home;
 use crate::home::claims::Claims;
 use crate::home::ownership::{Ownership, REQUEST_INTERVAL, Request};
@@ -400,7 +400,7 @@ impl Client {
         self.wait_for_connectivity(|state| state.connectivity.is_connected.then_some(())).await
     }
 
-    /// Waits until every channel is subscribed, and the inbox has every message that was accepted before the call. It keeps
+    /// Waits until every channel is subscribed, and the phone has every message that was accepted before the call. It keeps
     /// waiting while too few stores answer to tell. The result says whether enough have answered to rule out a
     /// lie, or that a period is lost, has expired or is unknown. Each call reads the open epochs from the stores, so do not poll with it.
     pub async fn wait_until_caught_up(&self) -> Result<CatchUpResult> {

@@ -17,10 +17,10 @@ mod connections;
 mod context;
 mod failover;
 mod hubs;
-mod mailbox;
 mod membership;
 mod online;
 mod operations;
+mod receive_state;
 mod requests;
 mod roots;
 mod second_hops;
@@ -40,11 +40,11 @@ use selkie_rln::Witness;
 
 use self::catch_up::RequestProgress;
 use self::context::Context;
-use self::mailbox::Mailbox;
 pub use self::membership::CallId;
 use self::membership::RegistryCalls;
 pub(crate) use self::membership::{Goal, Outcome};
 use self::online::Online;
+use self::receive_state::ReceiveState;
 use self::roots::Roots;
 use self::sender::reject_removed_member;
 use crate::device_state::DeviceState;
@@ -132,7 +132,7 @@ pub struct ClientCore {
     registry_calls: RegistryCalls,
     /// Whether any process has a member connection for this home, and so keeps its network time.
     pub(crate) is_home_connected: bool,
-    mailbox: Mailbox,
+    receive_state: ReceiveState,
     /// The newest one seen, for dialing.
     directory: Arc<Directory>,
     online: Option<Online>,
@@ -182,7 +182,7 @@ impl ClientCore {
             member: None,
             registry_calls: RegistryCalls::default(),
             is_home_connected: false,
-            mailbox: Mailbox::default(),
+            receive_state: ReceiveState::default(),
             directory,
             online: None,
             connectivity: Connectivity::default(),
@@ -210,7 +210,7 @@ impl ClientCore {
         let result = online.handle_event(&mut self.context, roots, event);
         // A corrected clock moves the epochs to subscribe to, and can move the channels' first epochs.
         if self.context.clock_offset.get_distance(clock_offset) > MAX_UNNOTICED_CORRECTION {
-            online.subscriber.reset(&mut self.context, &mut online.requests, &mut self.mailbox);
+            online.subscriber.reset(&mut self.context, &mut online.requests, &mut self.receive_state);
             roots.handle_clock_correction(self.context.get_network_time());
         }
         self.needs_reload |= self.context.clock_offset != clock_offset;
@@ -237,7 +237,7 @@ impl ClientCore {
             let connectivity = self
                 .online
                 .as_ref()
-                .map(|online| online.get_connectivity(&self.context, &self.mailbox))
+                .map(|online| online.get_connectivity(&self.context, &self.receive_state))
                 .unwrap_or_default();
             self.context.revision += u64::from(std::mem::replace(&mut self.connectivity, connectivity) != connectivity);
         }
@@ -342,8 +342,8 @@ impl ClientCore {
     /// Forgets what the core has read from the home, because the application was free to copy or restore its files.
     pub(crate) fn handle_closed_home(&mut self) {
         (self.was_home_closed, self.needs_reload) = (true, true);
-        // A restored database can lack messages that the mailbox counts as received.
-        self.mailbox = Mailbox::default();
+        // A restored database can lack messages that the receive state counts as received.
+        self.receive_state = ReceiveState::default();
     }
 
     /// Reads the store again, after another process has changed it.
@@ -400,7 +400,7 @@ impl ClientCore {
             for _ in 0..std::mem::take(&mut self.prepare_count) {
                 online.sender.handle_prepare(self.context.now);
             }
-            online.advance(&mut self.context, roots, &mut self.mailbox)?;
+            online.advance(&mut self.context, roots, &mut self.receive_state)?;
         }
         if roots.is_removed && member.state == DeviceState::Active {
             // The stored state has changed, and the poll of the registry follows that.
@@ -440,7 +440,7 @@ impl ClientCore {
                 self.member = stored.zip(roots);
             }
         }
-        self.mailbox.is_stale = true;
+        self.receive_state.is_stale = true;
         if let Some(online) = &mut self.online {
             online.sender.drop_deleted_messages(&mut self.context, &mut online.requests)?;
             online.sender.is_outbox_changed = true;
@@ -493,7 +493,7 @@ impl ClientCore {
     fn handle_failure(&mut self, error: Error) {
         tracing::warn!(%error, "the client pauses");
         self.go_offline();
-        self.mailbox = Mailbox::default();
+        self.receive_state = ReceiveState::default();
         self.needs_reload = true;
         self.failure = Some((error, self.context.now + FAILURE_PAUSE));
         self.context.revision += 1;
@@ -528,8 +528,8 @@ mod tests {
         let (epoch, id) = (channel.first_epoch, [2; selkie_protocol::MessageId::BYTES].into());
         core.store().insert_known_ids(&[(epoch, channel.id, id)], 1).unwrap();
         let has_message = |core: &mut ClientCore| {
-            core.mailbox.reload(&core.context).unwrap();
-            core.mailbox.has_message(epoch, channel.id, id)
+            core.receive_state.reload(&core.context).unwrap();
+            core.receive_state.has_message(epoch, channel.id, id)
         };
         assert!(has_message(&mut core));
         core.handle_closed_home();

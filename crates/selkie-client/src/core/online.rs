@@ -9,7 +9,7 @@ use selkie_rln::IdentitySecret;
 use super::catch_up::CatchUp;
 use super::connections::Connections;
 use super::context::Context;
-use super::mailbox::Mailbox;
+use super::receive_state::ReceiveState;
 use super::requests::Requests;
 use super::roots::Roots;
 use super::sender::Sender;
@@ -48,10 +48,10 @@ impl Online {
         })
     }
 
-    pub fn get_connectivity(&self, context: &Context, mailbox: &Mailbox) -> Connectivity {
+    pub fn get_connectivity(&self, context: &Context, receive_state: &ReceiveState) -> Connectivity {
         let is_connected = self.requests.connections.is_admitted();
         let is_subscribed =
-            is_connected && !mailbox.is_stale && self.subscriber.is_subscribed(context.get_network_time());
+            is_connected && !receive_state.is_stale && self.subscriber.is_subscribed(context.get_network_time());
         let is_caught_up = is_subscribed && self.catch_up.has_finished_round && !context.is_catch_up_requested;
         Connectivity { is_connected, is_subscribed, is_caught_up }
     }
@@ -81,55 +81,65 @@ impl Online {
     }
 
     /// Runs each part once. A part looks at the whole state, does what is due, and notes its next deadline.
-    pub fn advance(&mut self, context: &mut Context, roots: &mut Roots, mailbox: &mut Mailbox) -> Result<()> {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        roots: &mut Roots,
+        receive_state: &mut ReceiveState,
+    ) -> Result<()> {
         if let Some(view) = self.requests.connections.get_view() {
-            mailbox.record_verified_time(view.checkpoint.time);
+            receive_state.record_verified_time(view.checkpoint.time);
         }
         roots.follow_restore(context, &mut self.requests)?;
-        self.reload_channels(context, mailbox)?;
+        self.reload_channels(context, receive_state)?;
         if self.requests.connections.is_network_full() {
             context.revision += context.store.defer_pending()?;
         }
         loop {
             self.requests.start_pass(context);
-            self.dispatch_replies(context, roots, mailbox)?;
+            self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
             self.sender.advance(context, &mut self.requests, roots)?;
             roots.advance(context, &mut self.requests);
-            self.subscriber.advance(context, &mut self.requests, mailbox);
-            self.catch_up.advance(context, &mut self.requests, mailbox, &self.subscriber)?;
+            self.subscriber.advance(context, &mut self.requests, receive_state);
+            self.catch_up.advance(context, &mut self.requests, receive_state, &self.subscriber)?;
             self.requests.connections.advance(context)?;
             self.requests.fail_orphaned_requests();
             if !self.requests.has_replies() {
-                return mailbox.save(context);
+                return receive_state.save(context);
             }
         }
     }
 
-    fn reload_channels(&mut self, context: &mut Context, mailbox: &mut Mailbox) -> Result<()> {
+    fn reload_channels(&mut self, context: &mut Context, receive_state: &mut ReceiveState) -> Result<()> {
         let now = Duration::from_millis(context.now.0);
         let quota_time = context.now + self.channel_change_quota.get_refill_delay(now).unwrap_or_default();
-        if mailbox.is_stale
+        if receive_state.is_stale
             && self.requests.connections.is_admitted()
             && context.is_due(quota_time)
-            && mailbox.reload(context)?
+            && receive_state.reload(context)?
         {
             self.channel_change_quota.charge(now, 1.0);
-            self.subscriber.handle_channel_change(context, &mut self.requests, mailbox);
+            self.subscriber.handle_channel_change(context, &mut self.requests, receive_state);
             self.catch_up.has_finished_round = false;
             context.last_activity_time = context.now;
         }
         Ok(())
     }
 
-    fn dispatch_replies(&mut self, context: &mut Context, roots: &mut Roots, mailbox: &mut Mailbox) -> Result<()> {
+    fn dispatch_replies(
+        &mut self,
+        context: &mut Context,
+        roots: &mut Roots,
+        receive_state: &mut ReceiveState,
+    ) -> Result<()> {
         let requests = &mut self.requests;
         while let Some(reply) = requests.poll_reply() {
             match reply.kind {
                 RequestKind::Publish => self.sender.handle_reply(context, requests, roots, reply)?,
                 RequestKind::Tree => roots.handle_reply(context, requests, reply)?,
-                RequestKind::Subscribe => self.subscriber.handle_reply(context, requests, mailbox, reply),
-                RequestKind::Read => self.catch_up.handle_reply(context, requests, mailbox, reply),
+                RequestKind::Subscribe => self.subscriber.handle_reply(context, requests, receive_state, reply),
+                RequestKind::Read => self.catch_up.handle_reply(context, requests, receive_state, reply),
                 RequestKind::Registry | RequestKind::Unspecified => {
                     unreachable!("a member connection carries no such request")
                 }

@@ -140,7 +140,7 @@ impl Store {
         self.run_transaction(|| {
             let channel = self.find_channel(name)?;
             self.delete_in_batches("outbox WHERE channel_secret = ?", [channel.invite.expose_secret()])?;
-            for table in ["inbox", "pruned_digests", "known_ids"] {
+            for table in ["received", "pruned_digests", "known_ids"] {
                 self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [channel.id.0])?;
             }
             self.execute("DELETE FROM channels WHERE id = ?", [channel.id.0]).map(drop)
@@ -204,7 +204,7 @@ impl Store {
             let mut read_epochs = channel.collect_finished_epochs();
             // The importing home then reports them too.
             channel.uncertain_epochs.iter().for_each(|epochs| read_epochs.remove(epochs.clone()));
-            let sql = "SELECT DISTINCT epoch FROM inbox WHERE channel_id = ? AND NOT is_read";
+            let sql = "SELECT DISTINCT epoch FROM received WHERE channel_id = ? AND NOT is_read";
             for epoch in self.query_rows(sql, [channel.id.0], |row| row.get::<_, u64>(0))? {
                 read_epochs.remove(epoch..epoch + 1);
             }
@@ -261,7 +261,7 @@ impl Store {
         self.add_channel(name, &Invite::from_bytes(secret).with_date(date), now)?;
         let mut channel = self.find_channel(name)?;
         let read_epochs = decode_epochs(&exported.read_epochs);
-        // The inbox lacks the messages that were read in another home, and would deliver them again.
+        // This home lacks the messages that were read in another home, and would deliver them again.
         let imported_epochs = read_epochs.iter().flat_map(|epochs| channel.complete_epochs.gaps(epochs));
         self.raise_rollback_counts(imported_epochs.map(|epochs| create_range(epochs, FINAL_COUNT)))?;
         self.import_read_marks(channel.id, &exported.read_marks)?;

@@ -7,7 +7,7 @@ use super::Store;
 use super::outbox::read_send_state;
 use crate::{HistoryCursor, HistoryEntry, MessageUid, Result, SendState};
 
-/// Added to the outbox's sequence numbers, so that they differ from the inbox's.
+/// Added to the outbox's sequence numbers, so that they differ from those of the received messages.
 const OUTBOX_SEQUENCE_OFFSET: i64 = 1 << 62;
 
 impl Store {
@@ -48,8 +48,8 @@ impl Store {
 
         // Without this bound, the query would pass over every echo in a channel where only this phone writes.
         let start_time_ms = entries.last().filter(|_| entries.len() == limit).map_or(0, |entry| entry.cursor.time_ms);
-        let source = "inbox WHERE channel_id = ?1
-                      AND NOT (is_own AND EXISTS (SELECT 1 FROM outbox WHERE outbox.uid = inbox.uid))";
+        let source = "received WHERE channel_id = ?1
+                      AND NOT (is_own AND EXISTS (SELECT 1 FROM outbox WHERE outbox.uid = received.uid))";
         entries.extend(self.query_rows(
             &build_page_query("is_own, epoch", source),
             (channel.id.0, start_time_ms, end_time_ms, end_sequence, row_limit),

@@ -178,7 +178,7 @@ impl Store {
                 None => false,
             };
             // A predecessor of an unregistered member can have left these.
-            let sql = "SELECT EXISTS (SELECT 1 FROM inbox UNION ALL SELECT 1 FROM outbox
+            let sql = "SELECT EXISTS (SELECT 1 FROM received UNION ALL SELECT 1 FROM outbox
                                       UNION ALL SELECT 1 FROM channels WHERE complete_epochs != x'')";
             if has_stake || self.query_value(sql, [])? {
                 return Err(Error::WrongNetwork);

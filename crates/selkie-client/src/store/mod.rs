@@ -11,14 +11,14 @@ mod device;
 mod erasure_tests;
 mod expiry;
 mod history;
-mod inbox;
-#[cfg(test)]
-mod inbox_tests;
 mod key_file;
 mod member;
 mod outbox;
 mod read_marks;
 mod rebuild_report;
+mod received;
+#[cfg(test)]
+mod received_tests;
 #[cfg(all(test, target_os = "linux"))]
 mod resource_tests;
 mod restore;
@@ -42,11 +42,11 @@ pub(crate) use cache::CacheKey;
 pub(crate) use channels::{Channel, ChannelId, ExportedChannel};
 pub(crate) use device::DeviceNumber;
 pub(crate) use expiry::{Expiry, get_oldest_retained_epoch};
-pub(crate) use inbox::Delivery;
 pub(crate) use member::Member;
 pub(crate) use outbox::Outgoing;
+pub(crate) use received::Delivery;
 pub use {
-    channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, inbox::HISTORY_RETENTION, outbox::MAX_PENDING_MESSAGES,
+    channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, outbox::MAX_PENDING_MESSAGES, received::HISTORY_RETENTION,
 };
 
 use self::database::Database;
@@ -57,7 +57,7 @@ use crate::{Error, Result};
 /// SQLite keeps the former content of each page that one statement changes in memory.
 const DELETE_BATCH_ROWS: usize = 500;
 
-/// A phone's keys, channels, outbox, inbox and `message_id` bindings.
+/// A phone's keys, channels, outbox, received messages and `message_id` bindings.
 pub struct Store {
     database: Database,
     network_id: NetworkId,

@@ -45,7 +45,7 @@ impl Store {
             }
             // The history is ordered by this time, and the phone's clock may have been set back.
             let sql = "SELECT max(ifnull((SELECT time_ms FROM outbox ORDER BY sequence DESC LIMIT 1), 0),
-                       ifnull((SELECT max(time_ms) FROM inbox WHERE channel_id = (SELECT id FROM channels WHERE secret = ?)), 0))";
+                       ifnull((SELECT max(time_ms) FROM received WHERE channel_id = (SELECT id FROM channels WHERE secret = ?)), 0))";
             let min_time = Timestamp(self.query_value(sql, [invite.expose_secret()])?);
             let is_time_unknown = time < min_time || Some(time) <= self.load_verified_time()?;
             let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, is_time_unknown, payload) VALUES (?, ?, ?, ?, ?)";

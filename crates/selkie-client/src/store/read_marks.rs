@@ -12,7 +12,7 @@ use crate::Result;
 pub(crate) struct ReadMark {
     #[prost(uint64, tag = "1")]
     epoch: u64,
-    /// The message's key in the inbox.
+    /// The message's key in the table `received`.
     #[prost(bytes, tag = "2")]
     digest: Vec<u8>,
 }
@@ -24,7 +24,7 @@ impl Store {
         channel_id: ChannelId,
         read_epochs: &RangeSet<u64>,
     ) -> Result<Vec<ReadMark>> {
-        let sql = "SELECT epoch, digest FROM inbox WHERE channel_id = ?1 AND is_read
+        let sql = "SELECT epoch, digest FROM received WHERE channel_id = ?1 AND is_read
                    UNION SELECT epoch, digest FROM pruned_digests WHERE channel_id = ?1 AND epoch IS NOT NULL";
         let mut marks =
             self.query_rows(sql, [channel_id.0], |row| Ok(ReadMark { epoch: row.get(0)?, digest: row.get(1)? }))?;
@@ -32,10 +32,10 @@ impl Store {
         Ok(marks)
     }
 
-    /// Keeps the messages of `marks` out of the inbox. Those that it has already keep their own marks.
+    /// Keeps the messages of `marks` from being delivered. Those that have arrived keep their own marks.
     pub(super) fn import_read_marks(&self, channel_id: ChannelId, marks: &[ReadMark]) -> Result<()> {
         let sql = "INSERT OR IGNORE INTO pruned_digests (channel_id, epoch, digest) SELECT ?1, ?2, ?3
-                   WHERE NOT EXISTS (SELECT 1 FROM inbox WHERE channel_id = ?1 AND digest = ?3)";
+                   WHERE NOT EXISTS (SELECT 1 FROM received WHERE channel_id = ?1 AND digest = ?3)";
         marks.iter().try_for_each(|mark| self.execute(sql, (channel_id.0, mark.epoch, &mark.digest)).map(drop))
     }
 }

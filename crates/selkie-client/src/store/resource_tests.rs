@@ -55,7 +55,7 @@ fn create_home(message_count: u32) -> (TempDir, Store) {
     let store = open_store(&home).unwrap();
     store.execute("UPDATE channels SET name = 'room' WHERE name = 'friends'", []).unwrap();
     let sql = "WITH RECURSIVE numbers(n) AS (SELECT ? UNION ALL SELECT n + 1 FROM numbers WHERE n < ?)
-               INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, is_read, payload)
+               INSERT INTO received (channel_id, digest, uid, epoch, time_ms, is_own, is_read, payload)
                SELECT id, CAST(n AS BLOB), x'', 0, 0, 0, 1, zeroblob(900) FROM numbers, channels WHERE name = 'room'";
     for first in (1..=message_count).step_by(2000) {
         store.execute(sql, [first, message_count.min(first + 1999)]).unwrap();
@@ -136,6 +136,6 @@ fn deletion_of_a_long_history_needs_bounded_memory() {
     let growth_kb = read_statistic("/proc/self/status", "VmHWM:").saturating_sub(start_kb);
     assert!(growth_kb < 8_000, "the peak has grown by {growth_kb} kB");
     for store in [left, pruned] {
-        assert_eq!(store.query_value::<u64>("SELECT count(*) FROM inbox WHERE time_ms = 0", []).unwrap(), 0);
+        assert_eq!(store.query_value::<u64>("SELECT count(*) FROM received WHERE time_ms = 0", []).unwrap(), 0);
     }
 }

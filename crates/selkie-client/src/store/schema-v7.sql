@@ -82,5 +82,14 @@ ALTER TABLE pruned_digests ADD COLUMN epoch INTEGER;
 
 -- Channels and received messages.
 
+ALTER TABLE inbox RENAME TO received;
+DROP INDEX inbox_history;
+DROP INDEX unread_inbox;
+DROP INDEX unread_channel_inbox;
+CREATE INDEX received_history ON received (channel_id, time_ms);
+CREATE INDEX unread_received ON received (epoch, sequence) WHERE NOT is_read;
+CREATE INDEX unread_channel_received ON received (channel_id, epoch) WHERE NOT is_read;
+ALTER TABLE device RENAME COLUMN round_hole_limit TO round_gap_limit;
+
 -- The finished epochs that a restore of the registry has left uncertain, until their dismissal. Encoded like complete_epochs.
 ALTER TABLE channels ADD COLUMN uncertain_epochs BLOB NOT NULL DEFAULT x'';

@@ -9,17 +9,17 @@ use super::Store;
 use crate::{MessageUid, Result};
 
 /// Sets the time of outbox row `?1` as near to `?2` as its neighbors allow. Entries of one time are ordered by sequence
-/// number, the inbox's first.
+/// number, the received ones first.
 const MOVE_MESSAGE: &str = "
     UPDATE outbox AS moved SET time_ms = max(
         ifnull((SELECT time_ms + (sequence > ?1) FROM outbox WHERE channel_secret = moved.channel_secret
                 AND (time_ms, sequence) < (moved.time_ms, ?1) ORDER BY time_ms DESC, sequence DESC), 0),
-        ifnull((SELECT max(time_ms) FROM inbox WHERE time_ms <= moved.time_ms
+        ifnull((SELECT max(time_ms) FROM received WHERE time_ms <= moved.time_ms
                 AND channel_id = (SELECT id FROM channels WHERE secret = moved.channel_secret)), 0),
         min(?2,
             ifnull((SELECT time_ms - (sequence < ?1) FROM outbox WHERE channel_secret = moved.channel_secret
                     AND (time_ms, sequence) > (moved.time_ms, ?1) ORDER BY time_ms, sequence), ?2),
-            ifnull((SELECT min(time_ms) - 1 FROM inbox WHERE time_ms > moved.time_ms
+            ifnull((SELECT min(time_ms) - 1 FROM received WHERE time_ms > moved.time_ms
                     AND channel_id = (SELECT id FROM channels WHERE secret = moved.channel_secret)), ?2))
     ) WHERE sequence = ?1";
 

@@ -1,4 +1,4 @@
-//! What the inbox holds when a catch-up request has been served.
+//! What the phone has received when a catch-up request has been served.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -96,7 +96,7 @@ fn three_of_nine_relays_down_delay_no_request() {
 }
 
 #[test]
-fn retry_serves_the_request_beside_blocked_holes() {
+fn retry_serves_the_request_beside_blocked_gaps() {
     let mut world = World::connect(7, 1);
     world.core.suspend(world.time);
     let relay_ids = Vec::from_iter(world.relays.test.list_relay_ids());

@@ -70,7 +70,7 @@ fn message_frozen_across_a_partition_arrives_after_the_heal() {
     world.run_for(4 * EPOCH_DURATION);
     world.publish_text("live");
     world.run_for(Duration::from_secs(1));
-    assert_eq!(world.take_texts(), ["live"], "a hole holds nothing else up");
+    assert_eq!(world.take_texts(), ["live"], "a gap holds nothing else up");
     assert!(count_missing_epochs(&world) > 0);
 
     (world.relays.is_completion_blocked, world.relays.other_side_envelope) = (false, None);
@@ -220,14 +220,14 @@ fn failing_database_loses_no_message_and_releases_no_share() {
     let mut world = World::connect(9, 9);
     let id = world.send("ours");
     world.execute_sql(
-        "CREATE TRIGGER fail_inbox BEFORE INSERT ON inbox BEGIN SELECT raise(FAIL, 'disk full'); END;
+        "CREATE TRIGGER fail_received BEFORE INSERT ON received BEGIN SELECT raise(FAIL, 'disk full'); END;
          CREATE TRIGGER fail_bindings BEFORE INSERT ON bindings BEGIN SELECT raise(FAIL, 'disk full'); END",
     );
     world.publish_text("theirs");
     world.run_for(2 * EPOCH_DURATION);
     assert!(world.relays.publishes.is_empty() && world.take_texts().is_empty());
 
-    world.execute_sql("DROP TRIGGER fail_inbox; DROP TRIGGER fail_bindings");
+    world.execute_sql("DROP TRIGGER fail_received; DROP TRIGGER fail_bindings");
     world.run_for(Duration::from_secs(5));
     assert_eq!((world.list_accepted(&[id]).len(), world.take_texts()), (1, vec!["ours".into(), "theirs".into()]));
 }
@@ -247,10 +247,10 @@ fn process_that_runs_for_seconds_deletes_messages_after_their_retention() {
     world.publish_text("old");
     world.run_for(Duration::from_secs(5));
     assert_eq!(world.take_texts(), ["old"]);
-    world.execute_sql("UPDATE inbox SET time_ms = time_ms - 40 * 86400000");
+    world.execute_sql("UPDATE received SET time_ms = time_ms - 40 * 86400000");
     world.restart_phone();
     world.run_for(Duration::from_secs(5));
     world.execute_sql(
-        "CREATE TEMP TABLE result (row_count CHECK (row_count = 0)); INSERT INTO result SELECT count(*) FROM inbox",
+        "CREATE TEMP TABLE result (row_count CHECK (row_count = 0)); INSERT INTO result SELECT count(*) FROM received",
     );
 }

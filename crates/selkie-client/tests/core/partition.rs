@@ -97,7 +97,7 @@ fn backlog_with_a_stale_root_fetches_one_new_root() {
 }
 
 #[test]
-fn holes_that_lack_stores_are_read_rarely_until_the_stores_return() {
+fn gaps_that_lack_stores_are_read_rarely_until_the_stores_return() {
     let mut world = cut_off_stores(10);
     world.run_for(EPOCH_DURATION - Duration::from_secs(10));
     world.publish_on_other_side("other side");
@@ -115,7 +115,7 @@ fn holes_that_lack_stores_are_read_rarely_until_the_stores_return() {
 }
 
 #[test]
-fn hole_that_lacks_stores_is_read_from_each_reachable_one() {
+fn gap_that_lacks_stores_is_read_from_each_reachable_one() {
     for seed in 0..8 {
         let mut world = World::connect(15, seed);
         world.core.suspend(world.time);
@@ -134,7 +134,7 @@ fn hole_that_lacks_stores_is_read_from_each_reachable_one() {
 }
 
 #[test]
-fn idle_phone_reads_its_holes_within_ten_seconds_of_a_heal() {
+fn idle_phone_reads_its_gaps_within_ten_seconds_of_a_heal() {
     let [mut control, mut world] = [(); 2].map(|()| {
         let mut world = World::connect(7, 1);
         let relay_ids = world.relays.test.list_relay_ids();
@@ -148,7 +148,7 @@ fn idle_phone_reads_its_holes_within_ten_seconds_of_a_heal() {
         world.run_for(Duration::from_secs(duration_s));
         world.relays.reads.len() > read_count
     };
-    // The holes are also read again about once a minute, so the heal falls into 30 s in which the control reads nothing.
+    // The gaps are also read again about once a minute, so the heal falls into 30 s in which the control reads nothing.
     let window_index = (0..4).find(|_| !has_reads(&mut control, 30)).expect("the phone reads rarely");
     world.run_for(window_index * Duration::from_secs(30));
     assert!(!has_reads(&mut world, 20));
@@ -159,7 +159,7 @@ fn idle_phone_reads_its_holes_within_ten_seconds_of_a_heal() {
 #[test]
 fn epoch_is_read_at_once_if_its_fanout_fails_just_after_a_heal() {
     let mut world = World::connect(15, 1);
-    // The earlier epochs complete first, so that no other hole starts a read.
+    // The earlier epochs complete first, so that no other gap starts a read.
     world.run_until(world.time.epoch().freeze_time() + Duration::from_secs(15));
     let epoch = world.time.epoch();
     let roster = world.relays.test.roster().clone();

@@ -169,7 +169,7 @@ async fn stopped_listener_does_not_block_a_send_and_continues_afterwards() {
         let mut listener = fixture.start_listener("").await;
         // SIGSTOP cannot be deferred until a commit ends, so the listener must be idle.
         poll_until(async || {
-            (fixture.query_count("alice", "SELECT count(*) FROM inbox WHERE NOT is_read") == 0).then_some(())
+            (fixture.query_count("alice", "SELECT count(*) FROM received WHERE NOT is_read") == 0).then_some(())
         })
         .await;
         let database = rusqlite::Connection::open(fixture.workspace.find_database("alice")).unwrap();
@@ -201,7 +201,7 @@ async fn listener_with_a_full_pipe_keeps_working_and_times_out() {
     let listener = fixture.start_listener("").await;
     fixture.workspace.run("--home bob send chat late").await;
     // No other client is on the home, so only the listener can receive it.
-    poll_until(async || (fixture.query_count("alice", "SELECT count(*) FROM inbox") == 5).then_some(())).await;
+    poll_until(async || (fixture.query_count("alice", "SELECT count(*) FROM received") == 5).then_some(())).await;
     fixture.workspace.run("--home alice send chat reply --timeout 60").await;
     drop(listener);
 
@@ -253,7 +253,7 @@ async fn short_listen_prints_all_that_has_arrived_to_a_slow_reader() {
         fixture.workspace.run(&format!("--home bob send chat {}", "x".repeat(50_000))).await;
     }
     let listener = fixture.build_shell_command("listen chat --timeout 0").stdout(Stdio::piped()).spawn().unwrap();
-    poll_until(async || (fixture.query_count("alice", "SELECT count(*) FROM inbox") == 4).then_some(())).await;
+    poll_until(async || (fixture.query_count("alice", "SELECT count(*) FROM received") == 4).then_some(())).await;
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     assert_eq!(get_stdout(&finish(listener.wait_with_output()).await.unwrap()).lines().count(), 4);
     fixture.stop().await;

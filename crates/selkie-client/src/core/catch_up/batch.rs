@@ -9,13 +9,13 @@ use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::{Epoch, MessageId, RelayId, RelayInfo, TagPrefix, Timestamp};
 
-use super::hole::Hole;
-use super::preview::Preview;
+use super::gap::Gap;
+use super::id_listing::IdListing;
 use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::connections::Proxy;
 use crate::core::context::Context;
-use crate::core::mailbox::Mailbox;
+use crate::core::receive_state::ReceiveState;
 use crate::core::requests::Requests;
 
 /// Added to the round trips before a wave stops waiting for a store that makes no progress.
@@ -89,11 +89,11 @@ pub struct Batch {
     pub cursor: Bytes,
     /// Whether the open request asks for ids alone.
     pub is_ids_only: bool,
-    pub preview: Option<Preview>,
+    pub id_listing: Option<IdListing>,
     /// How long the last request took, if it has listed the id of a missing message without delivering it.
     pub listing_duration: Option<Duration>,
-    /// When it first asked for the messages of a preview. Later ones do not count, because a store can list false ids.
-    pub first_preview_read_time: Option<Timestamp>,
+    /// When it first asked for the messages of an id listing. Later ones do not count, because a store can list false ids.
+    pub first_id_listing_read_time: Option<Timestamp>,
     pub progress_time: Timestamp,
     pub request_time: Timestamp,
     pub refusal_count: u32,
@@ -108,7 +108,7 @@ pub struct Entry {
     pub epoch: Reverse<Epoch>,
     pub prefix: TagPrefix,
     /// `None` for padding.
-    pub hole_index: Option<usize>,
+    pub gap_index: Option<usize>,
     /// Whether the store was in the prefix's group during the epoch.
     pub is_member: bool,
 }
@@ -125,23 +125,23 @@ impl Batch {
             .choose_proxy(now, |proxy| (proxy.is_admitted() && proxy.relay.id != self.store.id).then_some(()))
     }
 
-    pub fn list_hole_indices(&self) -> impl Iterator<Item = usize> {
-        self.entries.iter().filter_map(|entry| entry.hole_index)
+    pub fn list_gap_indices(&self) -> impl Iterator<Item = usize> {
+        self.entries.iter().filter_map(|entry| entry.gap_index)
     }
 
-    pub fn list_known_ids(&self, holes: &[Hole], mailbox: &Mailbox) -> impl Iterator<Item = MessageId> {
-        mailbox.list_known_ids(self.list_hole_indices().map(|index| (holes[index].epoch, holes[index].channel_id)))
+    pub fn list_known_ids(&self, gaps: &[Gap], receive_state: &ReceiveState) -> impl Iterator<Item = MessageId> {
+        receive_state.list_known_ids(self.list_gap_indices().map(|index| (gaps[index].epoch, gaps[index].channel_id)))
     }
 
     /// Whether `download` has not stalled, given that its replies can take as long as this batch's listing.
     pub fn should_wait_for(&self, context: &mut Context, view: &NetworkView, download: &Batch) -> bool {
-        let start_time = download.progress_time.max(download.first_preview_read_time.unwrap_or_default());
+        let start_time = download.progress_time.max(download.first_id_listing_read_time.unwrap_or_default());
         let timeout = WAVE_MARGIN + 2 * view.get_longest_round_trip() + self.listing_duration.unwrap_or_default();
         !context.is_timed_out(start_time + timeout)
     }
 
-    pub fn is_needed(&self, holes: &[Hole]) -> bool {
-        self.list_hole_indices().any(|index| !holes[index].is_closed)
+    pub fn is_needed(&self, gaps: &[Gap]) -> bool {
+        self.list_gap_indices().any(|index| !gaps[index].is_closed)
     }
 
     /// Pads `entries` with random prefixes of the same store and epochs, to a number with three significant bits.
@@ -153,7 +153,7 @@ impl Batch {
             let draws = (0..PADDING_DRAWS_PER_RELAY * roster.relays().len())
                 .map(|_| context.rng.random::<[u8; TagPrefix::BYTES]>().into());
             let prefix = draws.into_iter().find(|&prefix| roster.get_stores(prefix).contains(store.id))?;
-            Some(Entry { epoch, prefix, hole_index: None, is_member: false })
+            Some(Entry { epoch, prefix, gap_index: None, is_member: false })
         });
         let mut entries: Vec<_> = entries.iter().copied().chain(padding).collect();
         entries.sort_unstable();
@@ -163,9 +163,9 @@ impl Batch {
             entries,
             cursor: Bytes::new(),
             is_ids_only: false,
-            preview: None,
+            id_listing: None,
             listing_duration: None,
-            first_preview_read_time: None,
+            first_id_listing_read_time: None,
             progress_time: context.now,
             request_time: context.now,
             refusal_count: 0,

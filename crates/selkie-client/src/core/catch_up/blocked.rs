@@ -1,6 +1,6 @@
-//! The holes that were read from the reachable stores, which are too few to complete them.
+//! The gaps that were read from the reachable stores, which are too few to complete them.
 //!
-//! In a partition every phone has such holes, and their retries would overload the stores. They wait for a view in which a
+//! In a partition every phone has such gaps, and their retries would overload the stores. They wait for a view in which a
 //! relay has returned.
 
 use std::collections::BTreeSet;
@@ -9,21 +9,21 @@ use std::time::Duration;
 
 use selkie_protocol::{Epoch, RelayId, Timestamp};
 
-use super::hole::Hole;
+use super::gap::Gap;
 use crate::NetworkView;
 use crate::core::context::Context;
 use crate::core::requests::Requests;
 use crate::store::ChannelId;
 
-/// How often an active phone with blocked holes fetches the view.
+/// How often an active phone with blocked gaps fetches the view.
 const VIEW_INTERVAL: Duration = Duration::from_secs(4);
-/// The holes are read again after this long anyway, because the view can be wrong.
+/// The gaps are read again after this long anyway, because the view can be wrong.
 const BLOCK_DURATION: Range<Duration> = Duration::from_secs(120)..Duration::from_secs(240);
 
 #[derive(Default)]
-pub struct BlockedHoles {
-    holes: BTreeSet<(Epoch, ChannelId)>,
-    /// Whether one of `holes` has too few answers for a catch-up request.
+pub struct BlockedGaps {
+    gaps: BTreeSet<(Epoch, ChannelId)>,
+    /// Whether one of `gaps` has too few answers for a catch-up request.
     pub lacks_answers: bool,
     /// Whether one has too few for a confirmed result.
     pub lacks_confirmation: bool,
@@ -34,26 +34,26 @@ pub struct BlockedHoles {
     has_relay_returned: bool,
 }
 
-impl BlockedHoles {
+impl BlockedGaps {
     pub fn contains(&self, epoch: Epoch, channel_id: ChannelId) -> bool {
-        self.holes.contains(&(epoch, channel_id))
+        self.gaps.contains(&(epoch, channel_id))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.holes.is_empty()
+        self.gaps.is_empty()
     }
 
     pub fn clear(&mut self) {
-        self.holes.clear();
+        self.gaps.clear();
         (self.lacks_answers, self.lacks_confirmation) = (false, false);
     }
 
-    pub fn add_holes<'a>(&mut self, context: &mut Context, holes: impl Iterator<Item = &'a Hole>) {
+    pub fn add_gaps<'a>(&mut self, context: &mut Context, gaps: impl Iterator<Item = &'a Gap>) {
         let was_empty = self.is_empty();
-        for hole in holes {
-            self.holes.insert((hole.epoch, hole.channel_id));
-            self.lacks_answers |= hole.lacks_answers();
-            self.lacks_confirmation |= hole.lacks_confirmation();
+        for gap in gaps {
+            self.gaps.insert((gap.epoch, gap.channel_id));
+            self.lacks_answers |= gap.lacks_answers();
+            self.lacks_confirmation |= gap.lacks_confirmation();
         }
         if was_empty && !self.is_empty() {
             self.end_time = context.now + context.draw_duration(BLOCK_DURATION);
@@ -71,7 +71,7 @@ impl BlockedHoles {
         }
     }
 
-    /// Unblocks all holes if it is time to, and returns whether there were any. Call it between rounds.
+    /// Unblocks all gaps if it is time to, and returns whether there were any. Call it between rounds.
     pub fn take_release(&mut self, now: Timestamp) -> bool {
         let is_due = std::mem::take(&mut self.has_relay_returned) || now >= self.end_time;
         let is_released = is_due && !self.is_empty();

@@ -1,9 +1,9 @@
-//! Reads the holes in the cursors from the stores. A hole that stays open is retried, and holds nothing else up.
+//! Reads the gaps in the cursors from the stores. A gap that stays open is retried, and holds nothing else up.
 
 mod batch;
 mod blocked;
-mod hole;
-mod preview;
+mod gap;
+mod id_listing;
 mod round;
 
 use std::collections::BTreeMap;
@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use selkie_protocol::{Epoch, Network, Timestamp};
 
-use self::blocked::BlockedHoles;
+use self::blocked::BlockedGaps;
 use self::round::Round;
 use super::context::Context;
-use super::mailbox::Mailbox;
+use super::receive_state::ReceiveState;
 use super::requests::{Reply, Requests};
 use super::subscriber::Subscriber;
 use crate::Result;
@@ -38,14 +38,14 @@ const SECOND_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct CatchUp {
     round: Option<Round>,
-    blocked: BlockedHoles,
-    /// Rounds in a row that left holes, and when the next one starts.
+    blocked: BlockedGaps,
+    /// Rounds in a row that left gaps, and when the next one starts.
     failure_count: u32,
     retry_time: Option<Timestamp>,
     next_dispute_times: BTreeMap<Epoch, Timestamp>,
     /// Set while only one proxy has a view, and that reports rollbacks.
     second_report_deadline: Option<Timestamp>,
-    /// Whether every hole was asked for since the phone came online.
+    /// Whether every gap was asked for since the phone came online.
     pub has_finished_round: bool,
     pub request_progress: RequestProgress,
     /// Whether a lying store can have hidden a message from the rounds that serve the latest request.
@@ -73,7 +73,7 @@ impl CatchUp {
         &mut self,
         context: &mut Context,
         requests: &mut Requests,
-        mailbox: &mut Mailbox,
+        receive_state: &mut ReceiveState,
         subscriber: &Subscriber,
     ) -> Result<()> {
         let Some(view) = requests.connections.get_view().filter(|_| requests.connections.is_admitted()) else {
@@ -93,55 +93,57 @@ impl CatchUp {
             if self.round.is_none() {
                 // Only between rounds, because a running one can hold answers from before the reopening.
                 let has_quorum_rollback = |epoch, prefix| requests.connections.has_quorum_rollback(epoch, prefix);
-                mailbox.reopen_epochs(requests.connections.list_rollback_ranges(), &epochs, has_quorum_rollback);
-                if std::mem::take(&mut mailbox.has_unconfirmed_epochs) {
+                receive_state.reopen_epochs(requests.connections.list_rollback_ranges(), &epochs, has_quorum_rollback);
+                if std::mem::take(&mut receive_state.has_unconfirmed_epochs) {
                     self.retry_time.get_or_insert(context.now + context.draw_duration(CONFIRMATION_DELAYS));
                 }
                 if self.blocked.take_release(context.now) {
                     self.retry_time = Some(context.now + context.draw_duration(RELEASE_DELAYS));
                     self.failure_count = 0;
                 }
-                let is_requested = context.is_catch_up_requested && has_lease && !mailbox.is_stale && !awaits_report;
+                let is_requested =
+                    context.is_catch_up_requested && has_lease && !receive_state.is_stale && !awaits_report;
                 let is_new_request = is_requested && self.request_progress == RequestProgress::NotStarted;
                 if is_new_request {
                     self.blocked.clear();
                 }
-                let may_start =
-                    is_new_request || (mailbox.has_new_holes && (!self.has_finished_round || context.try_failover()));
-                mailbox.has_new_holes &= !may_start;
+                let may_start = is_new_request
+                    || (receive_state.has_new_gaps && (!self.has_finished_round || context.try_failover()));
+                receive_state.has_new_gaps &= !may_start;
                 if may_start || self.retry_time.is_some_and(|time| context.is_due(time)) {
-                    let mut round = Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone())?;
+                    let mut round = Round::new(context, receive_state, subscriber, &self.blocked, epochs.clone())?;
                     if is_requested {
                         self.request_progress = RequestProgress::Failed;
                     }
                     if is_requested && !self.blocked.lacks_answers {
-                        round.add_live_epochs(context, mailbox, subscriber);
+                        round.add_live_epochs(context, receive_state, subscriber);
                         self.request_progress = RequestProgress::Serving;
                         self.lacks_confirmation = self.blocked.lacks_confirmation;
                     }
                     (self.round, self.retry_time) = (Some(round), None);
-                } else if let Some(&(epoch, _)) = mailbox
+                } else if let Some(&(epoch, _)) = receive_state
                     .disputes
                     .iter()
                     .find(|(epoch, _)| self.next_dispute_times.get(epoch).is_none_or(|&time| context.is_due(time)))
                 {
-                    self.round = Some(Round::from_disputes(context, mailbox, subscriber, epoch));
+                    self.round = Some(Round::from_disputes(context, receive_state, subscriber, epoch));
                     self.next_dispute_times.retain(|_, time| context.now < *time);
                     self.next_dispute_times.insert(epoch, context.now + context.draw_duration(DISPUTE_INTERVAL));
                 } else {
                     return Ok(());
                 }
             }
-            let Some(mut round) = self.round.take_if(|round| !round.advance(context, requests, mailbox, &view)) else {
+            let Some(mut round) = self.round.take_if(|round| !round.advance(context, requests, receive_state, &view))
+            else {
                 return Ok(());
             };
-            round.record_end(context, mailbox, &view)?;
-            self.blocked.add_holes(context, round.list_blocked_holes());
+            round.record_end(context, receive_state, &view)?;
+            self.blocked.add_gaps(context, round.list_blocked_gaps());
             self.lacks_confirmation |= context.is_catch_up_requested && round.lacks_confirmation();
             if self.request_progress == RequestProgress::Serving && round.lacks_answers() {
                 self.request_progress = RequestProgress::Failed;
             }
-            if round.has_open_holes() || !self.blocked.is_empty() || self.request_progress == RequestProgress::Failed {
+            if round.has_open_gaps() || !self.blocked.is_empty() || self.request_progress == RequestProgress::Failed {
                 self.failure_count += 1;
                 let delays = if context.is_idle() { IDLE_RETRY_DELAYS } else { RETRY_DELAYS };
                 self.retry_time = Some(context.get_retry_time(self.failure_count + 1, delays));
@@ -150,9 +152,10 @@ impl CatchUp {
                 self.failure_count = 0;
             }
             if let Some(end_epoch) = round.remainder_end {
-                self.round = Some(Round::new(context, mailbox, subscriber, &self.blocked, epochs.start..end_epoch)?);
+                self.round =
+                    Some(Round::new(context, receive_state, subscriber, &self.blocked, epochs.start..end_epoch)?);
             }
-            self.has_finished_round |= self.round.is_none() && !mailbox.has_new_holes;
+            self.has_finished_round |= self.round.is_none() && !receive_state.has_new_gaps;
             context.is_catch_up_requested &= self.round.is_some() || self.request_progress != RequestProgress::Serving;
         }
     }
@@ -161,11 +164,11 @@ impl CatchUp {
         &mut self,
         context: &mut Context,
         requests: &mut Requests,
-        mailbox: &mut Mailbox,
+        receive_state: &mut ReceiveState,
         reply: Reply,
     ) {
         if let Some(round) = &mut self.round {
-            round.handle_reply(context, requests, mailbox, reply);
+            round.handle_reply(context, requests, receive_state, reply);
         }
     }
 }

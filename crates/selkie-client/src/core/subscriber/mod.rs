@@ -13,7 +13,7 @@ use selkie_protocol::{Epoch, MAX_SUBSCRIBE_TAGS, RelayId, Timestamp};
 use self::subscription::Subscription;
 use self::targets::UsedRelays;
 use super::context::Context;
-use super::mailbox::Mailbox;
+use super::receive_state::ReceiveState;
 use super::requests::{Reply, Requests};
 use crate::NetworkView;
 use crate::store::{Channel, ChannelId};
@@ -60,31 +60,36 @@ impl Subscriber {
     }
 
     /// Cancels every subscription, so that the next pass plans them again.
-    pub fn reset(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &mut Mailbox) {
+    pub fn reset(&mut self, context: &mut Context, requests: &mut Requests, receive_state: &mut ReceiveState) {
         self.plan_again(context, requests, |_| true);
-        mailbox.has_new_holes = true;
+        receive_state.has_new_gaps = true;
     }
 
     /// Makes the next pass subscribe to the new channels. It cancels only the subscriptions that have a channel that was
     /// left, and those that an idle phone has planned far ahead.
-    pub fn handle_channel_change(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &Mailbox) {
+    pub fn handle_channel_change(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        receive_state: &ReceiveState,
+    ) {
         let next_epoch = context.get_network_time().epoch().next();
         self.plan_again(context, requests, |Subscription { epoch, channels, .. }| {
-            *epoch > next_epoch || channels.values().any(|channel_id| !mailbox.channels.contains_key(channel_id))
+            *epoch > next_epoch || channels.values().any(|channel_id| !receive_state.channels.contains_key(channel_id))
         });
     }
 
-    pub fn advance(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &mut Mailbox) {
+    pub fn advance(&mut self, context: &mut Context, requests: &mut Requests, receive_state: &mut ReceiveState) {
         let Some(view) = requests.connections.get_view().filter(|_| requests.connections.is_admitted()) else { return };
-        self.plan_epochs(context, requests, mailbox, &view);
+        self.plan_epochs(context, requests, receive_state, &view);
         self.subscriptions.retain_mut(|subscription| {
             let is_live = subscription.check_timeouts(context, requests);
             if !is_live {
                 subscription.cancel_requests(context, requests);
                 self.recent_relays.extend(subscription.list_relays());
                 let is_urgent = !subscription.was_served_until_close || context.is_idle();
-                mailbox.has_new_holes |= is_urgent;
-                mailbox.has_unconfirmed_epochs |= !is_urgent;
+                receive_state.has_new_gaps |= is_urgent;
+                receive_state.has_unconfirmed_epochs |= !is_urgent;
             }
             is_live
         });
@@ -92,7 +97,7 @@ impl Subscriber {
             while let Some(role) = self.subscriptions[index].find_due_role(context) {
                 let used_relays = self.list_used_relays(self.subscriptions[index].epoch);
                 let subscription = &mut self.subscriptions[index];
-                if subscription.send_request(role, context, requests, mailbox, &view, &used_relays).is_none() {
+                if subscription.send_request(role, context, requests, receive_state, &view, &used_relays).is_none() {
                     break;
                 }
                 self.requested_relays.extend(subscription.list_relays());
@@ -123,7 +128,7 @@ impl Subscriber {
         &mut self,
         context: &mut Context,
         requests: &mut Requests,
-        mailbox: &mut Mailbox,
+        receive_state: &mut ReceiveState,
         reply: Reply,
     ) {
         let mut subscriptions = self.subscriptions.iter().enumerate();
@@ -131,10 +136,10 @@ impl Subscriber {
         let Some((index, role)) = found else { return };
         let (epoch, is_delivery) = (self.subscriptions[index].epoch, matches!(reply.body, Ok(Body::Delivery(_))));
         let used_relays = if is_delivery { UsedRelays::default() } else { self.list_used_relays(epoch) };
-        self.subscriptions[index].handle_reply(role, context, requests, mailbox, &used_relays, reply);
+        self.subscriptions[index].handle_reply(role, context, requests, receive_state, &used_relays, reply);
         if self.subscriptions[index].is_answered() {
             self.recent_relays.extend(self.subscriptions[index].list_relays());
-            self.subscriptions.remove(index).finish(mailbox);
+            self.subscriptions.remove(index).finish(receive_state);
         }
     }
 
@@ -153,7 +158,7 @@ impl Subscriber {
         &mut self,
         context: &mut Context,
         requests: &mut Requests,
-        mailbox: &mut Mailbox,
+        receive_state: &mut ReceiveState,
         view: &NetworkView,
     ) {
         loop {
@@ -162,7 +167,7 @@ impl Subscriber {
             if !context.is_network_time_due(plan_time) {
                 return;
             }
-            mailbox.has_new_holes |= planned_epoch < unfrozen_epoch;
+            receive_state.has_new_gaps |= planned_epoch < unfrozen_epoch;
             self.recent_relays.retain(|(epoch, _)| epoch.next() >= unfrozen_epoch);
             self.requested_relays.retain(|(epoch, _)| epoch.next() >= unfrozen_epoch);
             let first_epoch = planned_epoch.max(unfrozen_epoch);
@@ -170,7 +175,7 @@ impl Subscriber {
             for epoch in
                 first_epoch.through(end_epoch.previous()).filter(|&epoch| view.directory.get_roster(epoch).is_some())
             {
-                self.add_subscriptions(context, requests, mailbox, epoch);
+                self.add_subscriptions(context, requests, receive_state, epoch);
             }
             self.next_plan = Some((end_epoch, end_epoch.start_time() - context.draw_duration(PLAN_LEAD)));
             if view.checkpoint.lease_end_epoch < end_epoch {
@@ -182,10 +187,16 @@ impl Subscriber {
     }
 
     /// Subscribes to the channels that need `epoch` and have no subscription in it.
-    fn add_subscriptions(&mut self, context: &mut Context, requests: &mut Requests, mailbox: &Mailbox, epoch: Epoch) {
+    fn add_subscriptions(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        receive_state: &ReceiveState,
+        epoch: Epoch,
+    ) {
         let existing = self.subscriptions.iter().filter(|other| other.epoch == epoch);
         let covered_ids: BTreeSet<_> = existing.flat_map(|other| other.channels.values()).collect();
-        let channels = mailbox
+        let channels = receive_state
             .channels
             .values()
             .filter(|channel| channel.needs_epoch(epoch) && !covered_ids.contains(&channel.id));

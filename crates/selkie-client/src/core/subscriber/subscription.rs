@@ -18,7 +18,7 @@ use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::connections::Proxy;
 use crate::core::context::Context;
-use crate::core::mailbox::Mailbox;
+use crate::core::receive_state::ReceiveState;
 use crate::core::requests::{Reply, Requests, Schedule};
 use crate::core::second_hops::list_second_hops;
 use crate::error::reject_unexpected_reply;
@@ -254,7 +254,7 @@ impl Subscription {
         role: Role,
         context: &mut Context,
         requests: &mut Requests,
-        mailbox: &Mailbox,
+        receive_state: &ReceiveState,
         view: &NetworkView,
         used_relays: &UsedRelays,
     ) -> Option<()> {
@@ -283,7 +283,8 @@ impl Subscription {
                 self.held_deadline = release_time.map(|time| context.clock_offset.to_local_time(time) + timeout);
                 self.confirmation_deadline.inspect(|&time| context.wake_at(time));
                 plaintext.tags = Tag::encode_list(self.padded_tags.iter().copied());
-                plaintext.known_ids = mailbox.encode_known_ids(self.channels.values().map(|&id| (self.epoch, id)));
+                plaintext.known_ids =
+                    receive_state.encode_known_ids(self.channels.values().map(|&id| (self.epoch, id)));
                 route
             }
             Role::Witness => {
@@ -303,7 +304,7 @@ impl Subscription {
         role: Role,
         context: &mut Context,
         requests: &mut Requests,
-        mailbox: &mut Mailbox,
+        receive_state: &mut ReceiveState,
         used_relays: &UsedRelays,
         reply: Reply,
     ) {
@@ -344,7 +345,7 @@ impl Subscription {
                 }
                 Ok(())
             }
-            Ok(reply::Body::Delivery(message)) => self.handle_delivery(context, requests, mailbox, message),
+            Ok(reply::Body::Delivery(message)) => self.handle_delivery(context, requests, receive_state, message),
             Ok(_) => Err(reject_unexpected_reply()),
             Err(rejection) => Err(rejection),
         };
@@ -365,7 +366,7 @@ impl Subscription {
         &mut self,
         context: &Context,
         requests: &Requests,
-        mailbox: &mut Mailbox,
+        receive_state: &mut ReceiveState,
         message: wire::CertifiedEnvelope,
     ) -> Result<(), Rejection> {
         // The tag may be one of the padding, under which any member can publish.
@@ -373,9 +374,9 @@ impl Subscription {
         let channel_id =
             envelope.and_then(|envelope| self.channels.get(&Tag::from_bytes(&envelope.tag).ok()?)).copied();
         match verify_message(&context.environment, requests.view().directory(), message) {
-            Ok(message) => _ = channel_id.map(|channel_id| mailbox.accept_message(channel_id, &message)),
+            Ok(message) => _ = channel_id.map(|channel_id| receive_state.accept_message(channel_id, &message)),
             Err(rejection) => {
-                mailbox.disputes.extend(channel_id.map(|channel_id| (self.epoch, channel_id)));
+                receive_state.disputes.extend(channel_id.map(|channel_id| (self.epoch, channel_id)));
                 if !std::mem::replace(&mut self.has_invalid_delivery, true) {
                     return Err(rejection);
                 }
@@ -385,10 +386,10 @@ impl Subscription {
     }
 
     /// Marks the epoch complete if the witness confirms exactly the messages that arrived, and disputes it otherwise.
-    pub fn finish(self, mailbox: &mut Mailbox) {
+    pub fn finish(self, receive_state: &mut ReceiveState) {
         let digest = compute_epoch_digest(self.padded_tags.iter().map(|tag| {
             let key = self.channels.get(tag).map(|&channel_id| (self.epoch, channel_id));
-            hash_message_ids(mailbox.list_known_ids(key.into_iter()))
+            hash_message_ids(receive_state.list_known_ids(key.into_iter()))
         }));
         let is_confirmed = self.witness.completion.is_some_and(|completion| completion.digest == digest)
             && self.witness.target != self.fanout.target
@@ -396,9 +397,9 @@ impl Subscription {
         tracing::debug!(is_confirmed, "subscription ended");
         for channel_id in self.channels.into_values() {
             if is_confirmed {
-                mailbox.mark_complete(channel_id, self.epoch);
+                receive_state.mark_complete(channel_id, self.epoch);
             } else {
-                mailbox.disputes.insert((self.epoch, channel_id));
+                receive_state.disputes.insert((self.epoch, channel_id));
             }
         }
     }

@@ -15,7 +15,7 @@ const MAX_PRUNED_DIGESTS: u32 = 1 << 20;
 
 /// The received messages from before time `?1` that can be deleted. These conditions let SQLite search the history's indexes,
 /// and not the tables with their payloads.
-const PRUNABLE_INBOX: &str = "inbox WHERE channel_id IN (SELECT id FROM channels) AND time_ms < ?1 AND is_read";
+const PRUNABLE_RECEIVED: &str = "received WHERE channel_id IN (SELECT id FROM channels) AND time_ms < ?1 AND is_read";
 /// The same for sent messages, and epoch `?2`. One can be accepted long after `time_ms`, which is by an unverified clock.
 const PRUNABLE_OUTBOX: &str = "outbox WHERE sequence IN (SELECT sequence FROM outbox WHERE time_ms < ?1)
                                AND NOT is_pending AND ifnull(epoch, 0) < ?2";
@@ -25,7 +25,7 @@ fn compute_cutoff_time(signed_time: Timestamp, network_retention: Duration) -> T
     signed_time - network_retention - HISTORY_RETENTION
 }
 
-/// Returns the inbox's unique key for a message.
+/// Returns the unique key of a received message.
 fn compute_digest(uid: &MessageUid, payload: &[u8]) -> selkie_protocol::Hash {
     fail::fail_point!("deduplication", |_| rand::random());
     hash_parts("selkie inbox digest v1", &[&uid.0, payload])
@@ -47,7 +47,7 @@ impl Store {
         // A catch-up reads the newest epoch first, and the history is ordered by this time.
         let time = time.min(epoch.end_time() - Duration::from_millis(1));
         self.execute(
-            "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
+            "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, is_own, payload)
              SELECT id, ?2, ?3, ?4, ?5, ?7, ?6 FROM channels
              WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = ?2)
              ON CONFLICT DO NOTHING",
@@ -77,12 +77,12 @@ impl Store {
         })
     }
 
-    pub(crate) fn load_round_hole_limit(&self) -> Result<Option<usize>> {
-        self.query_value("SELECT round_hole_limit FROM device", [])
+    pub(crate) fn load_round_gap_limit(&self) -> Result<Option<usize>> {
+        self.query_value("SELECT round_gap_limit FROM device", [])
     }
 
-    pub(crate) fn save_round_hole_limit(&self, hole_limit: usize) -> Result<()> {
-        self.execute("UPDATE device SET round_hole_limit = ?", [hole_limit]).map(drop)
+    pub(crate) fn save_round_gap_limit(&self, gap_limit: usize) -> Result<()> {
+        self.execute("UPDATE device SET round_gap_limit = ?", [gap_limit]).map(drop)
     }
 
     /// Returns the oldest unread message of `channel`, or of any channel.
@@ -93,11 +93,14 @@ impl Store {
     /// Like [`Self::peek_unread`], among the messages after `previous`.
     pub(crate) fn find_unread(&self, channel: Option<&str>, previous: Option<&Message>) -> Result<Option<Message>> {
         let channel_id = channel.map(|name| self.find_channel(name)).transpose()?.map(|channel| channel.id.0);
-        let (index, condition) =
-            if channel.is_some() { ("unread_channel_inbox", "channel_id = ?") } else { ("unread_inbox", "? IS NULL") };
+        let (index, condition) = if channel.is_some() {
+            ("unread_channel_received", "channel_id = ?")
+        } else {
+            ("unread_received", "? IS NULL")
+        };
         let sql = format!(
             "SELECT uid, name, epoch, payload, is_own, sequence
-             FROM inbox INDEXED BY {index} CROSS JOIN channels ON channels.id = channel_id
+             FROM received INDEXED BY {index} CROSS JOIN channels ON channels.id = channel_id
              WHERE NOT is_read AND {condition} AND (epoch, sequence) > (?, ?) ORDER BY epoch, sequence LIMIT 1"
         );
         let (epoch, sequence) = previous.map_or((0, i64::MIN), |message| (message.epoch.0, message.sequence));
@@ -114,20 +117,20 @@ impl Store {
     }
 
     pub(crate) fn is_unread(&self, message: &Message) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM inbox WHERE sequence = ? AND uid = ? AND NOT is_read)";
+        let sql = "SELECT EXISTS (SELECT 1 FROM received WHERE sequence = ? AND uid = ? AND NOT is_read)";
         self.query_value(sql, (message.sequence, message.id.0))
     }
 
     /// Returns whether `message` was unread until this call.
     pub(crate) fn mark_read(&self, message: &Message, keeps_payload: bool) -> Result<bool> {
-        let sql = "UPDATE inbox SET is_read = TRUE, payload = iif(?, payload, x'')
+        let sql = "UPDATE received SET is_read = TRUE, payload = iif(?, payload, x'')
                    WHERE sequence = ? AND uid = ? AND NOT is_read";
         Ok(self.execute(sql, (keeps_payload, message.sequence, message.id.0))? == 1)
     }
 
     /// Marks the received messages among `entries` of `channel` as read, including the echoes of sent ones.
     pub(crate) fn mark_entries_read(&self, channel: &str, entries: &[HistoryEntry], keeps_payload: bool) -> Result<()> {
-        let sql = "UPDATE inbox SET is_read = TRUE, payload = iif(?, payload, x'')
+        let sql = "UPDATE received SET is_read = TRUE, payload = iif(?, payload, x'')
                    WHERE channel_id = ? AND digest = ? AND NOT is_read";
         self.run_transaction(|| {
             let channel_id = self.find_channel(channel)?.id;
@@ -140,18 +143,19 @@ impl Store {
 
     /// Undoes [`Self::mark_read`], which may have dropped the payload.
     pub(crate) fn mark_unread(&self, message: &Message) -> Result<()> {
-        let sql = "UPDATE inbox SET is_read = FALSE, payload = ? WHERE sequence = ? AND uid = ?";
+        let sql = "UPDATE received SET is_read = FALSE, payload = ? WHERE sequence = ? AND uid = ?";
         self.execute(sql, (&message.payload, message.sequence, message.id.0)).map(drop)
     }
 
     pub(crate) fn count_unread(&self) -> Result<u64> {
-        self.query_value("SELECT count(*) FROM inbox WHERE NOT is_read", [])
+        self.query_value("SELECT count(*) FROM received WHERE NOT is_read", [])
     }
 
     /// Returns whether [`Self::prune`] would delete a message.
     pub(crate) fn has_prunable_message(&self, signed_time: Timestamp, network_retention: Duration) -> Result<bool> {
         let cutoff_time = compute_cutoff_time(signed_time, network_retention);
-        let sql = format!("SELECT EXISTS (SELECT 1 FROM {PRUNABLE_INBOX}) OR EXISTS (SELECT 1 FROM {PRUNABLE_OUTBOX})");
+        let sql =
+            format!("SELECT EXISTS (SELECT 1 FROM {PRUNABLE_RECEIVED}) OR EXISTS (SELECT 1 FROM {PRUNABLE_OUTBOX})");
         self.query_value(&sql, [cutoff_time.0, cutoff_time.epoch().0])
     }
 
@@ -160,10 +164,10 @@ impl Store {
         let cutoff_time = compute_cutoff_time(signed_time, network_retention);
         self.run_transaction(|| {
             let sql = format!(
-                "INSERT OR IGNORE INTO pruned_digests (channel_id, digest) SELECT channel_id, digest FROM {PRUNABLE_INBOX}"
+                "INSERT OR IGNORE INTO pruned_digests (channel_id, digest) SELECT channel_id, digest FROM {PRUNABLE_RECEIVED}"
             );
             self.execute(&sql, [cutoff_time.0])?;
-            self.delete_in_batches(PRUNABLE_INBOX, [cutoff_time.0])?;
+            self.delete_in_batches(PRUNABLE_RECEIVED, [cutoff_time.0])?;
             let sql = "DELETE FROM pruned_digests WHERE sequence <= (SELECT max(sequence) FROM pruned_digests) - ?";
             self.execute(sql, [MAX_PRUNED_DIGESTS])?;
             self.delete_in_batches(PRUNABLE_OUTBOX, [cutoff_time.0, cutoff_time.epoch().0])?;

@@ -1,4 +1,4 @@
-//! The channels' cursors and the messages on their way to the inbox.
+//! The channels' cursors and the messages on their way to the database.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -19,15 +19,15 @@ const MAX_REMEMBERED_IDS: usize = 65_536;
 pub const MAX_IDS_PER_REQUEST: usize = 8192;
 
 #[derive(Default)]
-pub struct Mailbox {
+pub struct ReceiveState {
     pub channels: BTreeMap<ChannelId, Channel>,
     /// Whether the store may have other channels than `channels`.
     pub is_stale: bool,
     /// Where a fanout has sent an invalid message, or has not sent what its witness reports. Catch-up reads these.
     pub disputes: BTreeSet<(Epoch, ChannelId)>,
-    /// Whether an epoch may have become a hole since catch-up last looked.
-    pub has_new_holes: bool,
-    /// The same for holes whose messages a fanout or an earlier read has delivered, and that lack only the confirmation.
+    /// Whether an epoch may have become a gap since catch-up last looked.
+    pub has_new_gaps: bool,
+    /// The same for gaps whose messages a fanout or an earlier read has delivered, and that lack only the confirmation.
     pub has_unconfirmed_epochs: bool,
     /// The messages received in epochs that are not complete yet, which relays need not send again.
     known_ids: BTreeSet<(Epoch, ChannelId, MessageId)>,
@@ -45,7 +45,7 @@ pub struct Mailbox {
     saved_verified_epoch: Epoch,
 }
 
-impl Mailbox {
+impl ReceiveState {
     /// Loads the channels, and returns whether they differ from those held. The network time must be known.
     pub fn reload(&mut self, context: &Context) -> Result<bool> {
         let network_time = context.get_network_time().max(self.verified_time);
@@ -65,7 +65,7 @@ impl Mailbox {
             channels.get(channel_id).is_some_and(|channel| channel.needs_epoch(*epoch))
         });
         (self.channels, self.is_stale) = (channels, false);
-        self.has_new_holes |= has_changed;
+        self.has_new_gaps |= has_changed;
         Ok(has_changed)
     }
 
@@ -121,7 +121,7 @@ impl Mailbox {
         }
     }
 
-    /// Makes holes of the `readable_epochs` for which `ranges` count more rollbacks than before. It does so in all
+    /// Makes gaps of the `readable_epochs` for which `ranges` count more rollbacks than before. It does so in all
     /// channels, so the reads do not show which stores a channel has had.
     pub fn reopen_epochs(
         &mut self,
@@ -179,7 +179,7 @@ impl Mailbox {
         self.known_ids.contains(&(epoch, channel_id, id))
     }
 
-    /// Commits messages and cursors together, so that no cursor is ever ahead of the inbox.
+    /// Commits messages and cursors together, so that no cursor is ever ahead of its messages.
     pub fn save(&mut self, context: &mut Context) -> Result<()> {
         let is_time_saved = self.verified_time.epoch() == self.saved_verified_epoch;
         let has_messages = !self.unsaved_deliveries.is_empty() || !self.unsaved_ids.is_empty();

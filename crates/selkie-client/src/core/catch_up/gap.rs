@@ -4,7 +4,7 @@ use selkie_protocol::{COMPLETE_STORE_QUORUM, Epoch, RelayId, TagPrefix, WRITE_QU
 
 use crate::store::ChannelId;
 
-/// Which answers close a hole.
+/// Which answers close a gap.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Quorum {
     /// Two complete stores. No other quorum moves the cursor.
@@ -15,16 +15,16 @@ pub enum Quorum {
     Intersecting,
 }
 
-pub struct Hole {
+pub struct Gap {
     pub channel_id: ChannelId,
     pub epoch: Epoch,
     pub prefix: TagPrefix,
     /// Bit i is set once custodian i was asked.
     pub asked_mask: u8,
-    /// The first store that reported the hole complete.
+    /// The first store that reported the gap complete.
     first_complete_store: Option<RelayId>,
     pub is_closed: bool,
-    /// The stores that have listed the hole.
+    /// The stores that have listed the gap.
     answer_count: usize,
     /// Those of them that stand for a member of the epoch's group with all that it signed for.
     intact_count: usize,
@@ -39,7 +39,7 @@ pub struct Hole {
     pub quorum: Quorum,
 }
 
-impl Hole {
+impl Gap {
     pub fn new(channel_id: ChannelId, epoch: Epoch, prefix: TagPrefix, quorum: Quorum) -> Self {
         Self {
             channel_id,
@@ -86,7 +86,7 @@ impl Hole {
     /// Whether the phone has all that its side of a partition can supply.
     pub fn is_blocked(&self) -> bool {
         self.max_answer_count.is_some_and(|count| {
-            // If one store was complete before the partition, a third can still close the hole.
+            // If one store was complete before the partition, a third can still close the gap.
             self.answer_count >= count && (self.first_complete_store.is_none() || count < COMPLETE_STORE_QUORUM)
         })
     }
@@ -119,12 +119,12 @@ mod tests {
     #[test]
     fn successors_serve_no_request_until_they_are_complete() {
         for quorum in [Quorum::Complete, Quorum::Intersecting] {
-            let create_hole = || Hole { member_count: 5, ..Hole::new(ChannelId(0), Epoch(9), [0; 8].into(), quorum) };
+            let create_gap = || Gap { member_count: 5, ..Gap::new(ChannelId(0), Epoch(9), [0; 8].into(), quorum) };
             for (is_member, complete, expected) in [(false, 0, true), (false, 1, false), (true, 0, false)] {
-                let mut hole = create_hole();
+                let mut gap = create_gap();
                 let listing = wire::Listing { complete: vec![complete].into(), ..Default::default() };
-                (0..2).for_each(|id| _ = hole.add_answer(RelayId(id), is_member, &listing, 0));
-                assert_eq!(hole.lacks_answers(), expected, "is_member = {is_member}, complete = {complete}");
+                (0..2).for_each(|id| _ = gap.add_answer(RelayId(id), is_member, &listing, 0));
+                assert_eq!(gap.lacks_answers(), expected, "is_member = {is_member}, complete = {complete}");
             }
         }
     }

@@ -8,22 +8,22 @@ use std::collections::HashSet;
 
 use selkie_protocol::MessageId;
 
-use crate::core::mailbox::MAX_IDS_PER_REQUEST;
+use crate::core::receive_state::MAX_IDS_PER_REQUEST;
 
 /// The ids that a store has listed without their messages, and that its cursor has not passed yet.
-pub struct Preview {
+pub struct IdListing {
     known_ids: Vec<MessageId>,
     missing_ids: HashSet<MessageId>,
 }
 
-impl Preview {
+impl IdListing {
     /// Takes each listed id with whether the phone has its message. Returns `None` if it has them all.
     pub fn new(listed_ids: impl Iterator<Item = (MessageId, bool)>) -> Option<Self> {
-        let mut preview = Self { known_ids: Vec::new(), missing_ids: HashSet::new() };
+        let mut id_listing = Self { known_ids: Vec::new(), missing_ids: HashSet::new() };
         for (id, is_known) in listed_ids {
-            if is_known { preview.known_ids.push(id) } else { _ = preview.missing_ids.insert(id) }
+            if is_known { id_listing.known_ids.push(id) } else { _ = id_listing.missing_ids.insert(id) }
         }
-        (!preview.missing_ids.is_empty()).then_some(preview)
+        (!id_listing.missing_ids.is_empty()).then_some(id_listing)
     }
 
     pub fn known_ids(&self) -> &[MessageId] {

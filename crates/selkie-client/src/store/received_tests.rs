@@ -1,4 +1,4 @@
-//! Tests of the channels, the inbox and the history.
+//! Tests of the channels, the received messages and the history.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -132,7 +132,7 @@ fn fill_store(store: Store, message_count: u64) -> Store {
 }
 
 #[test]
-fn history_and_delivery_cost_the_same_in_an_inbox_of_any_size() {
+fn history_and_delivery_cost_the_same_among_any_number_of_messages() {
     let [small, large] = [300, 3000].map(|message_count| {
         let mut store = fill_store(Store::open_in_memory(&NETWORK_ID).unwrap(), message_count);
         ["theirs", "ours", "quiet"].map(|name| {
