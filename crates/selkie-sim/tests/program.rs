@@ -87,6 +87,7 @@ fn no_attack_kind_breaks_a_promise() {
         ("slow_subscriber", 2, Some("requested")),
         ("busy_channel", 4, Some("accepted")),
         ("history_reader", 2, Some("accepted")),
+        ("reservation_flood", 20, Some("accepted")),
         ("invalid_proof", 4, None),
         ("malformed", 4, None),
         ("connection_flood", 4, None),

@@ -31,6 +31,7 @@ async fn execute_attack(run: Arc<Run>, index: usize) -> Result<()> {
         AttackKind::OverLimit => members::execute_turns::<members::OverLimit>(attack).await,
         AttackKind::RemovedMember => members::execute_turns::<members::RemovedMember>(attack).await,
         AttackKind::Replay => members::execute_turns::<members::Replay>(attack).await,
+        AttackKind::ReservationFlood => members::execute_turns::<members::ReservationFlood>(attack).await,
         AttackKind::SlowSubscriber => members::execute_turns::<members::SlowSubscriber>(attack).await,
         AttackKind::WrongEpoch => members::execute_turns::<members::WrongEpoch>(attack).await,
         AttackKind::ConnectionFlood

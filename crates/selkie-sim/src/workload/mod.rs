@@ -234,6 +234,8 @@ pub enum AttackKind {
     HistoryReader,
     /// A member sends a valid message of 64 KiB.
     LargeMessage,
+    /// A member reserves a random key through any of its targets, always at the same coordinator.
+    ReservationFlood,
 }
 
 impl AttackKind {
