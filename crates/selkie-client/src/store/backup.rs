@@ -10,9 +10,9 @@ use rusqlite::config::DbConfig;
 use selkie_protocol::NetworkId;
 
 use super::Store;
-use super::connection::{copy_database, open_file};
 use super::database::Database;
-use super::schema::migrate_schema;
+use super::database::connection::{copy_database, open_file};
+use super::database::schema::migrate_schema;
 use crate::home::{BACKUP_FILE, Home, KEY_FILE};
 use crate::{Error, Result};
 

@@ -36,23 +36,6 @@ fn count_epochs(periods: &[ExpiredPeriod]) -> u64 {
 }
 
 impl Store {
-    /// Returns a time that the network has certainly reached, whatever the phone's clock or one relay says.
-    pub(crate) fn load_verified_time(&self) -> Result<Option<Timestamp>> {
-        Ok(self.query_value::<Option<u64>>("SELECT verified_time_ms FROM device", [])?.map(Timestamp))
-    }
-
-    /// Converts the phone's time `now` with the last measured offset. If the clock was set back since, the result is
-    /// still no earlier than the verified time.
-    pub(crate) fn estimate_network_time(&self, now: Timestamp) -> Result<Timestamp> {
-        Ok(self.load_clock_offset()?.to_network_time(now).max(self.load_verified_time()?.unwrap_or_default()))
-    }
-
-    /// Takes the time of a checkpoint, or the freeze time of an epoch that two relays have completed.
-    pub(crate) fn record_verified_time(&self, time: Timestamp) -> Result<()> {
-        self.execute("UPDATE device SET verified_time_ms = ?1 WHERE ifnull(verified_time_ms, 0) < ?1", [time.0])
-            .map(drop)
-    }
-
     /// Returns the periods that are not dismissed, of `channel` or of all channels.
     pub(crate) fn list_expired(
         &self,

@@ -3,55 +3,46 @@
 mod backup;
 mod bindings;
 mod cache;
+mod catch_up;
+mod channel_export;
 mod channels;
-mod connection;
+mod clock;
 mod database;
 mod device;
-#[cfg(test)]
-mod erasure_tests;
 mod expiry;
 mod history;
-mod key_file;
+mod invite_dates;
 mod member;
 mod outbox;
+mod pruning;
 mod read_marks;
 mod rebuild_report;
 mod received;
-#[cfg(test)]
-mod received_tests;
-#[cfg(all(test, target_os = "linux"))]
-mod resource_tests;
-mod restore;
-#[cfg(test)]
-mod restore_tests;
-mod schema;
 mod send_times;
 #[cfg(test)]
 mod tests;
-#[cfg(test)]
-mod upgrade_tests;
 mod vouchers;
 
 use std::cell::Cell;
 use std::path::Path;
 
 use rusqlite::{OptionalExtension, Params, Row};
-use selkie_protocol::{NetworkId, Timestamp};
+use selkie_protocol::NetworkId;
 
 pub(crate) use cache::CacheKey;
-pub(crate) use channels::{Channel, ChannelId, ExportedChannel};
+pub(crate) use channel_export::ExportedChannel;
+pub(crate) use channels::{Channel, ChannelId};
 pub(crate) use device::DeviceNumber;
 pub(crate) use expiry::{Expiry, get_oldest_retained_epoch};
 pub(crate) use member::Member;
 pub(crate) use outbox::Outgoing;
 pub(crate) use received::Delivery;
 pub use {
-    channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, outbox::MAX_PENDING_MESSAGES, received::HISTORY_RETENTION,
+    channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, outbox::MAX_PENDING_MESSAGES, pruning::HISTORY_RETENTION,
 };
 
-use self::database::Database;
+use self::database::{Database, connection, restore, schema};
 use crate::home::Home;
-use crate::view::ClockOffset;
 use crate::{Error, Result};
 
 /// SQLite keeps the former content of each page that one statement changes in memory.
@@ -123,22 +114,6 @@ impl Store {
     /// Returns a number that changes when another connection commits, and when the database is opened again.
     pub(crate) fn get_data_version(&self) -> Result<i64> {
         Ok(self.query_value::<i64>("PRAGMA data_version", [])? + (i64::from(self.database.get_close_count()) << 32))
-    }
-
-    pub(crate) fn load_clock_offset(&self) -> Result<ClockOffset> {
-        self.query_value("SELECT clock_offset_ms FROM device", []).map(ClockOffset)
-    }
-
-    /// Stores the `offset` that was measured at the phone's time `now`, and corrects what the previous one has dated.
-    pub(crate) fn save_clock_offset(&self, offset: ClockOffset, now: Timestamp) -> Result<()> {
-        self.run_transaction(|| {
-            let step_ms = offset.0.saturating_sub(self.load_clock_offset()?.0);
-            self.execute("UPDATE device SET clock_offset_ms = ?", [offset.0])?;
-            if step_ms > 0 {
-                self.advance_send_times(step_ms.unsigned_abs(), self.estimate_network_time(now)?)?;
-            }
-            self.correct_first_epochs(offset)
-        })
     }
 
     /// See [`Database::run_transaction`]. It fails once another process has called [`Self::change_network`].

@@ -2,28 +2,12 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, MessageId, Timestamp, hash_parts};
+use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
 use super::{ChannelId, Store};
 use crate::{HistoryEntry, Message, MessageUid, Result};
 
-/// Read and settled messages are deleted this long after the network stops retaining them.
-pub const HISTORY_RETENTION: Duration = Duration::from_secs(30 * 86_400);
 const DIGEST_BYTES: usize = 16;
-/// How many deleted messages are still recognized. A sender that was offline can repeat a message at any later time.
-const MAX_PRUNED_DIGESTS: u32 = 1 << 20;
-
-/// The received messages from before time `?1` that can be deleted. These conditions let SQLite search the history's indexes,
-/// and not the tables with their payloads.
-const PRUNABLE_RECEIVED: &str = "received WHERE channel_id IN (SELECT id FROM channels) AND time_ms < ?1 AND is_read";
-/// The same for sent messages, and epoch `?2`. One can be accepted long after `time_ms`, which is by an unverified clock.
-const PRUNABLE_OUTBOX: &str = "outbox WHERE sequence IN (SELECT sequence FROM outbox WHERE time_ms < ?1)
-                               AND NOT is_pending AND ifnull(epoch, 0) < ?2";
-
-/// Returns the time before which read and settled messages are deleted.
-fn compute_cutoff_time(signed_time: Timestamp, network_retention: Duration) -> Timestamp {
-    signed_time - network_retention - HISTORY_RETENTION
-}
 
 /// Returns the unique key of a received message.
 fn compute_digest(uid: &MessageUid, payload: &[u8]) -> selkie_protocol::Hash {
@@ -54,35 +38,6 @@ impl Store {
             (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload, self.is_own_message(delivery)?),
         )
         .map(drop)
-    }
-
-    /// Adds `ids`, and keeps the newest `max_count`. Call it in the transaction that inserts their deliveries.
-    pub(crate) fn insert_known_ids(&self, ids: &[(Epoch, ChannelId, MessageId)], max_count: usize) -> Result<()> {
-        for (epoch, channel_id, id) in ids {
-            let sql =
-                "INSERT OR IGNORE INTO known_ids (channel_id, epoch, id) SELECT id, ?, ? FROM channels WHERE id = ?";
-            self.execute(sql, (epoch.0, id.as_bytes(), channel_id.0))?;
-        }
-        let sql = "DELETE FROM known_ids WHERE sequence <= (SELECT max(sequence) FROM known_ids) - ?";
-        self.execute(sql, [max_count]).map(drop)
-    }
-
-    pub(crate) fn delete_known_ids(&self, epoch: Epoch, channel_id: ChannelId) -> Result<()> {
-        self.execute("DELETE FROM known_ids WHERE channel_id = ? AND epoch = ?", (channel_id.0, epoch.0)).map(drop)
-    }
-
-    pub(crate) fn load_known_ids(&self) -> Result<Vec<(Epoch, ChannelId, MessageId)>> {
-        self.query_rows("SELECT epoch, channel_id, id FROM known_ids", [], |row| {
-            Ok((Epoch(row.get(0)?), ChannelId(row.get(1)?), row.get::<_, [u8; MessageId::BYTES]>(2)?.into()))
-        })
-    }
-
-    pub(crate) fn load_round_gap_limit(&self) -> Result<Option<usize>> {
-        self.query_value("SELECT round_gap_limit FROM device", [])
-    }
-
-    pub(crate) fn save_round_gap_limit(&self, gap_limit: usize) -> Result<()> {
-        self.execute("UPDATE device SET round_gap_limit = ?", [gap_limit]).map(drop)
     }
 
     /// Returns the oldest unread message of `channel`, or of any channel.
@@ -149,30 +104,5 @@ impl Store {
 
     pub(crate) fn count_unread(&self) -> Result<u64> {
         self.query_value("SELECT count(*) FROM received WHERE NOT is_read", [])
-    }
-
-    /// Returns whether [`Self::prune`] would delete a message.
-    pub(crate) fn has_prunable_message(&self, signed_time: Timestamp, network_retention: Duration) -> Result<bool> {
-        let cutoff_time = compute_cutoff_time(signed_time, network_retention);
-        let sql =
-            format!("SELECT EXISTS (SELECT 1 FROM {PRUNABLE_RECEIVED}) OR EXISTS (SELECT 1 FROM {PRUNABLE_OUTBOX})");
-        self.query_value(&sql, [cutoff_time.0, cutoff_time.epoch().0])
-    }
-
-    /// Deletes what is no longer needed at `signed_time`, a checkpoint's time, which no single relay can advance.
-    pub(crate) fn prune(&self, signed_time: Timestamp, network_retention: Duration) -> Result<()> {
-        let cutoff_time = compute_cutoff_time(signed_time, network_retention);
-        self.run_transaction(|| {
-            let sql = format!(
-                "INSERT OR IGNORE INTO pruned_digests (channel_id, digest) SELECT channel_id, digest FROM {PRUNABLE_RECEIVED}"
-            );
-            self.execute(&sql, [cutoff_time.0])?;
-            self.delete_in_batches(PRUNABLE_RECEIVED, [cutoff_time.0])?;
-            let sql = "DELETE FROM pruned_digests WHERE sequence <= (SELECT max(sequence) FROM pruned_digests) - ?";
-            self.execute(sql, [MAX_PRUNED_DIGESTS])?;
-            self.delete_in_batches(PRUNABLE_OUTBOX, [cutoff_time.0, cutoff_time.epoch().0])?;
-            self.execute("DELETE FROM admissions WHERE hour + 1 < ?", [signed_time.hour()])?;
-            self.prune_bindings(signed_time.open_epochs().start().previous())
-        })
     }
 }

@@ -1,5 +1,10 @@
 //! The connection to the working database, which can be closed between calls.
 
+pub mod connection;
+mod key_file;
+pub mod restore;
+pub mod schema;
+
 use std::cell::{Cell, OnceCell};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -8,10 +13,10 @@ use std::path::PathBuf;
 use rusqlite::Connection;
 use selkie_protocol::NetworkId;
 
-use super::connection::{is_corruption, run_transaction};
-use super::key_file::{save_changed_keys, save_keys, watch_keys};
-use super::restore::open_database;
-use super::schema::{migrate_schema, read_network_id};
+use self::connection::{is_corruption, run_transaction};
+use self::key_file::{save_changed_keys, save_keys, watch_keys};
+use self::restore::open_database;
+use self::schema::{migrate_schema, read_network_id};
 use crate::home::Home;
 use crate::{Error, Result};
 

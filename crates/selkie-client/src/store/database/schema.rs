@@ -8,12 +8,12 @@ use crate::{Error, Result};
 
 /// Element `n` takes the schema from version `n + 1` to the next.
 pub const MIGRATIONS: [&str; 6] = [
-    include_str!("schema-v2.sql"),
-    include_str!("schema-v3.sql"),
-    include_str!("schema-v4.sql"),
-    include_str!("schema-v5.sql"),
-    include_str!("schema-v6.sql"),
-    include_str!("schema-v7.sql"),
+    include_str!("migrations/v2.sql"),
+    include_str!("migrations/v3.sql"),
+    include_str!("migrations/v4.sql"),
+    include_str!("migrations/v5.sql"),
+    include_str!("migrations/v6.sql"),
+    include_str!("migrations/v7.sql"),
 ];
 pub const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
 
@@ -28,7 +28,7 @@ pub fn read_network_id(connection: &Connection) -> Result<NetworkId> {
 
 /// Fills an empty database with the tables of the current version.
 pub fn create_schema(connection: &Connection, network_id: &NetworkId) -> Result<()> {
-    connection.execute_batch(include_str!("schema.sql"))?;
+    connection.execute_batch(include_str!("migrations/v1.sql"))?;
     connection.execute("INSERT INTO device (network_id, file_id) VALUES (?, '')", [network_id.0])?;
     connection.pragma_update(None, "user_version", 1)?;
     migrate_schema(connection)

@@ -3,8 +3,8 @@
 use rusqlite::Connection;
 use selkie_protocol::Timestamp;
 
+use super::NETWORK_ID;
 use super::schema::MIGRATIONS;
-use super::tests::NETWORK_ID;
 use super::{DeviceNumber, Member, Store};
 use crate::device_state::DeviceState;
 use crate::{Error, Identity, MessageUid, SendState};
@@ -14,7 +14,7 @@ fn migrate_database(version: usize, state: &str, edit: impl FnOnce(&Connection))
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("client.sqlite");
     let database = Connection::open(&path).unwrap();
-    database.execute_batch(include_str!("schema.sql")).unwrap();
+    database.execute_batch(include_str!("../database/migrations/v1.sql")).unwrap();
     database.execute("INSERT INTO device (network_id, file_id) VALUES (?, '')", [NETWORK_ID.0]).unwrap();
     let sql = "INSERT INTO member (secret, owner_seed, state, leaf_index) VALUES (?, ?, ?, 0)";
     database.execute(sql, ([4_u8; 32], [5_u8; 32], state)).unwrap();

@@ -8,7 +8,6 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::{TempDir, tempdir};
 
-use super::tests::{EPOCH, NETWORK_ID, TIME, create_delivery, read_files};
 use super::*;
 use crate::{Invite, MessageUid};
 

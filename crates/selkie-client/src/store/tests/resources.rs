@@ -7,7 +7,6 @@ use std::fs;
 use rusqlite::{Connection, ffi};
 use tempfile::{TempDir, tempdir};
 
-use super::tests::NETWORK_ID;
 use super::*;
 
 thread_local! {
@@ -50,7 +49,7 @@ fn open_store(home: &TempDir) -> Result<Store> {
 /// Returns a home whose channel `room` has `message_count` read messages of 900 bytes.
 fn create_home(message_count: u32) -> (TempDir, Store) {
     let home = tempdir().unwrap();
-    let fixture = include_str!("../../tests/fixtures/store-v2.sql");
+    let fixture = include_str!("../../../tests/fixtures/store-v2.sql");
     Connection::open(home.path().join("client.sqlite")).unwrap().execute_batch(fixture).unwrap();
     let store = open_store(&home).unwrap();
     store.execute("UPDATE channels SET name = 'room' WHERE name = 'friends'", []).unwrap();

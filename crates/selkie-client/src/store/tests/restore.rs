@@ -7,7 +7,6 @@ use rusqlite::Connection;
 use selkie_protocol::{Rejection, RejectionCode};
 use tempfile::{TempDir, tempdir};
 
-use super::tests::{NETWORK_ID, TIME, read_files};
 use super::*;
 use crate::device_state::DeviceState;
 use crate::home::{BACKUP_FILE, KEY_FILE};

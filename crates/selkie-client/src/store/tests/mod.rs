@@ -1,3 +1,10 @@
+mod erasure;
+mod received;
+#[cfg(target_os = "linux")]
+mod resources;
+mod restore;
+mod upgrade;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
@@ -8,10 +15,11 @@ use selkie_rln::{IdentitySecret, Signal};
 use selkie_voucher::OwnerKey;
 
 use super::*;
+use crate::view::ClockOffset;
 use crate::{Invite, Membership, MessageUid, SendState};
 
-pub(super) const NETWORK_ID: NetworkId = NetworkId([9; 32]);
-pub(super) const EPOCH: Epoch = Epoch(30_000_000);
+const NETWORK_ID: NetworkId = NetworkId([9; 32]);
+const EPOCH: Epoch = Epoch(30_000_000);
 pub(super) const TIME: Timestamp = Timestamp(EPOCH.0 * 60_000 + 30_000);
 const UID: MessageUid = MessageUid([1; 16]);
 
@@ -31,7 +39,7 @@ pub(super) fn create_delivery(channel: &Channel, epoch: Epoch, text: &str) -> De
 }
 
 /// Returns the content of all files in `directory`.
-pub(super) fn read_files(directory: &Path) -> Vec<u8> {
+fn read_files(directory: &Path) -> Vec<u8> {
     let contents = directory.read_dir().unwrap().map(|entry| fs::read(entry.unwrap().path()).unwrap());
     contents.collect::<Vec<_>>().concat()
 }
@@ -172,26 +180,26 @@ fn another_network_or_a_newer_version_is_refused() {
 
 #[test]
 fn version_1_fixture_is_readable() {
-    check_fixture(include_str!("../../tests/fixtures/store-v1.sql"), false);
+    check_fixture(include_str!("../../../tests/fixtures/store-v1.sql"), false);
 }
 
 #[test]
 fn version_2_fixture_is_readable() {
-    check_fixture(include_str!("../../tests/fixtures/store-v2.sql"), true);
+    check_fixture(include_str!("../../../tests/fixtures/store-v2.sql"), true);
 }
 
 #[test]
 fn databases_of_versions_3_to_6_are_readable() {
     for version in 3..=6 {
         let (dump, migrations) =
-            (include_str!("../../tests/fixtures/store-v2.sql"), &schema::MIGRATIONS[1..version - 1]);
+            (include_str!("../../../tests/fixtures/store-v2.sql"), &schema::MIGRATIONS[1..version - 1]);
         check_fixture(&format!("{dump}; {} PRAGMA user_version = {version}", migrations.concat()), true);
     }
 }
 
 #[test]
 fn pending_message_of_a_copied_home_keeps_its_time_in_the_migration() {
-    let dump = include_str!("../../tests/fixtures/store-v2.sql");
+    let dump = include_str!("../../../tests/fixtures/store-v2.sql");
     // Earlier releases mark a copy's pending messages in this way.
     check_fixture(&format!("{dump}; UPDATE outbox SET epoch = 0 WHERE is_pending"), true);
 }

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{EPOCH_DURATION, Epoch, Timestamp};
 
-use super::tests::{EPOCH, NETWORK_ID, TIME, create_delivery, create_store_with_channel};
 use super::*;
 use crate::{CatchUpResult, ExpiredPeriod, Invite, MessageUid};
 
@@ -60,7 +59,7 @@ fn import_reads_every_epoch_that_the_exporting_app_has_not_read() {
     let exported = store.export_channels().unwrap();
     assert_eq!(list_imported_gaps(&exported[0]), [EPOCH.0 + 1..EPOCH.0 + 2, EPOCH.0 + 5..u64::MAX]);
 
-    let released = crate::identity::Backup::from_code(include_str!("../../tests/fixtures/identity-v1.txt")).unwrap();
+    let released = crate::identity::Backup::from_code(include_str!("../../../tests/fixtures/identity-v1.txt")).unwrap();
     assert_eq!(list_imported_gaps(&released.channels[0]).first(), Some(&(0..u64::MAX)));
 }
 
