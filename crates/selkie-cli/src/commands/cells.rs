@@ -51,7 +51,6 @@ impl std::fmt::Display for CellsReport {
         }
         match self.next_layout_epoch {
             Some(epoch) => write!(formatter, "; a new layout starts at {}", describe_epoch(Epoch(epoch))),
-            None if self.count == 0 => write!(formatter, "; `selkie roster set-cells` switches to cells"),
             None => Ok(()),
         }
     }
@@ -77,7 +76,8 @@ pub fn describe_seats(directory: &Directory, epoch: Epoch) -> (String, serde_jso
     }
     let encode_zone = |zone: &wire::Zone| json!({ "weight": zone.weight, "regions": zone.regions });
     let layout = directory.get_cell_layout(epoch).map(|layout| {
-        json!({ "max_count": layout.max_count, "zones": Vec::from_iter(layout.zones.iter().map(encode_zone)) })
+        let continents = Vec::from_iter(layout.continents.iter().map(|continent| &continent.regions));
+        json!({ "max_count": layout.max_count, "continents": continents, "zones": Vec::from_iter(layout.zones.iter().map(encode_zone)) })
     });
     (text, json!({ "epoch": epoch.0, "layout": layout, "seats": seats }))
 }

@@ -4,6 +4,7 @@ pub mod cells;
 pub mod ceremony;
 pub mod channel;
 pub mod chat;
+mod declarations;
 pub mod demo;
 pub mod devnet;
 pub mod identity;

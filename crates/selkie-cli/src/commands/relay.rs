@@ -14,6 +14,7 @@ use selkie_transport::PublicAddress;
 use serde_json::json;
 
 use self::disk_report::DiskReport;
+use crate::commands::declarations::Declarations;
 use crate::output::Output;
 use crate::shutdown::watch_signals;
 
@@ -53,6 +54,8 @@ struct InitArguments {
     /// The operator's label for this part of the world, such as eu-west
     #[arg(long)]
     region: String,
+    #[command(flatten)]
+    declarations: Declarations,
     /// The network file to copy into DIR. Omit it if the network does not exist yet
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
@@ -92,6 +95,7 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
     let keys = RelayKeys::generate(&mut rand::rng());
     let mut entry = RelaySection::new(&keys, &arguments.name, &arguments.address, &arguments.region, false);
     entry.declines_coordination = arguments.no_coordinator;
+    arguments.declarations.apply_to(&mut entry.owner, &mut entry.provider);
     RelayInfo::from_wire(entry.to_wire()?)?;
     let config = build_config(arguments)?;
     let network = arguments.network.as_deref().map(Network::load).transpose()?;

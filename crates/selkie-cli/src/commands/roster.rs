@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use self::replica_count::CountChange;
 pub use self::replica_count::describe_change;
 use crate::commands::cells::{describe_seats, read_cells_file};
+use crate::commands::declarations::Declarations;
 use crate::commands::network::connect_to_network;
 use crate::commands::relay::read_entry_file;
 use crate::output::{Output, describe_epoch, start_spinner};
@@ -47,6 +48,19 @@ enum Command {
     Admit {
         /// The entry.toml that `selkie relay init` has written
         entry: PathBuf,
+        #[command(flatten)]
+        declarations: Declarations,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+    /// Set the owner or provider of admitted relays. Their seats change at the end of the current lease
+    #[command(group(clap::ArgGroup::new("label").args(["owner", "provider"]).required(true).multiple(true)))]
+    Declare {
+        /// The relays' names or ids
+        #[arg(required = true, value_name = "RELAY")]
+        relays: Vec<String>,
+        #[command(flatten)]
+        declarations: Declarations,
         #[command(flatten)]
         files: OperatorFiles,
     },
@@ -165,8 +179,13 @@ pub async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
 
 async fn execute_command(command: Command) -> Result<Summary> {
     match command {
-        Command::Admit { entry, files } => {
-            CommandSigner::load(&files)?.admit_relay(read_entry_file(&entry)?.to_wire()?).await
+        Command::Admit { entry, declarations, files } => {
+            let mut entry = read_entry_file(&entry)?;
+            declarations.apply_to(&mut entry.owner, &mut entry.provider);
+            CommandSigner::load(&files)?.admit_relay(entry.to_wire()?).await
+        }
+        Command::Declare { relays, declarations, files } => {
+            CommandSigner::load(&files)?.declare_relays(&relays, &declarations).await
         }
         Command::Remove { relay, files } => CommandSigner::load(&files)?.remove_relay(&relay).await,
         Command::Leave { config } => {
@@ -213,11 +232,44 @@ impl CommandSigner {
         let get_settings = |relay: &RelayInfo| {
             (relay.name.clone(), relay.address.clone(), relay.end_epoch, relay.declines_coordination(Epoch(u64::MAX)))
         };
-        let is_current = |relay: &&Arc<RelayInfo>| get_settings(relay) == get_settings(&expected);
+        let is_current = |relay: &&Arc<RelayInfo>| {
+            get_settings(relay) == get_settings(&expected) && has_declarations(relay, &expected)
+        };
         let first_epoch =
             self.wait_for_directory(|directory| Some(directory.get_relay(id).filter(is_current)?.first_epoch)).await?;
         let text = format!("Relay {name} ({id}) is in the roster from {}.", describe_epoch(first_epoch));
         Ok((text, json!({ "id": id.to_string(), "first_epoch": first_epoch.0 })))
+    }
+
+    /// Admits each relay again with `declarations`.
+    async fn declare_relays(&self, labels: &[String], declarations: &Declarations) -> Result<Summary> {
+        let (directory, mut relays) = (self.fetch_directory().await?, Vec::new());
+        for label in labels {
+            let relay = resolve_label(&directory, label)?;
+            ensure!(relay.end_epoch.is_none(), "relay {label} is removed; `selkie roster admit` cancels that");
+            // The registry sets the epochs, and takes the choice to coordinate from the end of its lease.
+            let coordination_toggle_epochs = Vec::from_iter(relay.declines_coordination(Epoch(u64::MAX)).then_some(0));
+            let mut entry =
+                wire::RelayEntry { coordination_toggle_epochs, former_domains: Vec::new(), ..relay.to_wire() };
+            declarations.apply_to(&mut entry.owner, &mut entry.provider);
+            relays.push(RelayInfo::from_wire(entry)?);
+        }
+        for relay in &relays {
+            self.submit_action(Action::AdmitRelay(relay.to_wire())).await?;
+        }
+        let get_first_epoch = |directory: &Directory| {
+            let mut first_epoch = Epoch(0);
+            for expected in &relays {
+                let relay = directory.get_relay(expected.id).filter(|relay| has_declarations(relay, expected))?;
+                let change_epoch =
+                    relay.former_domains.last().map_or(relay.first_epoch, |former| Epoch(former.end_epoch));
+                first_epoch = first_epoch.max(change_epoch);
+            }
+            Some(first_epoch)
+        };
+        let first_epoch = self.wait_for_directory(get_first_epoch).await?;
+        let text = format!("The seats follow this declaration from {}.", describe_epoch(first_epoch));
+        Ok((text, json!({ "first_epoch": first_epoch.0 })))
     }
 
     async fn remove_relay(&self, label: &str) -> Result<Summary> {
@@ -432,6 +484,12 @@ fn describe_local_relay(keys: &RelayKeys, mut address: SocketAddr) -> RelayInfo 
         end_epoch: None,
         coordination_toggle_epochs: Vec::new(),
     }
+}
+
+/// Returns whether `relay` has the owner and the provider of `expected`, as far as that declares them.
+fn has_declarations(relay: &RelayInfo, expected: &RelayInfo) -> bool {
+    let labels = [(&relay.owner, &expected.owner), (&relay.provider, &expected.provider)];
+    labels.iter().all(|(label, expected)| expected.is_empty() || label == expected)
 }
 
 /// Returns the relay whose name or id is `label`.

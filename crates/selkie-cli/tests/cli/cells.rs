@@ -1,4 +1,4 @@
-//! The operator's commands for cells.
+//! The operator's commands for cells, owners and providers.
 
 use std::time::SystemTime;
 
@@ -40,13 +40,31 @@ async fn new_network_follows_the_cells_file_and_the_relays_that_decline() {
 
     let network = Network::load(&workspace.join("net/network.toml")).unwrap();
     assert_eq!(network.genesis.get_newest_cell_layout().unwrap().zones[0].regions, ["hub"]);
-    let cell = network.genesis.get_roster(Epoch(network.file.first_epoch)).unwrap().list_cells().next().unwrap();
+    let directory = network.plan_first_directory();
+    let cell = directory.get_roster(Epoch(network.file.first_epoch)).unwrap().list_cells().next().unwrap();
     assert!(cell.members().take(COORDINATOR_SEATS).all(|relay| relay.region == "other"));
+}
+
+#[tokio::test]
+async fn new_network_takes_declarations_from_entries_and_options_and_names_what_it_lacks() {
+    let workspace = Workspace::new();
+    let init = |name| format!("relay init --dir {name} --name {name} --address {name}.invalid:1 --region {name}");
+    workspace.expect_failure(&format!("{} --owner {}", init("a"), "x".repeat(65)), 1, "is not 1 to 64").await;
+    workspace.run(&format!("{} --owner alice --provider acme", init("a"))).await;
+    for name in &NAMES[1..5] {
+        workspace.run(&init(name)).await;
+    }
+    let create = format!("{CREATE} --issuer-url http://issuer.invalid {REPLICAS}");
+    workspace.expect_failure(&format!("{create} --owner alice"), 1, "is not LABEL=RELAY,RELAY").await;
+    workspace.expect_failure(&format!("{create} --provider acme=b,z"), 1, "no relay is named \"z\"").await;
+    let output = workspace.run(&format!("{create} --owner alice=b --provider acme=c,d")).await;
+    assert!(output.contains("4 of 5 required owners: alice has up to 2 seats"), "{output}");
+    assert!(output.contains("acme has up to 3 seats"), "{output}");
 }
 
 /// Takes up to two minutes, because the shortest lease covers the next epoch.
 #[tokio::test]
-async fn messages_flow_across_the_switch_from_ring_groups_to_cells() {
+async fn messages_flow_across_a_change_of_the_layout_and_of_owners() {
     let (machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());
     for name in NAMES {
         init_relay(&workspace, &mut ports, name).await;
@@ -63,8 +81,8 @@ async fn messages_flow_across_the_switch_from_ring_groups_to_cells() {
     workspace.run(&format!("--home reader register {NETWORK} --credential {code}")).await;
     workspace.share_channel(&[".selkie", "reader"]).await;
     let status = format!("network status {NETWORK}");
-    assert!(workspace.run(&status).await.contains("ring groups; `selkie roster set-cells`"));
-    workspace.run("send chat ring").await;
+    assert!(workspace.run(&status).await.contains("placement   1 of 8 required hosts: 127.0.0.1 has up to 7 seats"));
+    workspace.run("send chat before").await;
 
     let set_cells = format!("roster set-cells cells.toml {OPERATOR}");
     write_cells_file(&workspace, "moon");
@@ -76,9 +94,14 @@ async fn messages_flow_across_the_switch_from_ring_groups_to_cells() {
     std::fs::write(&entry_file, std::fs::read_to_string(&entry_file).unwrap() + "declines_coordination = true")
         .unwrap();
     workspace.run(&format!("roster admit {name}/entry.toml {OPERATOR}")).await;
+    workspace.expect_failure(&format!("roster declare a {OPERATOR}"), 2, "--owner").await;
+    workspace.run(&format!("roster declare {} --owner alice {OPERATOR}", NAMES.join(" "))).await;
+    workspace.run(&format!("roster admit i/entry.toml --provider acme {OPERATOR}")).await;
+    let report = workspace.run_json(&status).await;
+    assert_eq!((&report["relays"][8]["owner"], &report["relays"][8]["provider"]), (&"alice".into(), &"acme".into()));
     assert!(!list_next_coordinators(&workspace).await.contains(&name));
     let mut listener = workspace.spawn("--home reader listen chat");
-    assert_eq!(listener.read_line().await, "ring");
+    assert_eq!(listener.read_line().await, "before");
 
     // The network is idle until the switch, so the other tests need not wait.
     drop(machine);
@@ -95,5 +118,5 @@ async fn messages_flow_across_the_switch_from_ring_groups_to_cells() {
     }
     assert_eq!(workspace.run_json(&status).await["cells"]["count"], 2);
     let backlog = workspace.run(&format!("listen chat --count {message_count}")).await;
-    assert_eq!(backlog.lines().filter(|&text| text == "ring").count(), 1);
+    assert_eq!(backlog.lines().filter(|&text| text == "before").count(), 1);
 }

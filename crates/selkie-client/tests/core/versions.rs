@@ -12,7 +12,7 @@ use crate::world::World;
 fn phone_works_until_the_version_starts_and_then_asks_for_an_upgrade_without_dialing() {
     let mut world = World::connect(9, 1);
     let (network, first_epoch) = (world.relays.test.network.clone(), Epoch(world.time.epoch().0 + 3));
-    let mut directory = wire::Directory::decode(network.genesis.encoded().clone()).unwrap();
+    let mut directory = wire::Directory::decode(world.relays.test.directory.encoded().clone()).unwrap();
     directory.version_activations.push(wire::VersionActivation { first_epoch: first_epoch.0, version: 90 });
     world.relays.chain.restored_directory =
         Some(Directory::decode(&network, directory.encode_to_vec().into()).unwrap().into());

@@ -96,7 +96,7 @@ impl CheckInput<'_> {
 
     /// Lists the current roster and each published one, with its first epoch.
     fn list_rosters(&self) -> impl Iterator<Item = (Epoch, &Roster)> {
-        let changes = self.directory.relays().flat_map(|relay| [Some(relay.first_epoch), relay.end_epoch]).flatten();
+        let changes = self.directory.list_roster_changes();
         let epochs: BTreeSet<_> = changes.filter(|&epoch| epoch > self.epoch).chain([self.epoch]).collect();
         epochs.into_iter().filter_map(|epoch| Some((epoch, &**self.directory.get_roster(epoch)?)))
     }

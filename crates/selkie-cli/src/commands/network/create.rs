@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use data_encoding::HEXLOWER;
 use selkie_groth16::snarkjs;
 use selkie_protocol::{
-    IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayKeys, RelaySection,
-    Timestamp, check_replica_count,
+    Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayKeys,
+    RelaySection, Timestamp, check_replica_count,
 };
 use selkie_relay::{create_secret_file, write_key_file};
 use selkie_rln::{Prover, ProvingKey, RlnVerifier, VerifyingKey, ceremony};
@@ -16,6 +16,7 @@ use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
 
 use crate::commands::cells::read_cells_file;
+use crate::commands::declarations::RosterDeclarations;
 use crate::commands::relay::{NETWORK_FILE, read_entry_file};
 use crate::output::{Output, start_spinner};
 
@@ -40,6 +41,8 @@ pub struct Arguments {
     /// The entry.toml of each other relay of the first roster
     #[arg(long, value_name = "ENTRY", num_args = 1..)]
     relays: Vec<PathBuf>,
+    #[command(flatten)]
+    declarations: RosterDeclarations,
     /// A TOML file with the [cells] table [default: cells without zones]
     #[arg(long, value_name = "FILE")]
     cells: Option<PathBuf>,
@@ -75,7 +78,8 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     }
     let url = &arguments.issuer_url;
     ensure!(url.starts_with("https://") || url.starts_with("http://"), "--issuer-url {url} is not an HTTP(S) URL");
-    let relays = read_relays(arguments)?;
+    let mut relays = read_relays(arguments)?;
+    arguments.declarations.apply_to(&mut relays)?;
     let cells = arguments.cells.as_deref().map(read_cells_file).transpose()?.unwrap_or_default();
 
     let spinner = start_spinner("Preparing the keys");
@@ -119,9 +123,12 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     }
     fs_err::write(network_file, network.to_toml())?;
 
+    let directory = network.plan_first_directory();
+    let roster = directory.get_roster(Epoch(network.file.first_epoch)).context("the network has no first roster")?;
+    let shortfalls = String::from_iter(roster.list_shortfalls().iter().map(|it| format!("\nPlacement: {it}")));
     let id = HEXLOWER.encode(&network.id.0);
     let text = format!(
-        "Created network {id}.\nPublish {} and {}.\nKeep secret, and back up, {} and {}.",
+        "Created network {id}.\nPublish {} and {}.\nKeep secret, and back up, {} and {}.{shortfalls}",
         network_file.display(),
         proving_key_file.display(),
         operator_key_file.display(),

@@ -4,6 +4,7 @@ mod check;
 mod create;
 mod departures;
 mod links;
+mod placement;
 mod protocol;
 mod registry_check;
 mod restore;

@@ -14,6 +14,7 @@ use serde::{Serialize, Serializer};
 
 use super::check::{CheckInput, check_network, describe_uncertain_period};
 use super::departures::{Departure, Handover, list_departures, render_departures};
+use super::placement::PlacementReport;
 use super::protocol::ProtocolReport;
 use super::registry_check::list_registry_problems;
 use crate::commands::cells::CellsReport;
@@ -55,6 +56,7 @@ struct Report {
     lease_end_epoch: u64,
     protocol: ProtocolReport,
     cells: CellsReport,
+    placement: PlacementReport,
     /// The name of the registry's leader.
     leader: Option<String>,
     /// `None` unless a replica that is up to date has answered.
@@ -92,6 +94,9 @@ pub(super) struct RelayReport {
     pub id: RelayId,
     address: String,
     region: String,
+    /// As declared, like `provider`.
+    owner: Option<String>,
+    provider: Option<String>,
     /// `active`, `joining` or `leaving`.
     pub roster: &'static str,
     /// Whether it is `leaving` although its first epoch has not begun.
@@ -130,14 +135,15 @@ pub(super) struct RelayReport {
 
 impl RelayReport {
     fn new(relay: &RelayInfo, epoch: Epoch) -> Self {
-        let RelayInfo { id, name, address, region, first_epoch, end_epoch, .. } = relay.clone();
+        let RelayInfo { id, name, address, region, owner, provider, first_epoch, end_epoch, .. } = relay.clone();
         let roster = match end_epoch {
             Some(_) => "leaving",
             None if epoch < first_epoch => "joining",
             None => "active",
         };
         let is_leaving_early = end_epoch.is_some() && epoch < first_epoch;
-        Self { name, id, address, region, roster, is_leaving_early, ..Self::default() }
+        let [owner, provider] = [owner, provider].map(|label| Some(label).filter(|label| !label.is_empty()));
+        Self { name, id, address, region, owner, provider, roster, is_leaving_early, ..Self::default() }
     }
 
     pub fn is_before_first_epoch(&self) -> bool {
@@ -236,6 +242,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         lease_end_epoch: checkpoint.lease_end_epoch.0,
         protocol: ProtocolReport::new(&directory, epoch, &relays),
         cells: CellsReport::new(&directory, epoch),
+        placement: PlacementReport::new(&directory, epoch),
         leader: leader.map(|relay| relay.name.clone()),
         member_count: registry.as_ref().filter(is_current).map(|status| status.member_count),
         has_registry_answered: registry.is_some(),
@@ -314,6 +321,7 @@ fn render_report(report: &Report) -> String {
         lease_end_epoch,
         protocol,
         cells,
+        placement,
         accepted_per_s,
         deliveries_per_s,
         ..
@@ -341,6 +349,7 @@ fn render_report(report: &Report) -> String {
          root        {root}\n\
          protocol    {protocol}\n\
          cells       {cells}\n\
+         placement   {placement}\n\
          last epoch  {accepted_per_s:.2} accepted/s, {deliveries_per_s:.2} deliveries/s\n\
          rejections  {rejections}\n\n{}",
         lease_end_epoch.saturating_sub(epoch + 1),

@@ -1,0 +1,113 @@
+//! The part of `selkie network status` that says which placement rules the network cannot meet.
+
+use std::fmt;
+
+use selkie_protocol::{Directory, Epoch, RelayId, Roster, Shortfall};
+use serde::{Serialize, Serializer};
+use serde_json::json;
+
+use crate::output::describe_epoch;
+
+/// Starts a further line of the report under its first.
+const LINE_BREAK: &str = "\n            ";
+
+#[derive(Default, Serialize)]
+pub(super) struct PlacementReport {
+    #[serde(serialize_with = "serialize_shortfalls")]
+    shortfalls: Vec<Shortfall>,
+    /// The published change after which there are other shortfalls.
+    next: Option<NextShortfalls>,
+    /// The names of each set of registry replicas that have one owner or host.
+    replicas_of_one_owner: Vec<Vec<String>>,
+}
+
+#[derive(Serialize)]
+struct NextShortfalls {
+    first_epoch: u64,
+    #[serde(serialize_with = "serialize_shortfalls")]
+    shortfalls: Vec<Shortfall>,
+}
+
+impl PlacementReport {
+    pub fn new(directory: &Directory, epoch: Epoch) -> Self {
+        let Some(roster) = directory.get_roster(epoch) else { return Self::default() };
+        let shortfalls = roster.list_shortfalls();
+        let last_change = directory.list_roster_changes().last().filter(|&first_epoch| first_epoch > epoch);
+        let next = last_change.and_then(|first_epoch| {
+            Some(NextShortfalls {
+                first_epoch: first_epoch.0,
+                shortfalls: directory.get_roster(first_epoch)?.list_shortfalls(),
+            })
+        });
+        let next = next.filter(|next| next.shortfalls != shortfalls);
+        Self { shortfalls, next, replicas_of_one_owner: group_replicas(directory, roster) }
+    }
+}
+
+fn group_replicas(directory: &Directory, roster: &Roster) -> Vec<Vec<String>> {
+    let mut groups = Vec::<Vec<RelayId>>::new();
+    for relay_id in directory.replicas().ids() {
+        match groups.iter_mut().find(|group| group.iter().any(|&other_id| roster.shares_owner(relay_id, other_id))) {
+            Some(group) => group.push(relay_id),
+            None => groups.push(vec![relay_id]),
+        }
+    }
+    let list_names =
+        |ids: Vec<_>| ids.into_iter().filter_map(|id| Some(directory.get_relay(id)?.name.clone())).collect();
+    groups.into_iter().filter(|group| group.len() > 1).map(list_names).collect()
+}
+
+fn serialize_shortfalls<S: Serializer>(shortfalls: &[Shortfall], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(shortfalls.iter().map(|shortfall| {
+        json!({
+            "kind": shortfall.kind.name(),
+            "name": shortfall.name,
+            "domain_count": shortfall.domain_count,
+            "required_count": shortfall.required_count,
+            "store_seat_count": shortfall.store_seat_count,
+            "cell_seat_count": shortfall.cell_seat_count,
+            "weakened_promises": shortfall.weakened_promises,
+            "stops_messages": shortfall.stops_messages,
+        })
+    }))
+}
+
+fn list_lines(shortfalls: &[Shortfall]) -> Vec<String> {
+    match shortfalls {
+        [] => vec!["every limit on hosts, owners, providers and regions holds".into()],
+        _ => shortfalls.iter().map(Shortfall::to_string).collect(),
+    }
+}
+
+impl fmt::Display for PlacementReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut lines = list_lines(&self.shortfalls);
+        lines.extend(self.replicas_of_one_owner.iter().map(|names| {
+            format!("The replicas {} have one owner or host, so one fault can hit them all (P1).", names.join(", "))
+        }));
+        if let Some(NextShortfalls { first_epoch, shortfalls }) = &self.next {
+            lines.push(format!("From {}:", describe_epoch(Epoch(*first_epoch))));
+            lines.extend(list_lines(shortfalls).iter().map(|line| format!("  {line}")));
+        }
+        formatter.write_str(&lines.join(LINE_BREAK))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn report_names_what_the_ring_lacks_until_the_table_starts() {
+        let test = TestNetwork::with_edit(20, |file| {
+            file.relays[3..13].iter_mut().for_each(|relay| relay.owner = "alice".into());
+        });
+        let directory = test.network.genesis.plan_seats(Epoch(5));
+        let [before, after] = [4, 5].map(|epoch| PlacementReport::new(&directory, Epoch(epoch)).to_string());
+        assert!(before.contains("alice has up to") && before.contains("(P4)"), "{before}");
+        assert!(before.contains("From epoch 5") && before.ends_with("holds"), "{before}");
+        assert!(after.starts_with("every limit") && after.contains("replicas relay-3, relay-4 have one"), "{after}");
+    }
+}
