@@ -121,7 +121,7 @@ fn get_segment(id: u64) -> SegmentId {
     SegmentId { kind: SEGMENT_KIND, number: id }
 }
 
-/// Writes the new blocks of one snapshot under consecutive ids. As a [`Write`], it cuts a stream into blocks.
+/// Writes the new blocks of one snapshot under consecutive ids. As a [`Write`], it splits a stream into blocks.
 pub struct BlockWriter {
     pub store: BlockStore,
     next_id: u64,

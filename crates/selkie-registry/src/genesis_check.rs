@@ -50,9 +50,14 @@ fn has_edited_genesis(network: &Arc<Network>, storage: &Storage, published: &Che
     for entry in log.read_log().list_entries_after(None).into_iter().flatten() {
         machine.execute_entry(entry.clone())?.ok();
         let applied = machine.applied.borrow();
-        if let Some(cut) = applied.registry.get_cuts().back().filter(|cut| cut.checkpoint.height == published.height) {
-            // A cut with another time is an uncommitted entry, which Raft replaces.
-            return Ok(cut.checkpoint.time == published.time && cut.checkpoint.hash != published.hash);
+        if let Some(committed) = applied
+            .registry
+            .get_checkpoints()
+            .back()
+            .filter(|committed| committed.checkpoint.height == published.height)
+        {
+            // A checkpoint with another time is an uncommitted entry, which Raft replaces.
+            return Ok(committed.checkpoint.time == published.time && committed.checkpoint.hash != published.hash);
         }
     }
     Ok(false)

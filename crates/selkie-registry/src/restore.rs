@@ -88,9 +88,9 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
     let restore_time = Timestamp(used_number.max(chain.head.time.max(*now).0) + 1);
     let restore_kind =
         if order.discard_later_checkpoints { wire::RestoreKind::Unconditional } else { wire::RestoreKind::Conditional };
-    let cut = registry.continue_chain(chain, operator_keys, replicas, restore_time, restore_kind)?;
+    let committed = registry.continue_chain(chain, operator_keys, replicas, restore_time, restore_kind)?;
     let (member_count, first_uncertain_epoch) = (registry.get_member_count(), registry.find_first_uncertain_epoch());
-    let meta = make_meta(cut.directory.replicas(), restore_time);
+    let meta = make_meta(committed.directory.replicas(), restore_time);
     let (vote, purged) = (Some(Vote::new(restore_time.0, 0)), meta.last_log_id);
     let snapshots = &machine.snapshots;
     snapshots.promote_snapshot(snapshots.write_snapshot(&mut Applied {
@@ -107,12 +107,12 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
     snapshots.remove_unused_files()?;
     log.rewrite_log(move |log| *log = Log { vote, purged, ..Log::default() }).await?;
 
-    let signature = sign_checkpoint(operator_keys, &network.id, &cut.encoded);
+    let signature = sign_checkpoint(operator_keys, &network.id, &committed.encoded);
     let signatures = vec![wire::ReplicaSignature { signer_index: 0, signature }];
     let update = wire::ChainUpdate {
-        checkpoint: Some(wire::SignedCheckpoint { checkpoint: cut.encoded.clone(), signatures }),
-        delta: cut.delta.clone(),
-        directory: cut.directory.encoded().clone(),
+        checkpoint: Some(wire::SignedCheckpoint { checkpoint: committed.encoded.clone(), signatures }),
+        delta: committed.delta.clone(),
+        directory: committed.directory.encoded().clone(),
     };
     Ok(Restored { update, restore_time, first_uncertain_epoch, backup_height, member_count, unknown_checkpoint_count })
 }
@@ -131,7 +131,7 @@ fn estimate_used_number(log: &Log, machine: &StateMachine, chain: &PublishedChai
 }
 
 /// Applies the log up to its last checkpoint that `chain` also has. The entries after that may be uncommitted, so they
-/// count only if `chain` does not show what was committed in their place. Cuts above the head of `chain` are skipped.
+/// count only if `chain` does not show what was committed in their place. Orders above the head of `chain` are skipped.
 fn replay_log(log: &Log, machine: &StateMachine, chain: &PublishedChain) -> io::Result<Registry> {
     let snapshot_end = machine.snapshots.get_current_end();
     let entries = log.list_entries_after(snapshot_end);
@@ -145,8 +145,9 @@ fn replay_log(log: &Log, machine: &StateMachine, chain: &PublishedChain) -> io::
         }
     }
     let copy_state = || machine.applied.borrow().registry.clone();
-    let has_conflict =
-        |state: &Registry| state.get_cuts().back().is_some_and(|cut| chain.conflicts_with(&cut.checkpoint));
+    let has_conflict = |state: &Registry| {
+        state.get_checkpoints().back().is_some_and(|committed| chain.conflicts_with(&committed.checkpoint))
+    };
     let mut published = copy_state();
     if has_conflict(&published) {
         let height = published.get_height();
@@ -156,12 +157,13 @@ fn replay_log(log: &Log, machine: &StateMachine, chain: &PublishedChain) -> io::
     }
     let (mut pending_entries, mut is_contradicted) = (Vec::new(), false);
     for entry in entries.into_iter().flatten() {
-        let is_cut = matches!(&entry.payload, EntryPayload::Normal(command) if command.is_cut());
-        let is_unseen = is_cut && published.get_height() >= chain.head.height;
+        let creates_checkpoint =
+            matches!(&entry.payload, EntryPayload::Normal(command) if command.creates_checkpoint());
+        let is_unseen = creates_checkpoint && published.get_height() >= chain.head.height;
         let payload = if is_unseen { EntryPayload::Blank } else { entry.payload.clone() };
         machine.apply_entry(Entry { log_id: entry.log_id, payload })?.ok();
         pending_entries.push(entry);
-        if is_cut && !is_unseen {
+        if creates_checkpoint && !is_unseen {
             let state = copy_state();
             is_contradicted = has_conflict(&state);
             if is_contradicted {

@@ -33,13 +33,13 @@ pub struct LedgerStorage {
 }
 
 /// Binds each claim, a credential or a refund, to the one blinded message that it pays for.
-pub struct Ledger {
+pub struct ClaimLedger {
     storage: LedgerStorage,
     /// Held across the write, so that two requests cannot both spend a claim.
     claims: Mutex<Claims>,
 }
 
-impl Ledger {
+impl ClaimLedger {
     /// Reads both copies, and adds to each the claims that only the other has. Refuses a damaged copy. Blocks.
     pub fn open(storage: LedgerStorage) -> Result<Self, OpenError> {
         let data_claims = read_claims(&storage.data, "--data")?;
@@ -103,7 +103,7 @@ fn read_claims(storage: &Storage, name: &'static str) -> Result<Claims, OpenErro
     let claims = records
         .iter()
         .map(|(_, record)| codec::decode(record).map(|record: Record| (record.claim, record.blinded_message)));
-    claims.collect::<io::Result<_>>().map_err(|cause| OpenError::Ledger { name, cause })
+    claims.collect::<io::Result<_>>().map_err(|cause| OpenError::ClaimLedger { name, cause })
 }
 
 /// Drops the damaged records of the copy in `storage`. Their claims can be spent once more unless the other copy has

@@ -29,7 +29,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use invitation::InvitationKey;
-use ledger::Ledger;
+use ledger::ClaimLedger;
 pub use ledger::{LedgerStorage, repair_ledger};
 pub use reqwest::Url;
 
@@ -67,7 +67,7 @@ pub enum OpenError {
     WrongKey,
     /// Without its ledger, it could honor a credential twice.
     #[error("cannot open the issuer's ledger in {name}: {cause}")]
-    Ledger { name: &'static str, cause: io::Error },
+    ClaimLedger { name: &'static str, cause: io::Error },
     /// The ledger has lost records, and the file is left as it was.
     #[error(
         "the issuer's ledger in {name} is damaged: {cause}. Run `selkie issuer repair` on that directory; the next \
@@ -84,7 +84,7 @@ impl OpenError {
     fn from_storage(name: &'static str, cause: StorageError) -> Self {
         match cause {
             StorageError::Corrupt { .. } => Self::DamagedLedger { name, cause },
-            _ => Self::Ledger { name, cause: io::Error::other(cause) },
+            _ => Self::ClaimLedger { name, cause: io::Error::other(cause) },
         }
     }
 }
@@ -95,7 +95,7 @@ pub struct Issuer {
     key: IssuerSecretKey,
     invitation_key: InvitationKey,
     check: Check,
-    ledger: Ledger,
+    ledger: ClaimLedger,
     request_permits: Semaphore,
     /// The hashes of the blinded messages that have a [`MessageGuard`].
     guarded_messages: Mutex<HashSet<Hash>>,
@@ -145,7 +145,7 @@ impl Issuer {
                 Check::Hook { url, client: client.build().map_err(OpenError::Hook)? }
             }
         };
-        let ledger = Ledger::open(storage)?;
+        let ledger = ClaimLedger::open(storage)?;
         let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
         let (invitation_key, guarded_messages) = (InvitationKey::new(&key), Mutex::default());
         Ok(Self { network, invitation_key, key, check, ledger, request_permits, guarded_messages })

@@ -69,11 +69,12 @@ impl Log {
         Some(self.list_entries_after(previous)?.take(MAX_ENTRIES_PER_MESSAGE).cloned().collect())
     }
 
-    /// Returns the number of checkpoints that the entries after `previous` cut.
-    pub fn count_cuts_after(&self, previous: Option<LogId>) -> u64 {
+    /// Returns the number of checkpoints that the entries after `previous` create.
+    pub fn count_checkpoints_after(&self, previous: Option<LogId>) -> u64 {
         let entries = self.list_entries_after(previous).into_iter().flatten();
-        entries.filter(|entry| matches!(entry.payload, EntryPayload::Normal(ref command) if command.is_cut())).count()
-            as u64
+        entries
+            .filter(|entry| matches!(entry.payload, EntryPayload::Normal(ref command) if command.creates_checkpoint()))
+            .count() as u64
     }
 
     /// Returns the membership of the last entry that has one.

@@ -13,7 +13,7 @@ use selkie_protocol::{Rejection, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::state::{AttestedCut, CutOrder, Outcome};
+use crate::state::{AttestedOrder, CheckpointOrder, Outcome};
 
 openraft::declare_raft_types!(
     /// A node id is a `RelayId`. The relay's links find the address.
@@ -41,27 +41,27 @@ pub enum Command {
     /// As received, so that every replica authenticates it.
     Request(#[serde(with = "codec::protobuf")] wire::RegistryRequest),
     /// Like `DropRelay`, only in version 1 logs.
-    Cut(CutOrder),
+    UnattestedOrder(CheckpointOrder),
     Handover(#[serde(with = "codec::protobuf")] wire::ReplicaHandover),
     DropRelay {
         relay_id: u32,
     },
     /// Only in the logs of release 0.2.0.
-    AttestedCut(AttestedCut),
+    OrderV1(AttestedOrder),
     /// Raises the checkpoints to version 2.
-    AttestedCutV2(AttestedCut),
+    OrderV2(AttestedOrder),
     /// The same after an earlier version. Later relocations take no leaf that can have been in use before it.
-    UpgradeCut(AttestedCut),
-    /// As `AttestedCutV2`. It first activates the seat table, unless the directory has one.
-    AttestedCutV3(AttestedCut),
+    UpgradeOrder(AttestedOrder),
+    /// As `OrderV2`. It first activates the seat table, unless the directory has one.
+    OrderV3(AttestedOrder),
 }
 
 impl Command {
     /// Returns whether the command appends a checkpoint.
-    pub fn is_cut(&self) -> bool {
+    pub fn creates_checkpoint(&self) -> bool {
         matches!(
             self,
-            Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_) | Self::AttestedCutV3(_) | Self::UpgradeCut(_)
+            Self::UnattestedOrder(_) | Self::OrderV1(_) | Self::OrderV2(_) | Self::OrderV3(_) | Self::UpgradeOrder(_)
         )
     }
 }
@@ -71,11 +71,11 @@ impl fmt::Display for Command {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Request(_) => "Request",
-            Self::Cut(_)
-            | Self::AttestedCut(_)
-            | Self::AttestedCutV2(_)
-            | Self::AttestedCutV3(_)
-            | Self::UpgradeCut(_) => "Cut",
+            Self::UnattestedOrder(_)
+            | Self::OrderV1(_)
+            | Self::OrderV2(_)
+            | Self::OrderV3(_)
+            | Self::UpgradeOrder(_) => "Order",
             Self::Handover(_) => "Handover",
             Self::DropRelay { .. } => "DropRelay",
         })

@@ -33,7 +33,7 @@ const SNAPSHOT_BYTES_PER_ENTRY: usize = 1500;
 pub struct Applied {
     pub registry: Registry,
     pub meta: SnapshotMeta,
-    /// The entry after which every replica takes its next snapshot. `None` until the first attested cut, which is the
+    /// The entry after which every replica takes its next snapshot. `None` until the first attested order, which is the
     /// first entry that all replicas apply after an upgrade from version 1.
     pub next_snapshot_index: Option<u64>,
 }
@@ -86,20 +86,17 @@ impl StateMachine {
     /// Applies one entry. An error means that the disk fails, or that this replica's state differs from the leader's.
     pub fn apply_entry(&self, entry: Entry) -> io::Result<Result<Outcome, Rejection>> {
         let index = entry.log_id.index;
-        let is_attested_cut = matches!(
+        let is_attested_order = matches!(
             entry.payload,
             EntryPayload::Normal(
-                Command::AttestedCut(_)
-                    | Command::AttestedCutV2(_)
-                    | Command::AttestedCutV3(_)
-                    | Command::UpgradeCut(_)
+                Command::OrderV1(_) | Command::OrderV2(_) | Command::OrderV3(_) | Command::UpgradeOrder(_)
             )
         );
         let is_snapshot_due = || {
             let applied = self.applied.borrow();
             applied
                 .next_snapshot_index
-                .map_or(is_attested_cut && applied.registry.get_height() > 0, |next| index >= next)
+                .map_or(is_attested_order && applied.registry.get_height() > 0, |next| index >= next)
         };
         // Each snapshot builds on the one before it.
         if is_snapshot_due() {
@@ -191,14 +188,22 @@ impl StateMachine {
                 let request = self.verifier.verify_blocking(&request);
                 self.modify_state(log_id, |applied| applied.registry.apply_request(&*request?))
             }
-            Command::Cut(order) => self.apply_cut(log_id, |registry| registry.apply_unattested_cut(order))?,
-            Command::AttestedCut(cut) => self.apply_cut(log_id, |registry| registry.apply_attested_cut(&cut, 1))?,
-            Command::AttestedCutV2(cut) => self.apply_cut(log_id, |registry| registry.apply_attested_cut(&cut, 2))?,
-            Command::AttestedCutV3(cut) => self.apply_cut(log_id, |registry| {
+            Command::UnattestedOrder(order) => {
+                self.apply_order(log_id, |registry| registry.apply_unattested_order(order))?
+            }
+            Command::OrderV1(attested) => {
+                self.apply_order(log_id, |registry| registry.apply_attested_order(&attested, 1))?
+            }
+            Command::OrderV2(attested) => {
+                self.apply_order(log_id, |registry| registry.apply_attested_order(&attested, 2))?
+            }
+            Command::OrderV3(attested) => self.apply_order(log_id, |registry| {
                 registry.activate_seat_table();
-                registry.apply_attested_cut(&cut, 2)
+                registry.apply_attested_order(&attested, 2)
             })?,
-            Command::UpgradeCut(cut) => self.apply_cut(log_id, |registry| registry.apply_upgrade_cut(&cut))?,
+            Command::UpgradeOrder(attested) => {
+                self.apply_order(log_id, |registry| registry.apply_upgrade_order(&attested))?
+            }
             Command::Handover(handover) => {
                 self.modify_state(log_id, |applied| applied.registry.apply_handover(handover).map(|()| Outcome::Done))
             }
@@ -208,14 +213,14 @@ impl StateMachine {
         })
     }
 
-    /// Runs `cut`, which hashes the tree, on a copy of the state.
-    fn apply_cut(
+    /// Runs `apply`, which hashes the tree, on a copy of the state.
+    fn apply_order(
         &self,
         log_id: LogId,
-        cut: impl FnOnce(&mut Registry) -> io::Result<()>,
+        apply: impl FnOnce(&mut Registry) -> io::Result<()>,
     ) -> io::Result<Result<Outcome, Rejection>> {
         let mut registry = self.applied.borrow().registry.clone();
-        cut(&mut registry)?;
+        apply(&mut registry)?;
         Ok(self.modify_state(log_id, |applied| {
             std::mem::swap(&mut applied.registry, &mut registry);
             Ok(Outcome::Done)

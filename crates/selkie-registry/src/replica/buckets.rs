@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use super::node::Node;
 use crate::raft::LogId;
 use crate::run_blocking;
-use crate::state::Cut;
+use crate::state::CommittedCheckpoint;
 
 /// The result of the last replay, with the relay's height and the end of the log that it was for.
 #[derive(Default)]
@@ -19,21 +19,22 @@ pub struct ReplayCache(Arc<Mutex<Option<Replay>>>);
 
 struct Replay {
     key: (u64, Option<LogId>),
-    cut: Option<Arc<Cut>>,
+    committed: Option<Arc<CommittedCheckpoint>>,
 }
 
 impl Node {
     /// Returns the leaves of a bucket at the newest published checkpoint that this replica can compute.
     pub async fn get_bucket(self: &Arc<Self>, bucket_index: u32) -> Result<wire::Bucket, Rejection> {
         let is_stuck = self.get_signed_height() < self.host.get_chain_height() && !self.has_running_leader();
-        let cut = if is_stuck {
+        let committed = if is_stuck {
             self.replay_published_log().await
         } else {
             drop(self.replay_cache.0.try_lock().map(|mut replay| replay.take()));
-            self.head.borrow().as_ref().map(|head| head.checkpoint.cut.clone())
+            self.head.borrow().as_ref().map(|head| head.checkpoint.committed.clone())
         };
-        let (height, tree) = (cut.as_ref().and_then(|cut| Some((cut.checkpoint.height, cut.tree.as_ref()?))))
-            .ok_or_else(|| Rejection::new(RejectionCode::NotReady, "the replica has no signed checkpoint"))?;
+        let (height, tree) =
+            (committed.as_ref().and_then(|committed| Some((committed.checkpoint.height, committed.tree.as_ref()?))))
+                .ok_or_else(|| Rejection::new(RejectionCode::NotReady, "the replica has no signed checkpoint"))?;
         let bucket = tree.get_bucket(bucket_index).map_err(|error| Rejection::malformed(error.to_string()))?;
         Ok(wire::Bucket { bucket_index, height, leaves: encode_nodes(&bucket.get_leaves()) })
     }
@@ -44,18 +45,18 @@ impl Node {
     }
 
     /// A long replay outlasts the call that has started it, and serves a later one.
-    async fn replay_published_log(self: &Arc<Self>) -> Option<Arc<Cut>> {
+    async fn replay_published_log(self: &Arc<Self>) -> Option<Arc<CommittedCheckpoint>> {
         let (node, mut replay) = (self.clone(), self.replay_cache.0.clone().lock_owned().await);
         let key = (self.host.get_chain_height(), self.log.read_log().get_last_log_id());
         run_blocking(move || {
             replay.take_if(|replay| replay.key != key);
-            replay.get_or_insert_with(|| Replay { key, cut: node.replay_log(key.0) }).cut.clone()
+            replay.get_or_insert_with(|| Replay { key, committed: node.replay_log(key.0) }).committed.clone()
         })
         .await
     }
 
     /// Returns the last checkpoint up to `max_height` that the log gives. Blocks.
-    fn replay_log(&self, max_height: u64) -> Option<Arc<Cut>> {
+    fn replay_log(&self, max_height: u64) -> Option<Arc<CommittedCheckpoint>> {
         let machine = self.machine.copy_state();
         let applied_end = machine.applied.borrow().meta.last_log_id;
         let entries =
@@ -69,9 +70,9 @@ impl Node {
         let applied = machine.applied.borrow();
         applied
             .registry
-            .get_cuts()
+            .get_checkpoints()
             .iter()
-            .rfind(|cut| cut.checkpoint.height <= max_height && cut.tree.is_some())
+            .rfind(|committed| committed.checkpoint.height <= max_height && committed.tree.is_some())
             .cloned()
     }
 }

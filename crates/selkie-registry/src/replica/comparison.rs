@@ -15,12 +15,12 @@ use std::sync::Arc;
 use selkie_protocol::{Checkpoint, RelayId, wire};
 
 use super::messages::CheckpointId;
-use crate::state::Cut;
+use crate::state::CommittedCheckpoint;
 
 /// A replica that has answered no proposal for this many heartbeats counts as not heard. That is 2 s, as after a crash.
 const MAX_UNANSWERED_INTERVALS: u32 = 8;
 
-type Cuts = VecDeque<Arc<Cut>>;
+type Checkpoints = VecDeque<Arc<CommittedCheckpoint>>;
 
 /// What one other replica has said.
 #[derive(Default)]
@@ -40,8 +40,8 @@ impl Peer {
         self.has_other_chain || self.unanswered_interval_count.is_none_or(|count| count <= MAX_UNANSWERED_INTERVALS)
     }
 
-    fn accept_checkpoint(&mut self, cuts: &Cuts, id: Option<CheckpointId>) {
-        let ids = self.accepted.into_iter().chain(id).filter(|&id| find_id(cuts, id.height) == Some(id));
+    fn accept_checkpoint(&mut self, checkpoints: &Checkpoints, id: Option<CheckpointId>) {
+        let ids = self.accepted.into_iter().chain(id).filter(|&id| find_id(checkpoints, id.height) == Some(id));
         self.accepted = ids.max_by_key(|id| id.height);
     }
 }
@@ -56,35 +56,40 @@ pub struct Comparisons {
     is_repeat_due: bool,
 }
 
-fn get_id(cut: &Arc<Cut>) -> CheckpointId {
-    CheckpointId { height: cut.checkpoint.height, hash: cut.checkpoint.hash }
+fn get_id(committed: &Arc<CommittedCheckpoint>) -> CheckpointId {
+    CheckpointId { height: committed.checkpoint.height, hash: committed.checkpoint.hash }
 }
 
-fn find_id(cuts: &Cuts, height: u64) -> Option<CheckpointId> {
-    find_nearest_id(cuts, height).filter(|id| id.height == height)
+fn find_id(checkpoints: &Checkpoints, height: u64) -> Option<CheckpointId> {
+    find_nearest_id(checkpoints, height).filter(|id| id.height == height)
 }
 
 /// Returns the checkpoint at `height`, or else the first or last one.
-pub fn find_nearest_id(cuts: &Cuts, height: u64) -> Option<CheckpointId> {
-    cuts.get(cuts.partition_point(|cut| cut.checkpoint.height < height)).or(cuts.back()).map(get_id)
+pub fn find_nearest_id(checkpoints: &Checkpoints, height: u64) -> Option<CheckpointId> {
+    checkpoints
+        .get(checkpoints.partition_point(|committed| committed.checkpoint.height < height))
+        .or(checkpoints.back())
+        .map(get_id)
 }
 
-/// Returns the signer of `item` and the checkpoint of `cuts` at its height, if it is a valid signature on another one.
-fn verify_objection(cuts: &Cuts, item: wire::ChainSignature) -> Option<(RelayId, CheckpointId)> {
+/// Returns the signer of `item` and the checkpoint of `checkpoints` at its height, if it is a valid signature on another one.
+fn verify_objection(checkpoints: &Checkpoints, item: wire::ChainSignature) -> Option<(RelayId, CheckpointId)> {
     let other = Checkpoint::decode(&item.checkpoint).ok()?;
-    let cut = cuts.iter().find(|cut| cut.checkpoint.height == other.height && cut.checkpoint.hash != other.hash)?;
-    let replicas = cut.directory.replicas();
+    let committed = checkpoints
+        .iter()
+        .find(|committed| committed.checkpoint.height == other.height && committed.checkpoint.hash != other.hash)?;
+    let replicas = committed.directory.replicas();
     let signer_id = replicas.ids().nth(item.signer_index as usize)?;
     let signature = wire::ReplicaSignature { signer_index: item.signer_index, signature: item.signature };
     // A chain that a restore has revoked has an earlier version.
     (other.replica_set_version == replicas.version() && replicas.is_checkpoint_signature(&item.checkpoint, &signature))
-        .then(|| (signer_id, get_id(cut)))
+        .then(|| (signer_id, get_id(committed)))
 }
 
 impl Comparisons {
     /// Returns the newest checkpoint if it is new, or if a repeat is due and it is above `accepted_height`.
-    pub fn take_proposal(&mut self, cuts: &Cuts, accepted_height: u64) -> Option<CheckpointId> {
-        let id = cuts.back().map(get_id)?;
+    pub fn take_proposal(&mut self, checkpoints: &Checkpoints, accepted_height: u64) -> Option<CheckpointId> {
+        let id = checkpoints.back().map(get_id)?;
         let is_repeat = std::mem::take(&mut self.is_repeat_due) && id.height > accepted_height;
         (self.last_proposal.replace(id) != Some(id) || is_repeat).then(|| {
             self.peers.values_mut().for_each(|peer| _ = peer.unanswered_interval_count.get_or_insert(0));
@@ -109,10 +114,10 @@ impl Comparisons {
         }
     }
 
-    /// Records that `from` had the checkpoint `other` when it got `proposal`. `cuts` are signed up to `signed_height`.
+    /// Records that `from` had the checkpoint `other` when it got `proposal`. `checkpoints` are signed up to `signed_height`.
     pub fn record_answer(
         &mut self,
-        cuts: &Cuts,
+        checkpoints: &Checkpoints,
         signed_height: u64,
         from: RelayId,
         proposal: CheckpointId,
@@ -122,30 +127,36 @@ impl Comparisons {
         peer.unanswered_interval_count = None;
         // A chain that ends below a signed checkpoint has lost already, and its replicas find this one's when they propose.
         let other = other.filter(|other| other.height > signed_height || other.height >= proposal.height);
-        peer.has_other_chain = other.is_some_and(|other| find_id(cuts, other.height).is_some_and(|own| own != other));
+        peer.has_other_chain =
+            other.is_some_and(|other| find_id(checkpoints, other.height).is_some_and(|own| own != other));
         // A replica that no longer has the proposal's height cannot compare it.
         if !peer.has_other_chain && other.is_none_or(|other| other.height <= proposal.height) {
-            peer.accept_checkpoint(cuts, Some(proposal));
+            peer.accept_checkpoint(checkpoints, Some(proposal));
         }
     }
 
-    /// Records the signers of another chain than `cuts`, from the `signatures` of an answer.
-    pub fn record_signatures(&mut self, cuts: &Cuts, signatures: Vec<wire::ChainSignature>) {
-        let replica_count = cuts.back().map_or(0, |cut| cut.directory.replicas().keys().len());
+    /// Records the signers of another chain than `checkpoints`, from the `signatures` of an answer.
+    pub fn record_signatures(&mut self, checkpoints: &Checkpoints, signatures: Vec<wire::ChainSignature>) {
+        let replica_count = checkpoints.back().map_or(0, |committed| committed.directory.replicas().keys().len());
         let signatures = signatures.into_iter().take(replica_count);
-        for (signer_id, id) in signatures.filter_map(|item| verify_objection(cuts, item)) {
+        for (signer_id, id) in signatures.filter_map(|item| verify_objection(checkpoints, item)) {
             let lowest = self.other_signers.entry(signer_id).or_insert(id);
             *lowest = std::cmp::min_by_key(*lowest, id, |id| id.height);
         }
     }
 
     /// Returns the height up to which at most one of `peer_ids` and the known signers may have other checkpoints than
-    /// `cuts`, which are signed up to `signed_height`.
-    pub fn compute_accepted_height(&mut self, cuts: &Cuts, signed_height: u64, peer_ids: &BTreeSet<RelayId>) -> u64 {
-        self.other_signers.retain(|_, id| id.height > signed_height && find_id(cuts, id.height) == Some(*id));
+    /// `checkpoints`, which are signed up to `signed_height`.
+    pub fn compute_accepted_height(
+        &mut self,
+        checkpoints: &Checkpoints,
+        signed_height: u64,
+        peer_ids: &BTreeSet<RelayId>,
+    ) -> u64 {
+        self.other_signers.retain(|_, id| id.height > signed_height && find_id(checkpoints, id.height) == Some(*id));
         let get_height = |&id: &RelayId| {
             let peer = self.peers.entry(id).or_default();
-            peer.accept_checkpoint(cuts, peer.proposal);
+            peer.accept_checkpoint(checkpoints, peer.proposal);
             let is_compared = peer.is_compared() && !self.other_signers.contains_key(&id);
             is_compared.then(|| peer.accepted.map_or(0, |accepted| accepted.height))
         };

@@ -78,7 +78,7 @@ impl Node {
         if let Some(head) = guard.get_head() {
             let is_contradicted = self.read_registry(|registry| {
                 registry.get_directory().replicas().restore_time() == restore_time
-                    && registry.get_cuts().iter().any(|cut| cut.checkpoint.contradicts(&head))
+                    && registry.get_checkpoints().iter().any(|committed| committed.checkpoint.contradicts(&head))
             });
             if is_contradicted {
                 guard.report_conflict(head.height);
@@ -91,10 +91,10 @@ impl Node {
     pub fn check_restore_unblocked(&self) -> io::Result<()> {
         let guard = &self.host.fork_guard;
         let restore_time = self.host.directory.borrow().replicas().restore_time();
-        let last_cut = self.read_registry(|registry| registry.get_cuts().back().cloned());
-        let Some((head, cut)) = guard.get_head().zip(last_cut) else { return Ok(()) };
-        let blocking = if restore_time < cut.directory.replicas().restore_time() {
-            Some(head).filter(|head| cut.checkpoint.is_blocked_by(head))
+        let last_committed = self.read_registry(|registry| registry.get_checkpoints().back().cloned());
+        let Some((head, committed)) = guard.get_head().zip(last_committed) else { return Ok(()) };
+        let blocking = if restore_time < committed.directory.replicas().restore_time() {
+            Some(head).filter(|head| committed.checkpoint.is_blocked_by(head))
         } else {
             guard.blocking_checkpoint.lock().clone().filter(|revoked| head.is_blocked_by(revoked))
         };
@@ -117,7 +117,7 @@ impl Node {
         let active_count = active_relays.clone().count();
         let heights = self.host.fork_guard.heights.lock().clone();
         let empty_relay_ids = self.host.fork_guard.empty_relay_ids.lock().clone();
-        // A kill can leave the first cut in the log before any relay has its checkpoint. Replicas sign it while they recover.
+        // A kill can leave the first order in the log before any relay has its checkpoint. Replicas sign it while they recover.
         let is_unpublished = self.host.config.is_first_start
             && self.host.get_chain_height() <= 1
             && self.get_newest_directory().replicas().version() == 0;

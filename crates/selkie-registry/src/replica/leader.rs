@@ -1,4 +1,4 @@
-//! The leader's duties: cutting checkpoints and replacing replicas.
+//! The leader's duties: creating checkpoints and replacing replicas.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -10,10 +10,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::node::Node;
 use super::signer::CLOCK_TOLERANCE;
 use crate::raft::{Command, Entry, Raft};
-use crate::state::{AttestedCut, URGENT_CHECKPOINT_INTERVAL};
+use crate::state::{AttestedOrder, URGENT_CHECKPOINT_INTERVAL};
 
 /// The leader also checks whenever an entry is applied.
-const CUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The requests that an election has delayed all reach the new leader within this time.
 const TAKEOVER_PERIOD: Duration = Duration::from_secs(2);
 
@@ -27,34 +27,35 @@ impl Node {
                 && raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
             {
                 tracing::info!(term = metrics.current_term, "this replica leads the registry");
-                let duties = async { tokio::join!(self.cut_checkpoints(raft), self.replace_replicas(raft)) };
+                let duties = async { tokio::join!(self.create_checkpoints(raft), self.replace_replicas(raft)) };
                 tokio::select! {
                     _ = wait.metrics(|latest| latest.vote != metrics.vote || !latest.state.is_leader(), "deposed") => {}
                     _ = duties => {}
                 }
             } else {
-                sleep(CUT_CHECK_INTERVAL).await;
+                sleep(CHECKPOINT_POLL_INTERVAL).await;
             }
         }
     }
 
-    async fn cut_checkpoints(&self, raft: &Raft) -> Infallible {
+    async fn create_checkpoints(&self, raft: &Raft) -> Infallible {
         let mut applied = self.machine.applied.subscribe();
         let takeover_end_time = Instant::now() + TAKEOVER_PERIOD;
-        let mut last_cut_time: Option<Instant> = None;
+        let mut last_order_time: Option<Instant> = None;
         loop {
             let start_time = Instant::now();
-            let elapsed = last_cut_time.map_or(Duration::MAX, |time| start_time - time);
+            let elapsed = last_order_time.map_or(Duration::MAX, |time| start_time - time);
             let is_slashing_due = elapsed >= URGENT_CHECKPOINT_INTERVAL && self.has_unapplied_slashing();
-            if (is_slashing_due || self.is_cut_due(elapsed, start_time < takeover_end_time))
-                && let Some(cut) = self.plan_cut()
+            if (is_slashing_due || self.is_checkpoint_due(elapsed, start_time < takeover_end_time))
+                && let Some(attested) = self.plan_order()
                 && let needs_upgrade = self.read_registry(|registry| registry.needs_upgrade())
-                && let command = if needs_upgrade { Command::UpgradeCut(cut) } else { Command::AttestedCutV3(cut) }
+                && let command =
+                    if needs_upgrade { Command::UpgradeOrder(attested) } else { Command::OrderV3(attested) }
                 && raft.client_write(command).await.is_ok()
             {
-                last_cut_time = Some(start_time);
+                last_order_time = Some(start_time);
             }
-            timeout(CUT_CHECK_INTERVAL, applied.changed()).await.ok();
+            timeout(CHECKPOINT_POLL_INTERVAL, applied.changed()).await.ok();
         }
     }
 
@@ -68,24 +69,24 @@ impl Node {
         self.log.read_log().list_entries_after(applied_end).is_some_and(|mut entries| entries.any(is_slashing))
     }
 
-    fn plan_cut(&self) -> Option<AttestedCut> {
+    fn plan_order(&self) -> Option<AttestedOrder> {
         let (now, heartbeats) = (self.get_quorum_time()?, self.peers.list_reachable());
         let observations: Vec<_> = heartbeats.into_values().map(|heartbeat| heartbeat.observation).collect();
-        self.read_registry(|registry| registry.make_attested_cut(now, &observations))
+        self.read_registry(|registry| registry.make_attested_order(now, &observations))
     }
 
-    /// Returns whether the leader should cut a checkpoint, `elapsed` after its previous one.
-    pub fn is_cut_due(&self, elapsed: Duration, is_new_leader: bool) -> bool {
+    /// Returns whether the leader should create a checkpoint, `elapsed` after its previous one.
+    pub fn is_checkpoint_due(&self, elapsed: Duration, is_new_leader: bool) -> bool {
         let (Some(now), signed_height) = (self.get_quorum_time(), self.get_signed_height()) else { return false };
         let confirmed_height =
             self.compute_heartbeat_floor(|heartbeat| heartbeat.observation.observation.confirmed_height);
         self.read_registry(|registry| {
             // Replicas sign an old checkpoint only together with a timely one after it.
-            let is_signing_stalled = registry.get_cuts().back().is_some_and(|cut| {
-                cut.checkpoint.height > signed_height
-                    && now.duration_since(cut.checkpoint.time).min(elapsed) > CLOCK_TOLERANCE / 2
+            let is_signing_stalled = registry.get_checkpoints().back().is_some_and(|committed| {
+                committed.checkpoint.height > signed_height
+                    && now.duration_since(committed.checkpoint.time).min(elapsed) > CLOCK_TOLERANCE / 2
             });
-            is_signing_stalled || registry.is_cut_due(now, confirmed_height.unwrap_or(0), elapsed, is_new_leader)
+            is_signing_stalled || registry.is_checkpoint_due(now, confirmed_height.unwrap_or(0), elapsed, is_new_leader)
         })
     }
 }

@@ -156,7 +156,7 @@ pub struct Heartbeat {
     pub signed_height: u64,
     /// The first checkpoint for which the sender lacks signatures.
     pub unsigned_height: Option<u64>,
-    /// For the leader's next order to cut.
+    /// For the leader's next checkpoint order.
     pub observation: SignedObservation,
     /// The leader, if it makes no progress as far as the sender can tell.
     pub stalled_leader_id: Option<u32>,

@@ -32,7 +32,8 @@ use crate::raft::log_store::LogStore;
 use crate::raft::state_machine::StateMachine;
 use crate::raft::{self, Membership, Raft};
 use crate::state::{
-    Cut, MAX_DEAD_RELAY_COUNT, Observation, Outcome, Registry, SignedObservation, compute_majority_floor,
+    CommittedCheckpoint, MAX_DEAD_RELAY_COUNT, Observation, Outcome, Registry, SignedObservation,
+    compute_majority_floor,
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -187,9 +188,9 @@ impl Node {
 
     /// Sends this relay the signed checkpoints above `height`, or the newest one with its tree.
     pub fn send_updates_after(&self, height: u64) {
-        let signed_cuts = self.signer.lock().list_signed_after(height);
-        let messages = match signed_cuts {
-            Some(signed_cuts) => signed_cuts.iter().map(|cut| cut.to_update()).collect(),
+        let complete_checkpoints = self.signer.lock().list_signed_after(height);
+        let messages = match complete_checkpoints {
+            Some(complete_checkpoints) => complete_checkpoints.iter().map(|committed| committed.to_update()).collect(),
             None => Vec::from_iter(
                 self.head.borrow().as_ref().filter(|head| head.get_height() > height).map(Head::to_snapshot),
             ),
@@ -232,7 +233,7 @@ impl Node {
             }
             Message::Proposal(_) | Message::Comparison { .. } if !self.comparison_limiter.admit_message(from) => {}
             Message::Proposal(proposal) => {
-                let own = self.read_registry(|registry| find_nearest_id(registry.get_cuts(), proposal.height));
+                let own = self.read_registry(|registry| find_nearest_id(registry.get_checkpoints(), proposal.height));
                 let own = own.filter(|_| !self.detect_fork());
                 let signatures = match own == Some(proposal) {
                     true => Vec::new(),
@@ -244,9 +245,9 @@ impl Node {
             }
             Message::Comparison { proposal, own, signatures } => {
                 let (was_split, signed_height) = (self.is_split(), self.get_signed_height());
-                let cuts = self.read_registry(|registry| registry.get_cuts().clone());
-                self.comparisons.lock().record_answer(&cuts, signed_height, from, proposal, own);
-                self.comparisons.lock().record_signatures(&cuts, signatures);
+                let checkpoints = self.read_registry(|registry| registry.get_checkpoints().clone());
+                self.comparisons.lock().record_answer(&checkpoints, signed_height, from, proposal, own);
+                self.comparisons.lock().record_signatures(&checkpoints, signatures);
                 if !was_split && self.is_split() {
                     tracing::error!(
                         height = proposal.height,
@@ -342,10 +343,10 @@ impl Node {
     async fn sign_checkpoints(&self) -> Infallible {
         let mut applied = self.machine.applied.subscribe();
         loop {
-            let cuts = self.read_registry(|registry| registry.get_cuts().clone());
-            let height = cuts.back().map_or(0, |cut| cut.checkpoint.height);
+            let checkpoints = self.read_registry(|registry| registry.get_checkpoints().clone());
+            let height = checkpoints.back().map_or(0, |committed| committed.checkpoint.height);
             self.advance_signer();
-            if let Err(error) = self.signing_record.record_chain(&cuts, self.get_signed_height()).await {
+            if let Err(error) = self.signing_record.record_chain(&checkpoints, self.get_signed_height()).await {
                 tracing::error!(%error, height, "cannot record the checkpoint, so this replica does not sign it yet");
             }
             self.advance_signer();
@@ -366,39 +367,40 @@ impl Node {
         self.peers.list_reachable().into_keys().filter(is_other_signer).collect()
     }
 
-    /// Proposes the last of `cuts` if necessary, and returns the height up to which the other replicas let this one sign.
-    fn compare_checkpoints(&self, cuts: &VecDeque<Arc<Cut>>) -> u64 {
+    /// Proposes the last of `checkpoints` if necessary, and returns the height up to which the other replicas let this one sign.
+    fn compare_checkpoints(&self, checkpoints: &VecDeque<Arc<CommittedCheckpoint>>) -> u64 {
         let (peer_ids, signed_height) = (self.list_compared_ids(), self.get_signed_height());
         let mut comparisons = self.comparisons.lock();
-        let accepted_height = comparisons.compute_accepted_height(cuts, signed_height, &peer_ids);
-        if let Some(proposal) = comparisons.take_proposal(cuts, accepted_height) {
+        let accepted_height = comparisons.compute_accepted_height(checkpoints, signed_height, &peer_ids);
+        if let Some(proposal) = comparisons.take_proposal(checkpoints, accepted_height) {
             self.peers.broadcast_message(&Message::Proposal(proposal));
         }
         accepted_height
     }
 
     fn advance_signer(&self) {
-        let cuts = self.read_registry(|registry| registry.get_cuts().clone());
+        let checkpoints = self.read_registry(|registry| registry.get_checkpoints().clone());
         if self.detect_fork() {
-            return self.signer.lock().forget_cuts();
+            return self.signer.lock().forget_checkpoints();
         }
         let relay_height = self.host.get_chain_height();
-        let accepted_height = self.compare_checkpoints(&cuts);
-        let signable_height = self.signing_record.get_signable_height(&cuts, self.get_signed_height());
+        let accepted_height = self.compare_checkpoints(&checkpoints);
+        let signable_height = self.signing_record.get_signable_height(&checkpoints, self.get_signed_height());
         // The lock is held while sending, so that the relay gets the checkpoints in order.
         let mut signer = self.signer.lock();
-        let progress = signer.advance(&cuts, self.host.get_time(), relay_height, accepted_height, signable_height);
+        let progress =
+            signer.advance(&checkpoints, self.host.get_time(), relay_height, accepted_height, signable_height);
         if progress.is_restored {
             self.head.send_replace(None);
         }
         if !progress.own_signatures.is_empty() {
             self.peers.broadcast_message(&Message::Signatures(progress.own_signatures));
         }
-        for checkpoint in progress.signed_cuts {
-            if checkpoint.cut.checkpoint.height > relay_height {
+        for checkpoint in progress.complete_checkpoints {
+            if checkpoint.committed.checkpoint.height > relay_height {
                 self.host.send_chain_message(self.host.id, checkpoint.to_update());
             }
-            if let Some(tree) = checkpoint.cut.tree.clone() {
+            if let Some(tree) = checkpoint.committed.tree.clone() {
                 self.head.send_replace(Some(Head { checkpoint, tree }));
             }
         }

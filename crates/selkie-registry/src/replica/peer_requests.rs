@@ -182,7 +182,7 @@ impl Node {
             }
             Attestation::Handover { version, public_keys } => {
                 // Each set signs a checkpoint before it hands over, so that no checkpoint publishes two handovers.
-                let signed_version = self.head.borrow().as_ref()?.checkpoint.cut.checkpoint.replica_set_version;
+                let signed_version = self.head.borrow().as_ref()?.checkpoint.committed.checkpoint.replica_set_version;
                 self.wait_for_state(|registry| {
                     registry.list_handover_keys().as_ref() == Some(public_keys)
                         && registry.get_directory().replicas().version() == signed_version

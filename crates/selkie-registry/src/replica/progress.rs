@@ -129,14 +129,14 @@ impl Node {
 
     /// Watches this replica's Raft, the leader's duties and the other replicas' complaints.
     pub async fn monitor_progress(&self, raft: &Raft) -> Infallible {
-        let find_due_cut = || self.is_cut_due(Duration::MAX, false).then(|| self.get_signed_height());
+        let find_due_checkpoint = || self.is_checkpoint_due(Duration::MAX, false).then(|| self.get_signed_height());
         tokio::select! {
             never = self.monitor_raft(raft) => never,
-            never = self.monitor_duty(DUTY_TIMEOUT, find_due_cut) => never,
+            never = self.monitor_duty(DUTY_TIMEOUT, find_due_checkpoint) => never,
             never = self.monitor_duty(APPEND_TIMEOUT, || Some(self.progress.lock().append_count)) => never,
             never = self.monitor_duty(DUTY_TIMEOUT, || self.plan_replacement_step()) => never,
             never = self.monitor_publication() => never,
-            never = self.monitor_cut_rate() => never,
+            never = self.monitor_checkpoint_rate() => never,
             never = self.monitor_complaints() => never,
         }
     }
@@ -172,7 +172,7 @@ impl Node {
         }
     }
 
-    /// Times the commit, the cut and the signatures together, so that a leader cannot delay each by its own timeout.
+    /// Times the commit, the checkpoint and the signatures together, so that a leader cannot delay each by its own timeout.
     async fn monitor_publication(&self) -> Infallible {
         // The log's length at each check under this leader, and the height that covers it once it is applied.
         let mut samples: VecDeque<(u64, Option<u64>)> = VecDeque::new();
@@ -199,11 +199,11 @@ impl Node {
     }
 
     /// A flood of checkpoints would keep relays from following the chain, and shorten their history.
-    async fn monitor_cut_rate(&self) -> Infallible {
+    async fn monitor_checkpoint_rate(&self) -> Infallible {
         loop {
             let (leader_id, height) = (self.get_leader_id(), self.read_registry(Registry::get_height));
             sleep(DUTY_CHECK_INTERVAL).await;
-            if self.read_registry(|registry| registry.get_height() > height + 1 && registry.has_excess_cuts()) {
+            if self.read_registry(|registry| registry.get_height() > height + 1 && registry.has_excess_checkpoints()) {
                 self.report_stalled_leader(leader_id);
             }
         }

@@ -239,7 +239,7 @@ impl Node {
         let votes = leader_ids.map(|leader_id| leader_id.map(|id| Vote::new(id.term, id.node_id)));
         log.vote = votes.into_iter().fold(own_report.vote, select_higher_vote);
         let snapshot_height = self.machine.snapshots.get_current().map_or(0, |snapshot| snapshot.height);
-        let height = snapshot_height + log.count_cuts_after(snapshot_end);
+        let height = snapshot_height + log.count_checkpoints_after(snapshot_end);
         if (last_log_id, log.vote) != (own_report.last_log_id, own_report.vote) {
             self.log.rewrite_log(|stored| *stored = log).await?;
         }

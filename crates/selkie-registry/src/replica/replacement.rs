@@ -74,7 +74,7 @@ impl Node {
             (applied.meta.last_membership.clone(), collect_replica_ids(registry), next_ids, version)
         };
         let (membership, head) =
-            (stored.membership(), self.head.borrow().as_ref().map(|head| head.checkpoint.cut.clone()));
+            (stored.membership(), self.head.borrow().as_ref().map(|head| head.checkpoint.committed.clone()));
         let listed_ids = replica_ids.iter().chain(next_ids.iter().flatten()).copied();
         let node_ids: BTreeSet<u32> = membership.voter_ids().chain(listed_ids).collect();
         if !membership.nodes().map(|(id, ())| id).eq(&node_ids) {
@@ -82,7 +82,8 @@ impl Node {
         }
 
         // A follower that lags accepts the new voters only once its relay has the handover, from a signed checkpoint.
-        let signed_height = head.filter(|cut| cut.checkpoint.replica_set_version == version)?.checkpoint.height;
+        let signed_height =
+            head.filter(|committed| committed.checkpoint.replica_set_version == version)?.checkpoint.height;
         let heartbeats = self.peers.list_reachable();
         // A replica reports a signed height only once it has computed that checkpoint from its own state.
         let is_caught_up = |id: &u32| {

@@ -13,14 +13,14 @@ use selkie_protocol::{Hash, Timestamp};
 use selkie_storage::{SegmentId, Storage};
 use serde::{Deserialize, Serialize};
 
-use crate::state::Cut;
+use crate::state::CommittedCheckpoint;
 use crate::{codec, run_blocking};
 
 const SEGMENT: SegmentId = SegmentId { kind: "registry-signed-v1", number: 0 };
 /// Only the last record counts, so a segment of this length is replaced.
 const MAX_SEGMENT_BYTES: u64 = 64 << 10;
 
-type Cuts = VecDeque<Arc<Cut>>;
+type Checkpoints = VecDeque<Arc<CommittedCheckpoint>>;
 
 /// The highest checkpoint that the replica may have signed.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,19 +31,19 @@ struct Record {
 }
 
 impl Record {
-    fn new(cut: &Cut) -> Self {
-        let Timestamp(restore_time_ms) = cut.directory.replicas().restore_time();
-        Self { restore_time_ms, height: cut.checkpoint.height, hash: cut.checkpoint.hash }
+    fn new(committed: &CommittedCheckpoint) -> Self {
+        let Timestamp(restore_time_ms) = committed.directory.replicas().restore_time();
+        Self { restore_time_ms, height: committed.checkpoint.height, hash: committed.checkpoint.hash }
     }
 
-    /// Returns whether a replica with this record may go on to sign `cuts`, which a quorum has signed up to `signed_height`.
-    fn permits_chain(&self, cuts: &Cuts, signed_height: u64) -> bool {
-        let Some((first, last)) = cuts.front().zip(cuts.back()) else { return false };
+    /// Returns whether a replica with this record may go on to sign `checkpoints`, which a quorum has signed up to `signed_height`.
+    fn permits_chain(&self, checkpoints: &Checkpoints, signed_height: u64) -> bool {
+        let Some((first, last)) = checkpoints.front().zip(checkpoints.back()) else { return false };
         // The state drops a checkpoint only once a quorum has signed it.
         let decided_height = signed_height.max(first.checkpoint.height - 1);
         Self::new(last).restore_time_ms != self.restore_time_ms
             || decided_height >= self.height
-            || cuts.iter().any(|cut| cut.checkpoint.hash == self.hash)
+            || checkpoints.iter().any(|committed| committed.checkpoint.hash == self.hash)
     }
 }
 
@@ -62,17 +62,20 @@ impl SigningRecord {
         Ok(Self { storage, record: Mutex::new(record) })
     }
 
-    /// Returns the height up to which the replica may sign `cuts`, which a quorum has signed up to `signed_height`.
-    pub fn get_signable_height(&self, cuts: &Cuts, signed_height: u64) -> u64 {
+    /// Returns the height up to which the replica may sign `checkpoints`, which a quorum has signed up to `signed_height`.
+    pub fn get_signable_height(&self, checkpoints: &Checkpoints, signed_height: u64) -> u64 {
         let record = *self.record.lock();
-        let is_recorded = cuts.iter().any(|cut| cut.checkpoint.hash == record.hash);
+        let is_recorded = checkpoints.iter().any(|committed| committed.checkpoint.hash == record.hash);
         signed_height.max(if is_recorded { record.height } else { 0 })
     }
 
-    /// Records the last of `cuts`, unless the replica may have signed another chain that can still get a quorum.
-    pub async fn record_chain(&self, cuts: &Cuts, signed_height: u64) -> io::Result<()> {
+    /// Records the last of `checkpoints`, unless the replica may have signed another chain that can still get a quorum.
+    pub async fn record_chain(&self, checkpoints: &Checkpoints, signed_height: u64) -> io::Result<()> {
         let current = *self.record.lock();
-        let next = cuts.back().filter(|_| current.permits_chain(cuts, signed_height)).map(|cut| Record::new(cut));
+        let next = checkpoints
+            .back()
+            .filter(|_| current.permits_chain(checkpoints, signed_height))
+            .map(|committed| Record::new(committed));
         let Some(next) = next.filter(|&next| next != current) else { return Ok(()) };
         let storage = self.storage.clone();
         let write_record = move || match storage.get_length(SEGMENT) {

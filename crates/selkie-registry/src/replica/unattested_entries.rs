@@ -1,4 +1,4 @@
-//! Keeps a leader from writing the commands of a version 1 log, which rest on its word until the first attested cut.
+//! Keeps a leader from writing the commands of a version 1 log, which rest on its word until the first attested order.
 //!
 //! No running release writes them, so a genuine one is older than the leader, and the relays or another replica show it.
 
@@ -10,13 +10,13 @@ use super::node::Node;
 use super::signer::CLOCK_TOLERANCE;
 use crate::raft::log_store::Log;
 use crate::raft::{Command, Entry, LogId, Types};
-use crate::state::CutOrder;
+use crate::state::CheckpointOrder;
 
 /// With fewer replicas no leader can be elected without the one that alone has an entry.
 const MIN_REACHABLE_COUNT: usize = 4;
 
 /// Returns whether `order` claims no more than `limit`, which is what a follower can see for itself.
-fn is_within_limit(order: &CutOrder, limit: &CutOrder) -> bool {
+fn is_within_limit(order: &CheckpointOrder, limit: &CheckpointOrder) -> bool {
     order.time_ms <= limit.time_ms
         && order.confirmed_height <= limit.confirmed_height
         && order.signed_height <= limit.signed_height
@@ -46,16 +46,20 @@ impl Node {
         if applied.registry.requires_attestation() || !is_continuation {
             return 0;
         }
-        let is_cut = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.is_cut());
+        let creates_checkpoint =
+            |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.creates_checkpoint());
         let is_unapplied = |entry: &&Entry| entry.log_id.index >= applied.meta.last_log_id.next_index();
         let earlier_entries = log.entries.iter().take_while(|entry| entry.log_id.index < previous.next_index());
         let mut height = applied.registry.get_height();
-        height += earlier_entries.filter(is_unapplied).filter(|entry| is_cut(entry)).count() as u64;
+        height += earlier_entries.filter(is_unapplied).filter(|entry| creates_checkpoint(entry)).count() as u64;
         let is_sole_candidate = height > 0 && self.peers.list_reachable().len() < MIN_REACHABLE_COUNT;
         let chain_height = self.host.get_chain_height();
-        let limit = applied.registry.make_cut_order(self.host.get_time() + CLOCK_TOLERANCE, chain_height, chain_height);
+        let limit =
+            applied.registry.make_checkpoint_order(self.host.get_time() + CLOCK_TOLERANCE, chain_height, chain_height);
         let needs_witness = |entry: &Entry| match &entry.payload {
-            EntryPayload::Normal(Command::Cut(order)) => !(is_sole_candidate && is_within_limit(order, &limit)),
+            EntryPayload::Normal(Command::UnattestedOrder(order)) => {
+                !(is_sole_candidate && is_within_limit(order, &limit))
+            }
             payload => matches!(payload, EntryPayload::Normal(Command::DropRelay { .. })),
         };
         let mut count = 0;
@@ -66,7 +70,7 @@ impl Node {
             {
                 count = position + 1;
             }
-            height += u64::from(is_cut(entry));
+            height += u64::from(creates_checkpoint(entry));
         }
         count
     }

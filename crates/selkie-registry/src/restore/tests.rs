@@ -5,25 +5,25 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_storage::{Disk, MemoryDisk};
 
 use super::*;
-use crate::state::AttestedCut;
+use crate::state::AttestedOrder;
 use crate::testing::{START_EPOCH, TestMember, make_network};
 
 #[derive(Clone, Copy)]
 enum Step {
-    Cut,
-    /// A cut of release 0.2.0, whose delta names no owners.
-    Version1Cut,
+    Order,
+    /// A checkpoint of release 0.2.0, whose delta names no owners.
+    Version1Order,
     Register(u64),
     Withdraw(u64),
 }
-use Step::{Cut, Register, Version1Cut, Withdraw};
+use Step::{Order, Register, Version1Order, Withdraw};
 
 fn make_entries(network: &Arc<Network>, steps: &[Step]) -> Vec<Entry> {
-    let order = Registry::new(network.clone()).make_cut_order(START_EPOCH.start_time(), 0, 0);
-    let cut = AttestedCut { order, observations: Vec::new() };
+    let order = Registry::new(network.clone()).make_checkpoint_order(START_EPOCH.start_time(), 0, 0);
+    let attested = AttestedOrder { order, observations: Vec::new() };
     let commands = steps.iter().map(|&step| match step {
-        Cut => Command::AttestedCutV2(cut.clone()),
-        Version1Cut => Command::AttestedCut(cut.clone()),
+        Order => Command::OrderV2(attested.clone()),
+        Version1Order => Command::OrderV1(attested.clone()),
         Register(seed) => Command::Request(TestMember::new(seed).make_registration(network)),
         Withdraw(seed) => Command::Request(TestMember::new(seed).make_withdrawal(network)),
     });
@@ -42,9 +42,11 @@ fn make_chain(network: &Arc<Network>, steps: &[Step]) -> PublishedChain {
     for entry in make_entries(network, steps) {
         assert!(machine.execute_entry(entry).unwrap().is_ok());
     }
-    let cuts = machine.applied.borrow().registry.get_cuts().clone();
-    let history = cuts.iter().map(|cut| (cut.checkpoint.clone(), wire::TreeDelta::decode(cut.delta.clone()).ok()));
-    let head = cuts.back().unwrap();
+    let checkpoints = machine.applied.borrow().registry.get_checkpoints().clone();
+    let history = checkpoints
+        .iter()
+        .map(|committed| (committed.checkpoint.clone(), wire::TreeDelta::decode(committed.delta.clone()).ok()));
+    let head = checkpoints.back().unwrap();
     PublishedChain {
         head: head.checkpoint.clone(),
         directory: head.directory.clone(),
@@ -88,8 +90,8 @@ async fn restore_storage(
 #[tokio::test]
 async fn uncommitted_entries_of_a_backup_do_not_replace_what_the_chain_has_published() {
     let keys = make_network(5);
-    let chain = make_chain(&keys.network, &[Cut, Register(1), Cut, Withdraw(1), Cut]);
-    for steps in [&[Cut, Register(1), Cut, Register(2), Cut][..], &[Cut, Register(1), Cut, Register(2)]] {
+    let chain = make_chain(&keys.network, &[Order, Register(1), Order, Withdraw(1), Order]);
+    for steps in [&[Order, Register(1), Order, Register(2), Order][..], &[Order, Register(1), Order, Register(2)]] {
         assert_eq!(restore_log(&keys, steps, &chain, false).await.unwrap().member_count, 0);
     }
 }
@@ -97,8 +99,8 @@ async fn uncommitted_entries_of_a_backup_do_not_replace_what_the_chain_has_publi
 #[tokio::test]
 async fn entries_after_the_head_of_the_chain_are_kept_and_published() {
     let keys = make_network(5);
-    let chain = make_chain(&keys.network, &[Cut, Register(1), Cut]);
-    let restored = restore_log(&keys, &[Cut, Register(1), Cut, Register(2), Cut], &chain, false).await.unwrap();
+    let chain = make_chain(&keys.network, &[Order, Register(1), Order]);
+    let restored = restore_log(&keys, &[Order, Register(1), Order, Register(2), Order], &chain, false).await.unwrap();
     let delta = wire::TreeDelta::decode(restored.update.delta).unwrap();
     assert_eq!((restored.member_count, delta.leaves.len(), delta.registrations.len()), (2, 1, 1));
 }
@@ -106,13 +108,13 @@ async fn entries_after_the_head_of_the_chain_are_kept_and_published() {
 #[tokio::test]
 async fn chain_that_lacks_a_change_since_the_backup_is_refused_unless_the_operator_allows_it() {
     let keys = make_network(5);
-    let make_complete_chain = || make_chain(&keys.network, &[Cut, Register(1), Cut, Withdraw(1), Cut, Cut]);
+    let make_complete_chain = || make_chain(&keys.network, &[Order, Register(1), Order, Withdraw(1), Order, Order]);
     let (mut without_delta, mut without_checkpoint) = (make_complete_chain(), make_complete_chain());
     without_delta.history[2].1 = None;
     without_checkpoint.history.drain(..3);
-    let without_owner = make_chain(&keys.network, &[Version1Cut, Register(1), Version1Cut, Register(2), Cut]);
-    for (cut, chain) in [(Cut, without_delta), (Cut, without_checkpoint), (Version1Cut, without_owner)] {
-        let steps = [cut, Register(1), cut];
+    let without_owner = make_chain(&keys.network, &[Version1Order, Register(1), Version1Order, Register(2), Order]);
+    for (order, chain) in [(Order, without_delta), (Order, without_checkpoint), (Version1Order, without_owner)] {
+        let steps = [order, Register(1), order];
         let error = restore_log(&keys, &steps, &chain, false).await.err().unwrap();
         assert!(error.to_string().contains("--allow-incomplete-chain"), "{error}");
         let restored = restore_log(&keys, &steps, &chain, true).await.unwrap();
@@ -123,9 +125,9 @@ async fn chain_that_lacks_a_change_since_the_backup_is_refused_unless_the_operat
 #[tokio::test]
 async fn registrations_that_were_pending_at_the_upgrade_are_taken_from_the_backup() {
     let keys = make_network(5);
-    let chain = make_chain(&keys.network, &[Version1Cut, Register(2), Register(3), Cut, Register(4), Cut]);
+    let chain = make_chain(&keys.network, &[Version1Order, Register(2), Register(3), Order, Register(4), Order]);
     // Member 1 is in an entry that was never committed.
-    let steps = [Version1Cut, Register(1), Register(2), Register(3)];
+    let steps = [Version1Order, Register(1), Register(2), Register(3)];
     let restored = restore_log(&keys, &steps, &chain, false).await.unwrap();
     let checkpoint = selkie_protocol::Checkpoint::decode(&restored.update.checkpoint.unwrap().checkpoint).unwrap();
     assert_eq!((restored.member_count, checkpoint.root), (3, chain.head.root));
@@ -147,7 +149,7 @@ fn make_snapshot_disk(network: &Arc<Network>, steps: &[Step], last_index: u64) -
 
 #[tokio::test]
 async fn backup_with_any_damaged_block_is_refused() {
-    let (keys, steps) = (make_network(9), [Cut, Register(1), Cut]);
+    let (keys, steps) = (make_network(9), [Order, Register(1), Order]);
     let (chain, disk) = (make_chain(&keys.network, &steps), make_snapshot_disk(&keys.network, &steps, 3));
     for (name, _) in disk.list_files().unwrap() {
         let copy = MemoryDisk::clone(&disk);
@@ -160,7 +162,7 @@ async fn backup_with_any_damaged_block_is_refused() {
 
 #[tokio::test]
 async fn restore_supersedes_a_backup_whose_log_index_is_ahead_of_the_clock() {
-    let (keys, steps) = (make_network(9), [Cut, Register(1), Cut]);
+    let (keys, steps) = (make_network(9), [Order, Register(1), Order]);
     let last_index = START_EPOCH.start_time().0 + 7_200_000;
     let storage = Storage::new(make_snapshot_disk(&keys.network, &steps, last_index)).unwrap();
     restore_storage(&keys, &storage, &make_chain(&keys.network, &steps), false).await.unwrap();
@@ -171,7 +173,7 @@ async fn restore_supersedes_a_backup_whose_log_index_is_ahead_of_the_clock() {
 /// Restores a registry with the members `1..=member_count`, and writes the file to `disk`. The restore's time grows
 /// with `member_count`.
 async fn write_restore_file(keys: &TestNetwork, member_count: u64, disk: &Arc<MemoryDisk>) -> RestoreFile {
-    let steps: Vec<_> = [Cut].into_iter().chain((1..=member_count).map(Register)).chain([Cut]).collect();
+    let steps: Vec<_> = [Order].into_iter().chain((1..=member_count).map(Register)).chain([Order]).collect();
     let last_index = START_EPOCH.start_time().0 + member_count;
     let source = Storage::new(make_snapshot_disk(&keys.network, &steps, last_index)).unwrap();
     let restored = restore_storage(keys, &source, &make_chain(&keys.network, &steps), false).await.unwrap();
@@ -225,7 +227,7 @@ async fn installation_discards_an_unreadable_file_only_if_the_state_precedes_the
 async fn restore_file_replaces_only_the_state_of_an_earlier_restore() {
     let keys = make_network(5);
     // The replaced snapshot has a higher number than the restored ones.
-    let disk = make_snapshot_disk(&keys.network, &[Cut], 2 * START_EPOCH.start_time().0);
+    let disk = make_snapshot_disk(&keys.network, &[Order], 2 * START_EPOCH.start_time().0);
     let earlier_time = write_restore_file(&keys, 1, &disk).await.restore_time;
     let file = write_restore_file(&keys, 2, &disk).await;
     assert_eq!(RestoreFile::find_latest(&file.storage).unwrap().unwrap().restore_time, file.restore_time);
@@ -247,7 +249,7 @@ async fn restore_file_replaces_only_the_state_of_an_earlier_restore() {
 #[tokio::test]
 async fn truncated_restore_file_is_refused_and_replaces_nothing() {
     let keys = make_network(5);
-    let disk = make_snapshot_disk(&keys.network, &[Cut, Register(1), Cut], 3);
+    let disk = make_snapshot_disk(&keys.network, &[Order, Register(1), Order], 3);
     let segment = write_restore_file(&keys, 2, &disk).await.get_segment();
     let open_file = || RestoreFile::find_latest(&Storage::new(disk.clone()).unwrap()).unwrap().unwrap();
     assert_eq!(open_file().read_chain().unwrap(), [b"chain"]);

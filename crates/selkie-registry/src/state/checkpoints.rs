@@ -1,4 +1,4 @@
-//! Cutting a checkpoint: hashing the pending changes into the tree, and extending the chain and the lease.
+//! Creating a checkpoint: hashing the pending changes into the tree, and extending the chain and the lease.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -11,7 +11,7 @@ use selkie_protocol::{Checkpoint, Directory, EPOCH_DURATION, Epoch, Hash, Timest
 use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerkleTree, TreeError, TreeNode};
 use serde::{Deserialize, Serialize};
 
-use super::{AttestedCut, Registry};
+use super::{AttestedOrder, Registry};
 use crate::codec::to_invalid_data;
 
 /// Keeps a checkpoint, its delta and the directory within one frame.
@@ -21,13 +21,13 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The same, for a slashing, a burst of changes or a new leader.
 pub const URGENT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(200);
 /// Signed checkpoints that the state keeps, in case a power cut comes before any relay has stored them.
-const RETAINED_SIGNED_CUT_COUNT: u64 = 64;
-/// The `version` of every checkpoint but those that an earlier release has cut.
+const RETAINED_SIGNED_CHECKPOINT_COUNT: u64 = 64;
+/// The `version` of every checkpoint but those that an earlier release has created.
 pub(super) const CHECKPOINT_VERSION: u32 = 2;
 
-/// The leader's command to cut a checkpoint.
+/// The leader's command to create a checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct CutOrder {
+pub struct CheckpointOrder {
     pub time_ms: u64,
     /// All but one relay of every leased group hold the chain up to this height.
     pub confirmed_height: u64,
@@ -37,7 +37,7 @@ pub struct CutOrder {
 }
 
 /// A committed checkpoint, before its signatures.
-pub struct Cut {
+pub struct CommittedCheckpoint {
     pub checkpoint: Checkpoint,
     pub encoded: Bytes,
     pub delta: Bytes,
@@ -48,63 +48,74 @@ pub struct Cut {
 }
 
 impl Registry {
-    /// Returns whether the leader should cut a checkpoint, `elapsed` after its previous one.
+    /// Returns whether the leader should create a checkpoint, `elapsed` after its previous one.
     ///
     /// `is_new_leader` makes every change urgent, because requests have already waited through the election.
-    pub fn is_cut_due(&self, now: Timestamp, confirmed_height: u64, elapsed: Duration, is_new_leader: bool) -> bool {
-        let Some(last_cut) = self.cuts.back() else { return true };
-        let pending = &self.ledger.pending;
+    pub fn is_checkpoint_due(
+        &self,
+        now: Timestamp,
+        confirmed_height: u64,
+        elapsed: Duration,
+        is_new_leader: bool,
+    ) -> bool {
+        let Some(last_committed) = self.checkpoints.back() else { return true };
+        let pending = &self.metadata.pending;
         let is_urgent = !pending.slashed_secrets.is_empty() || pending.leaves.len() >= MAX_CHANGES_PER_CHECKPOINT / 2;
         let has_changes = !pending.leaves.is_empty()
             || self.get_checkpoint_version() < CHECKPOINT_VERSION
             || !self.directory.has_seat_table()
             || self.is_restore_pending()
-            || self.directory.hash() != last_cut.directory.hash()
-            || self.compute_lease_end(now) > last_cut.checkpoint.lease_end_epoch
-            || self.ledger.withdrawals.is_advance_due(now, confirmed_height);
+            || self.directory.hash() != last_committed.directory.hash()
+            || self.compute_lease_end(now) > last_committed.checkpoint.lease_end_epoch
+            || self.metadata.withdrawals.is_advance_due(now, confirmed_height);
         let interval = if is_urgent || is_new_leader { URGENT_CHECKPOINT_INTERVAL } else { CHECKPOINT_INTERVAL };
         (is_urgent || has_changes) && elapsed >= interval
     }
 
     /// Returns the height of the first checkpoint that has every change of a member so far.
     pub fn get_covering_height(&self) -> u64 {
-        let pending = &self.ledger.pending;
+        let pending = &self.metadata.pending;
         self.get_height() + u64::from(!pending.leaves.is_empty() || !pending.slashed_secrets.is_empty())
     }
 
-    /// Returns whether the last checkpoints are twice as close together as an honest leader cuts them.
-    pub fn has_excess_cuts(&self) -> bool {
-        const CUT_COUNT: u32 = 32;
-        let cuts = self.cuts.back().zip(self.cuts.iter().nth_back(CUT_COUNT as usize));
-        cuts.is_some_and(|(last, first)| {
-            last.checkpoint.time < first.checkpoint.time + URGENT_CHECKPOINT_INTERVAL / 2 * CUT_COUNT
+    /// Returns whether the last checkpoints are twice as close together as an honest leader creates them.
+    pub fn has_excess_checkpoints(&self) -> bool {
+        const CHECKPOINT_COUNT: u32 = 32;
+        let checkpoints = self.checkpoints.back().zip(self.checkpoints.iter().nth_back(CHECKPOINT_COUNT as usize));
+        checkpoints.is_some_and(|(last, first)| {
+            last.checkpoint.time < first.checkpoint.time + URGENT_CHECKPOINT_INTERVAL / 2 * CHECKPOINT_COUNT
         })
     }
 
-    /// Returns the command to cut a checkpoint at `now`.
-    pub fn make_cut_order(&self, now: Timestamp, confirmed_height: u64, signed_height: u64) -> CutOrder {
-        CutOrder { time_ms: now.0, confirmed_height, signed_height, genesis_digest: self.ledger.genesis_digest }
+    /// Returns the command to create a checkpoint at `now`.
+    pub fn make_checkpoint_order(&self, now: Timestamp, confirmed_height: u64, signed_height: u64) -> CheckpointOrder {
+        CheckpointOrder {
+            time_ms: now.0,
+            confirmed_height,
+            signed_height,
+            genesis_digest: self.metadata.genesis_digest,
+        }
     }
 
-    /// Applies the `Cut` of a version 1 log, which rests on the leader's word.
-    pub fn apply_unattested_cut(&mut self, order: CutOrder) -> io::Result<()> {
+    /// Applies the `UnattestedOrder` of a version 1 log, which rests on the leader's word.
+    pub fn apply_unattested_order(&mut self, order: CheckpointOrder) -> io::Result<()> {
         if self.requires_attestation() {
-            return self.apply_attested_cut(&AttestedCut { order, observations: Vec::new() }, 1);
+            return self.apply_attested_order(&AttestedOrder { order, observations: Vec::new() }, 1);
         }
         self.append_checkpoint(&order, 0, None)
     }
 
     /// Returns whether the last checkpoint is from a release that has recorded no vacated leaves.
     pub fn needs_upgrade(&self) -> bool {
-        !self.cuts.is_empty() && !self.publishes_registrations()
+        !self.checkpoints.is_empty() && !self.publishes_registrations()
     }
 
-    /// Applies the first cut of version 2. A displaced home can still hold any leaf that was in use before it.
-    pub fn apply_upgrade_cut(&mut self, cut: &AttestedCut) -> io::Result<()> {
+    /// Applies the first order of version 2. A displaced home can still hold any leaf that was in use before it.
+    pub fn apply_upgrade_order(&mut self, attested: &AttestedOrder) -> io::Result<()> {
         if self.needs_upgrade() {
-            self.ledger.leaves.exclude_opened_leaves();
+            self.metadata.leaves.exclude_opened_leaves();
         }
-        self.apply_attested_cut(cut, 2)
+        self.apply_attested_order(attested, 2)
     }
 
     /// Starts the seat table, unless the directory has one. Only a log entry does, so that a log without that entry
@@ -127,31 +138,36 @@ impl Registry {
 
     /// Returns the `version` of the last checkpoint, or 0.
     pub(super) fn get_checkpoint_version(&self) -> u32 {
-        let checkpoint = self.cuts.back().and_then(|cut| wire::Checkpoint::decode(cut.encoded.clone()).ok());
+        let checkpoint =
+            self.checkpoints.back().and_then(|committed| wire::Checkpoint::decode(committed.encoded.clone()).ok());
         checkpoint.map_or(0, |checkpoint| checkpoint.version)
     }
 
     /// Appends the checkpoint of a trusted `order`. Fails if this state has another `genesis_digest`.
-    pub(super) fn cut_checkpoint(&mut self, order: &CutOrder, version: u32) -> io::Result<()> {
+    pub(super) fn create_checkpoint(&mut self, order: &CheckpointOrder, version: u32) -> io::Result<()> {
         self.append_checkpoint(order, version, None)
     }
 
     /// The same, if the relays do not have this state's tree but one with `published_roots` as its bucket roots.
-    pub(super) fn cut_checkpoint_over(&mut self, order: &CutOrder, published_roots: &[TreeNode]) -> io::Result<()> {
+    pub(super) fn create_checkpoint_over(
+        &mut self,
+        order: &CheckpointOrder,
+        published_roots: &[TreeNode],
+    ) -> io::Result<()> {
         self.append_checkpoint(order, CHECKPOINT_VERSION, Some(published_roots))
     }
 
     fn append_checkpoint(
         &mut self,
-        order: &CutOrder,
+        order: &CheckpointOrder,
         version: u32,
         published_roots: Option<&[TreeNode]>,
     ) -> io::Result<()> {
-        if order.genesis_digest != self.ledger.genesis_digest {
+        if order.genesis_digest != self.metadata.genesis_digest {
             return Err(to_invalid_data("bulk_load_file is not the one that the registry started with"));
         }
-        let last_cut = self.cuts.back().cloned();
-        let previous = last_cut.as_ref().map(|cut| &cut.checkpoint);
+        let last_committed = self.checkpoints.back().cloned();
+        let previous = last_committed.as_ref().map(|committed| &committed.checkpoint);
         let time = Timestamp(previous.map_or(0, |previous| previous.time.0 + 1).max(order.time_ms));
         let previous_lease_end = self.get_lease_end_epoch();
         // An order without a time tells nothing about the leases that a restore lacks.
@@ -167,7 +183,7 @@ impl Registry {
             self.directory = directory;
         }
 
-        let pending = std::mem::take(&mut self.ledger.pending);
+        let pending = std::mem::take(&mut self.metadata.pending);
         let mut delta = self.update_tree(&pending.leaves).map_err(to_invalid_data)?;
         delta.registrations = pending.registrations.iter().map(|registration| registration.to_bytes()).collect();
         // No request precedes the first checkpoint, so its leaves are those of the bulk load.
@@ -192,11 +208,12 @@ impl Registry {
         let checkpoint = Checkpoint::decode(&encoded).map_err(to_invalid_data)?;
 
         if pending.has_withdrawals {
-            self.ledger.withdrawals.track_checkpoint(&checkpoint, previous_lease_end);
+            self.metadata.withdrawals.track_checkpoint(&checkpoint, previous_lease_end);
         }
-        self.ledger.withdrawals.advance_time(time, order.confirmed_height, parameters.unbonding());
-        self.cuts.retain(|cut| cut.checkpoint.height + RETAINED_SIGNED_CUT_COUNT > order.signed_height);
-        self.cuts.push_back(Arc::new(Cut {
+        self.metadata.withdrawals.advance_time(time, order.confirmed_height, parameters.unbonding());
+        self.checkpoints
+            .retain(|committed| committed.checkpoint.height + RETAINED_SIGNED_CHECKPOINT_COUNT > order.signed_height);
+        self.checkpoints.push_back(Arc::new(CommittedCheckpoint {
             has_new_directory: previous.is_none_or(|previous| previous.directory_hash != checkpoint.directory_hash),
             checkpoint,
             encoded: encoded.into(),

@@ -1,4 +1,4 @@
-//! The replicated state machine. It has no clock or randomness: time comes in with each [`CutOrder`].
+//! The replicated state machine. It has no clock or randomness: time comes in with each [`CheckpointOrder`].
 
 mod checkpoints;
 mod leaves;
@@ -26,11 +26,11 @@ use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, LEAF_COUNT, MerkleTree, TreeNode
 use selkie_voucher::OwnerPublicKey;
 use serde::{Deserialize, Serialize};
 
-pub use checkpoints::{Cut, CutOrder, URGENT_CHECKPOINT_INTERVAL};
+pub use checkpoints::{CheckpointOrder, CommittedCheckpoint, URGENT_CHECKPOINT_INTERVAL};
 use leaves::LeafAllocator;
 pub use members::MemberBlocks;
 use members::{Member, Members, MembersBuilder, Registration};
-pub use observations::{AttestedCut, MAX_DEAD_RELAY_COUNT, Observation, SignedObservation, compute_majority_floor};
+pub use observations::{AttestedOrder, MAX_DEAD_RELAY_COUNT, Observation, SignedObservation, compute_majority_floor};
 pub use requests::{Outcome, Preview};
 pub use restore::PublishedChain;
 use roster::DirectoryEditor;
@@ -47,18 +47,18 @@ const BULK_BATCH_LEAF_COUNT: usize = 128 * BUCKET_LEAF_COUNT as usize;
 pub struct Registry {
     network: Arc<Network>,
     members: Members,
-    /// As of the last checkpoint. Later changes are in `ledger.pending`, and are hashed together.
+    /// As of the last checkpoint. Later changes are in `metadata.pending`, and are hashed together.
     tree: MerkleTree,
     /// With the changes since the last checkpoint.
     directory: Arc<Directory>,
     /// The checkpoints that may be unsigned, and the last signed ones, oldest first.
-    cuts: VecDeque<Arc<Cut>>,
-    ledger: Ledger,
+    checkpoints: VecDeque<Arc<CommittedCheckpoint>>,
+    metadata: Metadata,
 }
 
 /// The small part of the state.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Ledger {
+struct Metadata {
     /// Identifies the bulk-loaded members, which are not in the log.
     genesis_digest: Hash,
     member_count: u64,
@@ -86,7 +86,7 @@ impl Registry {
     /// Returns the state before the first command.
     pub fn new(network: Arc<Network>) -> Self {
         let (members, tree, directory) = (Members::new(), MerkleTree::new(), network.genesis.clone());
-        Self { network, members, tree, directory, cuts: VecDeque::new(), ledger: Ledger::default() }
+        Self { network, members, tree, directory, checkpoints: VecDeque::new(), metadata: Metadata::default() }
     }
 
     /// Returns the state before the first command of a network that starts with `members`, in leaf order.
@@ -112,9 +112,9 @@ impl Registry {
             }
         }
         registry.members = builder.build().ok_or_else(|| to_invalid_data("a commitment occurs twice"))?;
-        registry.ledger.genesis_digest = hasher.finalize().into();
-        registry.ledger.member_count = member_count as u64;
-        registry.ledger.leaves = LeafAllocator::new(member_count as u32);
+        registry.metadata.genesis_digest = hasher.finalize().into();
+        registry.metadata.member_count = member_count as u64;
+        registry.metadata.leaves = LeafAllocator::new(member_count as u32);
         Ok(registry)
     }
 
@@ -128,12 +128,12 @@ impl Registry {
 
     /// Returns the number of members that have neither withdrawn nor been slashed.
     pub fn get_member_count(&self) -> u64 {
-        self.ledger.member_count
+        self.metadata.member_count
     }
 
     /// Returns the sequence of the last operator command.
     pub fn get_command_sequence(&self) -> u64 {
-        self.ledger.command_sequence
+        self.metadata.command_sequence
     }
 
     /// Returns the directory, with the changes that the next checkpoint publishes.
@@ -142,18 +142,18 @@ impl Registry {
     }
 
     /// Returns the retained checkpoints, oldest first.
-    pub fn get_cuts(&self) -> &VecDeque<Arc<Cut>> {
-        &self.cuts
+    pub fn get_checkpoints(&self) -> &VecDeque<Arc<CommittedCheckpoint>> {
+        &self.checkpoints
     }
 
     /// Returns the height of the last checkpoint, or 0.
     pub fn get_height(&self) -> u64 {
-        self.cuts.back().map_or(0, |cut| cut.checkpoint.height)
+        self.checkpoints.back().map_or(0, |committed| committed.checkpoint.height)
     }
 
     /// Returns the first epoch whose roster is not fixed.
     pub fn get_lease_end_epoch(&self) -> Epoch {
-        self.cuts.back().map_or(Epoch(0), |cut| cut.checkpoint.lease_end_epoch)
+        self.checkpoints.back().map_or(Epoch(0), |committed| committed.checkpoint.lease_end_epoch)
     }
 
     /// Applies the `DropRelay` of a version 1 log, which rests on the leader's word.
@@ -170,10 +170,10 @@ impl Registry {
     }
 
     fn get_restore_kind(&self) -> wire::RestoreKind {
-        self.cuts.back().map(|cut| cut.checkpoint.restore_kind).unwrap_or_default()
+        self.checkpoints.back().map(|committed| committed.checkpoint.restore_kind).unwrap_or_default()
     }
 
-    /// Returns whether no cut has had the replicas' time since a restore.
+    /// Returns whether no checkpoint has had the replicas' time since a restore.
     fn is_restore_pending(&self) -> bool {
         self.get_restore_kind() != wire::RestoreKind::Unspecified
     }

@@ -1,6 +1,6 @@
 //! The facts that are not in the log: the time, the relays' confirmations and which relays are dead.
 //!
-//! Each replica signs what it observes, and the leader attaches the signed observations to its order to cut. The state
+//! Each replica signs what it observes, and the leader attaches the signed observations to its checkpoint order. The state
 //! machine believes the order only as far as a majority of them support it.
 
 use std::collections::BTreeMap;
@@ -11,12 +11,12 @@ use bytes::Bytes;
 use selkie_protocol::{EPOCH_DURATION, Hash, RelayId, RelayKeys, Timestamp, hash_parts};
 use serde::{Deserialize, Serialize};
 
-use super::{CutOrder, Registry};
+use super::{CheckpointOrder, Registry};
 use crate::SIGNATURE_BYTES;
 
 /// How far a checkpoint's time may exceed the observed one, which has aged on its way into the log.
 const MAX_OBSERVATION_AGE_MS: u64 = 2000;
-/// A running registry cuts a checkpoint in every epoch, so a longer interval is an outage.
+/// A running registry creates a checkpoint in every epoch, so a longer interval is an outage.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(180);
 /// How long relays have after an outage to reconnect and submit their evidence.
 const OUTAGE_REFUND_DELAY: Duration = Duration::from_secs(3600);
@@ -53,10 +53,10 @@ impl SignedObservation {
     }
 }
 
-/// The leader's order to cut a checkpoint, with the observations that support it.
+/// The leader's order to create a checkpoint, with the observations that support it.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct AttestedCut {
-    pub order: CutOrder,
+pub struct AttestedOrder {
+    pub order: CheckpointOrder,
     pub observations: Vec<SignedObservation>,
 }
 
@@ -82,35 +82,35 @@ pub fn compute_majority_floor(mut values: Vec<u64>, majority: usize) -> Option<u
 impl Registry {
     /// Signs `observation` as the replica that has `keys` and this state.
     pub fn sign_observation(&self, keys: &RelayKeys, observation: Observation) -> SignedObservation {
-        let signature = keys.sign_digest(&self.hash_observation(&self.ledger.genesis_digest, &observation));
+        let signature = keys.sign_digest(&self.hash_observation(&self.metadata.genesis_digest, &observation));
         SignedObservation { observation, replica_id: keys.relay_id().0, signature }
     }
 
-    /// Returns the command to cut a checkpoint at `now`, or `None` unless a majority's `observations` are valid.
-    pub fn make_attested_cut(&self, now: Timestamp, observations: &[SignedObservation]) -> Option<AttestedCut> {
-        let quorum = self.verify_observations(&self.ledger.genesis_digest, observations)?;
+    /// Returns the command to create a checkpoint at `now`, or `None` unless a majority's `observations` are valid.
+    pub fn make_attested_order(&self, now: Timestamp, observations: &[SignedObservation]) -> Option<AttestedOrder> {
+        let quorum = self.verify_observations(&self.metadata.genesis_digest, observations)?;
         let confirmed_height = quorum.compute_floor(|observation| observation.confirmed_height);
         let signed_height = quorum.compute_floor(|observation| observation.signed_height);
-        let order = self.make_cut_order(now, confirmed_height, signed_height);
-        Some(AttestedCut { order, observations: quorum.observations.into_iter().cloned().collect() })
+        let order = self.make_checkpoint_order(now, confirmed_height, signed_height);
+        Some(AttestedOrder { order, observations: quorum.observations.into_iter().cloned().collect() })
     }
 
     /// Appends a checkpoint. Fails if a majority started from another state than this one, which is then unusable.
     ///
-    /// An order without a majority still makes a checkpoint, so that a log's height is its number of cuts, but one that
+    /// An order without a majority still makes a checkpoint, so that a log's height is its number of orders, but one that
     /// advances neither the time nor any withdrawal. The checkpoint has at least `min_version`.
-    pub fn apply_attested_cut(
+    pub fn apply_attested_order(
         &mut self,
-        AttestedCut { order, observations }: &AttestedCut,
+        AttestedOrder { order, observations }: &AttestedOrder,
         min_version: u32,
     ) -> io::Result<()> {
         let version = min_version.max(self.get_checkpoint_version());
         let Some(quorum) = self.verify_observations(&order.genesis_digest, observations) else {
-            return self.cut_checkpoint(&self.make_cut_order(Timestamp(0), 0, 0), version);
+            return self.create_checkpoint(&self.make_checkpoint_order(Timestamp(0), 0, 0), version);
         };
         let max_time_ms =
             quorum.compute_floor(|observation| observation.time_ms).saturating_add(MAX_OBSERVATION_AGE_MS);
-        let order = CutOrder {
+        let order = CheckpointOrder {
             time_ms: order.time_ms.min(max_time_ms),
             confirmed_height: quorum.compute_floor(|observation| observation.confirmed_height),
             signed_height: quorum.compute_floor(|observation| observation.signed_height),
@@ -120,20 +120,24 @@ impl Registry {
         if version >= 2 {
             self.postpone_refunds_after_outage(Timestamp(max_time_ms));
         }
-        self.cut_checkpoint(&order, version)
+        self.create_checkpoint(&order, version)
     }
 
     /// Relays hold evidence through an outage, and it must arrive before the offender's refund.
     fn postpone_refunds_after_outage(&mut self, now: Timestamp) {
-        if self.cuts.back().is_some_and(|cut| now.duration_since(cut.checkpoint.time) > MIN_OUTAGE_DURATION) {
+        if self
+            .checkpoints
+            .back()
+            .is_some_and(|committed| now.duration_since(committed.checkpoint.time) > MIN_OUTAGE_DURATION)
+        {
             let delay = OUTAGE_REFUND_DELAY.min(self.network.parameters().unbonding());
-            self.ledger.withdrawals.postpone_refunds(now + delay);
+            self.metadata.withdrawals.postpone_refunds(now + delay);
         }
     }
 
     /// Drops one relay with the first checkpoint of an epoch, so that stores can repair between changes.
     fn drop_dead_relay(&mut self, quorum: &Quorum<'_>, time: Timestamp) {
-        if self.cuts.back().is_none_or(|cut| cut.checkpoint.time.epoch() >= time.epoch()) {
+        if self.checkpoints.back().is_none_or(|committed| committed.checkpoint.time.epoch() >= time.epoch()) {
             return;
         }
         let observations = quorum.observations.iter().map(|signed| &signed.observation);

@@ -15,7 +15,7 @@ const MAX_HANDOVER_BYTES: usize = 115_000;
 impl Registry {
     /// Returns the keys of the replica set that the operator has named, until it is installed.
     pub fn get_next_replicas(&self) -> Option<&Vec<Bytes>> {
-        self.ledger.next_replicas.as_ref()
+        self.metadata.next_replicas.as_ref()
     }
 
     /// Returns the keys of the next handover on the way to [`Self::get_next_replicas`].
@@ -37,9 +37,9 @@ impl Registry {
             return Err(to_conflict("the operator has not named this replica set"));
         }
         // A refused handover also ends the change.
-        let next_keys = self.ledger.next_replicas.take().filter(|keys| *keys != handover.public_keys);
+        let next_keys = self.metadata.next_replicas.take().filter(|keys| *keys != handover.public_keys);
         self.directory = self.edit_directory().add_handover(handover)?;
-        self.ledger.next_replicas = next_keys;
+        self.metadata.next_replicas = next_keys;
         Ok(())
     }
 

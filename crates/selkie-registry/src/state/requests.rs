@@ -131,7 +131,7 @@ impl Registry {
     }
 
     fn plan_request<'a>(&self, request: &'a Request) -> Result<Plan<'a>, Rejection> {
-        if self.cuts.is_empty() {
+        if self.checkpoints.is_empty() {
             return Err(Rejection::new(RejectionCode::NotReady, "the registry has no checkpoint yet"));
         }
         let plan = match request {
@@ -144,7 +144,7 @@ impl Registry {
             Request::Command { sequence, action, digest } => self.plan_command(*sequence, action, *digest)?,
             Request::GetBucket { .. } | Request::GetStatus => return Err(Rejection::malformed("request is a query")),
         };
-        let pending = &self.ledger.pending;
+        let pending = &self.metadata.pending;
         // A member that joins and leaves within one checkpoint frees its leaf, but not its registration.
         let change_count = pending.leaves.len().max(pending.registrations.len()) + pending.slashed_secrets.len();
         if matches!(plan, Plan::Change(_)) && change_count >= MAX_CHANGES_PER_CHECKPOINT {
@@ -171,7 +171,7 @@ impl Registry {
             let detail = "voucher has registered another commitment";
             return Ok(Plan::Settled(Err(Rejection::new(RejectionCode::VoucherSpent, detail))));
         }
-        if self.ledger.leaves.is_exhausted() {
+        if self.metadata.leaves.is_exhausted() {
             return Err(Rejection::new(RejectionCode::Overloaded, format!("all {LEAF_COUNT} leaves are in use")));
         }
         Ok(Plan::Change(Change::Register { commitment, owner_key }))
@@ -182,7 +182,7 @@ impl Registry {
         let member = member.ok_or_else(|| to_conflict("owner_key has not registered this commitment"))?;
         let outcome = match member.get_status() {
             Status::Active { .. } => return Ok(Plan::Change(Change::Withdraw(member))),
-            Status::Withdrawn { height } => match self.ledger.withdrawals.get_progress(height) {
+            Status::Withdrawn { height } => match self.metadata.withdrawals.get_progress(height) {
                 Progress::Leaving => Outcome::Leaving,
                 Progress::Unbonding { refund_time } => Outcome::Removed { refund_time_ms: refund_time.0 },
                 Progress::Refundable => return Ok(Plan::Change(Change::Refund(member))),
@@ -208,10 +208,10 @@ impl Registry {
         if vacated_leaf_index != Some(leaf_index) {
             return Ok(Plan::Settled(Ok(Outcome::Registered { leaf_index })));
         }
-        let changes = &self.ledger.pending.leaves;
+        let changes = &self.metadata.pending.leaves;
         if changes.len() >= MAX_CHANGES_BEFORE_RELOCATION
             || changes.contains_key(&leaf_index)
-            || self.ledger.leaves.is_exhausted()
+            || self.metadata.leaves.is_exhausted()
         {
             return Err(Rejection::new(
                 RejectionCode::Overloaded,
@@ -222,7 +222,7 @@ impl Registry {
             RelocationTarget::FirstFree { avoided_leaves }
         } else {
             let has_held = |index| self.members.has_vacated(commitment, index);
-            RelocationTarget::Leaf(self.ledger.leaves.find_successor(avoided_leaves, has_held)?.ok_or_else(|| {
+            RelocationTarget::Leaf(self.metadata.leaves.find_successor(avoided_leaves, has_held)?.ok_or_else(|| {
                 Rejection::new(
                     RejectionCode::Overloaded,
                     "the member may have held each of the next free leaves before",
@@ -242,20 +242,20 @@ impl Registry {
     }
 
     fn plan_command<'a>(&self, sequence: u64, action: &Action, digest: Hash) -> Result<Plan<'a>, Rejection> {
-        if digest == self.ledger.last_command_digest {
+        if digest == self.metadata.last_command_digest {
             return Ok(Plan::Settled(Ok(Outcome::Done)));
         }
-        let expected_sequence = self.ledger.command_sequence + 1;
+        let expected_sequence = self.metadata.command_sequence + 1;
         if sequence != expected_sequence {
             return Err(to_conflict(format!("command has sequence {sequence}, expected {expected_sequence}")));
         }
         let is_cancellation = matches!(action, Action::CancelReplacement(_));
-        if self.ledger.next_replicas.is_some() && !is_cancellation {
+        if self.metadata.next_replicas.is_some() && !is_cancellation {
             let detail =
                 "a replica's replacement is pending; start its successor, or cancel it with the reverse command";
             return Err(Rejection::new(RejectionCode::NotReady, detail));
         }
-        if self.ledger.next_replicas.is_none() && is_cancellation {
+        if self.metadata.next_replicas.is_none() && is_cancellation {
             return Err(to_conflict("no replacement of a replica is pending"));
         }
         let editor = self.edit_directory();
@@ -285,7 +285,7 @@ impl Registry {
                 self.members.insert(Member::new(commitment, owner_key, leaf_index));
                 self.members.spend_voucher(owner_key);
                 if self.publishes_registrations() {
-                    self.ledger.pending.registrations.push(Registration::new(commitment, owner_key));
+                    self.metadata.pending.registrations.push(Registration::new(commitment, owner_key));
                 }
                 Outcome::Registered { leaf_index }
             }
@@ -302,7 +302,7 @@ impl Registry {
             }
             Change::Withdraw(member) => {
                 self.deactivate_member(member, Status::Withdrawn { height: self.get_height() + 1 });
-                self.ledger.pending.has_withdrawals = true;
+                self.metadata.pending.has_withdrawals = true;
                 Outcome::Leaving
             }
             Change::Refund(member) => {
@@ -311,14 +311,14 @@ impl Registry {
             }
             Change::Slash(member, secret) => {
                 self.deactivate_member(member, Status::Slashed);
-                self.ledger.pending.slashed_secrets.push(Bytes::copy_from_slice(secret.expose_bytes()));
+                self.metadata.pending.slashed_secrets.push(Bytes::copy_from_slice(secret.expose_bytes()));
                 Outcome::Slashed
             }
             Change::Command { digest, directory, next_replicas } => {
                 self.directory = directory;
-                self.ledger.next_replicas = next_replicas;
-                self.ledger.command_sequence += 1;
-                self.ledger.last_command_digest = digest;
+                self.metadata.next_replicas = next_replicas;
+                self.metadata.command_sequence += 1;
+                self.metadata.last_command_digest = digest;
                 Outcome::Done
             }
         }
@@ -326,18 +326,18 @@ impl Registry {
 
     /// Puts `commitment` into an unused leaf, and returns its index.
     fn fill_leaf(&mut self, commitment: &Commitment, allocate: impl FnOnce(&mut LeafAllocator) -> Option<u32>) -> u32 {
-        let leaf_index = allocate(&mut self.ledger.leaves).expect("the plan found an unused leaf");
-        self.ledger.pending.leaves.insert(leaf_index, *commitment.as_bytes());
-        self.ledger.member_count += 1;
+        let leaf_index = allocate(&mut self.metadata.leaves).expect("the plan found an unused leaf");
+        self.metadata.pending.leaves.insert(leaf_index, *commitment.as_bytes());
+        self.metadata.member_count += 1;
         leaf_index
     }
 
     /// Sets the member's status, and empties its leaf if it still has one.
     pub(super) fn deactivate_member(&mut self, member: Member, status: Status) {
         if let Status::Active { leaf_index } = member.get_status() {
-            self.ledger.pending.leaves.insert(leaf_index, *TreeNode::EMPTY_LEAF.as_bytes());
-            self.ledger.leaves.release_leaf(leaf_index);
-            self.ledger.member_count -= 1;
+            self.metadata.pending.leaves.insert(leaf_index, *TreeNode::EMPTY_LEAF.as_bytes());
+            self.metadata.leaves.release_leaf(leaf_index);
+            self.metadata.member_count -= 1;
         }
         self.members.insert(member.with_status(status));
     }

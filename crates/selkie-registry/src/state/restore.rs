@@ -11,7 +11,7 @@ use selkie_voucher::OwnerPublicKey;
 use super::checkpoints::CHECKPOINT_VERSION;
 use super::leaves::MAX_OPEN_BUCKET_COUNT;
 use super::members::{Member, Registration, Status};
-use super::{Cut, Registry};
+use super::{CommittedCheckpoint, Registry};
 use crate::codec::to_invalid_data;
 
 /// A restore skips as many buckets as the allocator opens at once.
@@ -56,7 +56,10 @@ impl Registry {
     /// Fails if a stake can have been both withdrawn and refunded between this state and the head of `chain`.
     pub fn check_backup_age(&self, chain: &PublishedChain) -> io::Result<()> {
         let first_time = Epoch(self.network.file.first_epoch).start_time();
-        let age = chain.head.time.duration_since(self.cuts.back().map_or(first_time, |cut| cut.checkpoint.time));
+        let age = chain
+            .head
+            .time
+            .duration_since(self.checkpoints.back().map_or(first_time, |committed| committed.checkpoint.time));
         let parameters = self.network.parameters();
         if age >= parameters.unbonding() {
             return Err(to_invalid_data(format!(
@@ -84,7 +87,7 @@ impl Registry {
                 if matches!(member.get_status(), Status::Active { .. }) {
                     self.deactivate_member(member, withdrawn);
                 }
-                self.ledger.pending.has_withdrawals = true;
+                self.metadata.pending.has_withdrawals = true;
             }
             checkpoint.slashed_secrets.iter().try_for_each(|secret| self.replay_slashing(secret))?;
             if let Some(delta) = delta {
@@ -102,14 +105,21 @@ impl Registry {
         replicas: &[wire::RelayEntry],
         restore_time: Timestamp,
         restore_kind: wire::RestoreKind,
-    ) -> io::Result<Arc<Cut>> {
+    ) -> io::Result<Arc<CommittedCheckpoint>> {
         chain.directory.versions().check_supported(Epoch(u64::MAX)).map_err(to_invalid_data)?;
         self.directory = chain.directory.clone();
         // `restore_kind` leaves the admissions unscheduled, and the successor inherits it.
         let (checkpoint, directory, [encoded, delta]) =
             (Checkpoint { restore_kind, ..chain.head.clone() }, self.directory.clone(), Default::default());
-        self.cuts =
-            [Arc::new(Cut { checkpoint, encoded, delta, directory, has_new_directory: false, tree: None })].into();
+        self.checkpoints = [Arc::new(CommittedCheckpoint {
+            checkpoint,
+            encoded,
+            delta,
+            directory,
+            has_new_directory: false,
+            tree: None,
+        })]
+        .into();
         for entry in replicas {
             self.directory = self.edit_directory().admit_relay(entry.clone()).map_err(to_invalid_data)?;
         }
@@ -117,20 +127,20 @@ impl Registry {
         let handover = sign_restore(operator_keys, self.directory.replicas(), public_keys, restore_time);
         self.directory = self.edit_directory().add_handover(handover).map_err(to_invalid_data)?;
         self.open_uncertain_period(chain);
-        self.ledger.next_replicas = None;
+        self.metadata.next_replicas = None;
         // Relays have seen the commands since the backup, and must not be able to replay them.
-        self.ledger.command_sequence = restore_time.0;
+        self.metadata.command_sequence = restore_time.0;
 
         // The checkpoint keeps the time of the head, because the operator's clock is only one clock.
-        let order = self.make_cut_order(Timestamp(0), 0, 0);
+        let order = self.make_checkpoint_order(Timestamp(0), 0, 0);
         if self.tree.get_root() == chain.head.root {
-            self.cut_checkpoint(&order, CHECKPOINT_VERSION)?;
+            self.create_checkpoint(&order, CHECKPOINT_VERSION)?;
         } else {
-            self.cut_checkpoint_over(&order, &chain.bucket_roots)?;
+            self.create_checkpoint_over(&order, &chain.bucket_roots)?;
         }
         self.skip_lost_leaves(chain, restore_time);
-        self.cuts.pop_front();
-        Ok(self.cuts[0].clone())
+        self.checkpoints.pop_front();
+        Ok(self.checkpoints[0].clone())
     }
 
     /// A home can hold a leaf from a checkpoint that `chain` lacks, and nothing proves that there is none. So allocation
@@ -139,11 +149,11 @@ impl Registry {
         let used_count = self.count_bucket_leaves().max(chain.count_bucket_leaves());
         let min_index = (used_count + SKIPPED_LEAF_COUNT).min(LEAF_COUNT - SKIPPED_LEAF_COUNT);
         let leaf_count = min_index.max(used_count);
-        self.ledger.leaves.min_relocation_index = min_index;
-        self.ledger.leaves.reset_leaves(leaf_count);
-        self.ledger.leaves.open_buckets();
+        self.metadata.leaves.min_relocation_index = min_index;
+        self.metadata.leaves.reset_leaves(leaf_count);
+        self.metadata.leaves.open_buckets();
         // Two restores from the same inputs start at different leaves.
-        self.ledger.leaves.rotate_leaves(restore_time.0);
+        self.metadata.leaves.rotate_leaves(restore_time.0);
         self.release_empty_leaves(leaf_count);
     }
 
@@ -165,7 +175,7 @@ impl Registry {
         for change in &delta.leaves {
             // The occupant differs from `previous` if this state has a pending change, or if a delta is lost.
             let hashed = *self.tree.get_leaf(change.index).map_err(to_invalid_data)?.as_bytes();
-            let occupant = self.ledger.pending.leaves.get(&change.index).copied().unwrap_or(hashed);
+            let occupant = self.metadata.pending.leaves.get(&change.index).copied().unwrap_or(hashed);
             for leaf in [&change.previous[..], &occupant, &change.value] {
                 self.withdraw_leaf(leaf, withdrawn)?;
             }
@@ -181,8 +191,8 @@ impl Registry {
                         Some(&index) => self.members.record_relocation(member, &commitment, index, change.index),
                         None => self.members.insert(member.with_status(Status::Active { leaf_index: change.index })),
                     }
-                    self.ledger.pending.leaves.insert(change.index, *commitment.as_bytes());
-                    self.ledger.member_count += 1;
+                    self.metadata.pending.leaves.insert(change.index, *commitment.as_bytes());
+                    self.metadata.member_count += 1;
                 }
                 _ => is_complete = false,
             }
@@ -196,7 +206,7 @@ impl Registry {
         let member = self.members.get(&commitment).map_err(io::Error::other)?;
         if let Some(member) = member.filter(|member| matches!(member.get_status(), Status::Active { .. })) {
             self.deactivate_member(member, withdrawn);
-            self.ledger.pending.has_withdrawals = true;
+            self.metadata.pending.has_withdrawals = true;
         }
         Ok(())
     }
@@ -205,17 +215,17 @@ impl Registry {
     #[cfg(test)]
     pub(super) fn rebuild_allocator(&mut self) {
         let leaf_count = self.count_bucket_leaves();
-        self.ledger.leaves.reset_leaves(leaf_count);
+        self.metadata.leaves.reset_leaves(leaf_count);
         self.release_empty_leaves(leaf_count);
     }
 
     fn count_bucket_leaves(&self) -> u32 {
-        (self.tree.get_bucket_roots().len() as u32 * BUCKET_LEAF_COUNT).max(self.ledger.leaves.min_relocation_index)
+        (self.tree.get_bucket_roots().len() as u32 * BUCKET_LEAF_COUNT).max(self.metadata.leaves.min_relocation_index)
     }
 
     fn release_empty_leaves(&mut self, leaf_count: u32) {
         for leaf_index in (0..leaf_count).filter(|&index| self.tree.get_leaf(index) == Ok(TreeNode::EMPTY_LEAF)) {
-            self.ledger.leaves.release_leaf(leaf_index);
+            self.metadata.leaves.release_leaf(leaf_index);
         }
     }
 }

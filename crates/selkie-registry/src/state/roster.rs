@@ -10,8 +10,8 @@ use selkie_protocol::{
 /// Leaves room for the largest tree delta in the frame that carries a checkpoint.
 const MAX_DIRECTORY_BYTES: usize = 256 * 1024;
 
-/// Stands for the end of the lease between a restore and the first cut with the replicas' time. Checkpoints that the restore
-/// lacks can have leased any epoch up to that cut's lease end.
+/// Stands for the end of the lease between a restore and the first checkpoint with the replicas' time. Checkpoints that the restore
+/// lacks can have leased any epoch up to that checkpoint's lease end.
 pub const UNSCHEDULED_EPOCH: Epoch = Epoch(1 << 31);
 
 /// Derives new directories from the current one.

@@ -12,7 +12,7 @@ use super::{WireForm, decode_required};
 use crate::blocks::BlockRef;
 use crate::raft::snapshot_store::Descriptor;
 use crate::raft::{Command, Entry, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
-use crate::state::{AttestedCut, CutOrder, Observation, SignedObservation};
+use crate::state::{AttestedOrder, CheckpointOrder, Observation, SignedObservation};
 
 /// Returns the encoding of `entry` by itself, which is the same in every release.
 pub fn encode_entry(entry: &Entry) -> Vec<u8> {
@@ -44,12 +44,12 @@ fn encode_entry_after(entry: &Entry, previous: Option<LogId>) -> Vec<u8> {
         EntryPayload::Normal(command) => match command {
             Command::Request(request) => Payload::Request(request.clone()),
             Command::Handover(handover) => Payload::Handover(handover.clone()),
-            Command::Cut(order) => Payload::UnattestedOrder(order.to_wire()),
+            Command::UnattestedOrder(order) => Payload::UnattestedOrder(order.to_wire()),
             Command::DropRelay { relay_id } => Payload::DropRelayId(*relay_id),
-            Command::AttestedCut(order) => Payload::OrderV1(order.to_wire()),
-            Command::AttestedCutV2(order) => Payload::OrderV2(order.to_wire()),
-            Command::UpgradeCut(order) => Payload::UpgradeOrder(order.to_wire()),
-            Command::AttestedCutV3(order) => Payload::OrderV3(order.to_wire()),
+            Command::OrderV1(order) => Payload::OrderV1(order.to_wire()),
+            Command::OrderV2(order) => Payload::OrderV2(order.to_wire()),
+            Command::UpgradeOrder(order) => Payload::UpgradeOrder(order.to_wire()),
+            Command::OrderV3(order) => Payload::OrderV3(order.to_wire()),
         },
     };
     let log_id = Some(entry.log_id).filter(|&log_id| Some(log_id) != get_implied_id(previous));
@@ -75,12 +75,12 @@ fn decode_payload(payload: Payload) -> Result<EntryPayload<Command, Membership>,
         Payload::Membership(membership) => return WireForm::from_wire(membership).map(EntryPayload::Membership),
         Payload::Request(request) => Command::Request(request),
         Payload::Handover(handover) => Command::Handover(handover),
-        Payload::UnattestedOrder(order) => Command::Cut(WireForm::from_wire(order)?),
+        Payload::UnattestedOrder(order) => Command::UnattestedOrder(WireForm::from_wire(order)?),
         Payload::DropRelayId(relay_id) => Command::DropRelay { relay_id },
-        Payload::OrderV1(order) => Command::AttestedCut(WireForm::from_wire(order)?),
-        Payload::OrderV2(order) => Command::AttestedCutV2(WireForm::from_wire(order)?),
-        Payload::UpgradeOrder(order) => Command::UpgradeCut(WireForm::from_wire(order)?),
-        Payload::OrderV3(order) => Command::AttestedCutV3(WireForm::from_wire(order)?),
+        Payload::OrderV1(order) => Command::OrderV1(WireForm::from_wire(order)?),
+        Payload::OrderV2(order) => Command::OrderV2(WireForm::from_wire(order)?),
+        Payload::UpgradeOrder(order) => Command::UpgradeOrder(WireForm::from_wire(order)?),
+        Payload::OrderV3(order) => Command::OrderV3(WireForm::from_wire(order)?),
     }))
 }
 
@@ -126,7 +126,7 @@ impl WireForm for Membership {
     }
 }
 
-impl WireForm for CutOrder {
+impl WireForm for CheckpointOrder {
     type Wire = wire::CheckpointOrder;
 
     fn to_wire(&self) -> Self::Wire {
@@ -140,7 +140,7 @@ impl WireForm for CutOrder {
     }
 }
 
-impl WireForm for AttestedCut {
+impl WireForm for AttestedOrder {
     type Wire = wire::AttestedOrder;
 
     fn to_wire(&self) -> Self::Wire {

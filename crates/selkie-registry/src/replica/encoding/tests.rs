@@ -10,7 +10,7 @@ use crate::raft::log_store::LogStore;
 use crate::raft::{Command, Entry, LogId, Vote};
 use crate::replica::messages::{CheckpointId, Message};
 use crate::replica::raft_checks::MAX_ENTRY_BYTES;
-use crate::state::{AttestedCut, CutOrder, MAX_DEAD_RELAY_COUNT, Observation, SignedObservation};
+use crate::state::{AttestedOrder, CheckpointOrder, MAX_DEAD_RELAY_COUNT, Observation, SignedObservation};
 use crate::testing::{UNKNOWN_FIELD, load_disk};
 
 #[test]
@@ -56,8 +56,8 @@ fn largest_order_of_seven_replicas_fits_into_an_entry() {
     let dead_relay_ids = vec![u32::MAX; MAX_DEAD_RELAY_COUNT];
     let observation = Observation { time_ms, confirmed_height, signed_height, dead_relay_ids };
     let signed = SignedObservation { observation, replica_id: u32::MAX, signature: vec![1; 64].into() };
-    let order = CutOrder { time_ms, confirmed_height, signed_height, genesis_digest: [1; 32] };
-    let command = Command::AttestedCutV2(AttestedCut { order, observations: vec![signed; MAX_REPLICA_COUNT] });
+    let order = CheckpointOrder { time_ms, confirmed_height, signed_height, genesis_digest: [1; 32] };
+    let command = Command::OrderV2(AttestedOrder { order, observations: vec![signed; MAX_REPLICA_COUNT] });
     let log_id = LogId::new(Vote::new(u64::MAX, u32::MAX).leader_id, u64::MAX);
     assert!(encode_entry(&Entry { log_id, payload: EntryPayload::Normal(command) }).len() <= MAX_ENTRY_BYTES);
 }

@@ -36,7 +36,9 @@ async fn replicas_have_one_first_checkpoint_wherever_a_kill_precedes_the_edit() 
         cluster.register_member(&TestMember::new(1)).await;
         sleep(Duration::from_secs(15)).await;
         let get_first_hash = |index| {
-            cluster.get_node(index).read_registry(|registry| registry.get_cuts().front().map(|cut| cut.checkpoint.hash))
+            cluster
+                .get_node(index)
+                .read_registry(|registry| registry.get_checkpoints().front().map(|committed| committed.checkpoint.hash))
         };
         let expected = [Some(cluster.get_chain()[0].hash); 5];
         assert_eq!([0, 1, 2, 3, 4].map(get_first_hash), expected, "{isolated_count} isolated, {delay_count} delays");
@@ -55,13 +57,15 @@ async fn restart_with_corrected_file(cluster: &Cluster, indices: &[usize], isola
     start_relays(cluster, &Arc::new(Network::new(file).unwrap()), indices.iter().copied());
 }
 
-fn get_first_cut_hash(cluster: &Cluster, index: usize) -> Option<Hash> {
-    cluster.get_node(index).read_registry(|registry| registry.get_cuts().front().map(|cut| cut.checkpoint.hash))
+fn get_first_checkpoint_hash(cluster: &Cluster, index: usize) -> Option<Hash> {
+    cluster
+        .get_node(index)
+        .read_registry(|registry| registry.get_checkpoints().front().map(|committed| committed.checkpoint.hash))
 }
 
 #[tokio::test(start_paused = true)]
 async fn replicas_have_one_first_checkpoint_if_two_keep_running_during_the_edit() {
-    let mut has_covered_uncommitted_cut = false;
+    let mut has_covered_uncommitted_order = false;
     for (is_leader_restarted, delay_count) in [false, true].into_iter().flat_map(|it| (0..9).map(move |n| (it, n))) {
         let cluster = Cluster::new(None);
         start_relays(&cluster, &cluster.network, 0..9);
@@ -69,20 +73,20 @@ async fn replicas_have_one_first_checkpoint_if_two_keep_running_during_the_edit(
         sleep(LINK_DELAY * delay_count + LINK_DELAY / 2).await;
         let third_index = if is_leader_restarted { leader } else { followers[2] };
         restart_with_corrected_file(&cluster, &[followers[0], followers[1], third_index], None).await;
-        has_covered_uncommitted_cut |= !is_leader_restarted
-            && cluster.get_node(leader).log.read_log().count_cuts_after(None) > 0
-            && get_first_cut_hash(&cluster, leader).is_none();
+        has_covered_uncommitted_order |= !is_leader_restarted
+            && cluster.get_node(leader).log.read_log().count_checkpoints_after(None) > 0
+            && get_first_checkpoint_hash(&cluster, leader).is_none();
         cluster.register_member(&TestMember::new(1)).await;
         sleep(Duration::from_secs(15)).await;
         assert_eq!(
-            [0, 1, 2, 3, 4].map(|index| get_first_cut_hash(&cluster, index)),
+            [0, 1, 2, 3, 4].map(|index| get_first_checkpoint_hash(&cluster, index)),
             [Some(cluster.get_chain()[0].hash); 5],
             "is_leader_restarted: {is_leader_restarted}, {delay_count} delays"
         );
         cluster.expect_member_count(0..5, 1).await;
         (0..9).for_each(|index| cluster.kill_relay(index));
     }
-    assert!(has_covered_uncommitted_cut);
+    assert!(has_covered_uncommitted_order);
 }
 
 #[tokio::test(start_paused = true)]
@@ -101,9 +105,9 @@ async fn replica_that_runs_cut_off_during_the_edit_has_the_same_first_checkpoint
         }
     });
     cluster.isolate_relays([]);
-    cluster.wait_until("the replica has a cut", || get_first_cut_hash(&cluster, index).is_some()).await;
+    cluster.wait_until("the replica has a checkpoint", || get_first_checkpoint_hash(&cluster, index).is_some()).await;
     assert_eq!(
-        get_first_cut_hash(&cluster, index),
+        get_first_checkpoint_hash(&cluster, index),
         Some(cluster.get_chain()[0].hash),
         "a replica that ran cut off during the edit has another first checkpoint"
     );

@@ -15,7 +15,7 @@ use super::cluster::Cluster;
 use super::faults::compact_logs;
 use crate::replica::messages::{Message, PeerResponse};
 use crate::replica::signer::Signer;
-use crate::state::Cut;
+use crate::state::CommittedCheckpoint;
 use crate::testing::TestMember;
 
 const SETTLE_TIME: Duration = Duration::from_secs(30);
@@ -148,7 +148,8 @@ async fn replicas_sign_nothing_once_their_own_relays_show_another_chain() {
     for height_lead in [None, Some(0), Some(1), Some(50)] {
         let cluster = Cluster::start().await;
         cluster.register_member(&TestMember::new(1)).await;
-        let own = cluster.get_node(0).read_registry(|registry| registry.get_cuts().back().unwrap().encoded.clone());
+        let own =
+            cluster.get_node(0).read_registry(|registry| registry.get_checkpoints().back().unwrap().encoded.clone());
         let own = wire::Checkpoint::decode(own).unwrap();
         let body = match height_lead {
             Some(lead) => {
@@ -177,7 +178,7 @@ async fn replicas_sign_nothing_once_their_own_relays_show_another_chain() {
 async fn replica_follows_its_relay_to_a_lower_height() {
     let cluster = Cluster::start().await;
     cluster.register_member(&TestMember::new(1)).await;
-    let head = cluster.get_node(0).read_registry(|registry| registry.get_cuts().back().unwrap().clone());
+    let head = cluster.get_node(0).read_registry(|registry| registry.get_checkpoints().back().unwrap().clone());
     // The relay's chain was longer before a restore.
     send_body(&cluster, 0, 0, registry_message::Body::ConfirmedHeight(1000));
     send_body(&cluster, 0, 0, registry_message::Body::Head(head.encoded.clone()));
@@ -188,12 +189,12 @@ async fn replica_follows_its_relay_to_a_lower_height() {
 async fn signer_signs_a_restored_chain_below_the_revoked_one_and_never_returns() {
     let cluster = Cluster::start().await;
     cluster.register_member(&TestMember::new(1)).await;
-    let revoked = cluster.get_node(0).read_registry(|registry| registry.get_cuts().clone());
+    let revoked = cluster.get_node(0).read_registry(|registry| registry.get_checkpoints().clone());
     let (first, replicas) = (&revoked[0], cluster.network.genesis.replicas());
     let public_keys = replicas.keys().iter().map(|key| key.as_bytes().to_vec().into()).collect();
     let mut directory = wire::Directory::decode(first.directory.encoded().clone()).unwrap();
     directory.handovers.push(sign_restore(&cluster.operator_keys, replicas, public_keys, cluster.get_time()));
-    let restored = Cut {
+    let restored = CommittedCheckpoint {
         checkpoint: first.checkpoint.clone(),
         encoded: first.encoded.clone(),
         delta: first.delta.clone(),
@@ -202,9 +203,9 @@ async fn signer_signs_a_restored_chain_below_the_revoked_one_and_never_returns()
         tree: None,
     };
     let mut signer = Signer::new(Arc::new(cluster.get_keys(0)), &cluster.network);
-    let mut list_signed_heights = |cuts: &VecDeque<Arc<Cut>>| {
-        let height = cuts.back().unwrap().checkpoint.height;
-        let signatures = signer.advance(cuts, cluster.get_time(), height, height, height).own_signatures;
+    let mut list_signed_heights = |checkpoints: &VecDeque<Arc<CommittedCheckpoint>>| {
+        let height = checkpoints.back().unwrap().checkpoint.height;
+        let signatures = signer.advance(checkpoints, cluster.get_time(), height, height, height).own_signatures;
         Vec::from_iter(signatures.iter().map(|item| item.height))
     };
     assert_eq!(list_signed_heights(&revoked), [2]);

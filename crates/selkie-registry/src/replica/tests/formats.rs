@@ -117,14 +117,18 @@ async fn upgrade_three_replicas(make_command: impl Fn(&Cluster) -> Command) -> C
 #[tokio::test(start_paused = true)]
 async fn upgraded_replicas_take_no_harmful_unattested_command_while_two_are_absent() {
     const YEAR: Duration = Duration::from_secs(365 * 86_400);
-    fn make_cut(cluster: &Cluster, lead_time: Duration, confirmed_height: u64, signed_height: u64) -> Command {
+    fn make_order(cluster: &Cluster, lead_time: Duration, confirmed_height: u64, signed_height: u64) -> Command {
         let time = cluster.get_time() + lead_time;
-        Command::Cut(Registry::new(cluster.network.clone()).make_cut_order(time, confirmed_height, signed_height))
+        Command::UnattestedOrder(Registry::new(cluster.network.clone()).make_checkpoint_order(
+            time,
+            confirmed_height,
+            signed_height,
+        ))
     }
     let harmful_commands: [fn(&Cluster) -> Command; 4] = [
-        |cluster| make_cut(cluster, YEAR, 0, 0),
-        |cluster| make_cut(cluster, Duration::ZERO, 1000, 0),
-        |cluster| make_cut(cluster, Duration::ZERO, 0, 1000),
+        |cluster| make_order(cluster, YEAR, 0, 0),
+        |cluster| make_order(cluster, Duration::ZERO, 1000, 0),
+        |cluster| make_order(cluster, Duration::ZERO, 0, 1000),
         |cluster| Command::DropRelay { relay_id: cluster.get_keys(8).relay_id().0 },
     ];
     for (index, make_command) in harmful_commands.into_iter().enumerate() {
@@ -133,8 +137,8 @@ async fn upgraded_replicas_take_no_harmful_unattested_command_while_two_are_abse
         assert!(follower_end < leader_end && cluster.get_node(1).get_signed_height() == 0, "command {index}");
         (0..3).for_each(|index| cluster.kill_relay(index));
     }
-    // An honest leader's last cut, which a crash has kept from all others.
-    let cluster = upgrade_three_replicas(|cluster| make_cut(cluster, Duration::ZERO, 0, 0)).await;
+    // An honest leader's last order, which a crash has kept from all others.
+    let cluster = upgrade_three_replicas(|cluster| make_order(cluster, Duration::ZERO, 0, 0)).await;
     cluster.register_member(&TestMember::new(5)).await;
 }
 

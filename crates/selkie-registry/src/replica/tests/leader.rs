@@ -12,7 +12,7 @@ use super::cluster::Cluster;
 use super::forks::force_recovery;
 use crate::raft::Command;
 use crate::replica::messages::{Heartbeat, Message, PeerRequest, PeerResponse};
-use crate::state::{AttestedCut, CutOrder, Observation, Outcome};
+use crate::state::{AttestedOrder, CheckpointOrder, Observation, Outcome};
 use crate::testing::TestMember;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -32,18 +32,19 @@ fn list_false_commands(cluster: &Cluster, leader: usize) -> Vec<Command> {
     let own = node.read_registry(|registry| registry.sign_observation(&cluster.get_keys(leader), observation));
     let others = node.peers.list_reachable().into_iter().filter(|(id, _)| *id != node.host.id);
     let all: Vec<_> = others.map(|(_, heartbeat)| heartbeat.observation).chain([own.clone()]).collect();
-    let order = node.read_registry(|registry| registry.make_cut_order(time, u64::MAX, u64::MAX));
+    let order = node.read_registry(|registry| registry.make_checkpoint_order(time, u64::MAX, u64::MAX));
     let mut commands = vec![Command::DropRelay { relay_id }];
-    for order in [order.clone(), CutOrder { genesis_digest: [1; 32], ..order }] {
-        let attest = |observations| Command::AttestedCut(AttestedCut { order: order.clone(), observations });
-        commands.extend([attest(all.clone()), attest(vec![own.clone(); 3]), Command::Cut(order)]);
+    for order in [order.clone(), CheckpointOrder { genesis_digest: [1; 32], ..order }] {
+        let attest = |observations| Command::OrderV1(AttestedOrder { order: order.clone(), observations });
+        commands.extend([attest(all.clone()), attest(vec![own.clone(); 3]), Command::UnattestedOrder(order)]);
     }
     commands
 }
 
 #[track_caller]
 fn assert_no_future_checkpoint(cluster: &Cluster, index: usize) {
-    let time = cluster.get_node(index).read_registry(|registry| registry.get_cuts().back().unwrap().checkpoint.time);
+    let time =
+        cluster.get_node(index).read_registry(|registry| registry.get_checkpoints().back().unwrap().checkpoint.time);
     assert!(time <= cluster.get_time() + 2 * SECOND, "{:?} ahead", time.duration_since(cluster.get_time()));
 }
 
@@ -220,7 +221,7 @@ async fn leader_that_answers_without_committing_is_not_believed_and_is_replaced(
 }
 
 #[tokio::test(start_paused = true)]
-async fn leader_that_cuts_no_checkpoint_is_replaced() {
+async fn leader_that_creates_no_checkpoint_is_replaced() {
     let cluster = Cluster::start().await;
     let (leader, followers) = cluster.find_leader().await;
     // The leader cannot verify the altered observations.
@@ -254,11 +255,11 @@ async fn one_followers_complaint_deposes_no_leader() {
 async fn leader_that_floods_the_chain_is_replaced() {
     let cluster = Cluster::start().await;
     let node = cluster.get_node(cluster.find_leader().await.0);
-    let order = node.read_registry(|registry| registry.make_cut_order(cluster.get_time(), 0, 0));
+    let order = node.read_registry(|registry| registry.make_checkpoint_order(cluster.get_time(), 0, 0));
     let (raft, deadline) = (node.get_raft().unwrap(), Instant::now() + 10 * SECOND);
     while raft.is_leader() {
         assert!(Instant::now() < deadline, "the leader stays");
-        raft.client_write_ff(Command::Cut(order.clone()), None).await.unwrap();
+        raft.client_write_ff(Command::UnattestedOrder(order.clone()), None).await.unwrap();
         sleep(SECOND / 50).await;
     }
     cluster.register_member(&TestMember::new(1)).await;

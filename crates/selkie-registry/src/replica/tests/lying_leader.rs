@@ -46,8 +46,9 @@ async fn start_cluster_of(replica_count: usize) -> (Cluster, usize, Vec<usize>) 
 /// Returns an append that commits the registration of `member` and a checkpoint after the log of `leader`.
 fn make_append(cluster: &Cluster, leader: &Node, member: &TestMember) -> AppendEntriesRequest<Types> {
     let observations = Vec::from_iter(leader.peers.list_reachable().into_values().map(|beat| beat.observation));
-    let cut = leader.read_registry(|registry| registry.make_attested_cut(cluster.get_time(), &observations)).unwrap();
-    let commands = [Command::Request(member.make_registration(&cluster.network)), Command::AttestedCutV2(cut)];
+    let attested =
+        leader.read_registry(|registry| registry.make_attested_order(cluster.get_time(), &observations)).unwrap();
+    let commands = [Command::Request(member.make_registration(&cluster.network)), Command::OrderV2(attested)];
     let log = leader.log.read_log();
     let (vote, prev_log_id) = (log.vote.unwrap(), log.get_last_log_id());
     let make_entry =
@@ -95,16 +96,16 @@ async fn commit_and_sign(
     cluster
         .wait_until("the follower has the checkpoint", || follower.read_registry(Registry::get_height) == height)
         .await;
-    let cut = follower.read_registry(|registry| registry.get_cuts().back().unwrap().clone());
-    let signer_index = cut.directory.replicas().ids().position(|id| id == node.host.id).unwrap() as u32;
-    let signature = sign_checkpoint(&cluster.get_keys(leader), &cluster.network.id, &cut.encoded);
+    let committed = follower.read_registry(|registry| registry.get_checkpoints().back().unwrap().clone());
+    let signer_index = committed.directory.replicas().ids().position(|id| id == node.host.id).unwrap() as u32;
+    let signature = sign_checkpoint(&cluster.get_keys(leader), &cluster.network.id, &committed.encoded);
     let signatures = CheckpointSignatures { height, signatures: vec![(signer_index, signature)] };
     node.peers.send_message(follower.host.id, &Message::Signatures(vec![signatures]));
 }
 
 /// Returns whether two of `followers` hold a majority's signatures on different checkpoints of one height.
 fn has_two_signed_chains(cluster: &Cluster, followers: &[usize]) -> bool {
-    let get_head = |&index: &usize| cluster.get_node(index).head.borrow().clone().unwrap().checkpoint.cut;
+    let get_head = |&index: &usize| cluster.get_node(index).head.borrow().clone().unwrap().checkpoint.committed;
     let heads = Vec::from_iter(followers.iter().map(get_head));
     heads.iter().any(|head| heads.iter().any(|other| head.checkpoint.contradicts(&other.checkpoint)))
 }
@@ -265,8 +266,9 @@ async fn follower_that_restarts_signs_no_second_chain() {
     send_append(&cluster, leader, restarted, conflict);
     sleep(SECOND).await;
     join_all(followers[2..].iter().map(|&index| commit_and_sign(&cluster, leader, index, &appends[1], height))).await;
-    let get_last_hash =
-        |index| cluster.get_node(index).read_registry(|registry| registry.get_cuts().back().unwrap().checkpoint.hash);
+    let get_last_hash = |index| {
+        cluster.get_node(index).read_registry(|registry| registry.get_checkpoints().back().unwrap().checkpoint.hash)
+    };
     assert_ne!(get_last_hash(restarted), get_last_hash(followers[0]), "the leader has not replaced the entries");
     sleep(5 * SECOND).await;
     assert!(followers[2..].iter().all(|&index| cluster.get_node(index).get_signed_height() < height));
@@ -304,21 +306,21 @@ async fn two_followers_that_send_only_heartbeats_stop_no_signing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn first_leader_cannot_commit_an_unattested_cut() {
+async fn first_leader_cannot_commit_an_unattested_order() {
     for is_own_term in [true, false] {
         let cluster = Cluster::new(None);
-        // The first replica whose cut is sent becomes the liar.
+        // The first replica whose order is sent becomes the liar.
         let liar_id = Arc::new(std::sync::OnceLock::new());
         for index in 0..5 {
             let (liar_id, time) = (liar_id.clone(), cluster.get_time() + 365 * 86_400 * SECOND);
-            let order = Registry::new(cluster.network.clone()).make_cut_order(time, 0, 0);
+            let order = Registry::new(cluster.network.clone()).make_checkpoint_order(time, 0, 0);
             cluster.edit_messages(index, move |message| {
                 let Message::Request { request: PeerRequest::Append(append), .. } = message else { return };
                 if *liar_id.get_or_init(|| index) != index {
                     return;
                 }
                 for entry in append.entries.iter_mut().filter(|entry| entry.log_id.index > 0) {
-                    entry.payload = EntryPayload::Normal(Command::Cut(order.clone()));
+                    entry.payload = EntryPayload::Normal(Command::UnattestedOrder(order.clone()));
                     entry.log_id.leader_id.term -= u64::from(!is_own_term);
                 }
             });
@@ -326,8 +328,11 @@ async fn first_leader_cannot_commit_an_unattested_cut() {
         (0..9).for_each(|index| cluster.start_relay(index));
         sleep(20 * SECOND).await;
         for index in (0..5).filter(|index| liar_id.get() != Some(index)) {
-            let cuts = cluster.get_node(index).read_registry(|registry| registry.get_cuts().clone());
-            assert!(cuts.iter().all(|cut| cut.checkpoint.time <= cluster.get_time()), "is_own_term {is_own_term}");
+            let checkpoints = cluster.get_node(index).read_registry(|registry| registry.get_checkpoints().clone());
+            assert!(
+                checkpoints.iter().all(|committed| committed.checkpoint.time <= cluster.get_time()),
+                "is_own_term {is_own_term}"
+            );
         }
         cluster.register_member(&TestMember::new(1)).await;
     }
@@ -342,12 +347,13 @@ async fn saved_registration_is_signed_within_10_s_whatever_the_leader_withholds(
         let (leader, followers) = cluster.find_leader().await;
         let (node, height) = (cluster.get_node(leader), cluster.get_chain().len());
         let (log_end, start_time) = (node.log.read_log().get_last_log_id(), Instant::now());
-        let is_cut_withheld = Arc::new(AtomicBool::new(false));
-        let flag = is_cut_withheld.clone();
+        let is_order_withheld = Arc::new(AtomicBool::new(false));
+        let flag = is_order_withheld.clone();
         cluster.edit_messages(leader, move |message| {
             let Message::Request { request: PeerRequest::Append(append), .. } = message else { return };
-            let is_cut = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.is_cut());
-            if let Some(position) = append.entries.iter().position(is_cut) {
+            let creates_checkpoint =
+                |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.creates_checkpoint());
+            if let Some(position) = append.entries.iter().position(creates_checkpoint) {
                 append.entries.truncate(position);
                 flag.store(true, Ordering::Relaxed);
             }
@@ -364,7 +370,7 @@ async fn saved_registration_is_signed_within_10_s_whatever_the_leader_withholds(
         cluster.wait_until("a checkpoint is signed", || cluster.get_chain().len() > height).await;
         // The rest is for the checkpoint's way to the relays.
         assert!(save_time.elapsed() < 9 * SECOND, "{:?} with commit_delay {commit_delay:?}", save_time.elapsed());
-        assert!(is_cut_withheld.load(Ordering::Relaxed));
+        assert!(is_order_withheld.load(Ordering::Relaxed));
         cluster.expect_member_count(followers, 1).await;
     }
 }

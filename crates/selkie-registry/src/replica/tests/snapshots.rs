@@ -260,7 +260,10 @@ async fn running_replica_rewrites_a_damaged_or_deleted_log_and_descriptor() {
     sleep(selkie_storage::SCRUB_INTERVAL + Duration::from_secs(10)).await;
     for index in 0..2 {
         let storage = Storage::new(Arc::new(cluster.copy_disk(index))).unwrap();
-        assert!(LogStore::open(storage.clone()).unwrap().read_log().count_cuts_after(None) >= 10, "replica {index}");
+        assert!(
+            LogStore::open(storage.clone()).unwrap().read_log().count_checkpoints_after(None) >= 10,
+            "replica {index}"
+        );
         assert!(SnapshotStore::open(storage, cluster.network.clone()).unwrap().1.is_some(), "replica {index}");
     }
 }

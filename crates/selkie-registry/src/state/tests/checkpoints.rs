@@ -36,9 +36,10 @@ fn any_batching_of_joins_and_removals_gives_the_same_root_and_exact_deltas() {
     fixture.registry =
         Registry::with_members(fixture.network.clone(), (0..1020_u32).map(|number| Ok(make_keys(number.into()))))
             .unwrap();
-    let first_cut = fixture.cut_after(SECOND);
-    assert!(wire::TreeDelta::decode(first_cut.delta.clone()).unwrap().leaves_omitted);
-    let (mut singly, mut from_deltas) = (first_cut.tree.clone().unwrap(), first_cut.tree.clone().unwrap());
+    let first_checkpoint = fixture.create_checkpoint_after(SECOND);
+    assert!(wire::TreeDelta::decode(first_checkpoint.delta.clone()).unwrap().leaves_omitted);
+    let (mut singly, mut from_deltas) =
+        (first_checkpoint.tree.clone().unwrap(), first_checkpoint.tree.clone().unwrap());
     let mut active: Vec<(u64, u32)> = (1010..1020).map(|leaf_index| (leaf_index.into(), leaf_index)).collect();
 
     let mut numbers = 1020..;
@@ -61,9 +62,9 @@ fn any_batching_of_joins_and_removals_gives_the_same_root_and_exact_deltas() {
             }
         }
         fixture.reload_snapshot();
-        let cut = fixture.cut_after(SECOND);
-        apply_delta(&mut from_deltas, &wire::TreeDelta::decode(cut.delta.clone()).unwrap());
-        assert_eq!([singly.get_root(), from_deltas.get_root()], [cut.checkpoint.root; 2]);
+        let committed = fixture.create_checkpoint_after(SECOND);
+        apply_delta(&mut from_deltas, &wire::TreeDelta::decode(committed.delta.clone()).unwrap());
+        assert_eq!([singly.get_root(), from_deltas.get_root()], [committed.checkpoint.root; 2]);
     }
 }
 
@@ -86,15 +87,16 @@ fn burst_of_registrations_is_refused_at_the_limit_of_one_checkpoint() {
         fixture.registry.apply_request(&make_registration(limit)).err().unwrap().code,
         RejectionCode::Overloaded
     );
-    assert!(fixture.registry.is_cut_due(fixture.now, 0, SECOND / 4, false));
-    assert!(fixture.cut_after(SECOND).delta.len() < 512 * 1024);
+    assert!(fixture.registry.is_checkpoint_due(fixture.now, 0, SECOND / 4, false));
+    assert!(fixture.create_checkpoint_after(SECOND).delta.len() < 512 * 1024);
     assert!(fixture.registry.apply_request(&make_registration(limit)).is_ok());
 }
 
 #[test]
 fn checkpoint_is_due_after_a_change_or_for_the_lease() {
     let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
-    let is_due = |fixture: &Fixture, elapsed| fixture.registry.is_cut_due(fixture.now + elapsed, 0, elapsed, false);
+    let is_due =
+        |fixture: &Fixture, elapsed| fixture.registry.is_checkpoint_due(fixture.now + elapsed, 0, elapsed, false);
     assert!(!is_due(&fixture, SECOND * 59) && is_due(&fixture, SECOND * 60));
     assert!(fixture.apply_request(&member.make_registration(&fixture.network)).is_ok());
     assert!(!is_due(&fixture, SECOND / 2) && is_due(&fixture, SECOND));
@@ -105,10 +107,10 @@ fn checkpoint_is_due_after_a_change_or_for_the_lease() {
 #[test]
 fn time_and_lease_never_decrease() {
     let mut fixture = Fixture::new(9);
-    let first = fixture.cut_after(SECOND * 59).checkpoint.clone();
+    let first = fixture.create_checkpoint_after(SECOND * 59).checkpoint.clone();
     assert!(first.lease_end_epoch.start_time() > first.time + fixture.network.parameters().lease());
     fixture.now = fixture.now - SECOND * 600;
-    let second = fixture.cut_after(Duration::ZERO).checkpoint.clone();
+    let second = fixture.create_checkpoint_after(Duration::ZERO).checkpoint.clone();
     assert!(second.time > first.time && second.lease_end_epoch == first.lease_end_epoch);
 }
 
@@ -119,8 +121,8 @@ fn state_from_another_bulk_load_or_network_is_refused() {
         Registry::with_members(fixture.network.clone(), numbers.into_iter().map(|number| Ok(make_keys(number))))
     };
     assert!(load_members([1, 1]).is_err());
-    let order = load_members([1, 2]).unwrap().make_cut_order(fixture.now, 0, 0);
-    assert!(load_members([2, 1]).unwrap().cut_checkpoint(&order, super::CHECKPOINT_VERSION).is_err());
+    let order = load_members([1, 2]).unwrap().make_checkpoint_order(fixture.now, 0, 0);
+    assert!(load_members([2, 1]).unwrap().create_checkpoint(&order, super::CHECKPOINT_VERSION).is_err());
 
     let mut other_file = make_network(9).network.file.clone();
     other_file.parameters.lease_s += 1;

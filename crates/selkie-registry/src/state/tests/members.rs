@@ -86,19 +86,19 @@ fn member_is_removed_when_the_last_epoch_with_its_root_is_frozen_and_refunded_af
         let mut fixture = Fixture::new(9);
         let member = register_member(&mut fixture, 1);
         let withdrawal = member.make_withdrawal(&fixture.network);
-        fixture.cut_after(SECOND);
+        fixture.create_checkpoint_after(SECOND);
         fixture.expect_outcome(&withdrawal, Outcome::Leaving);
-        fixture.cut_after(SECOND * (cut_delay_s - 1));
-        fixture.cut_after(last_epoch.freeze_time().duration_since(fixture.now) - SECOND);
+        fixture.create_checkpoint_after(SECOND * (cut_delay_s - 1));
+        fixture.create_checkpoint_after(last_epoch.freeze_time().duration_since(fixture.now) - SECOND);
         fixture.expect_outcome(&withdrawal, Outcome::Leaving);
 
-        fixture.cut_after(SECOND);
+        fixture.create_checkpoint_after(SECOND);
         fixture.reload_snapshot();
         let unbonding = fixture.network.parameters().unbonding();
         let removed = Outcome::Removed { refund_time_ms: (fixture.now + unbonding).0 };
-        fixture.cut_after(unbonding - SECOND);
+        fixture.create_checkpoint_after(unbonding - SECOND);
         fixture.expect_outcome(&withdrawal, removed);
-        fixture.cut_after(SECOND);
+        fixture.create_checkpoint_after(SECOND);
         fixture.expect_outcome(&withdrawal, Outcome::Refunded);
         assert!(fixture.registry.has_outcome(
             &member.get_commitment(),
@@ -113,15 +113,15 @@ fn member_is_removed_when_the_last_epoch_with_its_root_is_frozen_and_refunded_af
 fn unconfirmed_withdrawal_lasts_until_the_lease_before_it_expires() {
     let mut fixture = Fixture::new(9);
     let withdrawal = register_member(&mut fixture, 1).make_withdrawal(&fixture.network);
-    let last_with_member = fixture.cut_after(SECOND).checkpoint.clone();
+    let last_with_member = fixture.create_checkpoint_after(SECOND).checkpoint.clone();
     fixture.confirmed_height = last_with_member.height;
     fixture.expect_outcome(&withdrawal, Outcome::Leaving);
-    fixture.cut_after(SECOND * 120);
+    fixture.create_checkpoint_after(SECOND * 120);
 
     let expiry_time: Timestamp = last_with_member.lease_end_epoch.previous().freeze_time();
-    fixture.cut_after(expiry_time.duration_since(fixture.now) - SECOND);
+    fixture.create_checkpoint_after(expiry_time.duration_since(fixture.now) - SECOND);
     fixture.expect_outcome(&withdrawal, Outcome::Leaving);
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     assert!(matches!(fixture.apply_request(&withdrawal), Ok(Outcome::Removed { .. })));
 }
 
@@ -137,13 +137,16 @@ fn offender_recovers_no_stake_at_any_stage_of_a_withdrawal_and_stays_banned() {
         if stage > 0 {
             fixture.expect_outcome(&withdrawal, Outcome::Leaving);
         }
-        delays[..stage].iter().for_each(|&delay| drop(fixture.cut_after(delay)));
+        delays[..stage].iter().for_each(|&delay| drop(fixture.create_checkpoint_after(delay)));
         for _ in 0..2 {
             fixture.expect_outcome(&offender.make_slashing(&fixture.network), Outcome::Slashed);
         }
-        assert_eq!(fixture.cut_after(SECOND).checkpoint.slashed_secrets, std::slice::from_ref(&offender.secret));
+        assert_eq!(
+            fixture.create_checkpoint_after(SECOND).checkpoint.slashed_secrets,
+            std::slice::from_ref(&offender.secret)
+        );
 
-        fixture.cut_after(unbonding * 2);
+        fixture.create_checkpoint_after(unbonding * 2);
         fixture.reload_snapshot();
         fixture.expect_outcome(&withdrawal, Outcome::Slashed);
         let with_new_voucher = TestMember { secret: offender.secret, ..TestMember::new(2) };
@@ -172,24 +175,24 @@ fn invalid_evidence_removes_nobody() {
 
 #[test]
 fn evidence_that_waited_through_an_outage_precedes_the_refund() {
-    fn cut_attested_after(fixture: &mut Fixture, duration: Duration) {
+    fn create_attested_checkpoint_after(fixture: &mut Fixture, duration: Duration) {
         fixture.now = fixture.now + duration;
         let observation = Observation { time_ms: fixture.now.0, confirmed_height: u64::MAX, ..Observation::default() };
         let sign_observation = |keys| fixture.registry.sign_observation(keys, observation.clone());
         let observations: Vec<_> = fixture.keys.relay_keys[..5].iter().map(sign_observation).collect();
-        let cut = fixture.registry.make_attested_cut(fixture.now, &observations).unwrap();
-        fixture.registry.apply_attested_cut(&cut, 2).unwrap();
+        let attested = fixture.registry.make_attested_order(fixture.now, &observations).unwrap();
+        fixture.registry.apply_attested_order(&attested, 2).unwrap();
     }
     let mut fixture = Fixture::new(9);
     let members = [1, 2].map(|seed| register_member(&mut fixture, seed));
     let withdrawals = members.each_ref().map(|member| member.make_withdrawal(&fixture.network));
     withdrawals.iter().for_each(|withdrawal| fixture.expect_outcome(withdrawal, Outcome::Leaving));
     for duration in [SECOND, 120 * SECOND, 2 * fixture.network.parameters().unbonding()] {
-        cut_attested_after(&mut fixture, duration);
+        create_attested_checkpoint_after(&mut fixture, duration);
     }
     assert!(matches!(fixture.apply_request(&withdrawals[0]), Ok(Outcome::Removed { .. })));
     fixture.expect_outcome(&members[0].make_slashing(&fixture.network), Outcome::Slashed);
 
-    (0..61).for_each(|_| cut_attested_after(&mut fixture, 60 * SECOND));
+    (0..61).for_each(|_| create_attested_checkpoint_after(&mut fixture, 60 * SECOND));
     fixture.expect_outcome(&withdrawals[1], Outcome::Refunded);
 }

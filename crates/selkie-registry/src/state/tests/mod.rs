@@ -13,7 +13,7 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{Network, RejectionCode, Timestamp, wire};
 
 use super::checkpoints::CHECKPOINT_VERSION;
-use super::{Cut, Outcome, Registry};
+use super::{CommittedCheckpoint, Outcome, Registry};
 use crate::testing::{ISSUER_KEY, START_EPOCH, make_network};
 use crate::verify_request;
 
@@ -34,7 +34,7 @@ impl Fixture {
         let mut fixture =
             Self { registry: Registry::new(network.clone()), keys, network, now, confirmed_height: u64::MAX };
         fixture.registry.activate_seat_table();
-        fixture.cut_after(Duration::ZERO);
+        fixture.create_checkpoint_after(Duration::ZERO);
         fixture
     }
 
@@ -53,11 +53,11 @@ impl Fixture {
         assert_eq!(self.apply_request(request).err(), Some(code));
     }
 
-    fn cut_after(&mut self, duration: Duration) -> Arc<Cut> {
+    fn create_checkpoint_after(&mut self, duration: Duration) -> Arc<CommittedCheckpoint> {
         self.now = self.now + duration;
-        let order = self.registry.make_cut_order(self.now, self.confirmed_height, self.registry.get_height());
-        self.registry.cut_checkpoint(&order, CHECKPOINT_VERSION).unwrap();
-        self.registry.get_cuts().back().unwrap().clone()
+        let order = self.registry.make_checkpoint_order(self.now, self.confirmed_height, self.registry.get_height());
+        self.registry.create_checkpoint(&order, CHECKPOINT_VERSION).unwrap();
+        self.registry.get_checkpoints().back().unwrap().clone()
     }
 
     /// Replaces the registry with a copy that has passed through a snapshot.

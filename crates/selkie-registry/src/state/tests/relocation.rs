@@ -10,7 +10,7 @@ use selkie_rln::TreeNode;
 use selkie_voucher::Statement;
 
 use super::Fixture;
-use crate::state::{AttestedCut, Outcome};
+use crate::state::{AttestedOrder, Outcome};
 use crate::testing::{TestMember, make_request};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -39,7 +39,7 @@ fn create_fixture(member_count: u64) -> Fixture {
     for seed in 0..member_count {
         assert!(fixture.apply_request(&TestMember::new(seed).make_registration(&fixture.network)).is_ok());
     }
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     fixture
 }
 
@@ -50,7 +50,7 @@ fn only_the_first_request_that_names_the_leaf_relocates_the_member() {
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 1 }));
     fixture.reload_snapshot();
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Registered { leaf_index: 1 }));
-    let leaves = fixture.cut_after(SECOND).tree.as_ref().unwrap().get_leaves();
+    let leaves = fixture.create_checkpoint_after(SECOND).tree.as_ref().unwrap().get_leaves();
     assert!(leaves == [TreeNode::EMPTY_LEAF, TestMember::new(0).secret.compute_commitment().into()]);
     assert_eq!(fixture.registry.get_member_count(), 1);
 }
@@ -71,7 +71,7 @@ fn relocation_skips_the_avoided_leaves() {
 fn withdrawn_or_unknown_member_gets_no_leaf() {
     let mut fixture = create_fixture(1);
     fixture.expect_outcome(&TestMember::new(0).make_withdrawal(&fixture.network), Outcome::Leaving);
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Leaving));
     assert!(locate_member(&mut fixture, 1, Some(0)) == Err(RejectionCode::Conflict));
     assert_eq!(fixture.registry.get_member_count(), 0);
@@ -96,7 +96,7 @@ fn checkpoint_has_at_most_32_relocations_and_one_per_member() {
     assert!(locate_member(&mut fixture, 0, Some(33)) == Err(RejectionCode::Overloaded));
     assert!((1..32).all(|index| locate_member(&mut fixture, index.into(), Some(index)).is_ok()));
     assert!(locate_member(&mut fixture, 32, Some(32)) == Err(RejectionCode::Overloaded));
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     assert!(locate_member(&mut fixture, 32, Some(32)).is_ok());
 }
 
@@ -108,7 +108,7 @@ fn list_successive_leaves(relocation_count: usize) -> Vec<u32> {
             panic!("the relocation was refused");
         };
         leaves.push(leaf_index);
-        fixture.cut_after(SECOND);
+        fixture.create_checkpoint_after(SECOND);
         fixture.registry.rebuild_allocator();
         fixture.reload_snapshot();
     }
@@ -132,7 +132,7 @@ fn relocations_of_members_with_chosen_leaves_open_no_bucket() {
             };
             *leaf = leaf_index;
         }
-        fixture.cut_after(SECOND);
+        fixture.create_checkpoint_after(SECOND);
     }
     assert_eq!(fixture.registry.tree.get_bucket_roots().len(), 1);
 }
@@ -140,18 +140,18 @@ fn relocations_of_members_with_chosen_leaves_open_no_bucket() {
 #[test]
 fn relocation_under_a_version_1_checkpoint_replays_to_the_first_free_leaf() {
     let mut fixture = create_fixture(3);
-    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
-    fixture.registry.cut_checkpoint(&order, 1).unwrap();
+    let order = fixture.registry.make_checkpoint_order(fixture.now, 0, 0);
+    fixture.registry.create_checkpoint(&order, 1).unwrap();
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 3 }));
 }
 
 /// Returns whether a member gets back the leaf that it has vacated under a checkpoint of `version`.
 fn is_vacated_leaf_reused(version: u32) -> bool {
     let mut fixture = create_fixture(1);
-    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
-    fixture.registry.cut_checkpoint(&order, version).unwrap();
+    let order = fixture.registry.make_checkpoint_order(fixture.now, 0, 0);
+    fixture.registry.create_checkpoint(&order, version).unwrap();
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 1 }));
-    fixture.registry.apply_upgrade_cut(&AttestedCut { order, observations: Vec::new() }).unwrap();
+    fixture.registry.apply_upgrade_order(&AttestedOrder { order, observations: Vec::new() }).unwrap();
     fixture.reload_snapshot();
     // The vacated leaf becomes the first free one.
     fixture.registry.rebuild_allocator();
@@ -164,10 +164,10 @@ fn relocation_draws_no_leaf_that_was_vacated_before_the_upgrade() {
 }
 
 #[test]
-fn relocation_after_an_upgrade_without_an_upgrade_cut_replays_to_the_first_free_leaf() {
+fn relocation_after_an_upgrade_without_an_upgrade_order_replays_to_the_first_free_leaf() {
     let mut fixture = create_fixture(3);
-    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
-    fixture.registry.cut_checkpoint(&order, 1).unwrap();
-    fixture.registry.apply_attested_cut(&AttestedCut { order, observations: Vec::new() }, 2).unwrap();
+    let order = fixture.registry.make_checkpoint_order(fixture.now, 0, 0);
+    fixture.registry.create_checkpoint(&order, 1).unwrap();
+    fixture.registry.apply_attested_order(&AttestedOrder { order, observations: Vec::new() }, 2).unwrap();
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 3 }));
 }

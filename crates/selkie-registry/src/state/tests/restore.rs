@@ -18,9 +18,10 @@ const SECOND: Duration = Duration::from_secs(1);
 
 impl Fixture {
     pub(super) fn describe_chain(&self) -> PublishedChain {
-        let cuts = self.registry.get_cuts().iter();
-        let history: Vec<_> =
-            cuts.map(|cut| (cut.checkpoint.clone(), wire::TreeDelta::decode(cut.delta.clone()).ok())).collect();
+        let checkpoints = self.registry.get_checkpoints().iter();
+        let history: Vec<_> = checkpoints
+            .map(|committed| (committed.checkpoint.clone(), wire::TreeDelta::decode(committed.delta.clone()).ok()))
+            .collect();
         let (head, directory) = (history.last().unwrap().0.clone(), self.registry.directory.clone());
         PublishedChain { head, directory, bucket_roots: self.registry.tree.get_bucket_roots(), history }
     }
@@ -36,7 +37,7 @@ impl Fixture {
         let Ok(Outcome::Relocated { leaf_index }) = self.registry.apply_request(&request) else {
             panic!("the relocation was refused");
         };
-        self.cut_after(SECOND);
+        self.create_checkpoint_after(SECOND);
         leaf_index
     }
 
@@ -51,11 +52,11 @@ impl Fixture {
         let replicas: Vec<_> = known.chain([make_new_relay(9).1]).collect();
         self.registry = backup;
         let incomplete_count = self.registry.replay_chain(chain).unwrap();
-        let cut = self
+        let committed = self
             .registry
             .continue_chain(chain, &self.keys.operator_keys, &replicas, self.now, wire::RestoreKind::Conditional)
             .unwrap();
-        assert_eq!(cut.checkpoint.previous_hash, chain.head.hash);
+        assert_eq!(committed.checkpoint.previous_hash, chain.head.hash);
         self.reload_snapshot();
         incomplete_count
     }
@@ -91,7 +92,7 @@ fn every_member_gets_the_status_that_the_chain_gave_it() {
         for step in 0..160 {
             change_member(&mut fixture.registry, &members[rng.random_range(0..members.len())], rng);
             if step % 4 == 3 {
-                fixture.cut_after(SECOND);
+                fixture.create_checkpoint_after(SECOND);
                 // Vacated leaves are then reused at once.
                 fixture.registry.rebuild_allocator();
             }
@@ -118,7 +119,7 @@ fn every_member_gets_the_status_that_the_chain_gave_it() {
                 assert!(record.is_owned_by(&member.owner_key.get_public_key()), "seed {seed}");
             }
         }
-        let leaves = fixture.cut_after(SECOND).tree.as_ref().unwrap().get_bucket(0).unwrap().get_leaves();
+        let leaves = fixture.create_checkpoint_after(SECOND).tree.as_ref().unwrap().get_bucket(0).unwrap().get_leaves();
         let leaf_count = leaves.iter().filter(|&&leaf| leaf != TreeNode::EMPTY_LEAF).count();
         assert_eq!(fixture.registry.get_member_count(), leaf_count as u64, "seed {seed}");
     }
@@ -128,36 +129,37 @@ fn every_member_gets_the_status_that_the_chain_gave_it() {
 fn restore_from_an_old_chain_changes_no_roster_that_later_checkpoints_have_leased() {
     let mut fixture = Fixture::new(9);
     let (backup, chain) = (fixture.registry.clone(), fixture.describe_chain());
-    let lost = fixture.cut_after(3 * fixture.network.parameters().lease());
+    let lost = fixture.create_checkpoint_after(3 * fixture.network.parameters().lease());
     fixture.restore_backup(backup, &chain);
-    // Commands and a cut without a majority's time can precede the first lease of the restored registry.
+    // Commands and a checkpoint without a majority's time can precede the first lease of the restored registry.
     let removal = Action::RemoveRelay(encode_public_key(&fixture.keys.relay_keys[8]));
     for action in [Action::AdmitRelay(make_new_relay(1).1), removal, make_layout(1)] {
         let sequence = fixture.registry.get_command_sequence() + 1;
         let command = sign_command(&fixture.network, &fixture.keys.operator_keys, sequence, action);
         fixture.expect_outcome(&command, Outcome::Done);
-        let order = fixture.registry.make_cut_order(Timestamp(0), 0, 0);
-        fixture.registry.cut_checkpoint(&order, super::CHECKPOINT_VERSION).unwrap();
+        let order = fixture.registry.make_checkpoint_order(Timestamp(0), 0, 0);
+        fixture.registry.create_checkpoint(&order, super::CHECKPOINT_VERSION).unwrap();
     }
-    let is_cut_due = fixture.registry.is_cut_due(chain.head.time, 0, SECOND, false);
-    let restored = fixture.cut_after(Duration::ZERO);
+    let is_checkpoint_due = fixture.registry.is_checkpoint_due(chain.head.time, 0, SECOND, false);
+    let restored = fixture.create_checkpoint_after(Duration::ZERO);
     let lease_end_epoch = lost.checkpoint.lease_end_epoch;
     for epoch in START_EPOCH.through(lease_end_epoch.previous()) {
-        let [expected, actual] = [&lost, &restored].map(|cut| *cut.directory.get_roster(epoch).unwrap().hash());
+        let [expected, actual] =
+            [&lost, &restored].map(|committed| *committed.directory.get_roster(epoch).unwrap().hash());
         assert_eq!(actual, expected, "epoch {epoch}");
     }
     let get_relay = |keys: &RelayKeys| restored.directory.get_relay(keys.relay_id()).unwrap();
     assert_eq!([1, 9].map(|seed| get_relay(&make_new_relay(seed).0).first_epoch), [lease_end_epoch; 2]);
     assert_eq!(get_relay(&fixture.keys.relay_keys[8]).end_epoch, Some(lease_end_epoch));
     assert_eq!(restored.directory.get_newest_cell_layout().unwrap().first_epoch, lease_end_epoch.0);
-    assert!(is_cut_due);
+    assert!(is_checkpoint_due);
 }
 
 /// Returns the chain from before an admission, and the last checkpoint of the chain that has it, three leases later.
-fn lose_admission(fixture: &mut Fixture) -> (PublishedChain, std::sync::Arc<crate::state::Cut>) {
+fn lose_admission(fixture: &mut Fixture) -> (PublishedChain, std::sync::Arc<crate::state::CommittedCheckpoint>) {
     let chain = fixture.describe_chain();
     fixture.run_command(Action::AdmitRelay(make_new_relay(1).1)).unwrap();
-    (chain, fixture.cut_after(3 * fixture.network.parameters().lease()))
+    (chain, fixture.create_checkpoint_after(3 * fixture.network.parameters().lease()))
 }
 
 #[test]
@@ -170,7 +172,7 @@ fn every_past_epoch_whose_roster_a_restore_changes_is_uncertain_until_it_expires
     fixture.now = fixture.now + SECOND;
     let restored_chain = fixture.describe_chain();
     fixture.restore_backup(fixture.registry.clone(), &restored_chain);
-    let restored = fixture.cut_after(SECOND).directory.clone();
+    let restored = fixture.create_checkpoint_after(SECOND).directory.clone();
     let last_epoch = *fixture.now.open_epochs().end();
     assert_eq!(restored.uncertain_periods(), std::slice::from_ref(&(chain.head.lease_end_epoch..last_epoch.next())));
     for epoch in START_EPOCH.through(last_epoch) {
@@ -178,8 +180,8 @@ fn every_past_epoch_whose_roster_a_restore_changes_is_uncertain_until_it_expires
         assert_eq!(restored.is_uncertain(epoch), old != new, "epoch {epoch}");
     }
     let retention = fixture.network.parameters().retention();
-    assert!(fixture.cut_after(retention).directory.is_uncertain(last_epoch));
-    assert!(fixture.cut_after(300 * SECOND).directory.uncertain_periods().is_empty());
+    assert!(fixture.create_checkpoint_after(retention).directory.is_uncertain(last_epoch));
+    assert!(fixture.create_checkpoint_after(300 * SECOND).directory.uncertain_periods().is_empty());
 }
 
 #[test]
@@ -187,7 +189,7 @@ fn restore_within_the_lease_leaves_no_uncertain_epoch() {
     let mut fixture = Fixture::new(9);
     let chain = fixture.describe_chain();
     fixture.restore_backup(fixture.registry.clone(), &chain);
-    fixture.cut_after(fixture.network.parameters().lease() - 60 * SECOND);
+    fixture.create_checkpoint_after(fixture.network.parameters().lease() - 60 * SECOND);
     assert_eq!(fixture.registry.find_first_uncertain_epoch(), None);
 }
 
@@ -201,11 +203,11 @@ fn restore_that_brings_a_later_chain_back_keeps_the_epochs_of_the_first_restore_
     let mut file = fixture.network.file.clone();
     file.restore_time_ms = Some(fixture.now.0);
     file.first_uncertain_epoch = fixture.registry.find_first_uncertain_epoch().map(|epoch| epoch.0);
-    fixture.cut_after(600 * SECOND);
+    fixture.create_checkpoint_after(600 * SECOND);
 
     later_backup.network = selkie_protocol::Network::new(file).unwrap().into();
     fixture.restore_backup(later_backup, &later_chain);
-    let restored = fixture.cut_after(SECOND).directory.clone();
+    let restored = fixture.create_checkpoint_after(SECOND).directory.clone();
     assert!(old_chain.head.lease_end_epoch.through(fixture.now.epoch()).all(|epoch| restored.is_uncertain(epoch)));
 }
 
@@ -218,7 +220,7 @@ fn restore_keeps_the_leased_rosters_and_no_later_command_can_be_replayed() {
         .map(|(sequence, action)| sign_command(&fixture.network, &fixture.keys.operator_keys, sequence, action));
     for command in &commands {
         fixture.expect_outcome(command, Outcome::Done);
-        fixture.cut_after(600 * SECOND);
+        fixture.create_checkpoint_after(600 * SECOND);
     }
     let chain = fixture.describe_chain();
     fixture.restore_backup(backup, &chain);
@@ -228,7 +230,7 @@ fn restore_keeps_the_leased_rosters_and_no_later_command_can_be_replayed() {
             [&chain.directory, fixture.registry.get_directory()].map(|directory| directory.get_roster(epoch));
         assert_eq!(old.unwrap().hash(), new.unwrap().hash(), "epoch {epoch}");
     }
-    fixture.cut_after(Duration::ZERO);
+    fixture.create_checkpoint_after(Duration::ZERO);
 
     for epoch in START_EPOCH.through(chain.head.lease_end_epoch) {
         let [old, new] =
@@ -246,7 +248,7 @@ fn backup_is_refused_once_a_later_member_can_have_been_refunded() {
     fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
     let mut accepted_count = 0;
     while fixture.apply_request(&withdrawal).unwrap() != Outcome::Refunded {
-        fixture.cut_after(3600 * SECOND);
+        fixture.create_checkpoint_after(3600 * SECOND);
         accepted_count += usize::from(backup.check_backup_age(&fixture.describe_chain()).is_ok());
     }
     assert_eq!(accepted_count, 47);
@@ -262,20 +264,20 @@ fn members_newer_than_the_backup_are_refunded_or_slashed_after_two_restores() {
         fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
     }
     fixture.reload_snapshot();
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     fixture.expect_outcome(&withdrawal, Outcome::Leaving);
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     let first_chain = fixture.describe_chain();
     fixture.restore_backup(backup.clone(), &first_chain);
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     let mut second_chain = fixture.describe_chain();
     second_chain.history.splice(..0, first_chain.history);
     fixture.restore_backup(backup, &second_chain);
 
     fixture.expect_refusal(&withdrawer.make_registration(&fixture.network), RejectionCode::CommitmentUsed);
     fixture.expect_outcome(&offender.make_slashing(&fixture.network), Outcome::Slashed);
-    fixture.cut_after(200 * SECOND);
-    fixture.cut_after(fixture.network.parameters().unbonding());
+    fixture.create_checkpoint_after(200 * SECOND);
+    fixture.create_checkpoint_after(fixture.network.parameters().unbonding());
     fixture.expect_outcome(&withdrawal, Outcome::Refunded);
 }
 
@@ -285,7 +287,7 @@ fn member_that_joins_before_the_backup_and_leaves_after_it_within_one_checkpoint
     fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
     let backup = fixture.registry.clone();
     fixture.expect_outcome(&member.make_withdrawal(&fixture.network), Outcome::Leaving);
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     fixture.restore_backup(backup, &fixture.describe_chain());
     assert_eq!(fixture.registry.get_member_count(), 0);
 }
@@ -293,31 +295,31 @@ fn member_that_joins_before_the_backup_and_leaves_after_it_within_one_checkpoint
 #[test]
 fn upgraded_registry_takes_no_registration_before_its_deltas_can_list_it() {
     let mut fixture = Fixture::new(9);
-    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
-    fixture.registry.cut_checkpoint(&order, 1).unwrap();
+    let order = fixture.registry.make_checkpoint_order(fixture.now, 0, 0);
+    fixture.registry.create_checkpoint(&order, 1).unwrap();
     let member = TestMember::new(1);
     let request =
         Request::Register { commitment: member.get_commitment(), owner_key: member.owner_key.get_public_key() };
     let preview = fixture.registry.preview_request(&request);
     assert!(matches!(preview, Preview::Refused(rejection) if rejection.code == RejectionCode::NotReady));
-    assert!(fixture.registry.is_cut_due(fixture.now, 0, SECOND, false));
+    assert!(fixture.registry.is_checkpoint_due(fixture.now, 0, SECOND, false));
 
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     assert!(matches!(fixture.registry.preview_request(&request), Preview::Effective));
-    assert!(!fixture.registry.is_cut_due(fixture.now, 0, SECOND, false));
+    assert!(!fixture.registry.is_checkpoint_due(fixture.now, 0, SECOND, false));
 }
 
 #[test]
 fn relocation_after_a_restore_avoids_the_leaf_of_one_that_the_chain_has_lost() {
     let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
     fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     let backup = fixture.registry.clone();
     let (commitment, owner_key) = (member.get_commitment(), member.owner_key.get_public_key());
     let request =
         Request::Locate { commitment, owner_key, vacated_leaf_index: Some(0), avoided_leaves: Vec::new(), nonce: 0 };
     let lost_outcome = fixture.registry.apply_request(&request).unwrap();
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     let mut chain = fixture.describe_chain();
     chain.history.last_mut().unwrap().1 = None;
     assert_eq!(fixture.restore_incomplete_backup(backup, &chain), 1);
@@ -330,7 +332,7 @@ fn no_relocation_after_a_restore_gets_a_leaf_that_the_member_has_held_since_the_
     for lost_count in 0..=3 {
         let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
         fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
-        fixture.cut_after(SECOND);
+        fixture.create_checkpoint_after(SECOND);
         let (backup, mut leaves) = (fixture.registry.clone(), vec![0]);
         let mut relocate_member = |fixture: &mut Fixture| {
             let leaf_index = fixture.relocate_member(&member);
@@ -351,10 +353,10 @@ fn no_relocation_after_a_restore_gets_a_leaf_that_the_member_has_held_since_the_
 fn relocation_after_an_incomplete_restore_avoids_a_former_leaf_of_an_emptied_bucket() {
     let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
     fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     let backup = fixture.registry.clone();
     // As if the first bucket were full, and later had a free leaf again.
-    fixture.registry.ledger.leaves.reset_leaves(selkie_rln::BUCKET_LEAF_COUNT);
+    fixture.registry.metadata.leaves.reset_leaves(selkie_rln::BUCKET_LEAF_COUNT);
     let former_index = fixture.relocate_member(&member);
     fixture.registry.rebuild_allocator();
     fixture.relocate_member(&member);
@@ -368,7 +370,7 @@ fn relocation_after_an_incomplete_restore_avoids_a_former_leaf_of_an_emptied_buc
 fn back_up_member(member: &TestMember) -> (Fixture, Registry, PublishedChain) {
     let mut fixture = Fixture::new(9);
     fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
-    fixture.cut_after(SECOND);
+    fixture.create_checkpoint_after(SECOND);
     let (backup, chain) = (fixture.registry.clone(), fixture.describe_chain());
     (fixture, backup, chain)
 }

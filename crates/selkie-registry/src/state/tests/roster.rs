@@ -48,9 +48,9 @@ fn roster_changes_start_after_the_lease_already_signed() {
     let mut fixture = Fixture::new(9);
     let join_epoch = fixture.registry.get_lease_end_epoch();
     fixture.run_command(Action::AdmitRelay(make_new_relay(1).1)).unwrap();
-    assert!(fixture.cut_after(MINUTE).has_new_directory);
+    assert!(fixture.create_checkpoint_after(MINUTE).has_new_directory);
     fixture.run_command(fixture.make_removal(8)).unwrap();
-    fixture.cut_after(MINUTE);
+    fixture.create_checkpoint_after(MINUTE);
     fixture.reload_snapshot();
     assert_eq!(
         [join_epoch.previous(), join_epoch, join_epoch.next()].map(|epoch| fixture.count_relays(epoch)),
@@ -103,9 +103,9 @@ fn relay_can_move_but_a_leased_removal_is_final_until_its_messages_expire() {
     assert_eq!(fixture.run_command(in_other_region), Err(RejectionCode::Conflict));
 
     fixture.run_command(fixture.make_removal(8)).unwrap();
-    fixture.cut_after(fixture.network.parameters().retention());
+    fixture.create_checkpoint_after(fixture.network.parameters().retention());
     assert_eq!(fixture.run_command(Action::AdmitRelay(entry.clone())), Err(RejectionCode::Conflict));
-    fixture.cut_after(fixture.network.parameters().lease() * 2);
+    fixture.create_checkpoint_after(fixture.network.parameters().lease() * 2);
     assert!(fixture.registry.get_directory().get_relay(relay_id).is_none());
     fixture.run_command(Action::AdmitRelay(entry)).unwrap();
 }
@@ -131,7 +131,7 @@ fn handover_needs_the_operator_and_a_majority() {
     fixture.run_command(Action::ReplaceReplica(replacement)).unwrap();
     assert!(fixture.registry.clone().apply_handover(make_handover(2)).is_err());
     fixture.registry.apply_handover(make_handover(3)).unwrap();
-    assert_eq!(fixture.cut_after(MINUTE).checkpoint.replica_set_version, 1);
+    assert_eq!(fixture.create_checkpoint_after(MINUTE).checkpoint.replica_set_version, 1);
 }
 
 #[test]
@@ -144,15 +144,15 @@ fn cell_layout_starts_after_the_lease_and_is_pruned_once_its_last_epoch_expires(
     assert_eq!(fixture.run_command(make_layout(0)), Err(RejectionCode::Malformed));
     fixture.run_command(make_layout(1)).unwrap();
     fixture.run_command(make_layout(2)).unwrap();
-    fixture.cut_after(MINUTE);
+    fixture.create_checkpoint_after(MINUTE);
     fixture.run_command(make_layout(2)).unwrap();
     fixture.reload_snapshot();
     let count_cells = |epoch| fixture.registry.get_directory().get_roster(epoch).unwrap().list_cells().len();
     assert_eq!([first_epoch.previous(), first_epoch].map(count_cells), [3, 2]);
 
-    fixture.cut_after(fixture.network.parameters().retention());
+    fixture.create_checkpoint_after(fixture.network.parameters().retention());
     assert_eq!(list_max_counts(&fixture), [50, 2]);
-    fixture.cut_after(fixture.network.parameters().lease() * 2);
+    fixture.create_checkpoint_after(fixture.network.parameters().lease() * 2);
     assert_eq!(list_max_counts(&fixture), [2]);
 }
 
@@ -172,7 +172,7 @@ fn relay_declines_a_coordinator_seat_under_every_layout_until_it_accepts_again()
     for (actions, expected) in [(vec![refusal], false), (vec![make_layout(1)], false), (last_actions, true)] {
         actions.into_iter().for_each(|action| fixture.run_command(action).unwrap());
         assert_eq!(list_coordinators(&fixture).contains(&relay_id), expected);
-        fixture.cut_after(MINUTE);
+        fixture.create_checkpoint_after(MINUTE);
     }
 }
 
@@ -185,10 +185,10 @@ fn no_sequence_of_commands_changes_a_leased_or_retained_roster() {
         fixture.network = Network::new(file).unwrap().into();
         fixture.registry = Registry::new(fixture.network.clone());
         for _ in 0..60 {
-            let cut = fixture.cut_after(MINUTE / 2 * rng.random_range(0..4));
+            let committed = fixture.create_checkpoint_after(MINUTE / 2 * rng.random_range(0..4));
             let first_epoch = (fixture.now - fixture.network.parameters().retention()).epoch().previous();
-            for epoch in first_epoch.through(cut.checkpoint.lease_end_epoch.previous()) {
-                let hash = cut.directory.get_roster(epoch).map(|roster| *roster.hash());
+            for epoch in first_epoch.through(committed.checkpoint.lease_end_epoch.previous()) {
+                let hash = committed.directory.get_roster(epoch).map(|roster| *roster.hash());
                 assert_eq!(*hashes.entry(epoch).or_insert(hash), hash, "seed {seed}, epoch {epoch}");
             }
             let action = match rng.random_range(0..5) {

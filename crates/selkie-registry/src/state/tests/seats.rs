@@ -22,7 +22,7 @@ impl Fixture {
         (file.parameters.lease_s, file.parameters.retention_s, file.parameters.evidence_retention_s) = (120, 600, 120);
         fixture.network = Network::new(file).unwrap().into();
         fixture.registry = Registry::new(fixture.network.clone());
-        fixture.cut_after(Duration::ZERO);
+        fixture.create_checkpoint_after(Duration::ZERO);
         fixture
     }
 
@@ -43,14 +43,14 @@ fn list_custodians(directory: &Directory, epoch: Epoch, current_epoch: Epoch) ->
 fn new_network_has_the_table_from_its_first_epoch_and_an_older_one_from_the_end_of_its_lease() {
     let new = Fixture::new(9);
     assert_eq!(new.registry.get_directory().hash(), new.network.plan_first_directory().hash());
-    assert!(!new.registry.is_cut_due(new.now, 0, MINUTE, false));
+    assert!(!new.registry.is_checkpoint_due(new.now, 0, MINUTE, false));
 
     let mut fixture = Fixture::start_on_ring(9);
-    assert!(fixture.registry.is_cut_due(fixture.now, 0, MINUTE, false));
+    assert!(fixture.registry.is_checkpoint_due(fixture.now, 0, MINUTE, false));
     let first_epoch = fixture.registry.get_lease_end_epoch();
     for _ in 0..2 {
         fixture.registry.activate_seat_table();
-        let directory = fixture.cut_after(MINUTE).directory.clone();
+        let directory = fixture.create_checkpoint_after(MINUTE).directory.clone();
         assert!(directory.list_seat_revisions().eq([first_epoch]));
         let ring = fixture.network.genesis.get_roster(fixture.now.epoch()).unwrap();
         assert_eq!(directory.get_roster(first_epoch.previous()).unwrap().hash(), ring.hash());
@@ -65,7 +65,7 @@ fn declaration_moves_seats_from_the_end_of_the_lease_and_outlasts_an_entry_witho
         fixture.run_command(fixture.make_declaration(index, owner)).unwrap();
     }
     assert_eq!(fixture.run_command(fixture.make_declaration(0, "two words")), Err(RejectionCode::Malformed));
-    let directory = fixture.cut_after(MINUTE).directory.clone();
+    let directory = fixture.create_checkpoint_after(MINUTE).directory.clone();
     let count_max_seats = |epoch| {
         let groups = directory.get_roster(epoch).unwrap().list_store_groups();
         groups.map(|group| group.members().filter(|relay| relay.owner == "alice").count()).max().unwrap()
@@ -88,21 +88,21 @@ fn no_command_or_restore_changes_the_seats_or_custodians_of_a_leased_or_retained
             if step == 8 {
                 fixture.registry.activate_seat_table();
             }
-            let cut = fixture.cut_after(MINUTE / 2 * rng.random_range(0..4));
+            let committed = fixture.create_checkpoint_after(MINUTE / 2 * rng.random_range(0..4));
             let first_epoch = (fixture.now - fixture.network.parameters().retention()).epoch().previous();
-            let last_epoch = cut.checkpoint.lease_end_epoch.previous();
+            let last_epoch = committed.checkpoint.lease_end_epoch.previous();
             for epoch in first_epoch.through(last_epoch) {
-                let hash = cut.directory.get_roster(epoch).map(|roster| *roster.hash());
+                let hash = committed.directory.get_roster(epoch).map(|roster| *roster.hash());
                 assert!(hash.is_some() || epoch.0 < fixture.network.file.first_epoch);
                 assert_eq!(*hashes.entry(epoch).or_insert(hash), hash, "seed {seed}, epoch {epoch}");
                 for current_epoch in epoch.max(fixture.now.epoch()).through(last_epoch) {
-                    let ids = list_custodians(&cut.directory, epoch, current_epoch);
+                    let ids = list_custodians(&committed.directory, epoch, current_epoch);
                     assert_eq!(*custodians.entry((epoch, current_epoch)).or_insert(ids.clone()), ids, "seed {seed}");
                 }
             }
             if step == 40 {
                 let chain =
-                    crate::state::PublishedChain { directory: cut.directory.clone(), ..fixture.describe_chain() };
+                    crate::state::PublishedChain { directory: committed.directory.clone(), ..fixture.describe_chain() };
                 fixture.restore_backup(Registry::new(fixture.network.clone()), &chain);
             }
             let action = match rng.random_range(0..8) {
@@ -113,8 +113,8 @@ fn no_command_or_restore_changes_the_seats_or_custodians_of_a_leased_or_retained
             };
             assert!(matches!(fixture.run_command(action), Ok(()) | Err(RejectionCode::Conflict)));
         }
-        fixture.cut_after(MINUTE);
-        let directory = decode_directory(&fixture.cut_after(20 * MINUTE).directory);
+        fixture.create_checkpoint_after(MINUTE);
+        let directory = decode_directory(&fixture.create_checkpoint_after(20 * MINUTE).directory);
         assert_eq!(directory.seat_revisions.len(), 1, "seed {seed}");
         assert!(directory.relays.iter().all(|entry| entry.former_domains.is_empty()));
     }
