@@ -73,7 +73,7 @@ pub enum Attack {
         offender: usize,
         signal: u8,
     },
-    /// The liar asks `voters` directly, and tells them that the message is certified so that they hand off nothing.
+    /// The liar asks `voters` directly, and tells them that the message is certified so that they forward nothing.
     DirectVoteRequest {
         offender: usize,
         signal: u8,

@@ -11,7 +11,7 @@ const MUTATIONS: [(&str, &str); 8] = [
     ("incarnation_check", "two certificates"),
     ("record_merge", "two certificates"),
     ("second_verifier", "invalid proof got a vote"),
-    ("share_handoff", "is not removed"),
+    ("share_forwarding", "is not removed"),
     ("blocklist", "after its removal"),
     ("fsync", "power loss would remove"),
     ("deduplication", "twice"),

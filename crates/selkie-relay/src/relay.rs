@@ -414,7 +414,7 @@ impl Relay {
         // The relays that stay report whether they need a departed relay's messages.
         let own_entry = self.chain.get_directory().get_relay(self.context.id);
         if own_entry.is_some_and(|relay| relay.has_departed(self.context.now.epoch())) {
-            self.status.store.repair_backlog_epochs = self.validator.has_pending_handoffs().into();
+            self.status.store.repair_backlog_epochs = self.validator.has_unforwarded_shares().into();
         }
         self.proxy.set_status(self.status.clone());
     }

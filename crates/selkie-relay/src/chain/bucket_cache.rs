@@ -17,9 +17,9 @@ use selkie_rln::Bucket;
 
 use super::Completion;
 use super::calls::{Calls, Target, list_replicas};
+use super::chain_state::ChainState;
 use super::kept_buckets::{is_kept_bucket, list_kept_buckets};
 use super::leaf_log::LeafLog;
-use super::ledger::Ledger;
 use super::stored_buckets::{BucketLeaves, StoredBuckets};
 use crate::Lane;
 use crate::common::context::Context;
@@ -88,47 +88,53 @@ impl BucketCache {
 
     /// Fetches a bucket from a replica, unless the stored one is valid. With `uses_home`, it asks its home relay before
     /// the replicas and its keepers after them.
-    pub fn start_fetch(&mut self, context: &mut Context, ledger: &mut Ledger, bucket_index: u32, uses_home: bool) {
-        let bucket_count = count_buckets(ledger);
-        let roster = ledger.directory().get_roster(context.now.epoch()).filter(|_| uses_home);
+    pub fn start_fetch(
+        &mut self,
+        context: &mut Context,
+        chain_state: &mut ChainState,
+        bucket_index: u32,
+        uses_home: bool,
+    ) {
+        let bucket_count = count_buckets(chain_state);
+        let roster = chain_state.directory().get_roster(context.now.epoch()).filter(|_| uses_home);
         let home = roster.map(|roster| roster.relays()[bucket_index as usize % roster.relays().len()].id);
         let mut targets = Vec::from_iter(home.filter(|&home| home != context.id).map(Target::Cache));
-        targets.extend(list_replicas(context, ledger.directory()));
+        targets.extend(list_replicas(context, chain_state.directory()));
         let keepers = (context.peers.list_reachable())
             .filter(|&peer| uses_home && Some(peer) != home && is_kept_bucket(peer, bucket_count, bucket_index));
         targets.extend(keepers.take(MAX_ASKED_KEEPER_COUNT).map(Target::Cache));
         self.fetches.insert(bucket_index, Fetch { targets, source: None, answer: None });
         let stored = self.stored.unverified.get(&bucket_index).cloned();
-        if stored.and_then(|bucket| start_verification(context, ledger, bucket_index, bucket)).is_none() {
+        if stored.and_then(|bucket| start_verification(context, chain_state, bucket_index, bucket)).is_none() {
             self.call_remaining_targets(context, bucket_index);
         }
     }
 
     /// Moves the kept buckets to the head, before the leaf log forgets their changes, and fetches one that is missing.
-    fn prefetch_bucket(&mut self, context: &mut Context, ledger: &mut Ledger) {
+    fn prefetch_bucket(&mut self, context: &mut Context, chain_state: &mut ChainState) {
         let prefetch_time = self.prefetch_time.get_or_insert(context.uptime + FIRST_PREFETCH_DELAY);
         if context.uptime < *prefetch_time {
             return;
         }
         *prefetch_time = context.uptime + PREFETCH_INTERVAL;
-        let bucket_count = count_buckets(ledger);
+        let bucket_count = count_buckets(chain_state);
         self.bucket_count = bucket_count;
-        let head = ledger.checkpoint();
+        let head = chain_state.checkpoint();
         self.stored.unverified.retain(|&index, bucket| {
             is_kept_bucket(context.id, bucket_count, index)
-                && bucket.move_to_height(&ledger.leaf_log, index, head.height).is_some()
+                && bucket.move_to_height(&chain_state.leaf_log, index, head.height).is_some()
         });
         self.stored.schedule_rewrite(context, head.root);
         let is_missing = |&index: &u32| {
             let bucket = self.buckets.get_mut(&index);
             bucket
-                .and_then(|bucket| bucket.move_to_height(&ledger.leaf_log, index, ledger.checkpoint().height))
+                .and_then(|bucket| bucket.move_to_height(&chain_state.leaf_log, index, chain_state.checkpoint().height))
                 .is_none()
                 && !self.fetches.contains_key(&index)
         };
         let missing = list_kept_buckets(context.id, bucket_count).filter(is_missing);
         if let Some(bucket_index) = missing.choose(&mut context.rng) {
-            self.start_fetch(context, ledger, bucket_index, true);
+            self.start_fetch(context, chain_state, bucket_index, true);
         }
     }
 
@@ -148,8 +154,8 @@ impl BucketCache {
     }
 
     /// Advances the fetches, and returns the buckets whose fetch has ended.
-    pub fn flush(&mut self, context: &mut Context, ledger: &mut Ledger) -> Vec<u32> {
-        self.prefetch_bucket(context, ledger);
+    pub fn flush(&mut self, context: &mut Context, chain_state: &mut ChainState) -> Vec<u32> {
+        self.prefetch_bucket(context, chain_state);
         let (relay_id, bucket_count) = (context.id, self.bucket_count);
         self.stored.start_write(
             context,
@@ -161,13 +167,13 @@ impl BucketCache {
                 Err(_) => self.end_fetch(bucket_index),
             }
         }
-        let height = ledger.checkpoint().height;
+        let height = chain_state.checkpoint().height;
         let mut is_due =
             |(bucket, deadline): &mut (BucketLeaves, Duration)| bucket.height <= height || context.is_due(*deadline);
         let answers =
             self.fetches.iter_mut().filter_map(|(&index, fetch)| Some((index, fetch.answer.take_if(&mut is_due)?.0)));
         for (bucket_index, bucket) in answers.collect::<Vec<_>>() {
-            if start_verification(context, ledger, bucket_index, bucket).is_none() {
+            if start_verification(context, chain_state, bucket_index, bucket).is_none() {
                 self.call_remaining_targets(context, bucket_index);
             }
         }
@@ -210,20 +216,20 @@ impl BucketCache {
 }
 
 /// Returns the number of buckets up to the last one that is not empty.
-fn count_buckets(ledger: &mut Ledger) -> u32 {
-    ledger.get_hashed_head().tree.get_bucket_roots().len() as u32
+fn count_buckets(chain_state: &mut ChainState) -> u32 {
+    chain_state.get_hashed_head().tree.get_bucket_roots().len() as u32
 }
 
 /// Moves `bucket` to the head and hashes it off the core thread. Returns `None` if it cannot be moved.
 fn start_verification(
     context: &mut Context,
-    ledger: &mut Ledger,
+    chain_state: &mut ChainState,
     bucket_index: u32,
     mut bucket: BucketLeaves,
 ) -> Option<()> {
-    let height = Some(ledger.checkpoint().height).filter(|&height| bucket.height <= height)?;
-    bucket.move_to_height(&ledger.leaf_log, bucket_index, height)?;
-    let expected_root = ledger.get_hashed_head().tree.get_bucket_root(bucket_index).ok()?;
+    let height = Some(chain_state.checkpoint().height).filter(|&height| bucket.height <= height)?;
+    bucket.move_to_height(&chain_state.leaf_log, bucket_index, height)?;
+    let expected_root = chain_state.get_hashed_head().tree.get_bucket_root(bucket_index).ok()?;
     context.spawn(Lane::Reads, move |_| {
         let is_valid = Bucket::from_leaves(&bucket.leaves).is_ok_and(|hashed| hashed.get_root() == expected_root);
         Completion::BucketVerification { bucket_index, bucket: is_valid.then_some(bucket) }

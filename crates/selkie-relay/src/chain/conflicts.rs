@@ -11,7 +11,7 @@ use prost::Message;
 use selkie_protocol::wire::registry_message;
 use selkie_protocol::{Checkpoint, Directory, Network, Rejection, RelayId, hash_bytes, wire};
 
-use super::ledger::Ledger;
+use super::chain_state::ChainState;
 use super::send_registry_message;
 use crate::common::context::Context;
 
@@ -33,14 +33,14 @@ pub struct Blocker {
     pub relay_id: Option<RelayId>,
 }
 
-/// Returns the head of `ledger` for a peer. It is empty if there is no ledger.
-pub fn make_head(ledger: Option<&Ledger>) -> wire::ChainHead {
-    let describe_ledger = |ledger: &Ledger| {
-        let directory = wire::Directory::decode(ledger.directory().encoded().clone());
+/// Returns the head of `chain_state` for a peer. It is empty if there is no chain state.
+pub fn make_head(chain_state: Option<&ChainState>) -> wire::ChainHead {
+    let describe_chain_state = |chain_state: &ChainState| {
+        let directory = wire::Directory::decode(chain_state.directory().encoded().clone());
         let handovers = directory.expect("a Directory was decoded from these bytes").handovers;
-        wire::ChainHead { checkpoint: Some(ledger.signed_checkpoint().clone()), handovers }
+        wire::ChainHead { checkpoint: Some(chain_state.signed_checkpoint().clone()), handovers }
     };
-    ledger.map(describe_ledger).unwrap_or_default()
+    chain_state.map(describe_chain_state).unwrap_or_default()
 }
 
 /// Verifies `handovers`, and returns a directory without relays, which verifies their replicas' checkpoints.
@@ -48,14 +48,14 @@ pub fn verify_handovers(network: &Network, handovers: Vec<wire::ReplicaHandover>
     Directory::decode(network, wire::Directory { handovers, ..wire::Directory::default() }.encode_to_vec().into())
 }
 
-/// Returns the checkpoint in `signed`, unverified, if the chain of `ledger` cannot have it.
-fn find_contradiction(ledger: &Ledger, signed: &wire::SignedCheckpoint) -> Option<Checkpoint> {
+/// Returns the checkpoint in `signed`, unverified, if the chain of `chain_state` cannot have it.
+fn find_contradiction(chain_state: &ChainState, signed: &wire::SignedCheckpoint) -> Option<Checkpoint> {
     let claimed = Checkpoint::decode(&signed.checkpoint).ok()?;
-    let own_encoded = ledger.history.list_before(claimed.height.saturating_add(1)).next();
-    let is_contradiction = claimed.contradicts(ledger.checkpoint())
+    let own_encoded = chain_state.history.list_before(claimed.height.saturating_add(1)).next();
+    let is_contradiction = claimed.contradicts(chain_state.checkpoint())
         || own_encoded.is_some_and(|encoded| hash_bytes(encoded) != claimed.hash);
     // The chain that a restore has replaced may contradict the restored one. The restore's time can be in the future.
-    let replicas = ledger.directory().replicas();
+    let replicas = chain_state.directory().replicas();
     let is_after_restore = claimed.time > replicas.restore_time() || claimed.replica_set_version >= replicas.version();
     (is_contradiction && is_after_restore).then_some(claimed)
 }
@@ -76,26 +76,38 @@ impl Conflicts {
         self.peer_heights.contains_key(&peer)
     }
 
-    /// Compares the head of `peer`, which is `None` for a relay outside the directory, with the chain of `ledger`.
-    pub fn check_head(&mut self, context: &mut Context, ledger: &Ledger, peer: Option<RelayId>, head: wire::ChainHead) {
-        self.check_restore(context, ledger, peer, &head);
+    /// Compares the head of `peer`, which is `None` for a relay outside the directory, with the chain of `chain_state`.
+    pub fn check_head(
+        &mut self,
+        context: &mut Context,
+        chain_state: &ChainState,
+        peer: Option<RelayId>,
+        head: wire::ChainHead,
+    ) {
+        self.check_restore(context, chain_state, peer, &head);
         let wire::ChainHead { checkpoint, handovers } = head;
-        let Some(signed) = checkpoint.filter(|signed| find_contradiction(ledger, signed).is_some()) else {
+        let Some(signed) = checkpoint.filter(|signed| find_contradiction(chain_state, signed).is_some()) else {
             return self.peer_heights.retain(|&diverged, _| Some(diverged) != peer);
         };
         if let Ok(directory) = verify_handovers(&context.network, handovers) {
-            self.check_checkpoint(context, ledger, peer, &signed, &directory);
+            self.check_checkpoint(context, chain_state, peer, &signed, &directory);
         }
     }
 
-    /// Tells this relay's replica if `head` is authentic and blocks the restore at the head of `ledger`.
-    fn check_restore(&mut self, context: &mut Context, ledger: &Ledger, peer: Option<RelayId>, head: &wire::ChainHead) {
+    /// Tells this relay's replica if `head` is authentic and blocks the restore at the head of `chain_state`.
+    fn check_restore(
+        &mut self,
+        context: &mut Context,
+        chain_state: &ChainState,
+        peer: Option<RelayId>,
+        head: &wire::ChainHead,
+    ) {
         if self.blocker.is_none()
             && let Some(signed) = &head.checkpoint
             && let Ok(claimed) = Checkpoint::decode(&signed.checkpoint)
-            && ledger.checkpoint().is_blocked_by(&claimed)
+            && chain_state.checkpoint().is_blocked_by(&claimed)
             && let Ok(directory) = verify_handovers(&context.network, head.handovers.clone())
-            && directory.replicas().restore_time() < ledger.directory().replicas().restore_time()
+            && directory.replicas().restore_time() < chain_state.directory().replicas().restore_time()
             && directory.verify_checkpoint(signed).is_ok()
         {
             self.blocker = Some(Blocker { height: claimed.height, relay_id: peer });
@@ -109,20 +121,22 @@ impl Conflicts {
         }
     }
 
-    /// Records a conflict if `signed` contradicts `ledger`, and a replica set of `directory` has signed it.
+    /// Records a conflict if `signed` contradicts `chain_state`, and a replica set of `directory` has signed it.
     pub fn check_checkpoint(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        chain_state: &ChainState,
         peer: Option<RelayId>,
         signed: &wire::SignedCheckpoint,
         directory: &Directory,
     ) {
-        let own_replicas = ledger.directory().replicas();
-        let Some(Checkpoint { height, replica_set_version, .. }) = find_contradiction(ledger, signed).filter(|_| {
-            directory.replicas().restore_time() == own_replicas.restore_time()
-                && directory.verify_checkpoint(signed).is_ok()
-        }) else {
+        let own_replicas = chain_state.directory().replicas();
+        let Some(Checkpoint { height, replica_set_version, .. }) =
+            find_contradiction(chain_state, signed).filter(|_| {
+                directory.replicas().restore_time() == own_replicas.restore_time()
+                    && directory.verify_checkpoint(signed).is_ok()
+            })
+        else {
             return;
         };
         let is_new_peer =
@@ -138,7 +152,7 @@ impl Conflicts {
                 peer = peer.map(tracing::field::display),
                 height,
                 replica_set_version,
-                own_height = ledger.checkpoint().height,
+                own_height = chain_state.checkpoint().height,
                 "a signed checkpoint conflicts with this relay's chain, which only a restore now replaces"
             );
         }

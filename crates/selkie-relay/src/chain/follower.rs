@@ -11,9 +11,9 @@ use selkie_protocol::{Checkpoint, Directory, Hash, Network, Rejection, RelayId, 
 use selkie_storage::{Integrity, PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::broadcast::list_recipients;
+use super::chain_state::ChainState;
 use super::conflicts::{Conflicts, make_head};
 use super::damage::ChainDamage;
-use super::ledger::Ledger;
 use super::paging::take_page;
 use super::past_deltas::convert_past_deltas;
 use super::{Completion, send_chain_message, send_registry_message};
@@ -43,7 +43,7 @@ const MAX_FORWARD_AGE: Duration = Duration::from_secs(5);
 const ANNOUNCED_PEER_COUNT: usize = 8;
 
 pub struct Follower {
-    ledger: Option<Ledger>,
+    chain_state: Option<ChainState>,
     genesis: Arc<Directory>,
     pub conflicts: Conflicts,
     writer: LogWriter<wire::ChainMessage>,
@@ -75,7 +75,7 @@ impl Follower {
         let damage = ChainDamage::detect_damage(storage, SEGMENT);
         let (writer, record_lists) = LogWriter::open(storage, PRESERVED_SEGMENT)?;
         let mut follower = Self {
-            ledger: None,
+            chain_state: None,
             genesis: network.genesis.clone(),
             conflicts: Conflicts::default(),
             writer,
@@ -102,8 +102,8 @@ impl Follower {
 
     /// Replays the `records` of one file, keeps the later of that chain and this one, and extends its history with the
     /// other's. Returns the other.
-    fn merge_records(&mut self, network: &Network, records: Vec<wire::ChainMessage>) -> Option<Ledger> {
-        let (had_no_chain, previous) = (self.has_had_no_chain(), self.ledger.take());
+    fn merge_records(&mut self, network: &Network, records: Vec<wire::ChainMessage>) -> Option<ChainState> {
+        let (had_no_chain, previous) = (self.has_had_no_chain(), self.chain_state.take());
         self.has_only_restore = false;
         let mut bodies = convert_past_deltas(records.into_iter().filter_map(|record| record.body)).into_iter();
         if let Err(error) = bodies.try_for_each(|body| self.apply_record(network, &body)) {
@@ -111,18 +111,18 @@ impl Follower {
             self.writer.request_rewrite();
         }
         let has_had_no_chain = had_no_chain && self.has_had_no_chain();
-        let mut ledgers = [self.ledger.take(), previous];
-        ledgers.sort_by_key(|ledger| {
-            let replicas = ledger.as_ref()?.directory().replicas();
-            Some((replicas.restore_time(), replicas.version(), ledger.as_ref()?.checkpoint().height))
+        let mut chain_states = [self.chain_state.take(), previous];
+        chain_states.sort_by_key(|chain_state| {
+            let replicas = chain_state.as_ref()?.directory().replicas();
+            Some((replicas.restore_time(), replicas.version(), chain_state.as_ref()?.checkpoint().height))
         });
-        if let [Some(earlier), Some(later)] = &ledgers
+        if let [Some(earlier), Some(later)] = &chain_states
             && earlier.blocks_restore(later.checkpoint(), later.directory())
         {
-            ledgers.reverse();
+            chain_states.reverse();
         }
-        let [earlier, later] = ledgers;
-        (self.has_only_restore, self.ledger) = (has_had_no_chain && later.is_some(), later);
+        let [earlier, later] = chain_states;
+        (self.has_only_restore, self.chain_state) = (has_had_no_chain && later.is_some(), later);
         let earlier = earlier?;
         while let Some(gap_height) = self.get_gap_height()
             && let Some(encoded) = earlier.history.list_before(gap_height).next()
@@ -130,9 +130,9 @@ impl Follower {
                 .apply_record(network, &Body::History(wire::ChainHistory { checkpoints: vec![encoded.clone()] }))
                 .is_ok()
         {}
-        let ledger = self.ledger_mut()?;
-        if let Some(gap_height) = ledger.find_delta_gap_height() {
-            ledger.prepend_deltas(&Vec::from_iter(earlier.list_deltas_before(gap_height).cloned()));
+        let chain_state = self.chain_state_mut()?;
+        if let Some(gap_height) = chain_state.find_delta_gap_height() {
+            chain_state.prepend_deltas(&Vec::from_iter(earlier.list_deltas_before(gap_height).cloned()));
         }
         Some(earlier)
     }
@@ -147,31 +147,39 @@ impl Follower {
             });
         }
         for records in self.writer.finish_backup_read(context, results) {
-            if let Some((other, ledger)) = self.merge_records(&context.network, records).zip(self.ledger.as_ref()) {
-                self.conflicts.check_checkpoint(context, ledger, None, other.signed_checkpoint(), other.directory());
+            if let Some((other, chain_state)) =
+                self.merge_records(&context.network, records).zip(self.chain_state.as_ref())
+            {
+                self.conflicts.check_checkpoint(
+                    context,
+                    chain_state,
+                    None,
+                    other.signed_checkpoint(),
+                    other.directory(),
+                );
             }
         }
     }
 
-    pub fn ledger(&self) -> Option<&Ledger> {
-        self.ledger.as_ref()
+    pub fn chain_state(&self) -> Option<&ChainState> {
+        self.chain_state.as_ref()
     }
 
-    pub fn ledger_mut(&mut self) -> Option<&mut Ledger> {
-        self.ledger.as_mut()
+    pub fn chain_state_mut(&mut self) -> Option<&mut ChainState> {
+        self.chain_state.as_mut()
     }
 
     /// Whether this relay has held no chain that could have blocked a restore.
     pub fn has_had_no_chain(&self) -> bool {
-        self.ledger.is_none() || self.has_only_restore
+        self.chain_state.is_none() || self.has_only_restore
     }
 
     pub fn get_height(&self) -> u64 {
-        self.ledger().map_or(0, |ledger| ledger.checkpoint().height)
+        self.chain_state().map_or(0, |chain_state| chain_state.checkpoint().height)
     }
 
     pub fn get_directory(&self) -> &Arc<Directory> {
-        self.ledger().map_or(&self.genesis, Ledger::directory)
+        self.chain_state().map_or(&self.genesis, ChainState::directory)
     }
 
     /// Takes the checkpoints with slashed secrets that have been added since the last call.
@@ -201,8 +209,8 @@ impl Follower {
                 self.request_updates(context, peer);
             }
         }
-        if let Some(ledger) = &self.ledger {
-            self.conflicts.check_head(context, ledger, peer, head);
+        if let Some(chain_state) = &self.chain_state {
+            self.conflicts.check_head(context, chain_state, peer, head);
         }
     }
 
@@ -239,8 +247,8 @@ impl Follower {
         }
         for mut update in page.updates {
             let claimed = read_checkpoint(update.checkpoint.as_ref())?;
-            if let Some((ledger, signed)) = self.ledger.as_ref().zip(update.checkpoint.as_ref()) {
-                self.conflicts.check_checkpoint(context, ledger, Some(peer), signed, ledger.directory());
+            if let Some((chain_state, signed)) = self.chain_state.as_ref().zip(update.checkpoint.as_ref()) {
+                self.conflicts.check_checkpoint(context, chain_state, Some(peer), signed, chain_state.directory());
             }
             if claimed.height == self.get_height() + 1 {
                 // No signature covers the presence of a directory that has not changed.
@@ -268,7 +276,7 @@ impl Follower {
         if self.needs_snapshot(context, peer, &snapshot)? {
             let had_no_chain = self.has_had_no_chain();
             self.apply_record(&context.network, &Body::Snapshot(snapshot))?;
-            self.has_only_restore = had_no_chain && self.ledger().is_some_and(is_at_restore);
+            self.has_only_restore = had_no_chain && self.chain_state().is_some_and(is_at_restore);
             self.writer.request_rewrite();
             self.history_fetch_time = context.uptime;
         }
@@ -285,20 +293,22 @@ impl Follower {
     ) -> Result<bool, Rejection> {
         let claimed = read_checkpoint(snapshot.checkpoint.as_ref())?;
         let directory = Directory::decode(&context.network, snapshot.directory.clone())?;
-        if let Some((ledger, signed)) = self.ledger.as_ref().zip(snapshot.checkpoint.as_ref()) {
-            self.conflicts.check_checkpoint(context, ledger, peer, signed, &directory);
+        if let Some((chain_state, signed)) = self.chain_state.as_ref().zip(snapshot.checkpoint.as_ref()) {
+            self.conflicts.check_checkpoint(context, chain_state, peer, signed, &directory);
         }
         let (replicas, own_replicas) = (directory.replicas(), self.get_directory().replicas());
         if replicas.restore_time() != own_replicas.restore_time() {
             let restored = Checkpoint::decode(&require_field("checkpoint", snapshot.checkpoint.as_ref())?.checkpoint)?;
-            let is_blocked = self.ledger().is_some_and(|ledger| ledger.blocks_restore(&restored, &directory));
+            let is_blocked =
+                self.chain_state().is_some_and(|chain_state| chain_state.blocks_restore(&restored, &directory));
             return Ok(replicas.restore_time() > own_replicas.restore_time() && !is_blocked);
         }
-        let is_old_enough = self.ledger.is_none() || Timestamp(claimed.time_ms) <= context.now - MIN_SNAPSHOT_AGE;
+        let is_old_enough = self.chain_state.is_none() || Timestamp(claimed.time_ms) <= context.now - MIN_SNAPSHOT_AGE;
         let is_later = claimed.height > self.get_height() && replicas.version() >= own_replicas.version();
         // A relay outside the directory can deliver no update.
         let is_only_way = is_old_enough || peer.is_none_or(|peer| peer == context.id);
-        let is_successor = self.ledger().is_some_and(|ledger| claimed.previous_hash[..] == ledger.checkpoint().hash);
+        let is_successor =
+            self.chain_state().is_some_and(|chain_state| claimed.previous_hash[..] == chain_state.checkpoint().hash);
         Ok(is_later && is_only_way && (is_successor || self.conflicts.allows_snapshot_from(peer)))
     }
 
@@ -306,7 +316,9 @@ impl Follower {
     pub fn handle_history(&mut self, context: &mut Context, mut history: wire::ChainHistory) {
         let Some(gap_height) = self.get_gap_height() else { return };
         self.apply_record(&context.network, &Body::History(history.clone())).ok();
-        history.checkpoints.truncate(self.ledger().map_or(0, |ledger| ledger.history.list_before(gap_height).count()));
+        history
+            .checkpoints
+            .truncate(self.chain_state().map_or(0, |chain_state| chain_state.history.list_before(gap_height).count()));
         if !history.checkpoints.is_empty() {
             self.writer.append_record(wire::ChainMessage { body: Some(Body::History(history)) });
             self.history_fetch_time = context.uptime;
@@ -315,7 +327,7 @@ impl Follower {
 
     /// Takes the deltas that continue the held ones backward, whoever sends them.
     pub fn handle_deltas(&mut self, context: &mut Context, mut page: wire::ChainDeltas) {
-        let added_count = self.ledger_mut().map_or(0, |ledger| ledger.prepend_deltas(&page.deltas));
+        let added_count = self.chain_state_mut().map_or(0, |chain_state| chain_state.prepend_deltas(&page.deltas));
         if added_count > 0 {
             page.deltas.truncate(added_count);
             self.writer.append_record(wire::ChainMessage { body: Some(Body::Deltas(page)) });
@@ -331,21 +343,23 @@ impl Follower {
 
     /// Verifies and applies a snapshot, an update or a page of history. Of a page, a valid prefix is applied.
     fn apply_record(&mut self, network: &Network, body: &Body) -> Result<(), Rejection> {
-        let ledger = match (body, &mut self.ledger) {
-            (Body::Snapshot(snapshot), _) => self.ledger.insert(Ledger::from_snapshot(network, snapshot)?),
-            (Body::Update(update), None) => self.ledger.insert(Ledger::from_first_update(network, update)?),
-            (Body::Update(update), Some(ledger)) => ledger.apply_update(network, update).map(|()| ledger)?,
-            (Body::History(history), Some(ledger)) => {
+        let chain_state = match (body, &mut self.chain_state) {
+            (Body::Snapshot(snapshot), _) => self.chain_state.insert(ChainState::from_snapshot(network, snapshot)?),
+            (Body::Update(update), None) => self.chain_state.insert(ChainState::from_first_update(network, update)?),
+            (Body::Update(update), Some(chain_state)) => {
+                chain_state.apply_update(network, update).map(|()| chain_state)?
+            }
+            (Body::History(history), Some(chain_state)) => {
                 for encoded in &history.checkpoints {
-                    let checkpoint = ledger.history.prepend_checkpoint(encoded)?;
+                    let checkpoint = chain_state.history.prepend_checkpoint(encoded)?;
                     if !checkpoint.slashed_secrets.is_empty() {
                         self.slashings.push(Arc::new(checkpoint));
                     }
                 }
                 return Ok(());
             }
-            (Body::Deltas(page), Some(ledger)) => {
-                ledger.prepend_deltas(&page.deltas);
+            (Body::Deltas(page), Some(chain_state)) => {
+                chain_state.prepend_deltas(&page.deltas);
                 return Ok(());
             }
             (Body::HasOnlyRestore(has_only_restore), Some(_)) => {
@@ -355,24 +369,27 @@ impl Follower {
             _ => return Err(Rejection::malformed("the record is no snapshot, update or history")),
         };
         self.conflicts.blocker = None;
-        self.has_only_restore &= is_at_restore(ledger);
-        if !ledger.checkpoint().slashed_secrets.is_empty() {
-            self.slashings.push(ledger.checkpoint().clone());
+        self.has_only_restore &= is_at_restore(chain_state);
+        if !chain_state.checkpoint().slashed_secrets.is_empty() {
+            self.slashings.push(chain_state.checkpoint().clone());
         }
         Ok(())
     }
 
     /// Passes on `update`, which has just become the head.
     fn forward_update(&mut self, context: &mut Context, source: RelayId, update: &wire::ChainUpdate) {
-        let Some(ledger) =
-            self.ledger.as_ref().filter(|ledger| ledger.checkpoint().time + MAX_FORWARD_AGE > context.now)
+        let Some(chain_state) = self
+            .chain_state
+            .as_ref()
+            .filter(|chain_state| chain_state.checkpoint().time + MAX_FORWARD_AGE > context.now)
         else {
             return;
         };
         self.has_seen_fresh_update = true;
-        let (directory, own_id) = (ledger.directory(), context.id);
-        let mut recipients =
-            list_recipients(directory, ledger.checkpoint(), own_id, |relay_id| context.peers.is_reachable(relay_id));
+        let (directory, own_id) = (chain_state.directory(), context.id);
+        let mut recipients = list_recipients(directory, chain_state.checkpoint(), own_id, |relay_id| {
+            context.peers.is_reachable(relay_id)
+        });
         if source == own_id {
             // The leader's replica has the signatures first, and a recovering replica may not have them at all.
             recipients.extend(directory.replicas().ids().filter(|&replica| replica != own_id));
@@ -381,7 +398,7 @@ impl Follower {
             send_chain_message(context, recipient, Body::Update(update.clone()));
         }
         for peer in context.peers.list_reachable().sample(&mut context.rng, ANNOUNCED_PEER_COUNT) {
-            send_chain_message(context, peer, Body::AnnouncedHeight(ledger.checkpoint().height));
+            send_chain_message(context, peer, Body::AnnouncedHeight(chain_state.checkpoint().height));
         }
     }
 
@@ -389,11 +406,15 @@ impl Follower {
         if self.conflicts.is_diverged(peer) {
             return self.send_head(context, peer);
         }
-        if let Some(snapshot) = self.ledger_mut().filter(|_| height == 0).and_then(Ledger::export_restored_head) {
+        if let Some(snapshot) =
+            self.chain_state_mut().filter(|_| height == 0).and_then(ChainState::export_restored_head)
+        {
             let page = wire::ChainPage { snapshot: Some(snapshot), updates: Vec::new() };
             return send_chain_message(context, peer, Body::Page(page));
         }
-        let Some((snapshot, updates)) = self.ledger().map(|ledger| ledger.export_after(height)) else { return };
+        let Some((snapshot, updates)) = self.chain_state().map(|chain_state| chain_state.export_after(height)) else {
+            return;
+        };
         let used_bytes = snapshot.as_ref().map_or(0, Message::encoded_len);
         let updates = take_page(&mut updates.cloned().peekable(), used_bytes);
         if snapshot.is_some() || !updates.is_empty() {
@@ -402,21 +423,21 @@ impl Follower {
     }
 
     pub fn serve_history(&self, context: &mut Context, peer: RelayId, height: u64) {
-        let Some(ledger) = self.ledger() else { return };
-        let checkpoints = take_page(&mut ledger.history.list_before(height).cloned().peekable(), 0);
+        let Some(chain_state) = self.chain_state() else { return };
+        let checkpoints = take_page(&mut chain_state.history.list_before(height).cloned().peekable(), 0);
         send_chain_message(context, peer, Body::History(wire::ChainHistory { checkpoints }));
     }
 
     pub fn serve_deltas(&self, context: &mut Context, peer: RelayId, height: u64) {
-        let Some(ledger) = self.ledger() else { return };
-        let deltas = take_page(&mut ledger.list_deltas_before(height).cloned().peekable(), 0);
+        let Some(chain_state) = self.chain_state() else { return };
+        let deltas = take_page(&mut chain_state.list_deltas_before(height).cloned().peekable(), 0);
         send_chain_message(context, peer, Body::Deltas(wire::ChainDeltas { deltas }));
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         let requests = [
             self.get_gap_height().map(Body::GetHistoryBefore),
-            self.ledger_mut().and_then(Ledger::find_delta_gap_height).map(Body::GetDeltasBefore),
+            self.chain_state_mut().and_then(ChainState::find_delta_gap_height).map(Body::GetDeltasBefore),
         ];
         if requests.iter().any(Option::is_some)
             && context.is_due(self.history_fetch_time)
@@ -460,7 +481,8 @@ impl Follower {
             self.fetch_time = None;
             return;
         }
-        let is_far_behind = self.ledger.is_none() || context.peers.list_above(self.get_height() + 1).next().is_some();
+        let is_far_behind =
+            self.chain_state.is_none() || context.peers.list_above(self.get_height() + 1).next().is_some();
         let first_delay = if is_far_behind { Duration::ZERO } else { FETCH_INTERVAL };
         if context.is_due(*self.fetch_time.get_or_insert(context.uptime + first_delay)) {
             self.fetch_time = None;
@@ -492,7 +514,7 @@ impl Follower {
     }
 
     fn send_head(&self, context: &mut Context, peer: RelayId) {
-        send_chain_message(context, peer, Body::Head(make_head(self.ledger())));
+        send_chain_message(context, peer, Body::Head(make_head(self.chain_state())));
     }
 
     /// Confirms only what is on disk, because the registry concludes that this relay will never accept older roots.
@@ -502,8 +524,8 @@ impl Follower {
         if self.reported_directory_hash.replace(*directory.hash()) != Some(*directory.hash()) {
             send_registry_message(context, own_id, registry_message::Body::Directory(directory.encoded().clone()));
         }
-        if let Some(ledger) = self.ledger() {
-            let head = registry_message::Body::Head(ledger.signed_checkpoint().checkpoint.clone());
+        if let Some(chain_state) = self.chain_state() {
+            let head = registry_message::Body::Head(chain_state.signed_checkpoint().checkpoint.clone());
             send_registry_message(context, own_id, head);
         }
         for relay_id in directory.replicas().ids().filter(|&replica| replica != own_id).chain([own_id]) {
@@ -543,9 +565,9 @@ impl Follower {
 
     pub fn start_write(&mut self, context: &mut Context) {
         self.writer.start_backup_read(context, Completion::ChainBackupRead);
-        let (ledger, height) = (self.ledger.as_ref(), self.get_height());
+        let (chain_state, height) = (self.chain_state.as_ref(), self.get_height());
         let marker = self.has_only_restore.then_some(ONLY_RESTORE_RECORD);
-        let export_state = || ledger.into_iter().flat_map(Ledger::export_records).chain(marker).collect();
+        let export_state = || chain_state.into_iter().flat_map(ChainState::export_records).chain(marker).collect();
         self.writer.start_write(context, export_state, move |is_written| Completion::ChainWrite { height, is_written });
     }
 
@@ -564,12 +586,12 @@ impl Follower {
     }
 
     fn get_gap_height(&self) -> Option<u64> {
-        self.ledger()?.history.get_gap_height()
+        self.chain_state()?.history.get_gap_height()
     }
 }
 
-fn is_at_restore(ledger: &Ledger) -> bool {
-    ledger.checkpoint().restore_kind != wire::RestoreKind::Unspecified
+fn is_at_restore(chain_state: &ChainState) -> bool {
+    chain_state.checkpoint().restore_kind != wire::RestoreKind::Unspecified
 }
 
 /// Decodes a checkpoint without verifying it.

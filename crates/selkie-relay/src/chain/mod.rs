@@ -4,6 +4,7 @@ mod blocklist;
 mod broadcast;
 mod bucket_cache;
 mod calls;
+mod chain_state;
 mod conflicts;
 mod damage;
 mod evidence_pool;
@@ -12,7 +13,6 @@ mod gateway;
 mod history;
 mod kept_buckets;
 mod leaf_log;
-mod ledger;
 mod paging;
 mod past_deltas;
 mod peer_budget;
@@ -36,11 +36,11 @@ use selkie_storage::{Storage, StorageError};
 
 use self::blocklist::{Blocklist, HashedBatch, OffenderId};
 use self::bucket_cache::BucketCache;
+use self::chain_state::ChainState;
 use self::conflicts::Conflicts;
 use self::evidence_pool::EvidencePool;
 use self::follower::Follower;
 use self::gateway::Gateway;
-use self::ledger::Ledger;
 use self::peer_budget::PeerBudgets;
 pub(crate) use self::probe::Probe;
 pub use self::restore::{install_restore, restore_registry};
@@ -94,7 +94,7 @@ impl Chain {
         }
         Ok(Self {
             evidence: EvidencePool::load(context, storage, &mut blocklist)?,
-            trees: TreeService::new(BucketCache::new(StoredBuckets::load(storage, follower.ledger())?)),
+            trees: TreeService::new(BucketCache::new(StoredBuckets::load(storage, follower.chain_state())?)),
             follower,
             blocklist,
             gateway: Gateway::new(&context.network),
@@ -127,7 +127,7 @@ impl Chain {
 
     /// The time of the newest checkpoint, or 0.
     pub fn get_head_time(&self) -> Timestamp {
-        self.follower.ledger().map(|ledger| ledger.checkpoint().time).unwrap_or_default()
+        self.follower.chain_state().map(|chain_state| chain_state.checkpoint().time).unwrap_or_default()
     }
 
     /// The newest directory, or that of the network file.
@@ -137,18 +137,19 @@ impl Chain {
 
     /// The newest checkpoint, which names [`Chain::get_directory`].
     pub fn get_signed_head(&self) -> Option<&wire::SignedCheckpoint> {
-        self.follower.ledger().map(Ledger::signed_checkpoint)
+        self.follower.chain_state().map(ChainState::signed_checkpoint)
     }
 
     /// The roster of `epoch`, if a checkpoint has fixed it.
     pub fn get_roster(&self, epoch: Epoch) -> Result<&Arc<Roster>, Rejection> {
-        let ledger = self.get_ledger()?;
-        ledger.directory().get_leased_roster(ledger.checkpoint(), epoch)
+        let chain_state = self.get_chain_state()?;
+        chain_state.directory().get_leased_roster(chain_state.checkpoint(), epoch)
     }
 
     /// The first epoch whose roster no checkpoint has fixed, or whose protocol version this program lacks.
     pub fn get_lease_end_epoch(&self) -> Epoch {
-        let end_epoch = self.follower.ledger().map_or(Epoch(0), |ledger| ledger.checkpoint().lease_end_epoch);
+        let end_epoch =
+            self.follower.chain_state().map_or(Epoch(0), |chain_state| chain_state.checkpoint().lease_end_epoch);
         self.get_directory().versions().find_unsupported().map_or(end_epoch, |error| error.first_epoch.min(end_epoch))
     }
 
@@ -164,12 +165,12 @@ impl Chain {
 
     /// Accepts the root of `epoch` and every later one.
     pub fn check_root(&self, epoch: Epoch, root: &MerkleRoot) -> Result<(), Rejection> {
-        self.get_ledger()?.history.check_root(epoch, root)
+        self.get_chain_state()?.history.check_root(epoch, root)
     }
 
     /// Accepts every root of the last 24 hours.
     pub fn check_admission_root(&self, now: Timestamp, root: &MerkleRoot) -> Result<(), Rejection> {
-        self.get_ledger()?.history.check_admission_root(now, root)
+        self.get_chain_state()?.history.check_admission_root(now, root)
     }
 
     /// Whether `nullifier` is an offender's in `epoch`, which must be open.
@@ -202,7 +203,7 @@ impl Chain {
     }
 
     pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest) {
-        match (request.kind, self.get_ledger()) {
+        match (request.kind, self.get_chain_state()) {
             (RequestKind::Registry, _) => self.gateway.handle_request(context, request),
             (_, Ok(_)) => self.trees.handle_request(context, request),
             (_, Err(rejection)) => request.refuse(context, rejection),
@@ -252,7 +253,7 @@ impl Chain {
             Body::GetHistoryBefore(height) => self.follower.serve_history(context, peer, height),
             Body::Deltas(page) => self.follower.handle_deltas(context, page),
             Body::GetDeltasBefore(height) => self.follower.serve_deltas(context, peer, height),
-            Body::Call(call) => self.trees.handle_call(context, self.follower.ledger_mut(), peer, call),
+            Body::Call(call) => self.trees.handle_call(context, self.follower.chain_state_mut(), peer, call),
             Body::Reply(reply) => {
                 self.gateway.handle_reply(context, peer, &reply);
                 self.evidence.handle_reply(context, peer, &reply);
@@ -282,7 +283,7 @@ impl Chain {
                 self.evidence.finish_backup_read(context, &mut self.blocklist, results);
             }
             Completion::BucketBackupRead(results) => {
-                self.trees.cache.stored.finish_backup_read(context, self.follower.ledger(), results);
+                self.trees.cache.stored.finish_backup_read(context, self.follower.chain_state(), results);
             }
             Completion::Hashing(batch) => self.blocked_admissions.extend(self.blocklist.finish_batch(batch)),
             Completion::BucketVerification { bucket_index, bucket } => {
@@ -312,8 +313,8 @@ impl Chain {
         self.follower.start_write(context);
         self.evidence.start_write(context);
         self.gateway.flush(context, self.follower.get_directory());
-        if let Some(ledger) = self.follower.ledger_mut() {
-            self.trees.flush(context, ledger);
+        if let Some(chain_state) = self.follower.chain_state_mut() {
+            self.trees.flush(context, chain_state);
         }
     }
 
@@ -333,8 +334,8 @@ impl Chain {
         }
     }
 
-    fn get_ledger(&self) -> Result<&Ledger, Rejection> {
-        self.follower.ledger().ok_or_else(refuse_without_checkpoint)
+    fn get_chain_state(&self) -> Result<&ChainState, Rejection> {
+        self.follower.chain_state().ok_or_else(refuse_without_checkpoint)
     }
 }
 

@@ -11,7 +11,7 @@ use super::history::History;
 /// At least 70,000 changes of leaves.
 const MAX_PAST_DELTA_BYTES: usize = 12 << 20;
 
-/// The deltas of consecutive checkpoints, up to the one that precedes the ledger's updates.
+/// The deltas of consecutive checkpoints, up to the one that precedes the chain state's updates.
 pub struct PastDeltas {
     /// By height, oldest first, without the empty ones.
     deltas: VecDeque<(u64, Bytes)>,

@@ -38,7 +38,7 @@ fn has_signed_directory(network: &Network, snapshot: &wire::ChainSnapshot) -> Op
 
 impl Chain {
     pub fn make_probe(&self, context: &Context) -> Probe {
-        let message = wire::ChainMessage { body: Some(Body::Head(make_head(self.follower.ledger()))) };
+        let message = wire::ChainMessage { body: Some(Body::Head(make_head(self.follower.chain_state()))) };
         Probe { message, accepts_snapshot: is_stale(context, self.get_head_time()) }
     }
 
@@ -57,9 +57,9 @@ impl Chain {
         let peer_time = claimed.map(|checkpoint| checkpoint.time).unwrap_or_default();
         self.follower.handle_head(context, Some(peer), head);
         let body = if self.follower.conflicts.is_diverged(peer) {
-            Body::Head(make_head(self.follower.ledger()))
+            Body::Head(make_head(self.follower.chain_state()))
         } else if is_stale(context, peer_time) && peer_time < self.get_head_time() {
-            Body::Snapshot(self.follower.ledger_mut()?.get_hashed_head().to_snapshot())
+            Body::Snapshot(self.follower.chain_state_mut()?.get_hashed_head().to_snapshot())
         } else {
             return None;
         };

@@ -11,8 +11,8 @@ use selkie_protocol::{Checkpoint, Network, Rejection, RelayId, hash_bytes, wire}
 use selkie_registry::{PublishedChain, RestoreFile, RestoreOrder, Restored, restore_backup};
 use selkie_storage::{MemoryDisk, Storage};
 
+use super::chain_state::ChainState;
 use super::follower::{Follower, ONLY_RESTORE_RECORD, SEGMENT};
-use super::ledger::Ledger;
 
 /// `storage` holds copies of a replica's registry files and of a relay's chain, which this changes. Writes a
 /// [`RestoreFile`] to `output`, and returns the chain as it was.
@@ -22,13 +22,13 @@ pub async fn restore_registry(
     output: Storage,
 ) -> io::Result<(PublishedChain, Restored)> {
     let mut follower = Follower::load(&order.network, storage).map_err(io::Error::other)?;
-    let ledger =
-        follower.ledger_mut().ok_or_else(|| io::Error::other("the chain has no checkpoint of this network"))?;
-    let chain = describe_chain(ledger).map_err(io::Error::other)?;
+    let chain_state =
+        follower.chain_state_mut().ok_or_else(|| io::Error::other("the chain has no checkpoint of this network"))?;
+    let chain = describe_chain(chain_state).map_err(io::Error::other)?;
     let restored = restore_backup(order, &chain, storage).await?;
-    ledger.apply_update(&order.network, &restored.update).map_err(io::Error::other)?;
+    chain_state.apply_update(&order.network, &restored.update).map_err(io::Error::other)?;
     let file = RestoreFile { storage: output, restore_time: restored.restore_time };
-    file.write_records(&order.network, ledger.export_records().iter().map(Message::encode_to_vec), storage)?;
+    file.write_records(&order.network, chain_state.export_records().iter().map(Message::encode_to_vec), storage)?;
     Ok((chain, restored))
 }
 
@@ -51,12 +51,12 @@ pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage:
         if directory.replicas().restore_time() != file.restore_time {
             return Err(io::Error::other(format!("{segment} belongs to another network, or was renamed; delete it")));
         }
-        if let Some((ledger, restored)) = follower.ledger().zip(restored.ledger())
-            && ledger.blocks_restore(restored.checkpoint(), &directory)
+        if let Some((chain_state, restored)) = follower.chain_state().zip(restored.chain_state())
+            && chain_state.blocks_restore(restored.checkpoint(), &directory)
         {
             tracing::error!(
                 %segment,
-                height = ledger.checkpoint().height,
+                height = chain_state.checkpoint().height,
                 "ignored the restore file, which lacks checkpoints of this relay; run `selkie network restore` with this chain"
             );
             return Ok(());
@@ -73,17 +73,17 @@ pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage:
     Ok(())
 }
 
-pub(super) fn describe_chain(ledger: &mut Ledger) -> Result<PublishedChain, Rejection> {
-    let bucket_roots = ledger.get_hashed_head().tree.get_bucket_roots();
-    let deltas = ledger.list_deltas_before(u64::MAX).cloned().chain([Bytes::new()]);
+pub(super) fn describe_chain(chain_state: &mut ChainState) -> Result<PublishedChain, Rejection> {
+    let bucket_roots = chain_state.get_hashed_head().tree.get_bucket_roots();
+    let deltas = chain_state.list_deltas_before(u64::MAX).cloned().chain([Bytes::new()]);
     let deltas: HashMap<_, _> = deltas.map(|delta| (hash_bytes(&delta), delta)).collect();
-    let head = Checkpoint::clone(ledger.checkpoint());
+    let head = Checkpoint::clone(chain_state.checkpoint());
     let mut history = Vec::new();
-    for encoded in ledger.history.list_before(head.height + 1) {
+    for encoded in chain_state.history.list_before(head.height + 1) {
         let checkpoint = Checkpoint::decode(encoded)?;
         let delta = deltas.get(&checkpoint.delta_hash).cloned().map(wire::TreeDelta::decode).transpose()?;
         history.push((checkpoint, delta));
     }
     history.reverse();
-    Ok(PublishedChain { head, directory: ledger.directory().clone(), bucket_roots, history })
+    Ok(PublishedChain { head, directory: chain_state.directory().clone(), bucket_roots, history })
 }

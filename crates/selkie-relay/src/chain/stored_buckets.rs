@@ -12,9 +12,9 @@ use selkie_rln::{BUCKET_LEAF_COUNT, MerkleRoot, TreeNode};
 use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::Completion;
+use super::chain_state::ChainState;
 use super::kept_buckets::MAX_KEPT_COUNT;
 use super::leaf_log::LeafLog;
-use super::ledger::Ledger;
 use crate::common::context::Context;
 use crate::common::log_writer::{BackupRecords, LogWriter};
 
@@ -35,7 +35,7 @@ pub struct StoredBuckets {
 }
 
 impl StoredBuckets {
-    pub fn load(storage: &Storage, ledger: Option<&Ledger>) -> Result<Self, StorageError> {
+    pub fn load(storage: &Storage, chain_state: Option<&ChainState>) -> Result<Self, StorageError> {
         let (writer, record_lists) = LogWriter::<wire::Bucket>::open(storage, SEGMENT)?;
         let stored_indices = record_lists[0].iter().map(|bucket| bucket.bucket_index).collect();
         let mut stored = Self {
@@ -45,13 +45,15 @@ impl StoredBuckets {
             stored_root: None,
             rewrite_time: Duration::ZERO,
         };
-        stored.restore_buckets(ledger, record_lists);
+        stored.restore_buckets(chain_state, record_lists);
         Ok(stored)
     }
 
-    fn restore_buckets(&mut self, ledger: Option<&Ledger>, record_lists: Vec<Vec<wire::Bucket>>) {
+    fn restore_buckets(&mut self, chain_state: Option<&ChainState>, record_lists: Vec<Vec<wire::Bucket>>) {
         for records in record_lists.into_iter().filter(|records| !records.is_empty()) {
-            for (index, bucket) in ledger.and_then(|ledger| replay_deltas(records, ledger)).unwrap_or_default() {
+            for (index, bucket) in
+                chain_state.and_then(|chain_state| replay_deltas(records, chain_state)).unwrap_or_default()
+            {
                 self.unverified.entry(index).or_insert(bucket);
             }
         }
@@ -60,11 +62,11 @@ impl StoredBuckets {
     pub fn finish_backup_read(
         &mut self,
         context: &Context,
-        ledger: Option<&Ledger>,
+        chain_state: Option<&ChainState>,
         results: Vec<BackupRecords<wire::Bucket>>,
     ) {
         let record_lists = self.writer.finish_backup_read(context, results);
-        self.restore_buckets(ledger, record_lists);
+        self.restore_buckets(chain_state, record_lists);
     }
 
     /// Appends a verified bucket. If the segment is full or has an earlier version, the next rewrite stores it.
@@ -101,13 +103,13 @@ impl StoredBuckets {
 }
 
 /// Returns the buckets of `records` at the head. Deltas from before a record do no harm, because a leaf's last change wins.
-fn replay_deltas(records: Vec<wire::Bucket>, ledger: &Ledger) -> Option<BTreeMap<u32, BucketLeaves>> {
-    let height = ledger.checkpoint().height;
+fn replay_deltas(records: Vec<wire::Bucket>, chain_state: &ChainState) -> Option<BTreeMap<u32, BucketLeaves>> {
+    let height = chain_state.checkpoint().height;
     let mut buckets = BTreeMap::new();
     for wire::Bucket { bucket_index, leaves, .. } in records {
         buckets.insert(bucket_index, BucketLeaves { height, leaves: decode_nodes("leaves", &leaves).ok()? });
     }
-    for encoded in Vec::from_iter(ledger.list_deltas_before(u64::MAX)).into_iter().rev() {
+    for encoded in Vec::from_iter(chain_state.list_deltas_before(u64::MAX)).into_iter().rev() {
         for change in wire::TreeDelta::decode(encoded.clone()).ok()?.leaves {
             if let Some(bucket) = buckets.get_mut(&(change.index / BUCKET_LEAF_COUNT)) {
                 bucket.set_leaf(change.index, TreeNode::from_bytes(&change.value).ok()?);

@@ -9,7 +9,7 @@ use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, wire};
 use selkie_rln::{BUCKET_COUNT, BUCKET_LEAF_COUNT, Bucket, TreeNode};
 
 use super::bucket_cache::BucketCache;
-use super::ledger::Ledger;
+use super::chain_state::ChainState;
 use super::request_queue::RequestQueue;
 use super::{refuse_without_checkpoint, send_chain_message};
 use crate::common::context::Context;
@@ -52,32 +52,33 @@ impl TreeService {
     pub fn handle_call(
         &mut self,
         context: &mut Context,
-        ledger: Option<&mut Ledger>,
+        chain_state: Option<&mut ChainState>,
         peer: RelayId,
         call: wire::RegistryCall,
     ) {
         let waiter = Waiter::Peer { peer, call_id: call.call_id };
-        match (ledger, call.request.and_then(|request| request.body)) {
-            (Some(ledger), Some(registry_request::Body::GetBucket(request))) => {
-                self.serve_or_wait(context, ledger, request.bucket_index, waiter);
+        match (chain_state, call.request.and_then(|request| request.body)) {
+            (Some(chain_state), Some(registry_request::Body::GetBucket(request))) => {
+                self.serve_or_wait(context, chain_state, request.bucket_index, waiter);
             }
             (Some(_), _) => waiter.refuse(context, Rejection::malformed("a relay answers only get_bucket")),
             (None, _) => waiter.refuse(context, refuse_without_checkpoint()),
         }
     }
 
-    pub fn flush(&mut self, context: &mut Context, ledger: &mut Ledger) {
+    pub fn flush(&mut self, context: &mut Context, chain_state: &mut ChainState) {
         for queue_index in 0..self.queues.len() {
             while let Some(request) = self.queues[queue_index].pop_request(context) {
                 let Some((request, responder)) = request.open::<wire::GetTree>(context) else { continue };
-                let cost = self.serve_or_wait(context, ledger, request.bucket_index, Waiter::Phone(request, responder));
+                let cost =
+                    self.serve_or_wait(context, chain_state, request.bucket_index, Waiter::Phone(request, responder));
                 self.queues[queue_index].charge_credit(context, cost);
             }
         }
-        for bucket_index in self.cache.flush(context, ledger) {
+        for bucket_index in self.cache.flush(context, chain_state) {
             for waiter in self.waiters.remove(&bucket_index).unwrap_or_default() {
                 self.waiter_count -= 1;
-                if let Err(waiter) = self.serve_waiter(context, ledger, bucket_index, waiter) {
+                if let Err(waiter) = self.serve_waiter(context, chain_state, bucket_index, waiter) {
                     waiter.refuse(context, Rejection::new(RejectionCode::NotReady, "the bucket could not be fetched"));
                 }
             }
@@ -88,7 +89,7 @@ impl TreeService {
     fn serve_or_wait(
         &mut self,
         context: &mut Context,
-        ledger: &mut Ledger,
+        chain_state: &mut ChainState,
         bucket_index: u32,
         waiter: Waiter,
     ) -> usize {
@@ -96,7 +97,7 @@ impl TreeService {
             waiter.refuse(context, Rejection::malformed(format!("bucket_index is not below {BUCKET_COUNT}")));
             return 0;
         }
-        let waiter = match self.serve_waiter(context, ledger, bucket_index, waiter) {
+        let waiter = match self.serve_waiter(context, chain_state, bucket_index, waiter) {
             Ok(leaf_bytes) => return leaf_bytes / LEAF_BYTES_PER_CREDIT,
             Err(waiter) => *waiter,
         };
@@ -105,7 +106,7 @@ impl TreeService {
             return 0;
         }
         if !self.cache.is_fetching(bucket_index) {
-            self.cache.start_fetch(context, ledger, bucket_index, matches!(waiter, Waiter::Phone(..)));
+            self.cache.start_fetch(context, chain_state, bucket_index, matches!(waiter, Waiter::Phone(..)));
         }
         self.waiters.entry(bucket_index).or_default().push(waiter);
         self.waiter_count += 1;
@@ -116,13 +117,13 @@ impl TreeService {
     fn serve_waiter(
         &mut self,
         context: &mut Context,
-        ledger: &mut Ledger,
+        chain_state: &mut ChainState,
         bucket_index: u32,
         waiter: Waiter,
     ) -> Result<usize, Box<Waiter>> {
-        let height = ledger.checkpoint().height;
+        let height = chain_state.checkpoint().height;
         match waiter {
-            Waiter::Phone(request, responder) => match self.build_tree(ledger, &request) {
+            Waiter::Phone(request, responder) => match self.build_tree(chain_state, &request) {
                 Ok(Some(tree)) => {
                     // Comparing prefixes reads the whole bucket, however few of its leaves are sent.
                     let leaf_count =
@@ -138,8 +139,10 @@ impl TreeService {
                 }
             },
             Waiter::Peer { peer, call_id } => {
-                let leaves =
-                    self.cache.get_leaves(&ledger.leaf_log, bucket_index, height).ok_or_else(|| Box::new(waiter))?;
+                let leaves = self
+                    .cache
+                    .get_leaves(&chain_state.leaf_log, bucket_index, height)
+                    .ok_or_else(|| Box::new(waiter))?;
                 let body = registry_response::Body::Bucket(wire::Bucket { bucket_index, height, leaves });
                 send_reply(context, peer, call_id, body);
                 Ok(0)
@@ -148,13 +151,17 @@ impl TreeService {
     }
 
     /// Returns `None` if the answer needs a bucket that is not cached.
-    fn build_tree(&mut self, ledger: &mut Ledger, request: &wire::GetTree) -> Result<Option<wire::Tree>, Rejection> {
+    fn build_tree(
+        &mut self,
+        chain_state: &mut ChainState,
+        request: &wire::GetTree,
+    ) -> Result<Option<wire::Tree>, Rejection> {
         let &wire::GetTree { bucket_index, known_height, epoch, .. } = request;
-        let head_height = ledger.checkpoint().height;
+        let head_height = chain_state.checkpoint().height;
         if known_height > head_height {
             return Err(Rejection::new(RejectionCode::NotReady, "known_height is above this relay's height"));
         }
-        let version = ledger.get_version(epoch.map(Epoch))?;
+        let version = chain_state.get_version(epoch.map(Epoch))?;
         let height = version.checkpoint.height;
         let upper_path =
             version.tree.get_upper_path(bucket_index).map_err(|error| Rejection::malformed(error.to_string()))?;
@@ -170,7 +177,7 @@ impl TreeService {
         } else {
             tree.path_changes = Some(request.compute_path_changes(&upper_path)?);
         }
-        let leaf_log = &ledger.leaf_log;
+        let leaf_log = &chain_state.leaf_log;
         if let Some(difference) = leaf_log.compute_difference(bucket_index, known_height, height) {
             let changes = difference.iter().map(|(&index, value)| wire::NodeChange::new(index, value.as_bytes()));
             return Ok(Some(wire::Tree { changes: changes.collect(), ..tree }));

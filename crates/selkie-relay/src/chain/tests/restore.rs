@@ -27,7 +27,7 @@ fn add_members(cluster: &mut Cluster) {
 /// Restarts relay `index` without peers, and returns the heights above 1 whose deltas it has.
 fn list_stored_heights(cluster: &mut Cluster, index: usize) -> Vec<u64> {
     cluster.restart_node(index);
-    let history = describe_chain(cluster.nodes[index].chain.follower.ledger_mut().unwrap()).unwrap().history;
+    let history = describe_chain(cluster.nodes[index].chain.follower.chain_state_mut().unwrap()).unwrap().history;
     let known = history.iter().filter(|(checkpoint, delta)| checkpoint.height > 1 && delta.is_some());
     known.map(|(checkpoint, _)| checkpoint.height).collect()
 }
@@ -74,7 +74,7 @@ fn past_delta_records_of_release_0_2_are_read() {
     let mut cluster = Cluster::start(5);
     add_members(&mut cluster);
     cluster.run_for(SECOND);
-    let records = cluster.nodes[0].chain.follower.ledger().unwrap().export_records();
+    let records = cluster.nodes[0].chain.follower.chain_state().unwrap().export_records();
     let bodies = records.into_iter().flat_map(|record| match record.body.unwrap() {
         Body::Deltas(page) => page.deltas.into_iter().rev().map(Body::PastDelta).collect(),
         body => vec![body],
@@ -98,7 +98,7 @@ fn a_slashing_stays_in_the_history_for_the_unbonding_period() {
         cluster.skip_to(cluster.get_time() + Duration::from_secs(3600));
         cluster.publish_checkpoint(false);
     }
-    let history = describe_chain(cluster.nodes[0].chain.follower.ledger_mut().unwrap()).unwrap().history;
+    let history = describe_chain(cluster.nodes[0].chain.follower.chain_state_mut().unwrap()).unwrap().history;
     assert_eq!(history.iter().map(|(checkpoint, _)| checkpoint.slashed_secrets.len()).sum::<usize>(), 1);
 }
 
@@ -109,7 +109,7 @@ fn chain_that_was_unreadable_at_the_start_of_every_relay_returns_with_its_histor
         let mut cluster = Cluster::start(5);
         add_members(&mut cluster);
         cluster.run_for(SECOND);
-        let snapshot = cluster.nodes[0].chain.follower.ledger_mut().unwrap().get_hashed_head().to_snapshot();
+        let snapshot = cluster.nodes[0].chain.follower.chain_state_mut().unwrap().get_hashed_head().to_snapshot();
         for index in 0..5 {
             cluster.disks[index].mark_bad_sector("chain-0.seg", 0);
             cluster.restart_node(index);

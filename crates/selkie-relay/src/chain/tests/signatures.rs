@@ -37,7 +37,7 @@ fn surplus_data_in_an_update_is_neither_kept_nor_passed_on() {
         cluster.add_member(1);
         cluster.run_until_all(SECOND, |_, chain| chain.get_height() == 2);
         for node in &cluster.nodes {
-            assert!(node.chain.follower.ledger().unwrap().export_after(1).1.eq(&cluster.registry.updates[1..]));
+            assert!(node.chain.follower.chain_state().unwrap().export_after(1).1.eq(&cluster.registry.updates[1..]));
         }
     }
 }
@@ -125,7 +125,7 @@ fn relays_leave_a_revoked_chain_of_any_height_while_the_restored_registry_signs_
         cluster.run_until_all(3 * SECOND, |_, chain| chain.get_signed_head() == restored.checkpoint.as_ref());
         if revoked_count == 0 {
             let count_updates =
-                |index: usize| cluster.nodes[index].chain.follower.ledger().unwrap().export_after(1).1.count();
+                |index: usize| cluster.nodes[index].chain.follower.chain_state().unwrap().export_after(1).1.count();
             assert!((0..9).all(|index| count_updates(index) == 2), "a snapshot has replaced a prefix of the chain");
         }
     }
@@ -244,6 +244,6 @@ fn deltas_for_a_restore_outlive_the_rewrite_of_the_stored_chain() {
     }
     cluster.run_for(SECOND);
     cluster.restart_node(0);
-    let history = describe_chain(cluster.nodes[0].chain.follower.ledger_mut().unwrap()).unwrap().history;
+    let history = describe_chain(cluster.nodes[0].chain.follower.chain_state_mut().unwrap()).unwrap().history;
     assert_eq!(history[1..].iter().map(|(_, delta)| delta.as_ref().unwrap().leaves.len()).sum::<usize>(), 5);
 }

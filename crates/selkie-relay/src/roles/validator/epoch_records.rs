@@ -11,10 +11,10 @@ use smallvec::SmallVec;
 
 use super::records::Record;
 
-/// The most handed-off shares remembered per epoch, peer and kind of handoff.
-const MAX_HANDED_OFF_SHARES: usize = 50_000;
-/// An honest peer forwards at most two shares of a nullifier: the member's, and one that a liar has made up.
-const MAX_FORWARDED_SHARES: usize = 2;
+/// The most forwarded shares remembered per epoch, peer and value of `is_kept`.
+const MAX_FORWARDED_SHARES: usize = 50_000;
+/// An honest peer keeps at most two shares of a nullifier: the member's, and one that a liar has made up.
+const MAX_KEPT_SHARES: usize = 2;
 /// Two different shares end a nullifier's votes, so a merge needs to bring no third.
 const MAX_MERGED_SHARES: usize = 2;
 
@@ -51,8 +51,8 @@ pub enum Insertion {
 pub struct EpochRecords {
     records: Vec<Record>,
     slots: HashMap<Nullifier, Slot>,
-    /// By peer and by whether it has forwarded them, so that none displaces another's. They can expose an offender, but block no vote.
-    handed_off_shares: BTreeMap<(RelayId, bool), SharesByNullifier>,
+    /// By peer and `is_kept`, so that none displaces another's. They can expose an offender, but block no vote.
+    forwarded_shares: BTreeMap<(RelayId, bool), SharesByNullifier>,
     /// How many of `records` are on disk.
     pub written_count: usize,
     /// Whether a read error has hidden some of the stored records.
@@ -92,20 +92,20 @@ impl EpochRecords {
         }
     }
 
-    /// Remembers a share that `peer` has handed off. Returns false if it repeats or exceeds that peer's earlier ones.
-    pub fn add_handoff(&mut self, peer: RelayId, is_forwarded: bool, record: Record) -> bool {
-        let shares = self.handed_off_shares.entry((peer, is_forwarded)).or_default();
-        if shares.len() >= MAX_HANDED_OFF_SHARES {
+    /// Remembers a share that `peer` has forwarded. Returns false if it repeats or exceeds that peer's earlier ones.
+    pub fn add_forwarded_share(&mut self, peer: RelayId, is_kept: bool, record: Record) -> bool {
+        let shares = self.forwarded_shares.entry((peer, is_kept)).or_default();
+        if shares.len() >= MAX_FORWARDED_SHARES {
             return true;
         }
         let shares = shares.entry(record.nullifier).or_default();
-        let max_count = if is_forwarded { MAX_FORWARDED_SHARES } else { 1 };
+        let max_count = if is_kept { MAX_KEPT_SHARES } else { 1 };
         let is_new = shares.len() < max_count && !shares.contains(&record.share);
         shares.extend(is_new.then_some(record.share));
         is_new
     }
 
-    /// Whether this start has recorded a share of `nullifier` for a request, and so hands it off itself.
+    /// Whether this start has recorded a share of `nullifier` for a request, and so forwards it itself.
     pub fn has_requested_share(&self, nullifier: &Nullifier) -> bool {
         self.slots.get(nullifier).is_some_and(|slot| matches!(slot.origin, Origin::Request(_)))
     }
@@ -116,12 +116,12 @@ impl EpochRecords {
         indices.map(|&index| self.records[index as usize].share)
     }
 
-    /// Matches `record` against the recorded and the handed-off shares.
+    /// Matches `record` against the recorded and the forwarded shares.
     pub fn find_evidence(&self, record: Record) -> Option<Evidence> {
         let recorded = self.list_shares(&record.nullifier);
-        let handed_off =
-            self.handed_off_shares.values().filter_map(|shares| shares.get(&record.nullifier)).flatten().copied();
-        recorded.chain(handed_off).filter(|&share| share != record.share).find_map(|share| record.find_evidence(share))
+        let forwarded =
+            self.forwarded_shares.values().filter_map(|shares| shares.get(&record.nullifier)).flatten().copied();
+        recorded.chain(forwarded).filter(|&share| share != record.share).find_map(|share| record.find_evidence(share))
     }
 
     /// The number of different shares of `nullifier`.
@@ -129,7 +129,7 @@ impl EpochRecords {
         self.slots.get(nullifier).map_or(0, |slot| slot.indices.len() + usize::from(slot.has_offense))
     }
 
-    /// Believes only the `coordinator` that asked for the vote, so that no other relay can suppress a handoff.
+    /// Believes only the `coordinator` that asked for the vote, so that no other relay can suppress the forwarding.
     pub fn mark_certified(&mut self, nullifier: &Nullifier, coordinator: RelayId) {
         if let Some(slot) = self.slots.get_mut(nullifier) {
             slot.is_certified |= slot.origin == Origin::Request(coordinator);

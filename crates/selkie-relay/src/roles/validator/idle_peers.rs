@@ -1,4 +1,4 @@
-//! Which peers have nothing more to hand off, after their own or this relay's departure.
+//! Which peers have nothing more to forward, after their own or this relay's departure.
 //!
 //! The result is kept on disk, because a departed peer may stop for good before this relay restarts.
 
@@ -25,7 +25,7 @@ pub fn load_idle_ids(storage: &Storage) -> BTreeSet<RelayId> {
 
 #[derive(Default)]
 pub struct IdlePeers {
-    /// The run time since which a peer has been able to hand off, and has not.
+    /// The run time since which a peer has been able to forward, and has not.
     start_times: BTreeMap<RelayId, Duration>,
     /// The peers for which that has lasted the `idle_timeout` of [`Self::handle_timeout`].
     idle_ids: BTreeSet<RelayId>,
@@ -50,7 +50,7 @@ impl IdlePeers {
 
     /// Times a peer once its own epochs or this relay's have closed, because it then gets no further share of a common
     /// epoch. A relay that stays does so too: the peer can stop long before this relay leaves. A peer for which
-    /// `must_repeat` holds has a handoff that this relay could not match.
+    /// `must_repeat` holds has sent a page that this relay could not match.
     pub fn handle_timeout(
         &mut self,
         context: &mut Context,
@@ -63,16 +63,16 @@ impl IdlePeers {
         // A restore of the registry can undo a departure.
         let is_timed =
             |id| directory.get_relay(id).is_some_and(|peer| has_departed || peer.has_departed(first_open_epoch));
-        let can_hand_off = |peer| {
+        let can_forward = |peer| {
             context.peers.get_heartbeat(peer).is_some_and(|heartbeat| {
                 heartbeat.is_clock_checked && heartbeat.chain_height > 0 && !heartbeat.has_unloaded_shares
             })
         };
         self.idle_ids.retain(|&peer| is_timed(peer));
-        self.start_times.retain(|&peer, _| is_timed(peer) && can_hand_off(peer));
+        self.start_times.retain(|&peer, _| is_timed(peer) && can_forward(peer));
         let run_time = context.get_run_time();
         for peer in directory.relays().filter(|peer| has_departed || peer.has_departed(first_open_epoch)) {
-            if can_hand_off(peer.id)
+            if can_forward(peer.id)
                 && run_time >= *self.start_times.entry(peer.id).or_insert(run_time) + idle_timeout
                 && !must_repeat(peer.id)
             {

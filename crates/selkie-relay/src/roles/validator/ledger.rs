@@ -8,7 +8,7 @@ use selkie_protocol::{Epoch, RelayId, Timestamp, wire};
 use selkie_storage::{Storage, StorageError};
 
 use super::epoch_records::EpochRecords;
-use super::handoff::{BacklogId, MAX_UNDECIDED_TIME};
+use super::forwarding::{BacklogId, MAX_UNDECIDED_TIME};
 use super::idle_peers::load_idle_ids;
 use super::incarnations::Incarnations;
 use super::intake::VerifiedRequest;
@@ -30,9 +30,9 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub struct StoredState {
     epochs: BTreeMap<Epoch, EpochRecords>,
     reservations: Reservations,
-    /// The last records before the stop, which may not have been handed off.
+    /// The last records before the stop, which may not have been forwarded.
     pub undecided: Vec<(Epoch, Record)>,
-    /// The segments with unfinished handoffs.
+    /// The segments with shares to forward.
     pub backlog_ids: Vec<BacklogId>,
     pub idle_peer_ids: BTreeSet<RelayId>,
     pub has_unfinished_repair: bool,

@@ -1,7 +1,7 @@
 //! The validator: makes sure that a proof is valid, durably records its share, and votes for the first signal of each nullifier.
 
 mod epoch_records;
-mod handoff;
+mod forwarding;
 mod idle_peers;
 mod incarnations;
 mod intake;
@@ -22,14 +22,14 @@ use selkie_rln::{Nullifier, Share};
 use selkie_storage::{Storage, StorageError};
 
 use self::epoch_records::{Insertion, Origin};
-use self::handoff::{BacklogId, BacklogWrite, Handoff};
+use self::forwarding::{BacklogId, BacklogWrite, ShareForwarding};
 use self::idle_peers::IdlePeers;
 use self::incarnations::Incarnations;
 pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
 use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
-use self::matching::{MatchedHandoff, Matching};
-use self::records::{HandoffProgress, Record};
+use self::matching::{MatchedPage, Matching};
+use self::records::{ForwardingProgress, Record};
 use self::recovery::Recovery;
 use self::repair::Repair;
 use crate::Lane;
@@ -44,13 +44,13 @@ pub(crate) enum Completion {
     Verified(Verdicts),
     Committed(Commit, Result<(), StorageError>),
     /// The records that could be read, their stored progress, and whether those are all.
-    UncertifiedLoaded(BacklogId, Vec<Record>, Option<HandoffProgress>, Result<bool, StorageError>),
+    UncertifiedLoaded(BacklogId, Vec<Record>, Option<ForwardingProgress>, Result<bool, StorageError>),
     ProgressWritten(BacklogId, Result<(), StorageError>),
     EpochMarked(Epoch, Result<(), StorageError>),
     UncertifiedWritten(BacklogWrite, Result<(), StorageError>),
     IdlePeersWritten(Result<BTreeSet<RelayId>, StorageError>),
-    /// A peer's handoff has been matched against a closed epoch's segment.
-    Matched(RelayId, Result<MatchedHandoff, StorageError>),
+    /// A peer's page has been matched against a closed epoch's segment.
+    Matched(RelayId, Result<MatchedPage, StorageError>),
     RepairPageRead(RelayId, Result<wire::ShareRepairPage, StorageError>),
     Repaired(Epoch, Result<(), StorageError>),
     /// A deletion or marker that nothing waits for.
@@ -72,8 +72,8 @@ pub(crate) struct Validator {
     /// The merge requests that wait for `ledger`. After a restart of a whole cell, nobody votes before all have answered.
     early_merge_requests: Vec<(RelayId, wire::MergeRequest)>,
     recovery: Recovery,
-    handoff: Handoff,
-    has_pending_handoffs: bool,
+    forwarding: ShareForwarding,
+    has_unforwarded_shares: bool,
     /// The relays that share a group with this one in an open epoch or the next, sorted by id.
     neighbors: Vec<RelayId>,
     /// The chain height and epoch for which `neighbors` was computed.
@@ -103,8 +103,8 @@ impl Validator {
             is_loading: false,
             early_merge_requests: Vec::new(),
             recovery: Recovery::new(Incarnations::load(context, storage)?, storage.measure_capacity()?),
-            handoff: Handoff::default(),
-            has_pending_handoffs: true,
+            forwarding: ShareForwarding::default(),
+            has_unforwarded_shares: true,
             neighbors: Vec::new(),
             neighbors_version: Default::default(),
             matching: Matching::default(),
@@ -125,9 +125,9 @@ impl Validator {
         self.ledger.is_none()
     }
 
-    /// Whether the relay has left the roster and still has shares to hand off, or has not read its backlogs yet.
-    pub fn has_pending_handoffs(&self) -> bool {
-        self.has_pending_handoffs
+    /// Whether the relay has left the roster and still has shares to forward, or has not read its backlogs yet.
+    pub fn has_unforwarded_shares(&self) -> bool {
+        self.has_unforwarded_shares
     }
 
     pub fn has_lost_disk(&self) -> bool {
@@ -212,7 +212,7 @@ impl Validator {
                 self.finish_commit(context, chain, commit, log_failure(result).is_some())
             }
             Completion::UncertifiedLoaded(backlog_id, records, progress, result) => {
-                self.handoff.handle_backlog(
+                self.forwarding.handle_backlog(
                     context,
                     chain,
                     backlog_id,
@@ -224,23 +224,25 @@ impl Validator {
             }
             Completion::ProgressWritten(backlog_id, result) => {
                 if log_failure(result).is_none() {
-                    self.handoff.schedule_progress_retry(context, backlog_id);
+                    self.forwarding.schedule_progress_retry(context, backlog_id);
                 }
             }
             Completion::EpochMarked(epoch, result) => {
                 let is_damaged = matches!(result, Err(StorageError::Corrupt { .. }));
                 if log_failure(result).is_none() && !is_damaged {
-                    self.handoff.schedule_mark_retry(context, epoch);
+                    self.forwarding.schedule_mark_retry(context, epoch);
                 }
             }
             Completion::UncertifiedWritten(write, result) => {
-                self.handoff.finish_write(context, write, log_failure(result).is_some())
+                self.forwarding.finish_write(context, write, log_failure(result).is_some())
             }
-            Completion::IdlePeersWritten(result) => self.handoff.idle_peers.finish_write(context, log_failure(result)),
+            Completion::IdlePeersWritten(result) => {
+                self.forwarding.idle_peers.finish_write(context, log_failure(result))
+            }
             Completion::Matched(peer, result) => {
                 self.matching.finish_task(context, peer);
                 if let Some(matched) = log_failure(result) {
-                    self.finish_handoff(context, chain, peer, matched);
+                    self.finish_forwarded_shares(context, chain, peer, matched);
                 }
             }
             Completion::RepairPageRead(peer, page) => self.repair.send_page(context, peer, log_failure(page)),
@@ -255,10 +257,10 @@ impl Validator {
     fn start(&mut self, context: &Context, mut stored: StoredState, load_time: Timestamp) {
         self.recovery.start(context);
         self.repair.is_needed = stored.has_unfinished_repair;
-        self.handoff.resume(std::mem::take(&mut stored.backlog_ids));
-        self.handoff.idle_peers = IdlePeers::new(std::mem::take(&mut stored.idle_peer_ids));
+        self.forwarding.resume(std::mem::take(&mut stored.backlog_ids));
+        self.forwarding.idle_peers = IdlePeers::new(std::mem::take(&mut stored.idle_peer_ids));
         for (epoch, record) in stored.undecided.drain(..) {
-            self.handoff.track_record(context, epoch, record);
+            self.forwarding.track_record(context, epoch, record);
         }
         self.ledger = Some(Ledger::new(stored, load_time));
     }
@@ -286,7 +288,7 @@ impl Validator {
             records.ok_or_else(|| Rejection::new(RejectionCode::BadEpoch, format!("epoch {epoch} is closed")))?;
         let record = Record { nullifier, share: Share { x, y: request.proof.y } };
         match records.insert(record, Origin::Request(request.coordinator)) {
-            Insertion::New => self.handoff.track_record(context, epoch, record),
+            Insertion::New => self.forwarding.track_record(context, epoch, record),
             Insertion::Known => {}
             Insertion::Offense(evidence) => {
                 self.events.extend(evidence.map(ValidatorEvent::Offense));
@@ -356,10 +358,10 @@ impl Role for Validator {
         self.intake.handle_timeout(context, chain);
         if let Some(ledger) = &mut self.ledger {
             ledger.expire_epochs(context);
-            self.handoff.handle_timeout(context, chain, &ledger.epochs);
-            self.has_pending_handoffs = self.handoff.is_pending_after_departure(context, chain);
-            if !self.has_pending_handoffs {
-                self.handoff.store_progress(context, chain);
+            self.forwarding.handle_timeout(context, chain, &ledger.epochs);
+            self.has_unforwarded_shares = self.forwarding.is_pending_after_departure(context, chain);
+            if !self.has_unforwarded_shares {
+                self.forwarding.store_progress(context, chain);
             }
             self.repair.is_needed |= self.recovery.incarnations.has_lost_disk;
             self.repair.handle_timeout(context, chain, |epoch| ledger.has_closed(epoch));

@@ -5,7 +5,7 @@ use selkie_protocol::{Epoch, Rejection, RelayId, Reservation, require_field, spl
 use selkie_rln::Nullifier;
 
 use super::epoch_records::{EpochRecords, Insertion, Origin};
-use super::matching::{MatchedHandoff, ReceivedHandoff};
+use super::matching::{MatchedPage, ReceivedPage};
 use super::records::{MAX_PAGE_RECORDS, Record};
 use super::recovery::PAGES_PER_REQUEST;
 use super::{Validator, ValidatorEvent};
@@ -62,10 +62,12 @@ impl Validator {
                     }
                 }
             }
-            Validation::Handoff(handoff) => self.handle_handoff(context, chain, peer, &handoff)?,
-            Validation::HandoffAck(acknowledgement) => {
+            Validation::ForwardedShares(forwarded_page) => {
+                self.handle_forwarded_shares(context, chain, peer, &forwarded_page)?
+            }
+            Validation::ForwardingAck(acknowledgement) => {
                 context.trigger_timer(Timer::Validator);
-                self.handoff.handle_acknowledgement(context, peer, acknowledgement)
+                self.forwarding.handle_acknowledgement(context, peer, acknowledgement)
             }
             Validation::MergeRequest(request) => self.handle_merge_request(context, chain, peer, request)?,
             Validation::MergePage(page) => self.handle_merge_page(context, chain, peer, &page)?,
@@ -86,44 +88,44 @@ impl Validator {
         self.ledger.as_mut()?.get_records(context.now, epoch)
     }
 
-    fn handle_handoff(
+    fn handle_forwarded_shares(
         &mut self,
         context: &mut Context,
         chain: &Chain,
         peer: RelayId,
-        handoff: &wire::Handoff,
+        forwarded_page: &wire::ForwardedShares,
     ) -> Result<(), Rejection> {
-        let (epoch, handoff_id) = (Epoch(handoff.epoch), handoff.handoff_id);
-        let records = decode_shared_records(context, chain, peer, epoch, &handoff.records)?;
-        let handoff = ReceivedHandoff { handoff_id, epoch, records, is_forwarded: handoff.is_forwarded };
-        if handoff.records.is_empty() {
-            self.handoff.record_activity(peer);
+        let (epoch, page_id) = (Epoch(forwarded_page.epoch), forwarded_page.page_id);
+        let records = decode_shared_records(context, chain, peer, epoch, &forwarded_page.records)?;
+        let forwarded_page = ReceivedPage { page_id, epoch, records, is_kept: forwarded_page.is_kept };
+        if forwarded_page.records.is_empty() {
+            self.forwarding.record_activity(peer);
             send_validation(
                 context,
                 peer,
-                Validation::HandoffAck(wire::HandoffAck { handoff_id, is_incomplete: false }),
+                Validation::ForwardingAck(wire::ForwardingAck { page_id, is_incomplete: false }),
             );
         } else if let Some(records) = self.get_records(context, epoch) {
-            let matched = handoff.match_records(peer, records);
-            self.finish_handoff(context, chain, peer, matched);
+            let matched = forwarded_page.match_records(peer, records);
+            self.finish_forwarded_shares(context, chain, peer, matched);
         } else if self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch)) {
-            let evidence = self.handoff.match_unwritten_records(epoch, &handoff.records);
+            let evidence = self.forwarding.match_unwritten_records(epoch, &forwarded_page.records);
             self.events.extend(evidence.into_iter().map(ValidatorEvent::Offense));
-            self.matching.queue_handoff(context, peer, handoff);
+            self.matching.queue_page(context, peer, forwarded_page);
         }
         Ok(())
     }
 
-    pub(super) fn finish_handoff(
+    pub(super) fn finish_forwarded_shares(
         &mut self,
         context: &mut Context,
         chain: &Chain,
         peer: RelayId,
-        MatchedHandoff { handoff_id, epoch, evidence, new_records, is_incomplete }: MatchedHandoff,
+        MatchedPage { page_id, epoch, evidence, new_records, is_incomplete }: MatchedPage,
     ) {
-        self.handoff.keep_records(context, chain, peer, epoch, new_records, is_incomplete);
+        self.forwarding.keep_records(context, chain, peer, epoch, new_records, is_incomplete);
         self.events.extend(evidence.into_iter().map(ValidatorEvent::Offense));
-        send_validation(context, peer, Validation::HandoffAck(wire::HandoffAck { handoff_id, is_incomplete }));
+        send_validation(context, peer, Validation::ForwardingAck(wire::ForwardingAck { page_id, is_incomplete }));
     }
 
     fn handle_merge_request(

@@ -8,7 +8,7 @@ use selkie_rln::{Nullifier, Share, ShareValue, Signal};
 use selkie_storage::{Integrity, PreservedSegment, SegmentId, Storage, StorageError};
 
 const RECORD_BYTES: usize = 96;
-/// The most records in one merge page, handoff or storage record.
+/// The most records in one merge page, forwarded page or storage record.
 pub const MAX_PAGE_RECORDS: usize = 2048;
 
 /// A validator's peers in one cell then stay within the eighth of the disk that the store leaves.
@@ -55,11 +55,11 @@ impl Record {
     }
 }
 
-/// How far a departed relay had handed off a backlog when its handover was done.
+/// How far a departed relay had forwarded a backlog when its data transfer was done.
 ///
 /// It is stored as `record_count` in 8 little-endian bytes, the version, `is_delivered`, and each id in 4 little-endian
 /// bytes. No page of records has that length, so earlier releases skip it.
-pub struct HandoffProgress {
+pub struct ForwardingProgress {
     pub record_count: usize,
     /// Whether every peer has got the records, and only read errors have them repeated.
     pub is_delivered: bool,
@@ -67,7 +67,7 @@ pub struct HandoffProgress {
     pub pending_ids: BTreeSet<RelayId>,
 }
 
-impl HandoffProgress {
+impl ForwardingProgress {
     const VERSION: u8 = 1;
 
     fn encode(&self) -> Vec<u8> {
@@ -88,7 +88,7 @@ impl HandoffProgress {
 }
 
 /// A kind of segment that holds one epoch's records. Each storage record is the time of its write, as 8 little-endian
-/// bytes, and then a page of records. A backlog can also have a [`HandoffProgress`].
+/// bytes, and then a page of records. A backlog can also have a [`ForwardingProgress`].
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RecordLog {
     kind: &'static str,
@@ -100,7 +100,7 @@ impl RecordLog {
     pub const ALL: Self = Self { kind: "shares-v1", backup_kind: "shares-v1-unreadable" };
     /// The shares that got no certificate, until the rest of their groups have them.
     pub const UNCERTIFIED: Self = Self { kind: "handoff-v1", backup_kind: "handoff-v1-unreadable" };
-    /// The same for the shares that other validators have handed off, and can have made up.
+    /// The same for the shares that other validators have forwarded, and can have made up.
     pub const KEPT: Self = Self { kind: "kept-shares-v1", backup_kind: "kept-shares-v1-unreadable" };
     /// Has the records of [`Self::ALL`] for an epoch in which a start could not read those, until their groups have them.
     /// Its own segment has no records.
@@ -141,15 +141,15 @@ impl RecordLog {
         self,
         storage: &Storage,
         epoch: Epoch,
-        progress: &HandoffProgress,
+        progress: &ForwardingProgress,
     ) -> Result<(), StorageError> {
         storage.append(self.get_segment(epoch).segment, [progress.encode()]).map(drop)
     }
 
     /// Returns the progress at the end of the intact segment of `epoch`. A later page has outdated any other.
-    pub fn read_progress(self, storage: &Storage, epoch: Epoch) -> Option<HandoffProgress> {
+    pub fn read_progress(self, storage: &Storage, epoch: Epoch) -> Option<ForwardingProgress> {
         let mut progress = None;
-        let keep_last = |_, bytes: Bytes| progress = HandoffProgress::decode(&bytes);
+        let keep_last = |_, bytes: Bytes| progress = ForwardingProgress::decode(&bytes);
         let integrity = storage.inspect_segment(self.get_segment(epoch).segment, keep_last).ok()?;
         progress.filter(|_| integrity == Integrity::Intact)
     }

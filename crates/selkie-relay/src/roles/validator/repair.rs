@@ -1,6 +1,6 @@
 //! Fetches the shares of closed epochs again after a loss of the disk.
 //!
-//! A certified share waits on its voters' disks for the handoff of an offender's other share. Only an absent validator can
+//! A certified share waits on its voters' disks for the forwarding of an offender's other share. Only an absent validator can
 //! still have that, so an epoch is repaired only if one of its validators is unreachable. It stays pending until a vote
 //! quorum has answered in full. Meanwhile the validator takes what it can get, because one voter can be the last.
 //! That voter can also lie, so its records get only a small part of the disk.

@@ -1,4 +1,4 @@
-//! The handover from relays that leave the roster together.
+//! The data transfer from relays that leave the roster together.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -249,7 +249,7 @@ fn leavers_whose_disks_are_full_hand_their_last_messages_over() {
 }
 
 #[test]
-fn successor_without_room_reports_no_handover_until_it_has_room() {
+fn successor_without_room_reports_no_data_transfer_until_it_has_room() {
     let (mut cluster, stores, successors) = start_cluster();
     let id = cluster.store_message(&stores[..4]);
     cluster.disks[&successors[0]].set_fault(Some(DiskFault::Full));
@@ -274,13 +274,13 @@ fn depart_with_absent_store(drop_epoch: Option<Epoch>) -> (Cluster, Vec<RelayId>
 }
 
 #[test]
-fn handover_ends_while_another_store_is_absent() {
+fn data_transfer_ends_while_another_store_is_absent() {
     let (cluster, stores) = depart_with_absent_store(None);
     let successors = Vec::from_iter(list_successors(&cluster, EPOCH).into_iter().filter(|&id| id != stores[3]));
     assert!(successors.iter().all(|&relay_id| cluster.list_durable_ids(relay_id).len() == 1));
     assert!(
         successors.iter().all(|&relay_id| cluster.get_relay(relay_id).get_custody().complete_end_epoch >= END_EPOCH.0),
-        "a handover waits for the absent store"
+        "a data transfer waits for the absent store"
     );
 }
 
@@ -308,7 +308,7 @@ fn epoch_that_waits_for_an_absent_store_completes_at_its_drop_without_the_leaver
 }
 
 #[test]
-fn handover_waits_while_the_absent_store_and_the_leavers_can_have_the_only_copies() {
+fn data_transfer_waits_while_the_absent_store_and_the_leavers_can_have_the_only_copies() {
     let departures = (0..3).map(|index| (index, END_EPOCH)).collect();
     let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 12, departures, ..ClusterPlan::default() });
     let stores = cluster.list_stores();
@@ -385,7 +385,7 @@ fn departed_relays_are_missing_until_their_unreadable_logs_are_restored_and_copi
     cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
     for _ in 0..300 {
         let is_missing = cluster.get_relay(successors[0]).get_custody().missing_relay_ids.contains(&stores[0].0);
-        assert!(is_missing || cluster.list_durable_ids(successors[0]) == [id], "the handover has ended early");
+        assert!(is_missing || cluster.list_durable_ids(successors[0]) == [id], "the data transfer has ended early");
         cluster.run_for(SECOND);
     }
     cluster.assert_complete(&successors, EPOCH, &[id]);

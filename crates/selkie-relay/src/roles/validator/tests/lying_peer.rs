@@ -1,4 +1,4 @@
-//! A member of the group that forges merge pages, handoffs and notices.
+//! A member of the group that forges merge pages, forwarded shares and notices.
 
 use std::cell::RefCell;
 
@@ -103,7 +103,7 @@ fn burst_of_merge_requests_gets_few_pages() {
 }
 
 #[test]
-fn notice_from_another_relay_than_the_coordinator_suppresses_no_handoff() {
+fn notice_from_another_relay_than_the_coordinator_suppresses_no_forwarding() {
     let mut cluster = Cluster::start();
     let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
     let validators = list_validators(&cluster, &first);

@@ -3,7 +3,7 @@
 mod attestations;
 mod disks;
 mod entry_store;
-mod handoffs;
+mod forwarding;
 mod lying_peer;
 mod reservation_floods;
 mod reservations;

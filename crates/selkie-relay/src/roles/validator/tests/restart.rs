@@ -87,7 +87,7 @@ fn depart_beside_stopped_leaver() -> (Cluster, [RelayId; 3]) {
 }
 
 #[test]
-fn restart_keeps_a_handover_whose_share_a_stopped_leaver_lacks() {
+fn restart_keeps_a_data_transfer_whose_share_a_stopped_leaver_lacks() {
     let (mut cluster, [leaver, stopped_leaver, absent_relay]) = depart_beside_stopped_leaver();
     cluster.run_for(Duration::from_secs(60));
     cluster.kill_relay(absent_relay);

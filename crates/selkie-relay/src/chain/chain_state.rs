@@ -42,7 +42,7 @@ impl Version {
     }
 }
 
-pub struct Ledger {
+pub struct ChainState {
     /// Its tree lacks `unhashed_bucket_roots`.
     head: Version,
     /// Hashed on demand, so that replaying an epoch's updates costs one pass over the tree.
@@ -57,7 +57,7 @@ pub struct Ledger {
     pub leaf_log: LeafLog,
 }
 
-impl Ledger {
+impl ChainState {
     /// Verifies `snapshot` and starts at it.
     pub fn from_snapshot(network: &Network, snapshot: &wire::ChainSnapshot) -> Result<Self, Rejection> {
         let snapshot = copy_message(snapshot)?;
@@ -74,10 +74,10 @@ impl Ledger {
     /// Verifies the update at height 1 and starts at it.
     pub fn from_first_update(network: &Network, update: &wire::ChainUpdate) -> Result<Self, Rejection> {
         let verified = VerifiedUpdate::new(network, &network.genesis, &network.id.0, update)?;
-        let mut ledger = Self::start_at(network, verified.to_version(UpperTree::new()));
-        ledger.unhashed_bucket_roots = verified.bucket_roots;
-        ledger.base = ledger.get_hashed_head().clone();
-        Ok(ledger)
+        let mut chain_state = Self::start_at(network, verified.to_version(UpperTree::new()));
+        chain_state.unhashed_bucket_roots = verified.bucket_roots;
+        chain_state.base = chain_state.get_hashed_head().clone();
+        Ok(chain_state)
     }
 
     fn start_at(network: &Network, head: Version) -> Self {
@@ -200,7 +200,7 @@ impl Ledger {
         (base_time < head_time || is_conditional).then(|| self.get_hashed_head().to_snapshot())
     }
 
-    /// The records that rebuild this ledger: its oldest state, what precedes that, and the updates after it.
+    /// The records that rebuild this chain state: its oldest state, what precedes that, and the updates after it.
     pub fn export_records(&self) -> Vec<wire::ChainMessage> {
         let (snapshot, updates) = self.export_after(0);
         let mut checkpoints = self.history.list_before(self.base.checkpoint.height).cloned().peekable();

@@ -1,8 +1,8 @@
-//! Hands the shares that got no certificate to the rest of their groups. This is where an offender's two shares meet
+//! Forwards the shares that got no certificate to the rest of their groups. This is where an offender's two shares meet
 //! after a partition, however long ago their epoch closed.
 //!
 //! While a member of the group is unreachable, some receivers take the share into their own backlogs, so that it
-//! outlives the validator that took it. They forward it as such, and nobody keeps a forwarded share, so made-up shares
+//! outlives the validator that took it. They mark it with `is_kept`, and nobody keeps such a share again, so made-up shares
 //! neither circulate nor use up an honest validator's quota. A receiver that cannot read its own shares keeps it too.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -16,21 +16,21 @@ use selkie_storage::compute_reread_delay;
 use super::Completion;
 use super::epoch_records::EpochRecords;
 use super::idle_peers::IdlePeers;
-use super::records::{HandoffProgress, MAX_PAGE_RECORDS, Record, RecordLog};
+use super::records::{ForwardingProgress, MAX_PAGE_RECORDS, Record, RecordLog};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::network::peers::SLOW_LINK_SLACK;
 use crate::roles::shared::vote_request::send_validation;
 
-/// A share is handed off if no certificate is reported for it within this time.
-const HANDOFF_DELAY: Duration = Duration::from_millis(1500);
-/// On slow links the certificates' notices come late, and handoffs would exceed all other traffic.
+/// A share is forwarded if no certificate is reported for it within this time.
+const FORWARDING_DELAY: Duration = Duration::from_millis(1500);
+/// On slow links the certificates' notices come late, and forwarded shares would exceed all other traffic.
 const SLACK_FACTOR: u32 = 3;
 /// By this long after its write, a share is certified or in the backlog on disk.
 pub const MAX_UNDECIDED_TIME: Duration =
-    HANDOFF_DELAY.saturating_mul(2).saturating_add(SLOW_LINK_SLACK.saturating_mul(SLACK_FACTOR));
-/// The first reachable members of a group that keep its handed-off shares. One may be the origin, and one may lie.
+    FORWARDING_DELAY.saturating_mul(2).saturating_add(SLOW_LINK_SLACK.saturating_mul(SLACK_FACTOR));
+/// The first reachable members of a group that keep its forwarded shares. One may be the origin, and one may lie.
 const KEEPER_COUNT: usize = 3;
 /// The shares kept for one peer, which can make them up. That is 17 MB a day.
 const KEPT_SHARE_RATE: Rate = Rate { per_second: 2.0, burst: 2048.0 };
@@ -40,10 +40,11 @@ const RESIDENT_EPOCHS: u64 = 3;
 const MAX_LOADING_BACKLOGS: usize = 16;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const PROGRESS_RETRY_INTERVAL: Duration = Duration::from_secs(30);
-/// How long a peer's read error delays this relay's handover. The peer keeps the shares, and its error may be permanent.
+/// How long a peer's read error delays this relay's data transfer. The peer keeps the shares, and its error may be permanent.
 const PEER_READ_TIMEOUT: Duration = Duration::from_secs(60);
-/// A reachable peer that has sent no handoff for this long has none left for this relay.
-pub const HANDOFF_IDLE_TIMEOUT: Duration = MAX_UNDECIDED_TIME.saturating_add(ACKNOWLEDGEMENT_TIMEOUT.saturating_mul(2));
+/// A reachable peer that has forwarded nothing for this long has none left for this relay.
+pub const FORWARDING_IDLE_TIMEOUT: Duration =
+    MAX_UNDECIDED_TIME.saturating_add(ACKNOWLEDGEMENT_TIMEOUT.saturating_mul(2));
 /// A leaver's certified shares are redundant if this many of their voters stay, of which one may lie.
 const MIN_REMAINING_VOTERS: usize = 2;
 /// Unacknowledged pages for one peer. A day has 1,440 epochs, which then take 23 round trips.
@@ -69,7 +70,7 @@ struct UncertifiedShares {
     record_count: usize,
     /// For each peer that lacks some of `records`, the index of the first. `None` until the records have been seen.
     cursors: Option<BTreeMap<RelayId, usize>>,
-    /// Set if the last load, or a peer's, has failed for some records: the uptime at which the handoff starts again.
+    /// Set if the last load, or a peer's, has failed for some records: the uptime at which the forwarding starts again.
     retry_time: Option<Duration>,
     /// The uptime of the first such failure since `records` last grew.
     failure_time: Option<Duration>,
@@ -77,7 +78,7 @@ struct UncertifiedShares {
     is_incomplete: bool,
     /// Whether every peer has got `records`, and only read errors beyond [`PEER_READ_TIMEOUT`] have them repeated.
     is_delivered: bool,
-    /// Whether a [`HandoffProgress`] for `records` is on disk or being written.
+    /// Whether a [`ForwardingProgress`] for `records` is on disk or being written.
     is_progress_stored: bool,
 }
 
@@ -98,7 +99,7 @@ impl UncertifiedShares {
         self.retry_time.get_or_insert(uptime + compute_reread_delay(error_age));
     }
 
-    /// Has the records loaded and handed off again. Loads run on the lane of the writes, so they see every earlier one.
+    /// Has the records loaded and forwarded again. Loads run on the lane of the writes, so they see every earlier one.
     fn invalidate_records(&mut self) {
         let is_loading = matches!(self.records, Records::Loading | Records::Outdated);
         *self = Self { records: if is_loading { Records::Outdated } else { Records::OnDisk }, ..Self::UNSEEN };
@@ -121,7 +122,7 @@ fn start_write(context: &mut Context, write: BacklogWrite) {
 }
 
 struct Page {
-    handoff_id: u64,
+    page_id: u64,
     record_count: usize,
     end_index: usize,
 }
@@ -145,7 +146,7 @@ fn can_send(context: &Context, windows: &BTreeMap<RelayId, Window>, peer: RelayI
 }
 
 #[derive(Default)]
-pub struct Handoff {
+pub struct ShareForwarding {
     /// Fresh records with the time at which they are due, oldest first.
     undecided: VecDeque<(Duration, Epoch, Record)>,
     /// The epochs whose last records the next start would take as undecided, each with the earliest uptime of its mark.
@@ -158,25 +159,25 @@ pub struct Handoff {
     unwritten_records: BTreeMap<BacklogId, Vec<Record>>,
     /// The uptime of their next write; [`Duration::MAX`] while one runs.
     write_retry_time: Duration,
-    /// The earliest uptime of the next write of a [`HandoffProgress`].
+    /// The earliest uptime of the next write of a [`ForwardingProgress`].
     progress_write_time: Duration,
     page_count: u64,
     keeping_quotas: BTreeMap<RelayId, TokenBucket>,
     pub idle_peers: IdlePeers,
-    /// The handoffs that a peer has to repeat, because this relay could not read its own shares of their epoch.
-    unmatched_handoffs: BTreeSet<(RelayId, Epoch)>,
+    /// The pages that a peer has to repeat, because this relay could not read its own shares of their epoch.
+    unmatched_pages: BTreeSet<(RelayId, Epoch)>,
     /// The uptime of the next call of [`Self::announce_unreadable_backlogs`] that sends anything.
     announcement_time: Duration,
 }
 
-impl Handoff {
+impl ShareForwarding {
     /// Resumes the backlogs that are on disk.
     pub fn resume(&mut self, backlog_ids: Vec<BacklogId>) {
         self.backlogs.extend(backlog_ids.into_iter().map(|backlog_id| (backlog_id, UncertifiedShares::UNSEEN)));
     }
 
     pub fn track_record(&mut self, context: &Context, epoch: Epoch, record: Record) {
-        self.undecided.push_back((context.uptime + HANDOFF_DELAY, epoch, record));
+        self.undecided.push_back((context.uptime + FORWARDING_DELAY, epoch, record));
         self.unmarked_epochs.entry(epoch).or_default();
     }
 
@@ -200,8 +201,8 @@ impl Handoff {
         self.announce_unreadable_backlogs(context, chain);
         self.manage_backlogs(context, chain);
         self.mark_decided_epoch(context);
-        let must_repeat = |peer| self.unmatched_handoffs.iter().any(|&(sender, _)| sender == peer);
-        self.idle_peers.handle_timeout(context, chain, HANDOFF_IDLE_TIMEOUT, must_repeat);
+        let must_repeat = |peer| self.unmatched_pages.iter().any(|&(sender, _)| sender == peer);
+        self.idle_peers.handle_timeout(context, chain, FORWARDING_IDLE_TIMEOUT, must_repeat);
         if let Some((&backlog_id, records)) = self.unwritten_records.first_key_value()
             && context.is_due(self.write_retry_time)
         {
@@ -248,7 +249,11 @@ impl Handoff {
         }
         peer_epochs.retain(|&peer, _| peer != context.id && context.peers.is_reachable(peer));
         for (peer, epoch) in peer_epochs {
-            send_validation(context, peer, Validation::Handoff(wire::Handoff { epoch: epoch.0, ..Default::default() }));
+            send_validation(
+                context,
+                peer,
+                Validation::ForwardedShares(wire::ForwardedShares { epoch: epoch.0, ..Default::default() }),
+            );
         }
     }
 
@@ -260,7 +265,7 @@ impl Handoff {
         };
         let mut has_finished = || {
             has_closed_last_epoch(context, chain)
-                && self.has_received_handoffs(context, chain)
+                && self.has_received_all_shares(context, chain)
                 && self.undecided.is_empty()
                 && self.backlogs.values_mut().all(|backlog| {
                     let is_acknowledged = !backlog.is_incomplete
@@ -273,7 +278,7 @@ impl Handoff {
         has_departed(&context.id) && !has_finished()
     }
 
-    /// Stores who has acknowledged the backlogs that remain after the handover, or a restart would wait for all again.
+    /// Stores who has acknowledged the backlogs that remain after the data transfer, or a restart would wait for all again.
     pub fn store_progress(&mut self, context: &mut Context, chain: &Chain) {
         if !has_closed_last_epoch(context, chain) || context.uptime < self.progress_write_time {
             return;
@@ -284,7 +289,7 @@ impl Handoff {
             {
                 let UncertifiedShares { record_count, is_delivered, .. } = *backlog;
                 let progress =
-                    HandoffProgress { record_count, is_delivered, pending_ids: cursors.keys().copied().collect() };
+                    ForwardingProgress { record_count, is_delivered, pending_ids: cursors.keys().copied().collect() };
                 context.spawn(Lane::Records, move |services| {
                     Completion::ProgressWritten(backlog_id, log.append_progress(&services.storage, epoch, &progress))
                 });
@@ -297,8 +302,8 @@ impl Handoff {
         self.backlogs.entry(backlog_id).and_modify(|backlog| backlog.is_progress_stored = false);
     }
 
-    /// Whether each of [`list_dependent_validators`] has been idle for [`HANDOFF_IDLE_TIMEOUT`], and has nothing to repeat.
-    fn has_received_handoffs(&self, context: &Context, chain: &Chain) -> bool {
+    /// Whether each of [`list_dependent_validators`] has been idle for [`FORWARDING_IDLE_TIMEOUT`], and has nothing to repeat.
+    fn has_received_all_shares(&self, context: &Context, chain: &Chain) -> bool {
         list_dependent_validators(context, chain).into_iter().all(|peer| self.idle_peers.contains(peer))
     }
 
@@ -328,7 +333,7 @@ impl Handoff {
         }
     }
 
-    /// Notes that `peer` may have more to hand off.
+    /// Notes that `peer` may have more to forward.
     pub fn record_activity(&mut self, peer: RelayId) {
         self.idle_peers.record_activity(peer);
     }
@@ -345,8 +350,8 @@ impl Handoff {
         is_incomplete: bool,
     ) {
         self.record_activity(peer);
-        self.unmatched_handoffs.remove(&(peer, epoch));
-        self.unmatched_handoffs.extend(is_incomplete.then_some((peer, epoch)));
+        self.unmatched_pages.remove(&(peer, epoch));
+        self.unmatched_pages.extend(is_incomplete.then_some((peer, epoch)));
         let Ok(roster) = chain.get_roster(epoch) else { return };
         let quota = self.keeping_quotas.entry(peer).or_insert_with(|| TokenBucket::new(KEPT_SHARE_RATE));
         records.retain(|record| {
@@ -388,7 +393,7 @@ impl Handoff {
         let has_departed = has_closed_last_epoch(context, chain);
         let first_resident = Epoch(context.now.epoch().0.saturating_sub(RESIDENT_EPOCHS));
         let first_kept = (context.now - context.network.parameters().evidence_retention()).epoch();
-        self.unmatched_handoffs.retain(|&(_, epoch)| epoch >= first_kept);
+        self.unmatched_pages.retain(|&(_, epoch)| epoch >= first_kept);
         let is_loading = |backlog: &&UncertifiedShares| matches!(backlog.records, Records::Loading);
         let mut loading_count = self.backlogs.values().filter(is_loading).count();
         self.backlogs.retain(|&backlog_id @ (epoch, log), backlog| {
@@ -436,7 +441,7 @@ impl Handoff {
         chain: &Chain,
         backlog_id: BacklogId,
         mut records: Vec<Record>,
-        progress: Option<HandoffProgress>,
+        progress: Option<ForwardingProgress>,
         is_complete: bool,
     ) {
         let Some(backlog) = self.backlogs.get_mut(&backlog_id) else { return };
@@ -471,7 +476,7 @@ impl Handoff {
     }
 
     fn send_pages(&mut self, context: &mut Context, chain: &Chain) {
-        fail::fail_point!("share_handoff", |_| ());
+        fail::fail_point!("share_forwarding", |_| ());
         for (&backlog_id @ (epoch, log), backlog) in self.backlogs.iter().rev() {
             let UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors), .. } = backlog else {
                 continue;
@@ -482,32 +487,31 @@ impl Handoff {
                     continue;
                 }
                 self.page_count += 1;
-                let (handoff_id, end_index) = (self.page_count, records.len().min(cursor + MAX_PAGE_RECORDS));
+                let (page_id, end_index) = (self.page_count, records.len().min(cursor + MAX_PAGE_RECORDS));
                 let page = records[cursor..end_index].iter();
                 let records =
                     Record::encode_list(page.filter(|record| roster.get_validators(&record.nullifier).contains(peer)));
                 send_validation(
                     context,
                     peer,
-                    Validation::Handoff(wire::Handoff {
-                        handoff_id,
+                    Validation::ForwardedShares(wire::ForwardedShares {
+                        page_id,
                         epoch: epoch.0,
                         records,
-                        is_forwarded: log == RecordLog::KEPT,
+                        is_kept: log == RecordLog::KEPT,
                     }),
                 );
                 let deadline = context.uptime + ACKNOWLEDGEMENT_TIMEOUT;
                 let window = self.windows.entry(peer).or_insert(Window { pages: BTreeMap::new(), deadline });
-                window.pages.insert(backlog_id, Page { handoff_id, record_count: end_index - cursor, end_index });
+                window.pages.insert(backlog_id, Page { page_id, record_count: end_index - cursor, end_index });
             }
         }
     }
 
-    pub fn handle_acknowledgement(&mut self, context: &Context, peer: RelayId, acknowledgement: wire::HandoffAck) {
-        let wire::HandoffAck { handoff_id, is_incomplete } = acknowledgement;
+    pub fn handle_acknowledgement(&mut self, context: &Context, peer: RelayId, acknowledgement: wire::ForwardingAck) {
+        let wire::ForwardingAck { page_id, is_incomplete } = acknowledgement;
         let Some(window) = self.windows.get_mut(&peer) else { return };
-        let Some((backlog_id, page)) = window.pages.extract_if(.., |_, page| page.handoff_id == handoff_id).next()
-        else {
+        let Some((backlog_id, page)) = window.pages.extract_if(.., |_, page| page.page_id == page_id).next() else {
             return;
         };
         window.deadline = context.uptime + ACKNOWLEDGEMENT_TIMEOUT;
@@ -532,7 +536,7 @@ fn has_closed_last_epoch(context: &Context, chain: &Chain) -> bool {
 }
 
 /// The members, departed ones included, of those of this relay's groups in which a certificate can have fewer than
-/// [`MIN_REMAINING_VOTERS`] left. A certified share is never handed off, so theirs must come to this relay.
+/// [`MIN_REMAINING_VOTERS`] left. A certified share is never forwarded, so theirs must come to this relay.
 fn list_dependent_validators(context: &Context, chain: &Chain) -> BTreeSet<RelayId> {
     let current_epoch = context.now.epoch();
     let first_epoch = (context.now - context.network.parameters().evidence_retention()).epoch();

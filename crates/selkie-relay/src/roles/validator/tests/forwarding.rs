@@ -36,7 +36,7 @@ fn is_offender_exposed(offense_age: u64, silent_index: Option<usize>) -> bool {
     cluster.filter = Box::new(move |from, _, body| {
         sink.set(sink.get() || is_evidence(body));
         let is_acknowledgement =
-            |message: &wire::ValidationMessage| matches!(message.body, Some(Validation::HandoffAck(_)));
+            |message: &wire::ValidationMessage| matches!(message.body, Some(Validation::ForwardingAck(_)));
         !(Some(from) == silent_id && matches!(body, Body::Validation(message) if is_acknowledgement(message)))
     });
     cluster.list_relays().into_iter().for_each(|relay_id| cluster.start_relay(relay_id));
@@ -55,7 +55,7 @@ fn peer_that_acknowledges_nothing_holds_up_no_other() {
 }
 
 #[test]
-fn handed_off_share_outlives_the_validator_that_took_it() {
+fn forwarded_share_outlives_the_validator_that_took_it() {
     // With a delay, the origin is alone until the epoch has closed.
     for isolation_time in [Duration::ZERO, Duration::from_secs(200)] {
         let mut cluster = Cluster::start();
@@ -81,7 +81,7 @@ fn handed_off_share_outlives_the_validator_that_took_it() {
 }
 
 #[test]
-fn made_up_handoffs_take_little_disk_space() {
+fn made_up_shares_take_little_disk_space() {
     let mut cluster = Cluster::start();
     let message = make_message(&cluster, EPOCH, 0, b"a");
     let validators = list_validators(&cluster, &message);
@@ -93,8 +93,9 @@ fn made_up_handoffs_take_little_disk_space() {
             |index: u32| Nullifier::from_bytes(&[&index.to_le_bytes()[..], &[0; 28]].concat()).unwrap();
         let records =
             Vec::from_iter((0..2000).map(|index| Record { nullifier: make_nullifier(page * 2000 + index), share }));
-        let handoff = wire::Handoff { epoch: EPOCH.0, records: Record::encode_list(&records), ..Default::default() };
-        send_validation(&mut cluster, validators[5], validators[0], Validation::Handoff(handoff));
+        let forwarded_page =
+            wire::ForwardedShares { epoch: EPOCH.0, records: Record::encode_list(&records), ..Default::default() };
+        send_validation(&mut cluster, validators[5], validators[0], Validation::ForwardedShares(forwarded_page));
     }
     cluster.run_for(Duration::from_secs(5));
     let kept = RecordLog::KEPT.read_records(&cluster.open_storage(validators[0]), EPOCH).unwrap();
@@ -102,7 +103,7 @@ fn made_up_handoffs_take_little_disk_space() {
 }
 
 #[test]
-fn made_up_handoffs_keep_no_share_from_outliving_its_validator() {
+fn made_up_shares_keep_no_share_from_outliving_its_validator() {
     // The second case also uses up what the origin may hand to the keeper, if the origin passes the records on as its own.
     for filler_count in [0, 2047u32] {
         let mut cluster = Cluster::start();
@@ -111,7 +112,7 @@ fn made_up_handoffs_keep_no_share_from_outliving_its_validator() {
         let [origin, keeper, liar, ..] = validators[..] else { unreachable!() };
         cluster.set_partition(&validators[..3]);
         cluster.run_for(Duration::from_secs(2));
-        // Only a handoff brings the share to the keeper.
+        // Only forwarding brings the share to the keeper.
         cluster.filter = Box::new(move |from, _, body| {
             from != origin
                 || !matches!(body, Body::Validation(message) if matches!(message.body, Some(Validation::VoteRequest(_))))
@@ -121,9 +122,9 @@ fn made_up_handoffs_keep_no_share_from_outliving_its_validator() {
             |index: u32| Nullifier::from_bytes(&[&index.to_le_bytes()[..], &[0; 28]].concat()).unwrap();
         let fillers = (0..filler_count).map(|index| Record { nullifier: make_nullifier(index), ..forged });
         let records = Record::encode_list(&Vec::from_iter(fillers.chain([forged])));
-        let handoff = wire::Handoff { epoch: EPOCH.0, records, ..Default::default() };
+        let forwarded_page = wire::ForwardedShares { epoch: EPOCH.0, records, ..Default::default() };
         let receiver = if filler_count == 0 { keeper } else { origin };
-        send_validation(&mut cluster, liar, receiver, Validation::Handoff(handoff));
+        send_validation(&mut cluster, liar, receiver, Validation::ForwardedShares(forwarded_page));
         assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
         cluster.run_for(Duration::from_secs(10));
         cluster.kill_relay(origin);
@@ -206,7 +207,7 @@ fn leaver_has_finished_only_once_the_validators_that_stay_have_its_shares() {
 }
 
 #[test]
-fn handoff_is_repeated_after_a_read_error_of_its_receivers() {
+fn forwarding_is_repeated_after_a_read_error_of_its_receivers() {
     let mut cluster = Cluster::start();
     let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
     let validators = list_validators(&cluster, &first);
@@ -289,7 +290,7 @@ fn share_outlives_its_sender_while_the_receivers_cannot_read_theirs() {
 }
 
 #[test]
-fn last_shares_that_were_unreadable_at_a_start_are_handed_off_later() {
+fn last_shares_that_were_unreadable_at_a_start_are_forwarded_later() {
     for is_restarted_again in [false, true] {
         let mut cluster = Cluster::start();
         let ([first, second], validators) = isolate_first_validator(&mut cluster);
@@ -375,7 +376,7 @@ fn depart_during_offense_with(
 }
 
 #[test]
-fn last_voters_of_a_share_wait_for_the_handoff_of_an_absent_validator() {
+fn last_voters_of_a_share_wait_for_the_forwarding_of_an_absent_validator() {
     for leaver_count in [1, 7] {
         let (mut cluster, stores, _) = depart_during_offense(leaver_count, 0);
         let list_finished = |cluster: &Cluster| {
@@ -434,7 +435,7 @@ fn last_voters_of_a_share_wait_for_the_end_of_a_read_error() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the handover is unfinished")]
+#[should_panic(expected = "known issue: the data transfer is unfinished")]
 fn known_issue_leaver_finishes_although_its_own_shares_are_unreadable() {
     let [without_error, with_error] = [false, true].map(|has_read_error| {
         let end_epoch = Epoch(EPOCH.0 + 5);
@@ -452,7 +453,7 @@ fn known_issue_leaver_finishes_although_its_own_shares_are_unreadable() {
         cluster.get_repair_backlog(leaver) == 0
     });
     assert!(without_error);
-    assert!(with_error, "known issue: the handover is unfinished");
+    assert!(with_error, "known issue: the data transfer is unfinished");
 }
 
 #[test]
@@ -468,7 +469,7 @@ fn last_voters_of_a_share_wait_for_an_absent_leaver() {
 }
 
 #[test]
-fn leavers_finish_after_the_handoff_of_an_absent_leaver() {
+fn leavers_finish_after_the_forwarding_of_an_absent_leaver() {
     let (mut cluster, leavers, holder) = depart_during_offense(7, 1);
     for relay_id in cluster.list_relays().into_iter().filter(|relay_id| !leavers.contains(relay_id)) {
         cluster.disconnect_link(relay_id, holder);
