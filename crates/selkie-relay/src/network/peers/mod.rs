@@ -19,7 +19,7 @@ use rand::Rng;
 use rand::rngs::ChaCha12Rng;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{chain_message, store_message};
-use selkie_protocol::{RelayId, wire};
+use selkie_protocol::{RelayId, RequestKind, wire};
 
 pub(crate) use self::lateness::{Duty, Lateness};
 pub(crate) use self::liars::Liars;
@@ -35,11 +35,15 @@ use super::clock::ClockSample;
 const MONITORED_PEER_COUNT: usize = 3;
 /// This many of them are from its own region, where a ping times out soonest.
 const NEAR_MONITORED_PEER_COUNT: usize = 2;
+/// Those are pinged this often while messages pass the relay, beside which the pings cost little.
+const ACTIVE_MONITOR_INTERVAL: Duration = Duration::from_millis(150);
+/// A relay counts as active for this long after it has sent a frame for a message.
+const ACTIVE_PERIOD: Duration = Duration::from_secs(10);
 /// All other peers together get one ping in this time, for their round trips, heights and clocks.
 const IDLE_PING_SPACING: Duration = Duration::from_millis(100);
 /// After the loss of a monitored peer a relay pings all peers, and reports those that it loses within this time.
 const REPORTING_PERIOD: Duration = Duration::from_secs(4);
-const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Its monitors ping a relay more often than this, so a relay that gets no frame at all for this long may be isolated.
 const ISOLATION_SILENCE: Duration = Duration::from_millis(550);
 /// The time that the other peers then get to answer a ping, after the first one has timed out.
@@ -99,6 +103,7 @@ pub(crate) struct Peers {
     reporting_end_time: Duration,
     next_report_time: Duration,
     ping_round: PingRound,
+    active_end_time: Duration,
     /// Of any peer.
     last_frame_time: Duration,
     /// From when this relay counts as isolated, unless a frame arrives.
@@ -126,6 +131,7 @@ impl Peers {
             last_frame_time: Duration::ZERO,
             isolation_time: None,
             ping_round: PingRound::default(),
+            active_end_time: Duration::ZERO,
             update_time: Duration::ZERO,
             timeout: Duration::ZERO,
         }
@@ -273,6 +279,10 @@ impl Peers {
     /// Notes a frame for `relay_id`, and returns whether there is a link to carry it.
     pub fn record_send(&mut self, relay_id: RelayId, body: &Body, uptime: Duration) -> bool {
         let request_time = is_request(relay_id, body).then_some(uptime);
+        let is_publish = matches!(body, Body::StreamOpen(open) if open.kind() == RequestKind::Publish);
+        if is_publish || matches!(body, Body::Validation(_) | Body::Write(_)) {
+            self.active_end_time = uptime + ACTIVE_PERIOD;
+        }
         self.set_timeout(uptime + ANSWER_DELAY);
         self.linked.update_peer(relay_id, |peer| peer.request_time = peer.request_time.or(request_time)).is_some()
     }
@@ -322,13 +332,18 @@ impl Peers {
             for &relay_id in &report.relay_ids {
                 self.linked.update_peer(RelayId(relay_id), |peer| peer.record_report(reporter));
             }
-            if self.ping_round.record_report(uptime, reporter, &report.relay_ids) {
-                let round_trips = self.linked.iter().map(|(&id, _)| (id, self.get_round_trip(id))).collect();
-                self.ping_round.start_round(uptime, round_trips);
-                self.request_pings(Duration::ZERO);
+            if self.ping_round.record_loss(uptime, Some(reporter), &report.relay_ids) {
+                self.start_ping_round(uptime);
             }
             self.set_timeout(uptime);
         }
+    }
+
+    fn start_ping_round(&mut self, uptime: Duration) {
+        let round_trips = self.linked.iter().map(|(&id, _)| (id, self.get_round_trip(id))).collect();
+        self.ping_round.start_round(uptime, round_trips);
+        self.request_pings(Duration::ZERO);
+        self.set_timeout(uptime);
     }
 
     /// A number that changes whenever the set of reachable peers does.
@@ -356,21 +371,24 @@ impl Peers {
         self.request_routine_pings(uptime);
         // Most of a partition's other side has no monitor on this one, so nobody would report it.
         for relay_id in self.ping_round.take_partitioned(uptime) {
-            for &reporter in &self.ping_round.reporters {
-                self.linked.update_peer(relay_id, |peer| peer.record_report(reporter));
-            }
+            self.linked.update_peer(relay_id, Peer::shorten_pong_timeout);
         }
         self.set_timeout(self.ping_round.get_timeout(uptime));
-        let (monitored, mut unreachable) = (self.list_monitored(is_near), Vec::new());
+        let (monitored, mut unreachable) = (self.list_monitored(&is_near), Vec::new());
+        let is_active = uptime < self.active_end_time && !self.are_links_slow();
         let mut relay_ids =
             Vec::from_iter(self.linked.list_pending().chain(neighbors.iter().chain(&monitored).copied()));
         relay_ids.sort();
         relay_ids.dedup();
+        let mut overdue_count = 0;
         for relay_id in relay_ids {
             let neighbor_interval = neighbors.binary_search(&relay_id).is_ok().then_some(NEIGHBOR_INTERVAL);
-            let interval = neighbor_interval.or(monitored.contains(&relay_id).then_some(MONITOR_INTERVAL));
+            let is_urgent = || is_active && is_near(relay_id);
+            let get_monitor_interval = || if is_urgent() { ACTIVE_MONITOR_INTERVAL } else { MONITOR_INTERVAL };
+            let interval = monitored.contains(&relay_id).then(get_monitor_interval).or(neighbor_interval);
             let is_ping_due = self.linked.update_peer(relay_id, |peer| {
                 unreachable.extend(peer.advance_ping(uptime, elapsed).then_some(relay_id));
+                overdue_count += usize::from(peer.is_pong_overdue());
                 peer.is_ping_due(uptime, interval)
             });
             if is_ping_due == Some(true) {
@@ -379,6 +397,14 @@ impl Peers {
             self.set_timeout(
                 self.linked.get(&relay_id).map_or(Duration::MAX, |peer| peer.get_timeout(uptime, interval)),
             );
+        }
+        let mut is_round_due = self.ping_round.record_overdue_pongs(uptime, overdue_count);
+        for relay_id in &unreachable {
+            is_round_due |= self.ping_round.record_loss(uptime, None, &[relay_id.0]);
+            self.set_timeout(uptime);
+        }
+        if is_round_due {
+            self.start_ping_round(uptime);
         }
         // It may be a partition, in which most of the other side has no monitor on this one.
         if unreachable.iter().any(|relay_id| monitored.contains(relay_id)) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use selkie_protocol::{DelayEstimator, Epoch, Rate, RelayId, Timestamp, TokenBucket, wire};
 
+use super::ping_round::ANSWER_MARGIN;
 use super::route_change::RouteChangeDetector;
 use crate::network::clock::{ClockSample, EpochFloor, MAX_DISAGREEMENT_MS};
 use crate::network::disk_pressure::{MAX_PRESSURE, find_limited_class};
@@ -102,7 +103,8 @@ pub(super) struct Peer {
     report_budget: Option<TokenBucket>,
     /// The first relay that has reported the peer since its last pong.
     reporter: Option<RelayId>,
-    has_second_reporter: bool,
+    /// Whether a second relay has, or it seems to be beyond a partition.
+    is_suspected: bool,
     ping: Option<Ping>,
     last_ping_time: Duration,
     last_frame_time: Duration,
@@ -148,8 +150,22 @@ impl Peer {
     }
 
     pub fn record_report(&mut self, reporter: RelayId) {
-        self.has_second_reporter |= *self.reporter.get_or_insert(reporter) != reporter;
-        self.request_ping(if self.has_second_reporter { REPORTED_PING_INTERVAL } else { PROBE_INTERVAL });
+        self.request_ping(PROBE_INTERVAL);
+        if *self.reporter.get_or_insert(reporter) != reporter {
+            self.shorten_pong_timeout();
+        }
+    }
+
+    /// Gives the peer only [`REPORTED_PONG_SLACK`] for its next pong.
+    pub fn shorten_pong_timeout(&mut self) {
+        self.is_suspected = true;
+        self.request_ping(REPORTED_PING_INTERVAL);
+    }
+
+    /// Whether a reachable peer has been silent for longer than its pong should take.
+    pub fn is_pong_overdue(&self) -> bool {
+        let timeout = self.get_round_trip().unwrap_or(UNKNOWN_ROUND_TRIP) + 2 * self.queue_delay + ANSWER_MARGIN;
+        self.is_reachable && self.ping.as_ref().is_some_and(|ping| ping.silence >= timeout)
     }
 
     pub fn start_ping(&mut self, sequence: u64, uptime: Duration) {
@@ -178,7 +194,7 @@ impl Peer {
     pub fn handle_pong(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat, uptime: Duration) -> bool {
         let Some(ping) = self.ping.take_if(|ping| ping.sequence == heartbeat.sequence) else { return false };
         (self.is_reachable, self.heartbeat) = (true, heartbeat.clone());
-        (self.reporter, self.has_second_reporter) = (None, false);
+        (self.reporter, self.is_suspected) = (None, false);
         let sample = uptime - ping.send_time;
         let aged = self.min_round_trip.map(|(min, time)| min + (uptime - time) / ROUND_TRIP_AGING_DIVISOR);
         let min_round_trip = sample.min(aged.unwrap_or(MAX_SAMPLE_ROUND_TRIP));
@@ -278,7 +294,7 @@ impl Peer {
     /// How much longer the open ping may wait.
     fn get_remaining_wait(&self) -> Option<Duration> {
         let (ping, round_trip) = (self.ping.as_ref()?, self.get_round_trip().unwrap_or(UNKNOWN_ROUND_TRIP));
-        let slack = if self.has_second_reporter { REPORTED_PONG_SLACK } else { round_trip + PONG_SLACK };
+        let slack = if self.is_suspected { REPORTED_PONG_SLACK } else { round_trip + PONG_SLACK };
         let timeout = round_trip + 2 * self.queue_delay + slack;
         // A queue that has delayed the last pong may still be growing.
         let busy_timeout =

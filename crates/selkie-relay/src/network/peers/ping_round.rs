@@ -1,4 +1,5 @@
-//! Pings all peers when reports indicate a fault of many relays, and recognizes a partition by the missing pongs.
+//! Pings all peers when reports or late pongs indicate a fault of many relays, and recognizes a partition by the missing
+//! pongs.
 //!
 //! Those pings have then already waited when the reports about the other failed relays arrive.
 
@@ -7,37 +8,55 @@ use std::time::Duration;
 
 use selkie_protocol::RelayId;
 
-/// Two relays must report different peers within this time.
+/// Two losses count as one fault within this time.
 const CORRELATION_WINDOW: Duration = Duration::from_secs(1);
-/// The least time between two rounds.
+/// The least time between two rounds of one cause.
 const ROUND_INTERVAL: Duration = Duration::from_secs(30);
 /// Added to a peer's round trip before its answer is overdue.
-const ANSWER_MARGIN: Duration = Duration::from_millis(120);
+pub(super) const ANSWER_MARGIN: Duration = Duration::from_millis(120);
+/// This many overdue pongs at once start a round. One is more likely a lost packet.
+const MIN_OVERDUE_COUNT: usize = 2;
 /// Overdue answers from one peer in this many indicate a partition.
 const PARTITION_DIVISOR: usize = 4;
 
 #[derive(Default)]
 pub(super) struct PingRound {
-    /// The last report's uptime, sender and first relay.
-    last_report: Option<(Duration, RelayId, u32)>,
-    next_round_time: Duration,
-    /// The senders of the reports that caused the last round.
-    pub reporters: Vec<RelayId>,
-    /// Of the peers that have sent no frame since then.
+    /// The last loss's uptime, reporter and first relay.
+    last_loss: Option<(Duration, Option<RelayId>, u32)>,
+    /// Until then two losses show that relays have failed, and are not only late.
+    fault_end_time: Duration,
+    /// When losses, and overdue pongs, may start a round again.
+    next_round_times: [Duration; 2],
+    /// Of the peers that have sent no frame since the start of the round.
     deadlines: BTreeMap<RelayId, Duration>,
     peer_count: usize,
 }
 
 impl PingRound {
-    /// Returns whether a round is to start.
-    pub fn record_report(&mut self, uptime: Duration, reporter: RelayId, relay_ids: &[u32]) -> bool {
-        let last_report = relay_ids.first().and_then(|&id| self.last_report.replace((uptime, reporter, id)));
-        let Some((time, last_reporter, last_id)) = last_report else { return false };
-        let is_due = (self.next_round_time..time + CORRELATION_WINDOW).contains(&uptime)
-            && last_reporter != reporter
+    /// Records that `reporter`, or else this relay, has lost `relay_ids`. Returns whether a round is to start.
+    pub fn record_loss(&mut self, uptime: Duration, reporter: Option<RelayId>, relay_ids: &[u32]) -> bool {
+        let last_loss = relay_ids.first().and_then(|&id| self.last_loss.replace((uptime, reporter, id)));
+        let Some((time, last_reporter, last_id)) = last_loss else { return false };
+        let is_fault = uptime < time + CORRELATION_WINDOW
+            && (last_reporter != reporter || reporter.is_none())
             && relay_ids.iter().any(|&relay_id| relay_id != last_id);
+        if is_fault {
+            self.fault_end_time = uptime + CORRELATION_WINDOW;
+        }
+        is_fault && self.take_turn(uptime, 0)
+    }
+
+    /// Returns whether `overdue_count` open pings start a round.
+    pub fn record_overdue_pongs(&mut self, uptime: Duration, overdue_count: usize) -> bool {
+        overdue_count >= MIN_OVERDUE_COUNT && self.take_turn(uptime, 1)
+    }
+
+    /// A round that has just started for the other cause serves this one too.
+    fn take_turn(&mut self, uptime: Duration, cause_index: usize) -> bool {
+        let is_running = self.next_round_times[1 - cause_index] + CORRELATION_WINDOW > uptime + ROUND_INTERVAL;
+        let is_due = uptime >= self.next_round_times[cause_index] && !is_running;
         if is_due {
-            (self.next_round_time, self.reporters) = (uptime + ROUND_INTERVAL, vec![last_reporter, reporter]);
+            self.next_round_times[cause_index] = uptime + ROUND_INTERVAL;
         }
         is_due
     }
@@ -55,13 +74,14 @@ impl PingRound {
         self.deadlines.values().copied().filter(|&time| time > uptime).min().unwrap_or(Duration::MAX)
     }
 
-    /// Takes the peers that have not answered, once enough of them are overdue.
+    /// Takes the peers that have not answered, once enough of them are overdue and two relays have been lost.
     pub fn take_partitioned(&mut self, uptime: Duration) -> Vec<RelayId> {
         let min_count = self.peer_count.div_ceil(PARTITION_DIVISOR);
         if self.deadlines.len() < min_count {
             self.deadlines.clear();
         }
-        if self.deadlines.values().filter(|&&time| time <= uptime).count() < min_count {
+        if uptime >= self.fault_end_time || self.deadlines.values().filter(|&&time| time <= uptime).count() < min_count
+        {
             return Vec::new();
         }
         std::mem::take(&mut self.deadlines).into_keys().collect()
