@@ -81,7 +81,7 @@ impl Coordinator {
             attempts: HashMap::new(),
             timeouts: BTreeSet::new(),
             attempt_payload_bytes: 0,
-            windows: Windows::new(),
+            windows: Windows::default(),
             byte_window: ByteWindow::new(),
             tag_limiter: TagLimiter::default(),
             busy_tags: BusyTagNotices::default(),

@@ -1,5 +1,8 @@
 //! Shares a coordinator's [`ReservationRate`] among the relays that forward reservations to it.
 //!
+//! Reservations fill the same links and disks as votes, so their rounds have [`Windows`] too. These are separate, so that
+//! a flood takes no room from messages.
+//!
 //! The excess gets an unsealed `OVERLOADED`, on which each second hop throttles the proxy that has sent it.
 
 use std::collections::BTreeMap;
@@ -9,6 +12,7 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, GroupId, Rejection, RelayId, Reservation, Roster, TokenBucket, wire};
 
 use super::reserving::ReservationRounds;
+use super::window::Windows;
 use super::{MAX_QUEUE_DELAY, MAX_QUEUED_REQUESTS, reject_overload};
 use crate::chain::Chain;
 use crate::common::context::Context;
@@ -31,28 +35,36 @@ struct QueuedReservation {
 struct CellQueue {
     roster: Arc<Roster>,
     quota: TokenBucket,
-    /// First requests and retries, then hedges. A proxy marks a member's excess as hedges, which get the spare rate.
-    queues: [FairQueue<RelayId, QueuedReservation>; 2],
+    /// One for each [`Priority`]. A proxy marks a member's excess as hedges, which get the spare rate.
+    queues: [FairQueue<RelayId, QueuedReservation>; Priority::COUNT],
+    /// First requests and retries take turns.
+    is_retry_next: bool,
     rounds: ReservationRounds,
 }
 
 impl CellQueue {
     /// The newest of a source goes first, so that a flood's standing queue expires and delays nothing.
-    fn start_rounds(&mut self, context: &mut Context) {
+    fn start_rounds(&mut self, context: &mut Context, windows: &mut Windows) {
         while self.rounds.len() < MAX_OPEN_ROUNDS
-            && let Some(queue) = self.queues.iter_mut().find(|queue| queue.len() > 0)
+            && let Some(priority) = self.choose_class(windows)
             && self.quota.get_refill_delay(context.uptime).is_none_or(|delay| context.is_due(context.uptime + delay))
-            && let Some(QueuedReservation { reservation, responder, .. }) = queue.pop_newest()
+            && let Some(QueuedReservation { reservation, responder, .. }) = self.queues[priority as usize].pop_newest()
         {
             self.quota.charge(context.uptime, 1.0);
-            self.rounds.start_round(context, self.roster.clone(), reservation, responder);
+            self.is_retry_next = priority == Priority::First;
+            self.rounds.start_round(context, windows, self.roster.clone(), reservation, responder, priority);
         }
     }
 
-    fn flush(&mut self, context: &mut Context) {
-        self.rounds.finish_rounds(context);
+    fn choose_class(&self, windows: &Windows) -> Option<Priority> {
+        let order = self.is_retry_next.then_some(Priority::Retry).into_iter().chain(Priority::ALL);
+        order.into_iter().find(|&priority| self.queues[priority as usize].len() > 0 && windows.has_room(priority))
+    }
+
+    fn flush(&mut self, context: &mut Context, windows: &mut Windows) {
+        self.rounds.finish_rounds(context, windows);
         // A new round sends a frame to this relay's validator, so another flush follows and sets its timers.
-        self.start_rounds(context);
+        self.start_rounds(context, windows);
         for queue in &mut self.queues {
             for expired in queue.take_expired(|queued| context.is_due(queued.deadline)) {
                 expired.responder.refuse_openly(context, reject_overload());
@@ -66,7 +78,10 @@ impl CellQueue {
 }
 
 #[derive(Default)]
-pub struct ReservationQueues(BTreeMap<(Epoch, Option<GroupId>), CellQueue>);
+pub struct ReservationQueues {
+    cells: BTreeMap<(Epoch, Option<GroupId>), CellQueue>,
+    windows: Windows,
+}
 
 impl ReservationQueues {
     pub fn queue_reservation(
@@ -82,7 +97,7 @@ impl ReservationQueues {
             Err(rejection) => return responder.refuse(context, rejection),
         };
         let (source, deadline) = (responder.key.proxy, context.uptime + MAX_QUEUE_DELAY);
-        let queue = &mut cell.queues[usize::from(priority == Priority::Hedge)];
+        let queue = &mut cell.queues[priority as usize];
         if let Some(shed) = queue.push(source, QueuedReservation { reservation, responder, deadline }) {
             shed.responder.refuse_openly(context, reject_overload());
         }
@@ -101,10 +116,11 @@ impl ReservationQueues {
         let group = find_shared_group(context, chain, context.id, reservation.epoch, reservation.key.locator())?;
         let roster = chain.get_roster(reservation.epoch)?;
         let rate = ReservationRate::new(roster, group, context.id);
-        let cell = self.0.entry((reservation.epoch, rate.cell_id)).or_insert_with(|| CellQueue {
+        let cell = self.cells.entry((reservation.epoch, rate.cell_id)).or_insert_with(|| CellQueue {
             roster: roster.clone(),
             quota: TokenBucket::new(rate.for_coordinator()),
             queues: std::array::from_fn(|_| FairQueue::new(MAX_QUEUED_REQUESTS)),
+            is_retry_next: false,
             rounds: ReservationRounds::default(),
         });
         // A restore of the registry can change the roster of an open epoch.
@@ -113,16 +129,18 @@ impl ReservationQueues {
     }
 
     pub fn handle_answer(&mut self, context: &Context, validator: RelayId, answer: wire::ReservationAnswer) {
-        if let Some(cell) = self.0.values_mut().find(|cell| cell.rounds.contains(answer.request_id)) {
-            cell.rounds.handle_answer(context, validator, answer);
+        if let Some(cell) = self.cells.values_mut().find(|cell| cell.rounds.contains(answer.request_id)) {
+            cell.rounds.handle_answer(context, &mut self.windows, validator, answer);
         }
     }
 
     /// Ends the rounds that are decided, starts those that the rate allows, and refuses what has waited too long.
     pub fn flush(&mut self, context: &mut Context) {
-        self.0.retain(|(epoch, _), cell| {
-            cell.flush(context);
+        self.cells.retain(|(epoch, _), cell| {
+            cell.flush(context, &mut self.windows);
             !cell.is_idle() || context.now.open_epochs().contains(epoch)
         });
+        self.windows.are_links_slow = context.peers.are_links_slow();
+        self.windows.advance_time(context.uptime);
     }
 }

@@ -13,23 +13,23 @@ use selkie_protocol::{
     Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, SignatureChecker, wire,
 };
 
+use super::window::Windows;
 use crate::common::context::Context;
 use crate::common::stream::Responder;
+use crate::roles::shared::forwarding::Priority;
 use crate::roles::shared::stores::compute_attempt_timeout;
 use crate::roles::shared::vote_request::send_validation;
 
-/// Added to the round trip for the fsync, before the remaining validators are asked.
-const HEDGE_MARGIN: Duration = Duration::from_millis(50);
-
 struct Round {
     responder: Responder,
+    priority: Priority,
     reservation: Reservation,
     roster: Arc<Roster>,
     /// Nearest first.
     unasked_ids: Vec<RelayId>,
     hedge_time: Duration,
-    /// The validators that were asked and have not answered.
-    awaited_ids: Vec<RelayId>,
+    /// When each validator that has not answered was asked.
+    request_times: BTreeMap<RelayId, Duration>,
     grants: Vec<wire::ReservationGrant>,
     /// Whether `grants` are a consistent quorum.
     has_quorum: bool,
@@ -48,18 +48,18 @@ impl Round {
     }
 
     /// Asks the next `count` validators.
-    fn ask_validators(&mut self, context: &mut Context, request_id: u64, count: usize) {
+    fn ask_validators(&mut self, context: &mut Context, request_id: u64, count: usize, hedge_slack: Duration) {
         let request = wire::ReservationRequest { request_id, reservation: Some(self.reservation.to_wire()) };
         for relay_id in self.unasked_ids.drain(..count.min(self.unasked_ids.len())) {
             send_validation(context, relay_id, Validation::ReservationRequest(request.clone()));
-            self.hedge_time = context.uptime + context.peers.get_round_trip(relay_id) + HEDGE_MARGIN;
-            self.awaited_ids.push(relay_id);
+            self.hedge_time = context.uptime + context.peers.get_round_trip(relay_id) + hedge_slack;
+            self.request_times.insert(relay_id, context.uptime);
         }
     }
 
     /// Whether the awaited answers can complete the quorum.
     fn can_reach_quorum(&self, context: &Context) -> bool {
-        self.awaited_ids.iter().filter(|&&id| context.peers.is_reachable(id)).count() >= self.count_missing_grants()
+        self.request_times.keys().filter(|&&id| context.peers.is_reachable(id)).count() >= self.count_missing_grants()
     }
 
     fn handle_answer(
@@ -68,7 +68,6 @@ impl Round {
         validator: RelayId,
         answer: wire::ReservationAnswer,
     ) -> Option<()> {
-        self.awaited_ids.extract_if(.., |relay_id| *relay_id == validator).next()?;
         self.other_digests
             .extend(ReservationDigest::decode_list(&answer.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
         let signer_index = self.roster.get_validators(self.reservation.key.locator()).get_index(validator)? as u32;
@@ -80,6 +79,11 @@ impl Round {
         }
         Some(())
     }
+}
+
+/// How much later than its round trip an answer may be, before the remaining validators are asked.
+fn compute_hedge_slack(context: &Context, windows: &Windows) -> Duration {
+    windows.get_hedge_slack() + context.peers.get_timeout_slack()
 }
 
 /// The open rounds, by a random request id, so that no answer from before a restart counts.
@@ -98,49 +102,68 @@ impl ReservationRounds {
     pub fn start_round(
         &mut self,
         context: &mut Context,
+        windows: &mut Windows,
         roster: Arc<Roster>,
         reservation: Reservation,
         responder: Responder,
+        priority: Priority,
     ) {
         let group = roster.get_validators(reservation.key.locator());
         let mut unasked_ids = Vec::from_iter(group.ids().filter(|&relay_id| context.peers.is_reachable(relay_id)));
         unasked_ids.sort_by_key(|&relay_id| (relay_id != context.id, context.peers.get_round_trip(relay_id)));
-        let (hedge_time, awaited_ids, grants, other_digests) = Default::default();
+        let (hedge_time, request_times, grants, other_digests) = Default::default();
         let (request_id, deadline) = (context.rng.next_u64(), context.uptime + compute_attempt_timeout(context));
         let mut round = Round {
             responder,
+            priority,
             reservation,
             roster: roster.clone(),
             unasked_ids,
             hedge_time,
-            awaited_ids,
+            request_times,
             grants,
             has_quorum: false,
             other_digests,
             deadline,
         };
-        round.ask_validators(context, request_id, group.vote_quorum());
+        let hedge_slack = compute_hedge_slack(context, windows);
+        round.ask_validators(context, request_id, group.vote_quorum(), hedge_slack);
+        windows.add_attempt(priority);
         self.0.insert(request_id, round);
     }
 
-    pub fn handle_answer(&mut self, context: &Context, validator: RelayId, answer: wire::ReservationAnswer) {
-        if let Some(round) = self.0.get_mut(&answer.request_id) {
+    pub fn handle_answer(
+        &mut self,
+        context: &Context,
+        windows: &mut Windows,
+        validator: RelayId,
+        answer: wire::ReservationAnswer,
+    ) {
+        if let Some(round) = self.0.get_mut(&answer.request_id)
+            && let Some(request_time) = round.request_times.remove(&validator)
+        {
+            // An answer without a grant has waited for no fsync.
+            if !answer.signature.is_empty() {
+                windows.record_vote(validator, context.uptime - request_time, context.peers.get_round_trip(validator));
+            }
             round.handle_answer(&context.checker, validator, answer);
         }
     }
 
     /// Answers the phones whose rounds have a quorum, or can no longer get one.
-    pub fn finish_rounds(&mut self, context: &mut Context) {
+    pub fn finish_rounds(&mut self, context: &mut Context, windows: &mut Windows) {
+        let hedge_slack = compute_hedge_slack(context, windows);
         let is_finished = |&request_id: &u64, round: &mut Round| {
             if round.has_quorum {
                 return true;
             }
             if !round.can_reach_quorum(context) || context.is_due(round.hedge_time) {
-                round.ask_validators(context, request_id, usize::MAX);
+                round.ask_validators(context, request_id, usize::MAX, hedge_slack);
             }
             !round.can_reach_quorum(context) || context.is_due(round.deadline)
         };
         for (_, round) in Vec::from_iter(self.0.extract_if(.., is_finished)) {
+            windows.remove_attempt(round.priority);
             // A digest can show a conflict without any grant.
             if round.has_quorum || !round.other_digests.is_empty() {
                 let (other_digests, grants) = (ReservationDigest::encode_list(round.other_digests), round.grants);

@@ -87,8 +87,8 @@ pub struct Windows {
     processing_delay: DelayEstimator<64>,
 }
 
-impl Windows {
-    pub fn new() -> Self {
+impl Default for Windows {
+    fn default() -> Self {
         let (attempt_counts, min_latencies, period_end_time) = Default::default();
         Self {
             sizes: [IDLE_ATTEMPTS; Priority::COUNT],
@@ -101,7 +101,9 @@ impl Windows {
             processing_delay: DelayEstimator::default(),
         }
     }
+}
 
+impl Windows {
     pub fn has_room(&self, priority: Priority) -> bool {
         f64::from(self.attempt_counts[priority as usize]) < self.get_size(priority)
     }
@@ -176,7 +178,7 @@ mod tests {
     /// Offers `demands` attempts of each class in every round trip of `duration`, after one attempt alone, and returns
     /// how many were last under way. `get_delay` gives a voter's delay from their total.
     fn offer_attempts(duration: Duration, demands: [u32; 3], get_delay: impl Fn(u32, u32) -> Duration) -> [u32; 3] {
-        let mut windows = Windows::new();
+        let mut windows = Windows::default();
         for round in 0..duration.div_duration_f64(ROUND_TRIP) as u32 {
             let admit = |priority| demands[priority as usize].min(windows.get_size(priority) as u32);
             windows.attempt_counts = if round == 0 { [1, 0, 0] } else { Priority::ALL.map(admit) };
