@@ -30,6 +30,8 @@ pub struct Admission {
     is_granted: bool,
     /// Whether the connection serves only calls to the registry, and counts as admitted without a proof.
     pub is_waived: bool,
+    /// Whether a message waits for the proxy, so that the proof is prepared during the dial.
+    pub is_urgent: bool,
     /// The hour of the last proof that was sent.
     pub hour: u64,
     pub job: Option<ProofJob>,
@@ -102,7 +104,12 @@ impl Proxy {
         {
             return Ok(());
         }
-        if self.admission.job.is_none() && !self.send_stored_admission(context)? {
+        let needs_proof = self.admission.job.is_none()
+            && match self.view {
+                Some(_) => !self.send_stored_admission(context)?,
+                None => context.store.load_admission(self.relay.id, hour)?.is_none(),
+            };
+        if needs_proof {
             let Some(path) = roots.require_admission_path(context) else { return Ok(()) };
             let scope = context.environment.network.id.derive_admission_scope(self.relay.id, hour);
             let first_slot = context.first_admission_slot;
@@ -114,7 +121,9 @@ impl Proxy {
             self.admission.job = context.start_proof(Claim::for_admission(&path, &scope, slot), secret, &path)?;
             self.admission.job_hour = hour;
         }
-        if let Some((claim, prepared)) = ProofJob::take_prepared(&mut self.admission.job) {
+        if self.view.is_some()
+            && let Some((claim, prepared)) = ProofJob::take_prepared(&mut self.admission.job)
+        {
             let hour = self.admission.job_hour;
             let scope = context.environment.network.id.derive_admission_scope(self.relay.id, hour);
             let admit = build_admit(hour, claim.finish_proof(secret, prepared, scope.x));

@@ -1,4 +1,4 @@
-//! Finds further proxies with which almost every message has one outside both of its groups.
+//! Finds further proxies with which almost every message has one outside both of its groups, and that span two regions.
 //!
 //! This is a hitting set problem, and small enough to search. Adding the best relay one at a time leaves about 1% of
 //! the messages among 20 relays without a proxy, where a planned set of the same size leaves none.
@@ -17,6 +17,8 @@ pub struct Candidate {
     /// Whether the phone has no admission proof for it yet.
     pub needs_proof: bool,
     pub distance: Duration,
+    /// Whether it is outside the region of the oldest proxy.
+    pub is_in_other_region: bool,
 }
 
 /// A message's validators and stores.
@@ -32,7 +34,7 @@ impl GroupPair<'_> {
 /// Orders sets of further proxies. The fields are in order of importance, and less is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
-    /// The blocked pairs beyond those that [`MAX_BLOCKED_SHARE`] allows.
+    /// The blocked pairs beyond those that [`MAX_BLOCKED_SHARE`] allows, and one more for a missing second region.
     excess_count: usize,
     proxy_count: usize,
     proof_count: usize,
@@ -44,6 +46,8 @@ pub struct BlockedPairs<'a> {
     pairs: Vec<GroupPair<'a>>,
     /// How many pairs [`MAX_BLOCKED_SHARE`] allows.
     allowed_count: usize,
+    /// Whether one of the further proxies must be in another region.
+    pub needs_other_region: bool,
 }
 
 impl<'a> BlockedPairs<'a> {
@@ -59,7 +63,7 @@ impl<'a> BlockedPairs<'a> {
             let candidates = stores.into_iter().map(|stores| GroupPair([cell, stores]));
             pairs.extend(candidates.filter(|pair| proxy_ids.clone().all(|proxy_id| pair.contains(proxy_id))));
         }
-        Self { pairs, allowed_count: (MAX_BLOCKED_SHARE * pair_count as f64) as usize }
+        Self { pairs, needs_other_region: false, allowed_count: (MAX_BLOCKED_SHARE * pair_count as f64) as usize }
     }
 
     /// Whether the held proxies are enough.
@@ -99,21 +103,25 @@ impl<'a> BlockedPairs<'a> {
         }
         let list_outside =
             |pair: GroupPair<'a>| candidates.iter().filter(move |candidate| !pair.contains(candidate.id));
-        let Some(&pair) = self.pairs.iter().find(|&&pair| list_outside(pair).next().is_some()) else { return };
-        for &candidate in list_outside(pair) {
+        let pair = self.pairs.iter().find(|&&pair| list_outside(pair).next().is_some());
+        let is_useful = |candidate: &&Candidate| match pair {
+            Some(pair) => !pair.contains(candidate.id),
+            None => self.needs_other_region && candidate.is_in_other_region,
+        };
+        for &candidate in candidates.iter().filter(is_useful) {
             chosen.push(candidate);
-            self.add_proxy(candidate.id).search_cover(candidates, depth, chosen, best);
+            self.add_proxy(candidate).search_cover(candidates, depth, chosen, best);
             chosen.pop();
         }
     }
 
-    fn add_proxy(&self, relay_id: RelayId) -> Self {
-        let pairs = self.pairs.iter().copied().filter(|pair| pair.contains(relay_id)).collect();
-        Self { pairs, ..*self }
+    fn add_proxy(&self, candidate: Candidate) -> Self {
+        let pairs = self.pairs.iter().copied().filter(|pair| pair.contains(candidate.id)).collect();
+        Self { pairs, needs_other_region: self.needs_other_region && !candidate.is_in_other_region, ..*self }
     }
 
     fn count_excess(&self) -> usize {
-        self.pairs.len().saturating_sub(self.allowed_count)
+        self.pairs.len().saturating_sub(self.allowed_count) + usize::from(self.needs_other_region)
     }
 
     fn compute_cost(&self, chosen: &[Candidate]) -> Cost {
@@ -145,7 +153,7 @@ mod tests {
     fn list_candidates(roster: &Roster) -> Vec<Candidate> {
         let create_candidate = |position: usize| {
             let (id, distance) = (roster.relays()[position].id, Duration::from_millis(position as u64));
-            Candidate { id, needs_proof: true, distance }
+            Candidate { id, needs_proof: true, distance, is_in_other_region: position >= 50 }
         };
         (0..roster.relays().len()).map(create_candidate).collect()
     }
@@ -185,6 +193,15 @@ mod tests {
         assert_eq!(plan_positions(test.roster(), &[0, 30], &candidates), [0, 30, 8]);
         candidates[45].needs_proof = false;
         assert_eq!(plan_positions(test.roster(), &[0, 30], &candidates), [0, 30, 45]);
+    }
+
+    #[test]
+    fn one_further_proxy_serves_both_the_messages_and_the_second_region() {
+        let test = create_ring(60);
+        let mut blocked_pairs = find_blocked_pairs(test.roster(), &[0, 30]);
+        blocked_pairs.needs_other_region = true;
+        let cover = blocked_pairs.find_cover(&list_candidates(test.roster()), 4);
+        assert_eq!(Vec::from_iter(cover.iter().map(|candidate| candidate.distance.as_millis())), [50]);
     }
 
     #[test]

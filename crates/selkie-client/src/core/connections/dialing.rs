@@ -30,6 +30,8 @@ const EVACUATION_DISTANCE: Duration = Duration::from_millis(100);
 /// How often the view is fetched while proxies are losing their peers and a message waits for a new proxy. The alerts
 /// of that loss may have used up the quota of views, so these are outside it.
 const CUT_VIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// How often an active phone whose proxies are all distant tries a relay of its own region.
+const HOME_DIAL_INTERVAL: Duration = Duration::from_secs(30);
 const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
 const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
@@ -44,9 +46,10 @@ impl Connections {
         let target_count = if needs_standby { TARGET_PROXY_COUNT } else { 1 };
         let target_count = target_count + usize::from(self.is_time_disputed());
         let is_viable = |proxy: &&Proxy| proxy.view.is_some() || !proxy.is_overdue(context.now);
+        let needs_home_proxy = self.needs_home_proxy(context);
         let is_needed = self.proxies.iter().filter(is_viable).count() < target_count
             || self.proxies.iter().all(|proxy| proxy.is_overdue(context.now))
-            || self.needs_home_proxy(context);
+            || needs_home_proxy;
         if !is_needed || self.proxies.len() >= MAX_PROXIES || !context.is_due(self.redial_time) {
             return Ok(());
         }
@@ -56,16 +59,20 @@ impl Connections {
         if self.proxies.is_empty() && !self.view.has_home_region() {
             return self.dial_each_region(context);
         }
+        if needs_home_proxy {
+            self.home_dial_time = context.now + HOME_DIAL_INTERVAL;
+        }
         self.dial_relay(context, |_| true)?;
         self.record_dial(context.now);
         Ok(())
     }
 
-    /// Whether a proxy is silent, all are distant, and the phone's own region has a working relay. One cut can take all
-    /// distant proxies, and their probes are the slowest to time out.
+    /// Whether all proxies are distant, as after an outage, and the phone's own region has a working relay. Distant ones
+    /// delay every message, one cut can take them all, and their probes are the slowest to time out.
     fn needs_home_proxy(&self, context: &Context) -> bool {
         let (now, epoch) = (context.now, context.get_network_time().epoch());
-        self.proxies.iter().any(|proxy| proxy.is_overdue(now))
+        let is_due = !context.is_idle() && self.is_admitted() && now >= self.home_dial_time.max(self.standby_time);
+        (is_due || self.proxies.iter().any(|proxy| proxy.is_overdue(now)))
             && self.proxies.iter().all(|proxy| proxy.view.is_some() && self.view.get_distance(&proxy.relay).is_some())
             && self.view.directory().relays().any(|relay| {
                 relay.is_active(epoch)
@@ -119,7 +126,9 @@ impl Connections {
         }
         self.close_unused_proxies(context, MAX_PROXIES - 1);
         if self.proxies.len() < MAX_PROXIES && context.is_due(self.redial_time) {
+            let proxy_count = self.proxies.len();
             self.dial_relay(context, |relay| candidate_ids.contains(&relay.id))?;
+            self.proxies[proxy_count..].iter_mut().for_each(|proxy| proxy.admission.is_urgent = true);
         }
         Ok(true)
     }

@@ -52,6 +52,7 @@ impl Connections {
         let request_id = RequestId(frame.request_id);
         let Some((proxy, body)) = self.find_proxy_mut(connection_id).zip(frame.body) else { return Ok(None) };
         (proxy.last_frame_time, proxy.unanswered_bytes) = (context.now, 0);
+        proxy.reporter_ids.clear();
         proxy.finish_transfers(context.now, request_id);
         if let Some(probe) = proxy.probe.take_if(|probe| probe.request_id == request_id) {
             if proxy.has_skipped_echo(request_id) {
@@ -98,7 +99,10 @@ impl Connections {
             proxy_frame::Body::Refusal(refusal) if refusal.code() == RejectionCode::NotAdmitted => {
                 self.fail_proxy(context, connection_id)
             }
-            body => return Ok(Some(body)),
+            body => {
+                proxy.has_alerted |= matches!(&body, proxy_frame::Body::Refusal(refusal) if refusal.code() == RejectionCode::Unreachable);
+                return Ok(Some(body));
+            }
         }
         Ok(None)
     }
@@ -135,6 +139,7 @@ impl Connections {
         };
         let offset = proxy.measure_offset(&answer, probe.sent_time, context.now);
         proxy.view_time = context.now;
+        let reporter_id = proxy.relay.id;
         if proxy.view.as_ref().is_some_and(|last| 2 * last.unreachable_member_count < view.unreachable_member_count) {
             proxy.peer_loss_time = context.now;
         }
@@ -149,6 +154,7 @@ impl Connections {
             }
         }
         for lost in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && !view.is_reachable(proxy.relay.id)) {
+            lost.reporter_ids.insert(reporter_id);
             lost.send_probe(context, None);
         }
         let best_id = self.choose_proxy(now, |_| Some(())).map(|best| best.connection_id);

@@ -41,6 +41,10 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 const MAX_UNSEALED_REFUSALS: u32 = 32;
 /// An active phone probes a silent proxy that carries its subscriptions after this long.
 const ACTIVE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// The same during a conversation, when the radio is on anyway and the next message is likely.
+const CONVERSATION_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A conversation lasts this long after the last sent or received message.
+const CONVERSATION_TIMEOUT: Duration = Duration::from_secs(4);
 /// Proxies close a connection after 15 minutes of silence.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -59,6 +63,7 @@ pub struct Connections {
     is_spread_stale: bool,
     failed_dial_count: u32,
     redial_time: Timestamp,
+    home_dial_time: Timestamp,
     /// Set while no admitted proxy answers.
     outage: Option<Outage>,
     /// Set while proxies are cut off from most relays.
@@ -84,6 +89,7 @@ impl Connections {
             is_spread_stale: false,
             failed_dial_count: 0,
             redial_time: Timestamp(0),
+            home_dial_time: Timestamp(0),
             outage: None,
             majority_search: None,
             standby_time: Timestamp(0),
@@ -227,7 +233,7 @@ impl Connections {
         roots: &mut Roots,
         secret: &IdentitySecret,
     ) -> Result<()> {
-        (self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()))
+        (self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() || proxy.admission.is_urgent))
             .try_for_each(|proxy| proxy.advance_admission(context, roots, secret))
     }
 
@@ -246,6 +252,8 @@ impl Connections {
         self.request_view(context);
         self.request_alerted_views(context);
         self.proxies.iter_mut().for_each(|proxy| proxy.poll_readiness(context, self.view.directory()));
+        let is_conversing = context.now < context.last_activity_time + CONVERSATION_TIMEOUT && !context.is_overloaded();
+        let probe_interval = if is_conversing { CONVERSATION_PROBE_INTERVAL } else { ACTIVE_PROBE_INTERVAL };
         let overdue = self.proxies.iter().filter(|proxy| proxy.is_overdue(context.now));
         let silence_start = overdue.filter_map(Proxy::get_silence_start).max().unwrap_or_default();
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {
@@ -253,7 +261,7 @@ impl Connections {
             if proxy.flush_time < silence_start
                 || proxy.owes_echo()
                 || context.is_due(proxy.flush_time + KEEPALIVE_INTERVAL)
-                || (is_watched && context.is_due(proxy.last_frame_time + ACTIVE_PROBE_INTERVAL))
+                || (is_watched && context.is_due(proxy.last_frame_time + probe_interval))
             {
                 proxy.send_probe(context, None);
             }

@@ -1,13 +1,13 @@
 //! One connection to a proxy: its view, its admission and whether it still answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Directory, RelayInfo, RequestKind, Timestamp};
+use selkie_protocol::{Directory, RelayId, RelayInfo, RequestKind, Timestamp};
 
 use super::admission::Admission;
 use super::tickets::SentTicket;
@@ -26,6 +26,8 @@ const DIAL_ROUND_TRIP_COUNT: u32 = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A proxy that is silent for two round trips and this margin after a probe is used last.
 const SUSPICION_MARGIN: Duration = Duration::from_millis(200);
+/// The same for one round trip and this margin, if two other proxies have lost it.
+const REPORTED_MARGIN: Duration = Duration::from_millis(50);
 /// For this long after a request has failed without its target's answer, its proxy yields to the others.
 const REQUEST_FAILURE_PERIOD: Duration = Duration::from_secs(60);
 /// A proxy counts as losing its peers for this long after a sudden rise of the unreachable relays in its view.
@@ -60,8 +62,10 @@ pub struct Proxy {
     pub flush_time: Timestamp,
     /// When the last `GetView` left.
     pub view_request_time: Timestamp,
-    /// Whether it has sent an `Alert` since then.
+    /// Whether it has sent an `Alert` or reported a relay as unreachable since then.
     pub has_alerted: bool,
+    /// The other proxies whose views have lacked it since its last frame.
+    pub reporter_ids: BTreeSet<RelayId>,
     /// When `view` arrived.
     pub view_time: Timestamp,
     /// When a view last had over twice as many unreachable relays as the one before.
@@ -115,6 +119,7 @@ impl Proxy {
             flush_time: context.now,
             view_request_time: context.now,
             has_alerted: false,
+            reporter_ids: BTreeSet::new(),
             view_time: Timestamp(0),
             peer_loss_time: Timestamp(0),
             distrust_end_time: context.now,
@@ -181,6 +186,10 @@ impl Proxy {
         Some(self.busy_period.extend_deadline(match self.view {
             None if self.unready_count > 0 => self.last_frame_time,
             None => self.last_frame_time + dial_time.max(MIN_DIAL_HEDGE_DELAY),
+            // At most one of the reporters lies.
+            Some(_) if self.reporter_ids.len() >= 2 => {
+                self.get_silence_start()? + self.round_trip.get_mean() + REPORTED_MARGIN
+            }
             Some(_) => self.get_silence_start()? + self.round_trip.get_timeout() + SUSPICION_MARGIN,
         }))
     }

@@ -2,8 +2,13 @@
 //!
 //! A message's nullifier is drawn without regard to the proxies. Without these it would often wait for a new connection
 //! and an admission proof: with two proxies, 28% of the messages among 20 relays, and 0.07% among 400.
+//!
+//! One of them is in another region, so that it can alert the phone if all relays of its own fall silent.
+
+use std::sync::Arc;
 
 use rand::seq::SliceRandom;
+use selkie_protocol::RelayInfo;
 
 use super::cover::{BlockedPairs, Candidate};
 use super::dialing::{MAX_PROXIES, TARGET_PROXY_COUNT};
@@ -58,22 +63,32 @@ impl Connections {
             return Ok(None);
         };
         let held_ids = self.proxies.iter().map(|proxy| proxy.relay.id);
-        if BlockedPairs::new(roster, held_ids.clone()).is_acceptable() {
+        let is_in_other_region = |relay: &RelayInfo| relay.region != self.proxies[0].relay.region;
+        let is_usable = |relay: &&Arc<RelayInfo>| {
+            !self.is_avoided(context.now, relay.id) && !self.refusals.is_refusal_likely(relay)
+        };
+        let needs_other_region = |proxies: &[Proxy]| {
+            !proxies.iter().any(|proxy| is_in_other_region(&proxy.relay))
+                && roster.relays().iter().filter(is_usable).any(|relay| is_in_other_region(relay))
+        };
+        if BlockedPairs::new(roster, held_ids.clone()).is_acceptable() && !needs_other_region(&self.proxies) {
             return Ok(Some(Vec::new()));
         }
         let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
         let mut candidates: Vec<_> = (roster.relays().iter())
-            .filter(|relay| !self.is_avoided(context.now, relay.id) && !self.refusals.is_refusal_likely(relay))
+            .filter(is_usable)
             .map(|relay| Candidate {
                 id: relay.id,
                 needs_proof: !self.is_proxy(relay.id) && !admitting_ids.contains(&relay.id),
                 distance: self.estimate_round_trip(relay),
+                is_in_other_region: is_in_other_region(relay),
             })
             .collect();
         candidates.shuffle(&mut context.rng);
         // A proxy wins a tie, so that the next plan continues this one.
         candidates.sort_by_key(|candidate| !self.is_proxy(candidate.id));
-        let blocked_pairs = BlockedPairs::new(roster, held_ids.take(TARGET_PROXY_COUNT));
+        let mut blocked_pairs = BlockedPairs::new(roster, held_ids.take(TARGET_PROXY_COUNT));
+        blocked_pairs.needs_other_region = needs_other_region(&self.proxies[..TARGET_PROXY_COUNT]);
         Ok(Some(blocked_pairs.find_cover(&candidates, MAX_PROXIES - TARGET_PROXY_COUNT)))
     }
 

@@ -13,7 +13,7 @@ use crate::rollback_counts::RollbackCounts;
 use crate::view::ClockOffset;
 
 /// The shortest time between two requests for a view.
-const VIEW_INTERVAL: Duration = Duration::from_millis(250);
+const VIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// Views that arrive this close together describe the same moment.
 pub(super) const VIEW_MERGE_WINDOW: Duration = Duration::from_secs(1);
 /// A tree request that finds its proxy's view older than this asks for a new one.
