@@ -22,10 +22,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     let mut lines = BufReader::new(stdin()).lines();
     // The proof is made while the user types.
-    client.prepare();
+    client.prepare_for(CHANNEL)?;
     while let Some(line) = lines.next_line().await? {
         let id = client.send(CHANNEL, line.as_bytes())?;
-        client.prepare();
+        client.prepare_for(CHANNEL)?;
         let state = client.wait_until_settled(id).await?;
         eprintln!("{state:?}; {} messages are left in this epoch", client.get_quota()?.remaining);
     }

@@ -142,6 +142,11 @@ impl Client {
         self.0.prepare();
     }
 
+    /// Like `prepare`, for a message to a joined channel, which makes some sends faster.
+    pub fn prepare_for(&self, channel: String) -> Result<()> {
+        Ok(self.0.prepare_for(&channel)?)
+    }
+
     /// Puts up to 64 KiB into the durable outbox and returns the message's id. Without quota it waits there.
     pub fn send(&self, channel: String, payload: Vec<u8>) -> Result<Vec<u8>> {
         Ok(self.0.send(&channel, &payload)?.0.into())

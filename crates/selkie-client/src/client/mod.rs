@@ -291,6 +291,18 @@ impl Client {
         self.update_core(Request::Prepare, ClientCore::prepare);
     }
 
+    /// Like [`Self::prepare`], for a message to a joined channel. The id is then reserved through a proxy that may carry
+    /// that message, which saves some sends a round trip to the proxy.
+    pub fn prepare_for(&self, channel: &str) -> Result<()> {
+        self.prepare_to(&self.read_store(|store| store.find_channel(channel))?.invite);
+        Ok(())
+    }
+
+    /// Like [`Self::prepare_for`], for a channel that this phone need not have joined.
+    pub fn prepare_to(&self, invite: &Invite) {
+        self.update_core(Request::Prepare, |core, now| core.prepare_to(now, invite));
+    }
+
     /// Puts a message of up to 64 KiB into the durable outbox. Without quota it waits there for the next epoch.
     pub fn send(&self, channel: &str, payload: &[u8]) -> Result<MessageUid> {
         self.update_core(Request::Reload, |core, now| core.send(now, channel, payload))

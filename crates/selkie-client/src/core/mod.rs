@@ -50,7 +50,7 @@ use self::sender::reject_removed_member;
 use crate::device_state::DeviceState;
 use crate::redial::RedialPolicy;
 use crate::store::{CacheKey, Member};
-use crate::{Environment, Error, Membership, NetworkView, PreparedProof, Result, Store};
+use crate::{Environment, Error, Invite, Membership, NetworkView, PreparedProof, Result, Store};
 
 /// How long the core stays offline after its store or prover has failed.
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
@@ -140,8 +140,8 @@ pub struct ClientCore {
     is_suspended: bool,
     /// Whether the application has asked for a connection, although it may have no channel and no message.
     is_connection_requested: bool,
-    /// Calls to `prepare` that the sender has not taken yet.
-    prepare_count: usize,
+    /// The channels of the calls to `prepare` that the sender has not taken yet.
+    prepared_invites: Vec<Option<Invite>>,
     needs_reload: bool,
     /// Whether the home's files may have been copied or replaced since the core last read them.
     was_home_closed: bool,
@@ -188,7 +188,7 @@ impl ClientCore {
             connectivity: Connectivity::default(),
             is_suspended: false,
             is_connection_requested: false,
-            prepare_count: 0,
+            prepared_invites: Vec::new(),
             needs_reload: true,
             was_home_closed: false,
             needs_pass: true,
@@ -397,8 +397,8 @@ impl ClientCore {
             self.context.last_activity_time = self.context.now;
         }
         if let Some(online) = &mut self.online {
-            for _ in 0..std::mem::take(&mut self.prepare_count) {
-                online.sender.handle_prepare(self.context.now);
+            for invite in self.prepared_invites.drain(..) {
+                online.sender.handle_prepare(self.context.now, invite);
             }
             online.advance(&mut self.context, roots, &mut self.receive_state)?;
         }

@@ -85,11 +85,23 @@ impl ClientCore {
         self.is_connection_requested = true;
     }
 
-    /// Prepares the proof of one upcoming message.
+    /// Prepares the proof and reserves the id of one upcoming message.
     pub fn prepare(&mut self, now: Timestamp) {
+        self.announce_message(now, None);
+    }
+
+    /// Like [`Self::prepare`], for a message to the channel of `invite`.
+    pub fn prepare_to(&mut self, now: Timestamp, invite: &Invite) {
+        self.announce_message(now, Some(invite.clone()));
+    }
+
+    fn announce_message(&mut self, now: Timestamp, invite: Option<Invite>) {
         self.request_connection(now);
         self.context.last_activity_time = now;
-        self.prepare_count = if self.online.is_some() { self.prepare_count + 1 } else { 1 };
+        if self.online.is_none() {
+            self.prepared_invites.clear();
+        }
+        self.prepared_invites.push(invite);
     }
 
     /// Queues a message for a joined channel.

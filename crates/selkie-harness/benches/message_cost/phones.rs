@@ -24,6 +24,7 @@ const TYPING_TIME: Duration = Duration::from_secs(2);
 pub enum Step {
     Start { channels: Vec<u32> },
     Prepare,
+    PrepareMessage { message_index: usize },
     Send { message_index: usize },
     Suspend,
     Resume,
@@ -85,7 +86,11 @@ impl<'a> Phones<'a> {
         for (message_index, message) in setup.schedule.iter().enumerate() {
             let Some(sender) = message.sender else { continue };
             if is_local(&sender) {
-                schedule_step(convert_time(message.time_ms) - TYPING_TIME, sender, Step::Prepare);
+                schedule_step(
+                    convert_time(message.time_ms) - TYPING_TIME,
+                    sender,
+                    Step::PrepareMessage { message_index },
+                );
                 schedule_step(convert_time(message.time_ms), sender, Step::Send { message_index });
             }
             let subscribers = plan.topology.subscribers[message.channel as usize].iter().copied().filter(is_local);
@@ -118,6 +123,9 @@ impl<'a> Phones<'a> {
                 }
             }
             Step::Prepare => core.prepare(now),
+            Step::PrepareMessage { message_index } => {
+                core.prepare_to(now, &derive_invite(self.setup.schedule[message_index].channel))
+            }
             Step::Send { message_index } => {
                 let message = &self.setup.schedule[message_index];
                 let payload = encode_payload(MessageKey(message_index as u64), message.size as usize);

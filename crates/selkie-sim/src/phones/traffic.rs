@@ -55,7 +55,7 @@ async fn send_message(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex
     let run = tally.0.clone();
     let PlannedMessage { time_ms: scheduled_ms, channel, size, .. } = run.schedule[index as usize];
     if run.get_plan().workload.traffic.is_prepared(index) {
-        run.subscribers.phones[&planned_sender].client.prepare();
+        run.subscribers.phones[&planned_sender].client.prepare_to(&run.testbed.keys.derive_invite(channel));
     }
     run.clock.sleep_until(scheduled_ms).await;
 

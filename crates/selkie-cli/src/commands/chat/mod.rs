@@ -127,8 +127,11 @@ fn handle_input(client: &Client, screen: &mut Screen, event: &Event) {
         }
         _ => _ = screen.input.handle_event(event),
     }
-    if was_empty && !screen.input.value().is_empty() {
-        client.prepare();
+    if was_empty
+        && !screen.input.value().is_empty()
+        && let Err(error) = client.prepare_for(&screen.channel)
+    {
+        screen.error = Some(error.to_string());
     }
 }
 

@@ -26,7 +26,7 @@ use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
 use super::requests::{Reply, Requests};
 use super::roots::Roots;
-use crate::{Membership, NetworkView, Result};
+use crate::{Invite, Membership, NetworkView, Result};
 
 /// How much of the outbox is in memory, for each size class. Several epochs' worth, so that blocked channels hold up
 /// no others. Messages with a receipt come on top, because a long partition holds up all of them.
@@ -39,6 +39,13 @@ const PREPARED_PROOF_GRACE: Duration = Duration::from_secs(3);
 /// How long before an epoch a recent sender fetches its root, which is fixed 10 s before it.
 const ROOT_PREFETCH_LEAD: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(7);
 
+/// A call to `prepare` that no message has followed.
+struct Announcement {
+    expiry_time: Timestamp,
+    /// The message's channel, if the application has named it.
+    invite: Option<Invite>,
+}
+
 pub struct Sender {
     secret: IdentitySecret,
     /// Oldest first.
@@ -50,8 +57,8 @@ pub struct Sender {
     pub is_outbox_changed: bool,
     current: Option<SlotTable>,
     previous: Option<SlotTable>,
-    /// When each call to `prepare` that no message has followed expires.
-    prepare_expiry_times: VecDeque<Timestamp>,
+    /// Oldest first.
+    announcements: VecDeque<Announcement>,
     last_use_time: Option<Timestamp>,
     root_prefetch_lead: Duration,
     latencies: Latencies,
@@ -67,18 +74,18 @@ impl Sender {
             is_outbox_changed: true,
             current: None,
             previous: None,
-            prepare_expiry_times: VecDeque::new(),
+            announcements: VecDeque::new(),
             last_use_time: None,
             root_prefetch_lead: ROOT_PREFETCH_LEAD.start,
             latencies: Latencies::default(),
         }
     }
 
-    pub fn handle_prepare(&mut self, now: Timestamp) {
-        if self.prepare_expiry_times.len() == MAX_PREPARED_PROOFS {
-            self.prepare_expiry_times.pop_front();
+    pub fn handle_prepare(&mut self, now: Timestamp, invite: Option<Invite>) {
+        if self.announcements.len() == MAX_PREPARED_PROOFS {
+            self.announcements.pop_front();
         }
-        self.prepare_expiry_times.push_back(now + PREPARE_LIFETIME);
+        self.announcements.push_back(Announcement { expiry_time: now + PREPARE_LIFETIME, invite });
         self.last_use_time = Some(now);
     }
 
@@ -94,9 +101,9 @@ impl Sender {
 
     pub fn advance(&mut self, context: &mut Context, requests: &mut Requests, roots: &mut Roots) -> Result<()> {
         self.load_outbox(context)?;
-        self.prepare_expiry_times.retain(|&time| context.now < time);
+        self.announcements.retain(|announcement| context.now < announcement.expiry_time);
         let Some(view) = requests.connections.get_view() else { return Ok(()) };
-        if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
+        if !self.queue.is_empty() || !self.announcements.is_empty() {
             self.rotate_tables(context)?;
             self.check_reservations(context, requests);
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
@@ -135,9 +142,13 @@ impl Sender {
                 pass.advance_attempt(sending, &self.latencies)?;
             }
             let suspect_cell = self.queue.iter().find_map(|sending| sending.find_suspect_cell(pass.context.now));
-            let announced_count = self.prepare_expiry_times.len();
-            for _ in 0..announced_count.max(suspect_cell.is_some().into()) {
-                pass.prepare_spare_proof(current, suspect_cell, announced_count > 0)?;
+            current.slots.iter_mut().for_each(|slot| slot.is_announced = false);
+            for Announcement { invite, .. } in &self.announcements {
+                let tag = invite.as_ref().map(|invite| invite.derive_tag(current.epoch));
+                pass.prepare_announced_id(current, suspect_cell, tag)?;
+            }
+            if let Some(suspect_cell) = suspect_cell.filter(|_| self.announcements.is_empty()) {
+                pass.prepare_fallback_id(current, suspect_cell)?;
             }
             for table in self.previous.iter_mut().chain([&mut *current]) {
                 pass.advance_placeholders(table, &self.latencies)?;
@@ -287,7 +298,8 @@ impl Sender {
             if self.backlog.is_shedding(context.now) {
                 sending.defer_message(context)?;
             }
-            self.prepare_expiry_times.pop_front();
+            let is_own = |announcement: &Announcement| announcement.invite.as_ref() == Some(&sending.outgoing.invite);
+            self.announcements.remove(self.announcements.iter().position(is_own).unwrap_or(0));
             (self.last_use_time, context.last_activity_time) = (Some(context.now), context.now);
         }
         Ok(())

@@ -3,9 +3,7 @@
 //! A placeholder is an optimization, and never retried for long. One whose connection ends costs its id until the next
 //! epoch.
 
-use std::sync::Arc;
-
-use selkie_protocol::Roster;
+use selkie_protocol::Tag;
 
 use super::attempt::{Attempt, Latencies, Outcome};
 use super::backlog::{Backlog, Turn};
@@ -21,18 +19,27 @@ const MAX_RISKED_IDS: usize = 4;
 impl Pass<'_> {
     /// Requests a placeholder for the slot at `index` once its proof is prepared. An earlier request would show the cell
     /// the proving time whenever the message follows at once.
-    pub fn request_placeholder(&mut self, table: &mut SlotTable, index: usize, roster: &Arc<Roster>) -> Result<()> {
+    pub fn request_placeholder(
+        &mut self,
+        table: &mut SlotTable,
+        index: usize,
+        expected_tag: Option<Tag>,
+    ) -> Result<()> {
         let slot = &table.slots[index];
         if self.context.environment.uses_placeholders
             && matches!(slot.state, SlotState::Free)
             && slot.rank_proof() == 0
             && table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count() < MAX_RISKED_IDS
-            && !self.context.is_overloaded()
+            && !self.backlog.is_shedding(self.context.now)
+            && let Ok(roster) = self.view.get_roster(table.epoch)
             && self.requests.view().has_opened(self.context.now, table.epoch)
         {
             let id = slot.derive_reservable_id(self.secret, table.epoch, roster);
-            if let Some(attempt) = Attempt::for_placeholder(self.context, self.requests, self.view, id, roster)? {
+            if let Some(attempt) =
+                Attempt::for_placeholder(self.context, self.requests, self.view, id, roster, expected_tag)?
+            {
                 table.slots[index].state = SlotState::PlaceholderRequested(Box::new(attempt));
+                table.slots[index].expected_tag = expected_tag;
             }
         }
         Ok(())

@@ -175,7 +175,12 @@ impl Sending {
                 && !matches!(slot.state, SlotState::PlaceholderRequested(_));
             (slot.is_bound_to(&draft.x) || (can_take_id && slot.is_unbound())) && (is_ready || !is_prepared_only)
         };
-        let rank = |slot: &Slot| is_usable(slot).then(|| pass.rank_slot(roster, &draft, slot, self.abandoned))?;
+        // A message in the backlog is late anyway, and leaves the ids that are prepared to new ones.
+        let is_in_backlog = self.is_in_backlog(pass.context.now);
+        let rank = |slot: &Slot| {
+            let rank = is_usable(slot).then(|| pass.rank_slot(roster, &draft, slot, self.abandoned))??;
+            Some((is_in_backlog && slot.is_announced, rank))
+        };
         let Some(index) = table.choose_slot(rank) else {
             if table.choose_slot(|slot| is_usable(slot).then_some(())).is_some() {
                 pass.wait_for_view(&self.outgoing);
@@ -196,7 +201,7 @@ impl Sending {
             let validators = roster.get_validators(&table.slots[index].nullifier);
             let groups = Groups::new(roster, validators, roster.get_stores(draft.tag.prefix()));
             self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
-            if self.attempt.is_none() && groups.is_strict && !self.is_in_backlog(pass.context.now) {
+            if self.attempt.is_none() && groups.is_strict && !is_in_backlog {
                 // A missing proxy is dialed while the message's proof is being prepared.
                 pass.requests.connections.require_proxy_outside(
                     pass.context,
@@ -304,6 +309,7 @@ impl Pass<'_> {
             is_abandoned,
             slot.rank_reservation(self.context.now, &self.requests.connections),
             slot.rank_proof(),
+            slot.expected_tag != Some(draft.tag),
         ))
     }
 
@@ -338,23 +344,37 @@ impl Pass<'_> {
         Ok(Some(attempt))
     }
 
-    /// Keeps a proof ready for a message that may have to leave `suspect_cell`. If it `is_announced` instead, by a call to
-    /// `prepare`, it also gets a placeholder.
-    pub fn prepare_spare_proof(
+    /// Keeps a proof and a placeholder ready for a message that `prepare` has announced, with its `tag` if that is known.
+    pub fn prepare_announced_id(
         &mut self,
         table: &mut SlotTable,
         suspect_cell: Option<Group>,
-        is_announced: bool,
+        tag: Option<Tag>,
     ) -> Result<()> {
-        let Ok(roster) = self.view.get_roster(table.epoch) else { return Ok(()) };
+        let Some(index) = self.claim_spare_id(table, suspect_cell)? else { return Ok(()) };
+        table.slots[index].is_announced = true;
+        self.request_placeholder(table, index, tag)
+    }
+
+    /// Keeps a proof ready for a message that may have to leave `suspect_cell`, and a placeholder while ids are plentiful.
+    pub fn prepare_fallback_id(&mut self, table: &mut SlotTable, suspect_cell: Group) -> Result<()> {
+        match self.claim_spare_id(table, Some(suspect_cell))? {
+            Some(index) if self.spare_id_count > KEPT_ID_COUNT && !self.context.is_overloaded() => {
+                self.request_placeholder(table, index, None)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the index of the best unbound id outside `suspect_cell`, and starts its proof.
+    fn claim_spare_id(&mut self, table: &mut SlotTable, suspect_cell: Option<Group>) -> Result<Option<usize>> {
+        let Ok(roster) = self.view.get_roster(table.epoch) else { return Ok(None) };
         let index = table.choose_slot(|slot| {
             let cell = slot.is_unbound().then(|| roster.get_validators(&slot.nullifier))?;
             let is_suspect = suspect_cell.is_some_and(|suspect| suspect.ids().eq(cell.ids()));
             (!is_suspect && self.view.has_vote_quorum(cell))
                 .then(|| (slot.rank_reservation(self.context.now, &self.requests.connections), slot.rank_proof()))
         });
-        let Some(index) = index else { return Ok(()) };
-        table.claim_slot(self.context, self.roots, self.secret, index)?;
-        if is_announced { self.request_placeholder(table, index, roster) } else { Ok(()) }
+        index.map(|index| table.claim_slot(self.context, self.roots, self.secret, index).map(|()| index)).transpose()
     }
 }

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use rand::seq::SliceRandom;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, RelayId, ReservationKey, Roster, Timestamp};
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, RelayId, ReservationKey, Roster, Tag, Timestamp};
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Signal};
 
 use super::attempt::Attempt;
@@ -61,6 +61,10 @@ pub struct Slot {
     pub job: Option<ProofJob>,
     /// Whether a message or a call to `prepare` has claimed it in this pass.
     pub is_claimed: bool,
+    /// Whether a call to `prepare` has claimed it in the last pass.
+    pub is_announced: bool,
+    /// The tag whose stores the proxy of its placeholder is not among.
+    pub expected_tag: Option<Tag>,
 }
 
 impl Slot {
@@ -117,6 +121,8 @@ impl SlotTable {
                 .map_or(SlotState::Free, |&(_, x)| SlotState::Bound(x)),
             job: None,
             is_claimed: false,
+            is_announced: false,
+            expected_tag: None,
         };
         let mut slots: Vec<_> = (0..MESSAGE_LIMIT).map(create_slot).collect();
         slots.shuffle(&mut context.rng);

@@ -192,7 +192,8 @@ impl Attempt {
     ) -> Result<bool> {
         let coordinators: Vec<_> = self.roster.list_coordinators(&self.id.nullifier).cloned().collect();
         let get_coordinator = |index: usize| &coordinators[index % coordinators.len()];
-        let Some(proxy) = self.choose_proxy(context, requests, view, get_coordinator(self.coordinator_index).id)?
+        let Some(proxy) =
+            self.choose_proxy(context, requests, view, self.get_groups(), get_coordinator(self.coordinator_index).id)?
         else {
             return Ok(false);
         };

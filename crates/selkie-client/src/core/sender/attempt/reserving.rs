@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use selkie_protocol::{Envelope, Reservation, Roster, Ticket, Timestamp, wire};
+use selkie_protocol::{Envelope, Reservation, Roster, Tag, Ticket, Timestamp, wire};
 
 use super::Attempt;
 use crate::core::ConnectionId;
@@ -28,17 +28,22 @@ impl Message {
 }
 
 impl Attempt {
-    /// Returns `None` while no proxy could carry a message of `id`.
+    /// Returns `None` while no proxy could carry a message of `id` and `expected_tag`.
     pub fn for_placeholder(
         context: &mut Context,
         requests: &mut Requests,
         view: &NetworkView,
         id: ReservableId,
         roster: &Arc<Roster>,
+        expected_tag: Option<Tag>,
     ) -> Result<Option<Self>> {
         let coordinator_id = roster.list_coordinators(&id.nullifier).next().expect("a group is not empty").id;
         let attempt = Self::new(id, None, ReservationState::SignalRequested, roster.clone());
-        let Some(proxy) = attempt.choose_proxy(context, requests, view, coordinator_id)? else { return Ok(None) };
+        let mut groups = attempt.get_groups();
+        groups.stores = expected_tag.map_or(groups.stores, |tag| roster.get_stores(tag.prefix()));
+        let Some(proxy) = attempt.choose_proxy(context, requests, view, groups, coordinator_id)? else {
+            return Ok(None);
+        };
         let reservation = ReservationState::PlaceholderRequested(attempt.id.derive_placeholder(proxy));
         Ok(Some(Self { reservation, ..attempt }))
     }

@@ -76,14 +76,15 @@ impl Attempt {
         context: &mut Context,
         requests: &'a mut Requests,
         view: &NetworkView,
+        groups: Groups,
         coordinator_id: RelayId,
     ) -> Result<Option<&'a Proxy>> {
-        let groups = self.get_groups();
         let withholder = self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id);
-        // An isolated proxy answers probes. One other proxy's word against it counts only after an unanswered request.
+        // An isolated proxy answers probes. One other proxy's word against it counts only beside an unanswered request.
         let (now, last_proxy) = (context.now, self.unanswered.map(|(id, _)| id));
         let isolated = requests.connections.list_proxies().filter(|proxy| {
-            let has_failed = last_proxy == Some(proxy.relay.id) || proxy.get_recent_failure(now).is_some();
+            let has_failed =
+                last_proxy == Some(proxy.relay.id) || proxy.get_recent_failure(now).is_some() || proxy.probe.is_some();
             let lost_count = proxy.view.as_ref().map_or(0, |own_view| own_view.unreachable_member_count);
             let reaches_fewer = lost_count > view.unreachable_member_count + self.roster.relays().len() / 4;
             requests.connections.is_cut_off(now, proxy)
@@ -107,9 +108,11 @@ impl Attempt {
         let connection_id = requests.connections.choose_epoch_proxy(context, self.epoch(), |proxy| {
             let overlap_count = groups.count_overlaps(proxy);
             let is_suspect = [late_proxy, withholder].contains(&Some(proxy.relay.id));
-            // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
             let is_other = placeholder_id.is_some_and(|connection_id| connection_id != proxy.connection_id);
-            let rank = (is_suspect, proxy.relay.id == coordinator_id, overlap_count, is_other);
+            // A small roster promises no separation, and a lone ticket would show a store the message's time anyway.
+            let overlap_rank = if groups.is_strict || placeholder_id.is_none() { overlap_count } else { 0 };
+            // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
+            let rank = (is_suspect, proxy.relay.id == coordinator_id, overlap_rank, is_other);
             // A placeholder's grant is of no use without its connection, and would only make the id's loss certain.
             let is_excluded = (needs_outside_proxy && (overlap_count > 0 || is_isolated(proxy)))
                 || (is_other && self.reservation.is_requested());
