@@ -27,6 +27,9 @@ struct Arguments {
     /// Cut Europe or Asia-Pacific off for ten minutes instead, and check the deadlines of delivery on both sides.
     #[arg(long, conflicts_with_all = ["tamper", "replicas"])]
     zone_cut: bool,
+    /// Cut a zone off for 4 s instead, and send one message before any relay has noticed.
+    #[arg(long, conflicts_with_all = ["tamper", "replicas", "zone_cut"])]
+    zone_cut_start: bool,
     /// Call `prepare` before each send, so that ids are reserved ahead of their messages.
     #[arg(long, conflicts_with = "replicas")]
     prepare: bool,
@@ -49,7 +52,8 @@ fn group_violations(violations: &[String]) -> impl Iterator<Item = (&String, usi
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, tamper, replicas, zone_cut, prepare, devices, trace } = Arguments::parse();
+    let Arguments { seed, count, tamper, replicas, zone_cut, zone_cut_start, prepare, devices, trace } =
+        Arguments::parse();
     if trace {
         tracing_subscriber::fmt()
             .with_env_filter("selkie=debug")
@@ -65,9 +69,10 @@ fn main() -> ExitCode {
         HAS_PANICKED.store(true, Ordering::Relaxed);
         print_panic(panic);
     }));
-    let generate_scenario = match (tamper, zone_cut) {
-        (true, _) => Scenario::generate_with_tampering,
-        (_, true) => Scenario::generate_zone_cut,
+    let generate_scenario = match (tamper, zone_cut, zone_cut_start) {
+        (true, ..) => Scenario::generate_with_tampering,
+        (_, true, _) => Scenario::generate_zone_cut,
+        (.., true) => Scenario::generate_zone_cut_start,
         _ => Scenario::generate,
     };
     let generate_scenario = |seed| match (prepare, devices) {

@@ -1,6 +1,7 @@
 //! A zone without the registry is cut off for over ten minutes, and phones on both sides keep chatting.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::ChaCha8Rng;
@@ -9,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use selkie_client::MessageUid;
 use selkie_harness::Node;
 use selkie_protocol::{EPOCH_DURATION, Group, MESSAGE_LIMIT};
+use selkie_sim::plan::derive_rng;
 use selkie_sim::relay::LieMode;
 use selkie_sim::world::{apportion_regions, get_regions};
 
@@ -22,6 +24,7 @@ const ZONES: [&[&str]; 2] = [&["eu-west", "eu-east"], &["asia-south", "asia-east
 const RELAY_COUNT: usize = 24;
 const LEASE_EPOCHS: u64 = 60;
 const CUT_DURATION: Duration = Duration::from_secs(620);
+const UNDETECTED_CUT_TIMES: Range<Duration> = Duration::ZERO..Duration::from_millis(800);
 const INSIDE_SENDERS: [usize; 2] = [0, 1];
 /// It is inside, and offline for several epochs.
 const RETURNING_PHONE: usize = 2;
@@ -72,6 +75,22 @@ impl Scenario {
             faults: vec![partition, Fault::PhoneOffline { phone: RETURNING_PHONE }],
             steps: draw_steps(&mut rng),
         }
+    }
+
+    /// Like [`Self::generate_zone_cut`], but the cut is short, and a message leaves before any relay has noticed it.
+    pub fn generate_zone_cut_start(seed: u64) -> Self {
+        let mut rng = derive_rng(seed, "start of a zone cut", 0);
+        let cut_time = Duration::from_millis(rng.random_range(15_000..45_000));
+        let [phone, receiver] = INSIDE_SENDERS;
+        let steps = vec![
+            (cut_time, Step::StartFault(0)),
+            (
+                cut_time + rng.random_range(UNDETECTED_CUT_TIMES),
+                Step::Zone(ZoneStep::Send { phone, channel: 0, receiver }),
+            ),
+            (cut_time + 2 * DELIVERY_TIMEOUT, Step::EndFault(0)),
+        ];
+        Self { steps, offender_count: 0, ..Self::generate_zone_cut(seed) }
     }
 }
 

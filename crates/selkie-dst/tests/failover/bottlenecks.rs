@@ -8,6 +8,8 @@ use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_harness::{Node, Packet, Route};
 
+use crate::reservations::ReservationMeter;
+
 /// TCP keeps the rest of a phone's backlog in its socket, where it delays no other connection.
 const MAX_PHONE_QUEUE: Duration = Duration::from_millis(400);
 
@@ -51,6 +53,7 @@ pub struct Bottlenecks {
     pub undelayed_relays: Vec<Node>,
     /// Of the limited packets.
     pub sent_bytes: usize,
+    pub reservation_meter: ReservationMeter,
     /// Of a frame between relays.
     pub max_delay: Duration,
 }
@@ -93,6 +96,7 @@ impl Bottlenecks {
             }
         }
         self.sent_bytes += byte_count;
+        self.reservation_meter.record_packet(route, packet, byte_count);
         if is_between_relays {
             self.max_delay = self.max_delay.max(delay);
         }

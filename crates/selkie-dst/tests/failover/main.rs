@@ -3,6 +3,7 @@
 mod bottlenecks;
 mod network;
 mod reservations;
+mod scripted_faults;
 mod seeds;
 mod slow_links;
 mod trace;
@@ -16,7 +17,7 @@ use selkie_sim::relay::{Liar, TamperSettings};
 use selkie_sim::world::find_region;
 
 use crate::bottlenecks::Bottlenecks;
-use crate::network::{Misbehavior, Network, SECOND};
+use crate::network::{Misbehavior, Network, Preparation, SECOND};
 use crate::seeds::{check_seeds, run_seeds};
 
 const RELAY_COUNT: usize = 80;
@@ -38,11 +39,6 @@ fn find_slowest(seconds: &[Vec<u128>]) -> u128 {
     seconds.concat().into_iter().max().unwrap()
 }
 
-fn draw_tenth(network: &mut Network) -> Vec<usize> {
-    let relay_count = network.test.relay_keys.len();
-    sample(network.streams.get_rng("failed relays", 0), relay_count, relay_count / 10).into_vec()
-}
-
 /// Calls `inject_fault` after the first of `duration_s` seconds of traffic, and returns each second's latencies.
 fn run_fault(network: &mut Network, duration_s: u32, inject_fault: impl FnOnce(&mut Network)) -> Vec<Vec<u128>> {
     network.start_traffic(0..PHONE_COUNT, RATE, duration_s);
@@ -58,30 +54,47 @@ fn measure_worst_second(seed: u64, inject_fault: impl FnOnce(&mut Network)) -> u
     seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap()
 }
 
-/// Isolates a tenth of the relays, and lets a quarter of the phones reconnect 2 s later.
-fn isolate_tenth(network: &mut Network) {
-    network.isolated_relays = draw_tenth(network).into_iter().collect();
+/// Isolates `relays`, and lets a quarter of the phones reconnect 2 s later.
+fn isolate_relays(network: &mut Network, relays: Vec<usize>) {
+    network.isolated_relays = relays.into_iter().collect();
     network.advance_time(2 * SECOND);
     (0..PHONE_COUNT / 4).for_each(|phone| network.update_phone(phone, ClientCore::handle_network_change));
 }
 
+fn pause_relays(network: &mut Network, relays: Vec<usize>) {
+    relays.into_iter().for_each(|relay| network.harness.set_paused(relay, true));
+}
+
+fn crash_relays(network: &mut Network, relays: Vec<usize>) {
+    relays.into_iter().for_each(|relay| drop(network.harness.stop_relay(relay)));
+}
+
+/// Returns the fault in which `fail_relays` gets a tenth of the relays: those at `seats` of the first cell, and others at
+/// random.
+fn fail_tenth(seats: &[usize], fail_relays: fn(&mut Network, Vec<usize>)) -> impl FnOnce(&mut Network) {
+    move |network| {
+        let cell = list_first_cell(network);
+        let mut relays = Vec::from_iter(seats.iter().map(|&seat| cell[seat]));
+        let drawn = sample(network.streams.get_rng("failed relays", 0), RELAY_COUNT, RELAY_COUNT / 10);
+        relays.extend(drawn.into_iter().filter(|relay| seats.is_empty() || !cell.contains(relay)));
+        relays.truncate(RELAY_COUNT / 10);
+        fail_relays(network, relays);
+    }
+}
+
+fn fail_region(name: &str, fail_relays: fn(&mut Network, Vec<usize>)) -> impl FnOnce(&mut Network) {
+    let region = find_region(name).unwrap();
+    move |network| fail_relays(network, (0..RELAY_COUNT).filter(|&relay| network.regions[relay] == region).collect())
+}
+
+fn list_first_cell(network: &Network) -> Vec<usize> {
+    let cell = network.test.roster().list_cells().next().unwrap();
+    cell.ids().map(|relay_id| network.harness.find_relay(relay_id).unwrap()).collect()
+}
+
 /// Returns a coordinator, which is also its cell's attester and a frequent entry store.
 fn find_busiest_relay(network: &Network) -> usize {
-    let relay_id = network.test.roster().list_cells().next().unwrap().ids().next().unwrap();
-    network.harness.find_relay(relay_id).unwrap()
-}
-
-fn pause_tenth(network: &mut Network) {
-    draw_tenth(network).into_iter().for_each(|relay| network.harness.set_paused(relay, true));
-}
-
-fn crash_tenth(network: &mut Network) {
-    draw_tenth(network).into_iter().for_each(|relay| drop(network.harness.stop_relay(relay)));
-}
-
-fn list_region_relays(network: &Network, region_name: &str) -> Vec<usize> {
-    let region = find_region(region_name).unwrap();
-    (0..RELAY_COUNT).filter(|&relay| network.regions[relay] == region).collect()
+    list_first_cell(network)[0]
 }
 
 #[test]
@@ -90,39 +103,29 @@ fn healthy_network_meets_the_latency_goal() {
     check_seeds(&[], measure, |&p99| p99 <= MAX_CRASH_P99_MS);
 }
 
+/// Among 20 relays, a message's groups leave few relays for its proxy and its second hop.
 #[test]
 fn small_network_meets_the_latency_goal() {
     let measure = |seed| {
-        let mut latencies = run_fault(&mut Network::start(20, PHONE_COUNT, seed), 5, |_| {}).concat();
-        latencies.sort_unstable();
-        (latencies[latencies.len() / 2], compute_p99(&latencies))
+        let mut network = Network::start(20, PHONE_COUNT, seed);
+        [Preparation::ForOwnChannel, Preparation::ForAnyChannel].map(|preparation| {
+            network.preparation = preparation;
+            compute_p99(&run_fault(&mut network, 5, |_| {}).concat())
+        })
     };
-    check_seeds(&[], measure, |&(_, p99)| p99 <= 700);
+    check_seeds(&[], measure, |&[p99, any_channel_p99]| p99 <= 600 && any_channel_p99 <= 750);
 }
 
 #[test]
 fn tenth_of_the_relays_pause() {
-    check_seeds(&[27], |seed| measure_worst_second(seed, pause_tenth), |&p99| p99 <= MAX_P99_MS);
-}
-
-/// These are all the proxies of some phones, so nobody alerts those.
-#[test]
-#[should_panic(expected = "known issue: a message")]
-fn known_issue_pause_of_all_proxies_of_a_phone_exceeds_the_latency_goal() {
-    let pause_region = |network: &mut Network| {
-        list_region_relays(network, "oceania").into_iter().for_each(|relay| network.harness.set_paused(relay, true));
-    };
-    let p99 =
-        run_seeds(&[], |seed| measure_worst_second(seed, pause_region)).iter().map(|&(_, p99)| p99).max().unwrap();
-    assert!(p99 <= 5000, "p99 = {p99} exceeds the probe interval and one failover");
-    assert!(p99 <= MAX_P99_MS, "known issue: a message takes {p99} ms");
+    check_seeds(&[27], |seed| measure_worst_second(seed, fail_tenth(&[], pause_relays)), |&p99| p99 <= MAX_P99_MS);
 }
 
 #[test]
 fn tenth_of_the_relays_are_isolated_while_phones_arrive() {
     let measure = |seed| {
         let mut network = start_network(seed);
-        let seconds = run_fault(&mut network, 5, isolate_tenth);
+        let seconds = run_fault(&mut network, 5, fail_tenth(&[], isolate_relays));
         let is_unready = |&relay: &usize| !network.harness.get_relay(relay).unwrap().is_ready();
         assert!((0..RELAY_COUNT).filter(is_unready).eq(network.isolated_relays.iter().copied()));
         seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap()
@@ -174,16 +177,14 @@ fn subscriptions_leave_relays_that_reach_only_each_other() {
 
 #[test]
 fn tenth_of_the_relays_crash() {
-    let measure = |seed| compute_p99(&run_fault(&mut start_network(seed), 5, crash_tenth).concat());
+    let measure = |seed| compute_p99(&run_fault(&mut start_network(seed), 5, fail_tenth(&[], crash_relays)).concat());
     check_seeds(&[22, 24], measure, |&p99| p99 <= MAX_CRASH_P99_MS);
 }
 
 #[test]
 fn hub_region_crashes() {
-    let crash_region = |network: &mut Network| {
-        list_region_relays(network, "eu-west").into_iter().for_each(|relay| drop(network.harness.stop_relay(relay)));
-    };
-    check_seeds(&[], |seed| measure_worst_second(seed, crash_region), |&p99| p99 <= MAX_P99_MS);
+    let measure = |seed| measure_worst_second(seed, fail_region("eu-west", crash_relays));
+    check_seeds(&[], measure, |&p99| p99 <= MAX_P99_MS);
 }
 
 #[test]

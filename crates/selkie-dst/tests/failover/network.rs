@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 use selkie_client::{ClientCore, Environment, Identity, Invite, MessageUid, SharedCache, Store};
 use selkie_dst::RandomStreams;
 use selkie_harness::{
@@ -36,14 +35,23 @@ pub const CHANNEL_SIZE: usize = 4;
 pub enum Timer {
     Phone(PhoneEvent),
     Checkpoint,
-    Prepare(usize),
-    Send(usize),
+    /// A phone and a channel.
+    Prepare(usize, usize),
+    Send(usize, usize),
 }
 
 impl From<PhoneEvent> for Timer {
     fn from(event: PhoneEvent) -> Self {
         Self::Phone(event)
     }
+}
+
+/// What the app calls before each send.
+#[derive(Clone, Copy)]
+pub enum Preparation {
+    Nothing,
+    ForAnyChannel,
+    ForOwnChannel,
 }
 
 /// How one relay deviates from the protocol.
@@ -68,8 +76,7 @@ pub struct Network {
     pub cut_off_nodes: BTreeSet<Node>,
     pub misbehaviors: BTreeMap<usize, Misbehavior>,
     pub is_registry_down: bool,
-    /// Whether the app calls `prepare` before each send.
-    pub is_prepared: bool,
+    pub preparation: Preparation,
     /// Phones' connections that a relay has accepted.
     pub connection_count: usize,
     /// Frames that [`Misbehavior::Withhold`] has dropped.
@@ -120,10 +127,16 @@ impl Model for Network {
         match timer {
             Timer::Phone(PhoneEvent { phone, event }) => self.phones[phone].handle_event(&mut self.harness, event),
             Timer::Checkpoint => self.publish_checkpoint(),
-            Timer::Prepare(phone) if self.is_prepared => self.update_phone(phone, ClientCore::prepare),
-            Timer::Prepare(_) => {}
-            Timer::Send(phone) => {
-                let invite = self.invites.choose(self.streams.get_rng("channel", 0)).unwrap().clone();
+            Timer::Prepare(phone, channel) => {
+                let (preparation, invite) = (self.preparation, self.invites[channel].clone());
+                self.update_phone(phone, |core, now| match preparation {
+                    Preparation::Nothing => {}
+                    Preparation::ForAnyChannel => core.prepare(now),
+                    Preparation::ForOwnChannel => core.prepare_to(now, &invite),
+                });
+            }
+            Timer::Send(phone, channel) => {
+                let invite = self.invites[channel].clone();
                 let payload = vec![0; self.payload_lengths[self.messages.len() % self.payload_lengths.len()]];
                 let uid = self.update_phone(phone, |core, now| core.send_to(now, &invite, &payload).unwrap());
                 self.messages
@@ -251,7 +264,7 @@ impl Network {
             cut_off_nodes: BTreeSet::new(),
             misbehaviors: BTreeMap::new(),
             is_registry_down: false,
-            is_prepared: true,
+            preparation: Preparation::ForAnyChannel,
             connection_count: 0,
             withheld_count: 0,
             write_result_counts: vec![0; relay_count],
@@ -333,8 +346,9 @@ impl Network {
     /// Has `senders` take turns at sending `rate` messages a second for `duration_s`, and runs until the first leaves.
     pub fn start_traffic(&mut self, senders: Range<usize>, rate: u32, duration_s: u32) {
         for (index, phone) in (0..rate * duration_s).zip(senders.cycle()) {
-            self.harness.schedule_after(SECOND * index / rate, Timer::Prepare(phone));
-            self.harness.schedule_after(SECOND * index / rate + PREPARE_LEAD, Timer::Send(phone));
+            let channel = self.streams.get_rng("channel", 0).random_range(0..self.invites.len());
+            self.harness.schedule_after(SECOND * index / rate, Timer::Prepare(phone, channel));
+            self.harness.schedule_after(SECOND * index / rate + PREPARE_LEAD, Timer::Send(phone, channel));
         }
         self.advance_time(PREPARE_LEAD);
     }

@@ -1,0 +1,73 @@
+//! Faults that random draws once found, and would show only by chance.
+
+use std::time::Duration;
+
+use selkie_harness::{Model, Node};
+
+use crate::network::{CHANNEL_SIZE, Network, SECOND};
+use crate::seeds::check_seeds;
+use crate::{
+    MAX_CRASH_P99_MS, MAX_P99_MS, RELAY_COUNT, compute_p99, crash_relays, fail_region, fail_tenth, find_slowest,
+    isolate_relays, measure_worst_second, pause_relays, run_fault, start_network,
+};
+
+const FIRST_TWO_COORDINATORS: [usize; 2] = [0, 1];
+
+#[test]
+fn messages_leave_a_cell_that_has_lost_its_quorum() {
+    let measure = |seed| measure_worst_second(seed, fail_tenth(&[0, 3, 4, 6], isolate_relays));
+    check_seeds(&[], measure, |&p99| p99 <= MAX_P99_MS);
+}
+
+#[test]
+fn messages_pass_two_isolated_coordinators() {
+    let measure = |seed| measure_worst_second(seed, fail_tenth(&FIRST_TWO_COORDINATORS, isolate_relays));
+    check_seeds(&[], measure, |&p99| p99 <= MAX_P99_MS);
+}
+
+#[test]
+fn messages_pass_two_paused_coordinators() {
+    let measure = |seed| measure_worst_second(seed, fail_tenth(&FIRST_TWO_COORDINATORS, pause_relays));
+    check_seeds(&[], measure, |&p99| p99 <= MAX_P99_MS);
+}
+
+#[test]
+fn messages_pass_a_crashed_coordinator() {
+    let measure = |seed| compute_p99(&run_fault(&mut start_network(seed), 5, fail_tenth(&[0], crash_relays)).concat());
+    check_seeds(&[], measure, |&p99| p99 <= MAX_CRASH_P99_MS);
+}
+
+/// Its phones have no other proxy in the region, and its relays no monitor.
+#[test]
+fn small_region_pauses() {
+    let measure = |seed| measure_worst_second(seed, fail_region("oceania", pause_relays));
+    check_seeds(&[], measure, |&p99| p99 <= 3000);
+}
+
+/// Pauses all proxies of a phone `quiet_time` after it has received a message, and returns the latency of the next one.
+fn measure_pause_of_all_proxies(seed: u64, quiet_time: Duration) -> u128 {
+    let mut network = Network::start(RELAY_COUNT / 2, CHANNEL_SIZE, seed);
+    network.start_traffic(1..2, 1, 1);
+    network.advance_time(quiet_time);
+    network.start_traffic(1..2, 1, 1);
+    let list_proxies =
+        |(_, nodes): (_, [Node; 2])| if let [Node::Phone(0), Node::Relay(relay)] = nodes { Some(relay) } else { None };
+    let proxies = network.harness.list_connections().filter_map(list_proxies).collect();
+    pause_relays(&mut network, proxies);
+    network.advance_time(10 * SECOND);
+    find_slowest(&network.take_latencies())
+}
+
+#[test]
+fn phone_in_a_conversation_soon_replaces_all_its_proxies() {
+    check_seeds(&[], |seed| measure_pause_of_all_proxies(seed, SECOND), |&latency| latency <= 3000);
+}
+
+/// Nobody can alert the phone, and one of the pauses falls early into the 4 s between two of its probes.
+#[test]
+#[should_panic(expected = "known issue: a message")]
+fn known_issue_pause_of_all_proxies_of_a_phone_exceeds_the_latency_goal() {
+    let latency = (8..12).map(|quiet_s| measure_pause_of_all_proxies(1, quiet_s * SECOND)).max().unwrap();
+    assert!(latency <= 6000, "latency = {latency} exceeds the probe interval and one failover");
+    assert!(latency <= MAX_P99_MS, "known issue: a message takes {latency} ms");
+}
