@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use selkie_client::Invite;
 use selkie_client::{MessageUid, SendState};
 use selkie_protocol::RejectionCode;
 
@@ -151,6 +152,36 @@ fn large_messages_without_room_hold_up_no_text_and_leave_once_there_is_room() {
     world.relays.default_verdict = Verdict::Accept;
     world.run_for(Duration::from_secs(480));
     assert_eq!(world.list_accepted(&large_ids).len(), large_ids.len());
+}
+
+#[test]
+fn large_message_without_room_holds_up_none_in_another_channel() {
+    let mut world = World::connect(9, 1);
+    world.relays.default_verdict = Verdict::LackRoom(world.invite.derive_tag(world.time.epoch()));
+    let refused_id = world.send(&"x".repeat(20_000));
+    world.run_for(Duration::from_secs(5));
+    for _ in 0..10 {
+        let id = world.core.send_to(world.time, &Invite::generate(&mut world.rng), &[0; 20_000]).unwrap();
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+    }
+    assert!(world.core.is_deferred(refused_id).unwrap());
+}
+
+#[test]
+fn large_messages_without_room_in_many_channels_leave_quota_for_texts() {
+    let mut world = World::connect(9, 1);
+    world.relays.default_verdict = Verdict::AcceptTexts;
+    for _ in 0..30 {
+        world.core.send_to(world.time, &Invite::generate(&mut world.rng), &[0; 2000]).unwrap();
+    }
+    // In the first epoch, and in one that starts with all of them queued.
+    for duration_s in [10, 60] {
+        world.run_for(Duration::from_secs(duration_s));
+        let ids = world.send_many(5);
+        world.run_for(Duration::from_secs(3));
+        assert_eq!(world.list_accepted(&ids).len(), ids.len(), "after {duration_s} s");
+    }
 }
 
 #[test]

@@ -13,8 +13,8 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, reply, stream_reply};
 use selkie_protocol::{
-    Envelope, Epoch, Rejection, RejectionCode, RelayId, ReplyOpener, ReplySealer, RequestKind, TagPrefix, Timestamp,
-    WRITE_QUORUM, compute_epoch_digest, hash_message_ids, open_request, seal_request,
+    Envelope, Epoch, Rejection, RejectionCode, RelayId, ReplyOpener, ReplySealer, RequestKind, Tag, TagPrefix,
+    Timestamp, WRITE_QUORUM, compute_epoch_digest, hash_message_ids, open_request, seal_request,
 };
 use selkie_rln::{MerkleRoot, UpperTree};
 
@@ -29,6 +29,8 @@ pub enum Verdict {
     Refuse(RejectionCode),
     /// Accepts the smallest size class, and has no room for the others.
     AcceptTexts,
+    /// Has no room under this tag, and accepts all others.
+    LackRoom(Tag),
     StoreWithoutAnswer,
     /// Claims acceptance with three receipts, and stores nothing.
     ForgeAcceptance,
@@ -411,11 +413,12 @@ impl Relays {
             _ if self.stale_root == Some(root) => make_refusal(RejectionCode::StaleRoot),
             Verdict::Refuse(code) => make_refusal(code),
             Verdict::AcceptTexts if envelope.payload().len() > 1024 => make_refusal(RejectionCode::StorageFull),
+            Verdict::LackRoom(tag) if envelope.tag() == tag => make_refusal(RejectionCode::StorageFull),
             Verdict::ForgeAcceptance => reply::Body::Accepted(self.test.sign_receipts(&envelope, WRITE_QUORUM - 1)),
             Verdict::SignAlone => reply::Body::PartlyStored(wire::PartlyStored {
                 receipts: self.test.sign_receipts(&envelope, 1).receipts,
             }),
-            Verdict::Accept | Verdict::AcceptTexts | Verdict::StoreWithoutAnswer => {
+            Verdict::Accept | Verdict::AcceptTexts | Verdict::LackRoom(_) | Verdict::StoreWithoutAnswer => {
                 self.reseal_request(open, &publish).is_muted = matches!(verdict, Verdict::StoreWithoutAnswer);
                 return;
             }

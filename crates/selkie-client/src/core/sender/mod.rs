@@ -7,6 +7,7 @@
 
 mod attempt;
 mod backlog;
+mod full_channels;
 mod placeholders;
 mod reservation_state;
 mod sending;
@@ -122,7 +123,7 @@ impl Sender {
                 secret,
                 spare_id_count,
                 repeat_id_count: 0,
-                full_class_index: usize::MAX,
+                full_channels: Default::default(),
             };
             self.previous.iter_mut().chain([&mut *current]).for_each(|table| pass.drop_lost_placeholders(table));
             for sending in others {

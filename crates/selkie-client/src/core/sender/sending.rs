@@ -9,6 +9,7 @@ use selkie_rln::{IdentitySecret, Signal};
 
 use super::attempt::{Attempt, Groups, Latencies, Message};
 use super::backlog::{Backlog, Turn};
+use super::full_channels::FullChannels;
 use super::reservation_state::ReservationState;
 use super::slots::{Readiness, Slot, SlotState, SlotTable};
 use crate::core::context::{Context, ProofJob};
@@ -67,9 +68,7 @@ pub struct Pass<'a> {
     pub spare_id_count: usize,
     /// The unbound ids that repeats may still take.
     pub repeat_id_count: usize,
-    /// The smallest class of which an earlier message lacks room. Later messages of that size or more take no id, so
-    /// that the quota remains for smaller ones.
-    pub full_class_index: usize,
+    pub full_channels: FullChannels,
 }
 
 impl Sending {
@@ -122,12 +121,12 @@ impl Sending {
             self.end_attempt(pass.context, pass.requests);
         }
         self.try_spare_id(pass, current);
-        if self.attempt.is_none() && self.class_index >= pass.full_class_index {
+        if self.attempt.is_none() && pass.full_channels.is_blocked(&self.outgoing.invite, self.class_index) {
             self.lacks_room = true;
             return self.defer_message(pass.context);
         }
         if self.lacks_room {
-            pass.full_class_index = pass.full_class_index.min(self.class_index);
+            pass.full_channels.record_refusal(&self.outgoing.invite, self.class_index);
         }
         if self.attempt.is_none() && self.is_in_backlog(pass.context.now) && pass.backlog.is_holding(pass.context) {
             return self.defer_message(pass.context);
