@@ -69,8 +69,6 @@ pub struct Endpoint {
     key: Arc<CertifiedKey>,
     phone_config: Arc<ServerConfig>,
     relay_config: Arc<ServerConfig>,
-    /// For a dialer whose versions are all below `versions`.
-    upgrade_config: Arc<ServerConfig>,
     versions: RangeInclusive<u32>,
 }
 
@@ -93,7 +91,6 @@ impl Endpoint {
                 create_verifier(None),
                 Protocol::Relay.list_names(versions.clone()),
             ),
-            upgrade_config: create_server_config(&key, Arc::new(NoClientAuth), vec![UPGRADE_ALPN.to_vec()]),
             key,
             versions,
         }
@@ -122,15 +119,18 @@ impl Endpoint {
     ) -> Result<(ServerStream<S>, Remote), TransportError> {
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let hello = handshake.client_hello();
+        let offers = hello.alpn().into_iter().flatten().filter_map(Protocol::parse);
+        let (protocol, version) =
+            offers.max_by_key(|(_, version)| *version).ok_or(TransportError::UnsupportedProtocol)?;
         // rustls answers offers that the configuration lacks with the alert `no_application_protocol`.
-        let config =
-            match hello.alpn().into_iter().flatten().filter_map(Protocol::parse).max_by_key(|(_, version)| *version) {
-                Some((Protocol::Phone, version)) if version >= *self.versions.start() => &self.phone_config,
-                Some((Protocol::Relay, version)) if version >= *self.versions.start() => &self.relay_config,
-                Some(_) => &self.upgrade_config,
-                None => return Err(TransportError::UnsupportedProtocol),
-            };
-        let mut stream = handshake.into_stream(config.clone()).await.map_err(classify_error)?;
+        let mut config = match protocol {
+            Protocol::Phone => self.phone_config.clone(),
+            Protocol::Relay => self.relay_config.clone(),
+        };
+        if version < *self.versions.start() {
+            Arc::make_mut(&mut config).alpn_protocols = vec![UPGRADE_ALPN.to_vec()];
+        }
+        let mut stream = handshake.into_stream(config).await.map_err(classify_error)?;
         if get_negotiated_version(stream.get_ref().1).is_none() {
             stream.shutdown().await?;
             return Err(TransportError::UnsupportedProtocol);
@@ -221,8 +221,10 @@ mod tests {
     /// Returns the version that both ends have negotiated, or the dialer's error.
     async fn negotiate_version(offers: Vec<Vec<u8>>, relay: &Endpoint) -> Result<u32, TransportError> {
         let mut config = create_client_config(&relay.public_key(), offers);
-        let key = create_certified_key(&[2; 32]);
-        config.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(key));
+        if config.alpn_protocols.iter().any(|offer| offer.starts_with(b"selkie-relay")) {
+            let key = create_certified_key(&[2; 32]);
+            config.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(key));
+        }
         let (near, far) = duplex(PIPE_BYTES);
         let (dialed, accepted) = tokio::join!(run_client_handshake(near, config), relay.accept(far));
         assert_eq!(dialed.is_ok(), accepted.is_ok());
