@@ -18,7 +18,7 @@ use selkie_protocol::{CellsSection, Directory, Epoch, RejectionCode, RelayId, Re
 use selkie_registry::sign_command;
 use selkie_relay::{Config, read_key_file};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::replica_count::CountChange;
 pub use self::replica_count::describe_change;
@@ -31,6 +31,8 @@ use crate::timeout::{apply_timeout, parse_seconds};
 
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 const FORCE_RECOVERY_INTERVAL: Duration = Duration::from_secs(2);
+/// While the registry has no leader, a forced recovery waits this long for replicas that the status has not listed as recovering.
+const LATE_REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -299,25 +301,32 @@ impl CommandSigner {
         Ok((text, json!({ "first_epoch": first_epoch })))
     }
 
+    /// Forces replicas in rounds, because the first status can come from one that has not yet heard the others.
     async fn force_recovery(&self) -> Result<Summary> {
         let mut relay_ids = self.start_network_time().await;
-        let wire::RegistryStatus { mut replicas, command_sequence, .. } = self.fetch_status().await?;
-        replicas.retain(|replica| replica.phase() == ReplicaPhase::Recovering);
-        relay_ids.extend(replicas.iter().map(|replica| RelayId(replica.relay_id)));
-        ensure!(!relay_ids.is_empty(), "no reachable replica is recovering");
-        let relay_ids = Vec::from_iter(relay_ids);
-        // The network time can be all that the replicas were waiting for.
-        if replicas.is_empty() {
-            self.wait_until_running(&relay_ids).await?;
-        } else {
+        let mut deadline = Instant::now() + LATE_REPLICA_TIMEOUT;
+        loop {
+            let wire::RegistryStatus { mut replicas, command_sequence, leader_id, .. } = self.fetch_status().await?;
+            replicas.retain(|replica| replica.phase() == ReplicaPhase::Recovering);
+            relay_ids.extend(replicas.iter().map(|replica| RelayId(replica.relay_id)));
+            ensure!(!relay_ids.is_empty(), "no reachable replica is recovering");
+            if replicas.is_empty() && (leader_id.is_some() || Instant::now() >= deadline) {
+                break;
+            }
+            if replicas.is_empty() {
+                sleep(RETRY_DELAY).await;
+                continue;
+            }
             let recovery_ids = replicas.iter().map(|replica| replica.recovery_id).collect();
             let action = Action::ForceRecovery(wire::ForceRecovery { recovery_ids });
             let request = sign_command(&self.environment.network, &self.keys, command_sequence + 1, action);
             self.call_registry(&request).await?;
+            let forced_ids = Vec::from_iter(replicas.iter().map(|replica| RelayId(replica.relay_id)));
             tokio::select! {
-                result = self.wait_until_running(&relay_ids) => result?,
+                result = self.wait_until_running(&forced_ids) => result?,
                 error = self.repeat_until_refused(&request) => return Err(error.into()),
             }
+            deadline = Instant::now() + LATE_REPLICA_TIMEOUT;
         }
         let labels: Vec<_> = relay_ids.iter().map(RelayId::to_string).collect();
         Ok((format!("Resumed replica(s) {}.", labels.join(", ")), json!({ "resumed_ids": labels })))

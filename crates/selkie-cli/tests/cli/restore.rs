@@ -33,6 +33,9 @@ impl Deployment {
         deployment.workspace.run(&format!("{create} {REPLICAS}{others}")).await;
         deployment.start_relays(&names);
         wait_for_relays(&deployment.workspace, names.len(), |relay| relay["state"] == "ready").await;
+        // A relay is ready with its peers' checkpoint, while its own replica can still be without any state.
+        let has_snapshot = |name| deployment.workspace.join(name).join("data/registry-state-0.seg").exists();
+        poll_until(async || REPLICA_NAMES.into_iter().all(has_snapshot).then_some(())).await;
         deployment.stop_relays(&names).await;
         deployment
     }

@@ -189,6 +189,7 @@ mod tests {
         ignored_names: Vec<String>,
         /// Replaces the handover of each departure.
         handover: Option<Handover>,
+        uncertain_periods: Vec<[u64; 2]>,
         allows_lost_epochs: bool,
     }
 
@@ -203,7 +204,14 @@ mod tests {
                 entries.push(wire::RelayEntry { name: relay.name.clone(), first_epoch: 0, ..info.to_wire() });
                 relays.push(relay);
             }
-            Self { entries, relays, ignored_names: Vec::new(), handover: None, allows_lost_epochs: false }
+            Self {
+                entries,
+                relays,
+                ignored_names: Vec::new(),
+                handover: None,
+                uncertain_periods: Vec::new(),
+                allows_lost_epochs: false,
+            }
         }
 
         fn cut_link(&mut self, left_index: usize, right_index: usize) {
@@ -227,7 +235,7 @@ mod tests {
                 relays,
                 departures,
                 registry_problems: &[],
-                uncertain_periods: &[],
+                uncertain_periods: &self.uncertain_periods,
                 ignored_names,
                 allows_lost_epochs,
             };
@@ -340,6 +348,14 @@ mod tests {
         let mut fixture = Fixture::new(9);
         fixture.relays[8].lost_epochs = Some(2);
         assert_eq!(fixture.list_reasons(), "8 has 2 lost epoch(s)");
+        fixture.allows_lost_epochs = true;
+        assert_eq!(fixture.list_reasons(), "");
+    }
+
+    #[test]
+    fn uncertain_period_fails_the_check_unless_lost_epochs_are_allowed() {
+        let mut fixture = Fixture { uncertain_periods: vec![[3, 7]], ..Fixture::new(9) };
+        assert_eq!(fixture.list_reasons(), "a restore has left the epochs 3 to 7 uncertain");
         fixture.allows_lost_epochs = true;
         assert_eq!(fixture.list_reasons(), "");
     }

@@ -222,12 +222,12 @@ async fn leader_with_a_fast_clock_does_not_move_checkpoint_times() {
 }
 
 /// Hits two random replicas at a time with a random fault, while members register without pause.
-async fn run_random_faults(seed: u64) {
-    let (cluster, rng) = (Cluster::start().await, &mut ChaCha20Rng::seed_from_u64(seed));
-    let old_disks: Vec<_> = (0..5).map(|index| cluster.copy_disk(index)).collect();
+async fn run_random_faults(replica_count: usize, seed: u64) {
+    let (cluster, rng) = (Cluster::start_with_replicas(replica_count).await, &mut ChaCha20Rng::seed_from_u64(seed));
+    let old_disks: Vec<_> = (0..replica_count).map(|index| cluster.copy_disk(index)).collect();
     let inject_faults = async {
         for _ in 0..6 {
-            let mut indices = [0, 1, 2, 3, 4];
+            let mut indices = Vec::from_iter(0..replica_count);
             indices.shuffle(rng);
             for &index in &indices[..2] {
                 match rng.random_range(0..5) {
@@ -240,9 +240,11 @@ async fn run_random_faults(seed: u64) {
                 sleep(Duration::from_millis(rng.random_range(0..2500))).await;
             }
             cluster.isolate_relays([]);
-            (0..5).for_each(|index| cluster.get_disk(index).set_fault(None));
-            (0..5).filter(|&index| cluster.get_replica(index).is_none()).for_each(|index| cluster.start_relay(index));
-            cluster.wait_until_running(0..5).await;
+            (0..replica_count).for_each(|index| cluster.get_disk(index).set_fault(None));
+            (0..replica_count)
+                .filter(|&index| cluster.get_replica(index).is_none())
+                .for_each(|index| cluster.start_relay(index));
+            cluster.wait_until_running(0..replica_count).await;
         }
     };
     let mut members = Vec::new();
@@ -254,7 +256,7 @@ async fn run_random_faults(seed: u64) {
     };
     tokio::select! { () = inject_faults => {}, () = register_members => {} }
     cluster.register_member(&members[members.len() - 1]).await;
-    cluster.expect_member_count(0..5, members.len() as u64).await;
+    cluster.expect_member_count(0..replica_count, members.len() as u64).await;
     cluster.get_chain();
     (0..9).for_each(|index| cluster.kill_relay(index));
 }
@@ -264,7 +266,15 @@ async fn run_random_faults(seed: u64) {
 async fn random_faults_lose_no_registration_and_fork_no_checkpoint() {
     for seed in 0..std::env::var("REGISTRY_SEEDS").map_or(8, |count| count.parse().unwrap()) {
         println!("seed {seed}");
-        run_random_faults(seed).await;
+        run_random_faults(5, seed).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_faults_among_six_and_seven_replicas_lose_no_registration_and_fork_no_checkpoint() {
+    for seed in 0..std::env::var("REGISTRY_SEEDS").map_or(4, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
+        run_random_faults(6 + seed as usize % 2, seed).await;
     }
 }
 
