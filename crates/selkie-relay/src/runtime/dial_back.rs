@@ -2,16 +2,12 @@
 //! notice a firewall or a wrong address that keeps every phone away.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use selkie_protocol::wire::{DialBackResult, PeerFrame, peer_frame::Body};
-use selkie_protocol::{Directory, RelayId, RelayInfo};
-use selkie_transport::{FrameSender, connect_as_phone, connect_tcp};
+use selkie_protocol::RelayId;
+use selkie_protocol::wire::DialBackResult;
 use tracing::{info, warn};
-
-use super::link::dial_relay;
 
 /// It takes this many peers that fail in a row, because one can lie or have a fault of its own.
 const MIN_FAILURE_COUNT: usize = 3;
@@ -94,15 +90,6 @@ pub(super) fn describe_failure(error: &str) -> String {
         "other relays cannot dial this relay ({error}), so phones cannot either: check the firewall, the port forwarding, \
          listen_address and the address in its roster entry"
     )
-}
-
-/// Dials `relay`, and reports the result on its link. `file_directory` is that of the network file.
-pub(super) async fn dial_back(relay: Arc<RelayInfo>, file_directory: Arc<Directory>, link: FrameSender) {
-    let public_key = relay.public_key.as_bytes();
-    let connect = |address| async move { connect_as_phone(connect_tcp(address).await?, public_key).await };
-    let error = dial_relay(&relay, &file_directory, connect).await.err().map(|error| error.to_string());
-    // The relay asks again if the link has closed.
-    _ = link.send_frame(&PeerFrame { body: Some(Body::DialBackResult(DialBackResult { error })) });
 }
 
 #[cfg(test)]

@@ -7,11 +7,11 @@
 use std::{io, sync::Arc, time::Duration};
 
 use prost::Message;
-use selkie_protocol::wire::{PeerFrame, peer_frame::Body};
+use selkie_protocol::wire::{DialBackResult, PeerFrame, peer_frame::Body};
 use selkie_protocol::{Directory, RelayId, RelayInfo};
 use selkie_transport::{
-    BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TlsStream, TransportError, apply_dial_timeout,
-    connect_tcp, connect_with_fallback,
+    BoxedStream, Connection, FrameLimits, FrameSender, PublicKey, ServerStream, TlsStream, TransportError,
+    apply_dial_timeout, connect_as_phone, connect_tcp, connect_with_fallback,
 };
 use tokio::{net::TcpStream, time::timeout};
 use tracing::{debug, warn};
@@ -119,4 +119,13 @@ fn prepare_stream(stream: TlsStream<TcpStream>) -> io::Result<BoxedStream> {
     return super::congestion::configure_link(stream);
     #[cfg(not(target_os = "linux"))]
     Ok(Box::new(stream))
+}
+
+/// Dials `relay`, and reports the result on its link. `file_directory` is that of the network file.
+pub(super) async fn dial_back(relay: Arc<RelayInfo>, file_directory: Arc<Directory>, link: FrameSender) {
+    let public_key = relay.public_key.as_bytes();
+    let connect = |address| async move { connect_as_phone(connect_tcp(address).await?, public_key).await };
+    let error = dial_relay(&relay, &file_directory, connect).await.err().map(|error| error.to_string());
+    // The relay asks again if the link has closed.
+    _ = link.send_frame(&PeerFrame { body: Some(Body::DialBackResult(DialBackResult { error })) });
 }

@@ -10,9 +10,9 @@ use selkie_transport::{FrameClass, FrameSender, abort_slowest_connections};
 use tracing::{debug, warn};
 
 use super::Shared;
-use super::dial_back::{MIN_REQUEST_INTERVAL, dial_back};
+use super::dial_back::MIN_REQUEST_INTERVAL;
 use super::frame_class::classify_frame;
-use super::link::{HELLO, dial_link};
+use super::link::{HELLO, dial_back, dial_link};
 use crate::Event;
 
 /// How often the driver calls [`Mesh::maintain_links`].

@@ -3,11 +3,7 @@
 //! Two runs of a phone's memory snapshot hold the same connection and the same placeholder. Only the run whose signal is
 //! echoed may reveal its share elsewhere, and the other's share ends here.
 
-use selkie_protocol::wire::proxy_frame::Body;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, TICKET_HASH_BYTES, Ticket, wire};
-
-use super::connection::Connection;
-use crate::common::context::Context;
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, TICKET_HASH_BYTES, Ticket};
 
 /// The ids of two epochs.
 const MAX_TICKETS: usize = 2 * MESSAGE_LIMIT as usize;
@@ -19,25 +15,13 @@ pub(super) struct SpentTickets(Vec<(Epoch, [u8; TICKET_HASH_BYTES])>);
 
 impl SpentTickets {
     /// Returns whether `ticket` is new.
-    fn insert(&mut self, ticket: &Ticket) -> bool {
+    pub(super) fn insert(&mut self, ticket: &Ticket) -> bool {
         let newest_epoch = self.0.iter().map(|&(epoch, _)| epoch).fold(ticket.epoch, Epoch::max);
         let is_kept = |epoch: Epoch| newest_epoch.0 - epoch.0 <= 1;
         self.0.retain(|&(epoch, _)| is_kept(epoch));
         let entry = (ticket.epoch, ticket.placeholder_hash);
         let is_new = is_kept(ticket.epoch) && self.0.len() < MAX_TICKETS && !self.0.contains(&entry);
         self.0.extend(is_new.then_some(entry));
-        is_new
-    }
-}
-
-impl Connection {
-    /// Echoes a new ticket's `signal_hash`. If it returns `false`, the connection must end without its frame.
-    pub(super) fn spend_ticket(&mut self, context: &mut Context, request_id: u64, ticket: &wire::Ticket) -> bool {
-        let is_new =
-            self.member.is_some() && Ticket::from_wire(ticket).is_ok_and(|ticket| self.tickets.insert(&ticket));
-        if is_new {
-            self.send_frame(context, request_id, Body::Echo(wire::Echo { signal_hash: ticket.signal_hash.clone() }));
-        }
         is_new
     }
 }
