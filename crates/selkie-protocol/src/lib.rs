@@ -27,6 +27,7 @@ mod reassembler;
 mod receipt;
 mod rejection;
 mod reservation;
+mod reservation_key;
 mod roster;
 mod sealing;
 mod seats;
@@ -84,7 +85,8 @@ pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAG
 pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};
 pub use rejection::{Rejection, RetryClass, require_field};
-pub use reservation::{Reservation, ReservationDigest, ReservationKey};
+pub use reservation::{Reservation, ReservationDigest};
+pub use reservation_key::{OwnedKey, ReservationKey};
 pub use roster::Roster;
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use seats::Shortfall;

@@ -3,42 +3,15 @@
 //! A reservation holds only keyed hashes, so a relay can pair it with its share by nothing but time and route.
 
 use bytes::Bytes;
-use selkie_rln::{IdentitySecret, Nullifier};
+use selkie_rln::IdentitySecret;
 
 use crate::vote::{Vote, find_consistent_quorum};
-use crate::{Epoch, Group, Hash, Rejection, Roster, SignatureChecker, hash_parts, split_chunks, to_array, wire};
+use crate::{
+    Epoch, Group, Hash, Rejection, ReservationKey, Roster, SignatureChecker, hash_parts, split_chunks, to_array, wire,
+};
 
 const NONCE_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 48;
-
-/// Stands for a nullifier in its reservations, and is placed like one.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct ReservationKey(Nullifier);
-
-impl ReservationKey {
-    /// Returns the first of a series of keyed hashes that has the coordinators of `nullifier`, so that a message depends on
-    /// only one cell. All devices with the epoch's `roster` find the same key.
-    pub fn derive(secret: &IdentitySecret, nullifier: &Nullifier, roster: &Roster) -> Self {
-        let list_ids = |locator: &Nullifier| roster.list_coordinators(locator).map(|relay| relay.id);
-        let mut candidates = (0u64..).map(|counter| {
-            let parts = [&secret.expose_bytes()[..], nullifier.as_bytes(), &counter.to_le_bytes()];
-            let mut hash = hash_parts("selkie reservation key v1", &parts);
-            hash[31] = 0;
-            Nullifier::from_bytes(&hash).expect("248 bits are below the modulus")
-        });
-        Self(candidates.find(|candidate| list_ids(candidate).eq(list_ids(nullifier))).expect("the series is infinite"))
-    }
-
-    /// Decodes a wire field.
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Rejection> {
-        Ok(Self(Nullifier::from_bytes(bytes)?))
-    }
-
-    /// The value by which a [`Roster`] selects the key's validators.
-    pub fn locator(&self) -> &Nullifier {
-        &self.0
-    }
-}
 
 /// A keyed hash of a signal or placeholder, which is the *nonce*, and a MAC of that nonce. Only a holder of the secret can
 /// make one, so no relay can forge a conflict.
@@ -48,12 +21,13 @@ pub struct ReservationDigest([u8; DIGEST_BYTES]);
 impl ReservationDigest {
     /// Returns the digest of `content`, which is a signal or a placeholder.
     pub fn compute(secret: &IdentitySecret, key: &ReservationKey, content: &[u8; 32]) -> Self {
-        let nonce = hash_parts("selkie reservation nonce v1", &[secret.expose_bytes(), key.0.as_bytes(), content]);
+        let nonce =
+            hash_parts("selkie reservation nonce v1", &[secret.expose_bytes(), key.locator().as_bytes(), content]);
         Self::authenticate_nonce(secret, key, &nonce)
     }
 
     fn authenticate_nonce(secret: &IdentitySecret, key: &ReservationKey, nonce: &[u8]) -> Self {
-        let mac = hash_parts("selkie reservation mac v1", &[secret.expose_bytes(), key.0.as_bytes(), nonce]);
+        let mac = hash_parts("selkie reservation mac v1", &[secret.expose_bytes(), key.locator().as_bytes(), nonce]);
         Self(std::array::from_fn(|index| [nonce, &mac][index / NONCE_BYTES][index % NONCE_BYTES]))
     }
 
@@ -110,7 +84,8 @@ impl Reservation {
     pub fn hash_grant(&self, roster: &Roster, other_digests: &[u8], incarnations: &[u64]) -> Hash {
         let epoch = self.epoch.0.to_le_bytes();
         let numbers = Vec::from_iter(incarnations.iter().flat_map(|number| number.to_le_bytes()));
-        let parts = [&roster.hash()[..], &epoch, self.key.0.as_bytes(), &self.digest.0, other_digests, &numbers];
+        let parts =
+            [&roster.hash()[..], &epoch, self.key.locator().as_bytes(), &self.digest.0, other_digests, &numbers];
         hash_parts("selkie reservation grant v2", &parts)
     }
 
@@ -150,8 +125,9 @@ impl Reservation {
     pub fn to_wire(&self) -> wire::Reservation {
         wire::Reservation {
             epoch: self.epoch.0,
-            key: Bytes::copy_from_slice(self.key.0.as_bytes()),
+            key: Bytes::copy_from_slice(self.key.locator().as_bytes()),
             digest: ReservationDigest::encode_list([self.digest]),
+            key_proof: Bytes::new(),
         }
     }
 }
@@ -178,29 +154,10 @@ impl wire::Reserved {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
     use super::*;
-    use crate::testing::TestNetwork;
-
-    #[test]
-    fn key_has_the_coordinators_of_its_nullifier_and_none_of_its_bytes() {
-        let secret = IdentitySecret::generate(&mut StdRng::seed_from_u64(1));
-        for test in [5, 9, 60].map(TestNetwork::new) {
-            let (roster, scope) = (test.roster(), test.network.id.derive_external_nullifier(Epoch(1)));
-            let list_ids =
-                |locator: &Nullifier| Vec::from_iter(roster.list_coordinators(locator).map(|relay| relay.id));
-            let mut prefixes = BTreeSet::new();
-            for nullifier in (0..20).map(|message_id| secret.compute_nullifier(&scope, message_id)) {
-                let key = ReservationKey::derive(&secret, &nullifier, roster);
-                assert_eq!(list_ids(key.locator()), list_ids(&nullifier));
-                assert!([key.0, nullifier].iter().all(|value| prefixes.insert(value.as_bytes()[..4].to_vec())));
-            }
-        }
-    }
 
     #[test]
     fn digest_is_authentic_only_unchanged_and_for_its_secret_and_key() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use selkie_client::Invite;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, NetworkId, RelayId, ReservationKey, Roster, Timestamp};
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, NetworkId, OwnedKey, RelayId, ReservationKey, Roster, Timestamp};
 use selkie_rln::{IdentitySecret, Nullifier};
 use serde::{Deserialize, Serialize};
 
@@ -104,7 +104,7 @@ impl Subjects {
             }));
         }
         let derive_key = |(_, &(nullifier, slot)): (&Prefix, &(Nullifier, MessageSlot))| {
-            let key = ReservationKey::derive(&members[slot.member as usize].secret, &nullifier, roster);
+            let key = OwnedKey::derive(&members[slot.member as usize].secret, &nullifier, roster).key;
             (get_prefix(key.locator().as_bytes()).expect("a key has 32 bytes"), (key, slot))
         };
         let reservation_keys = nullifiers.par_iter().map(derive_key).collect();

@@ -15,8 +15,8 @@
 use std::collections::BTreeSet;
 
 use selkie_protocol::{
-    Epoch, Hash, Reservation, ReservationDigest, ReservationKey, Roster, SignatureChecker, Ticket,
-    VALIDATOR_GROUP_SIZE, hash_parts, take_prefix, wire,
+    Epoch, Hash, OwnedKey, Reservation, ReservationDigest, Roster, SignatureChecker, Ticket, VALIDATOR_GROUP_SIZE,
+    hash_parts, take_prefix, wire,
 };
 use selkie_rln::{IdentitySecret, Nullifier, Signal};
 
@@ -87,7 +87,7 @@ pub struct ReservableId {
     pub epoch: Epoch,
     pub message_id: u16,
     pub nullifier: Nullifier,
-    pub key: ReservationKey,
+    pub owned_key: OwnedKey,
 }
 
 impl ReservableId {
@@ -105,11 +105,8 @@ impl ReservableId {
     }
 
     fn reserve_content(&self, content: &[u8; 32]) -> Reservation {
-        Reservation {
-            epoch: self.epoch,
-            key: self.key,
-            digest: ReservationDigest::compute(&self.secret, &self.key, content),
-        }
+        let key = self.owned_key.key;
+        Reservation { epoch: self.epoch, key, digest: ReservationDigest::compute(&self.secret, &key, content) }
     }
 
     /// Returns `None` if a list of digests is malformed.
@@ -127,7 +124,7 @@ impl ReservableId {
             digests.extend(ReservationDigest::decode_list(&grant.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
         }
         digests.remove(&reservation.digest);
-        Some(if digests.iter().any(|other| other.is_authentic(&self.secret, &self.key)) {
+        Some(if digests.iter().any(|other| other.is_authentic(&self.secret, &reservation.key)) {
             ReservationOutcome::Conflict
         } else if reservation
             .select_quorum(grants, roster)

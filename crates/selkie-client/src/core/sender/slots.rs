@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use rand::seq::SliceRandom;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, RelayId, ReservationKey, Roster, Tag, Timestamp};
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, OwnedKey, RelayId, Roster, Tag, Timestamp};
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Signal};
 
 use super::attempt::Attempt;
@@ -78,9 +78,9 @@ impl Slot {
     }
 
     pub fn derive_reservable_id(&self, secret: &IdentitySecret, epoch: Epoch, roster: &Roster) -> ReservableId {
-        let (&Self { message_id, nullifier, .. }, key) =
-            (self, ReservationKey::derive(secret, &self.nullifier, roster));
-        ReservableId { secret: secret.clone(), epoch, message_id, nullifier, key }
+        let (&Self { message_id, nullifier, .. }, owned_key) =
+            (self, OwnedKey::derive(secret, &self.nullifier, roster));
+        ReservableId { secret: secret.clone(), epoch, message_id, nullifier, owned_key }
     }
 
     /// Orders slots by how soon a share could leave, apart from its proof.

@@ -109,12 +109,13 @@ impl ReservationQueues {
         chain: &Chain,
         reservation: &wire::Reservation,
     ) -> Result<(Reservation, &mut CellQueue), Rejection> {
-        let reservation = Reservation::from_wire(reservation)?;
+        let (key_proof, reservation) = (&reservation.key_proof, Reservation::from_wire(reservation)?);
         if context.is_clock_checked {
             reservation.epoch.check_within(&context.now.open_epochs())?;
         }
         let group = find_shared_group(context, chain, context.id, reservation.epoch, reservation.key.locator())?;
         let roster = chain.get_roster(reservation.epoch)?;
+        reservation.key.check_proof(key_proof, roster, context.id)?;
         let rate = ReservationRate::new(roster, group, context.id);
         let cell = self.cells.entry((reservation.epoch, rate.cell_id)).or_insert_with(|| CellQueue {
             roster: roster.clone(),

@@ -261,7 +261,8 @@ mod tests {
 
     fn create_reservation(index: usize) -> Reservation {
         let key = Signal::derive("test", &[&index.to_le_bytes()]).as_bytes().to_vec().into();
-        Reservation::from_wire(&wire::Reservation { epoch: 1, key, digest: vec![0; 48].into() }).unwrap()
+        Reservation::from_wire(&wire::Reservation { epoch: 1, key, digest: vec![0; 48].into(), ..Default::default() })
+            .unwrap()
     }
 
     #[test]
@@ -301,6 +302,14 @@ mod tests {
         storage.append(SegmentId { kind: "reservations-v1", number: 1 }, &[record]).unwrap();
         let reservations = Reservations::load(&storage, Epoch(1)).unwrap();
         let entries = Vec::from_iter(reservations.get_entries(Epoch(1)).iter().map(Reservation::to_wire));
-        assert!(entries == [wire::Reservation { epoch: 1, key: vec![3; 32].into(), digest: vec![4; 48].into() }]);
+        assert!(
+            entries
+                == [wire::Reservation {
+                    epoch: 1,
+                    key: vec![3; 32].into(),
+                    digest: vec![4; 48].into(),
+                    ..Default::default()
+                }]
+        );
     }
 }

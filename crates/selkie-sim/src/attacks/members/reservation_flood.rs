@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use selkie_client::{Error, Result, Session};
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{Epoch, RequestKind, Reservation, ReservationDigest, ReservationKey, require_field};
-use selkie_rln::IdentitySecret;
+use selkie_protocol::{Epoch, OwnedKey, RequestKind, Reservation, ReservationDigest, require_field};
+use selkie_rln::{IdentitySecret, Nullifier};
 use tokio::sync::Mutex;
 
 use super::Behavior;
@@ -49,13 +49,16 @@ async fn reserve_random_key(session: &Session, secret: &IdentitySecret, epoch: E
     let view = session.get_view();
     let roster = view.get_roster(epoch)?;
     let cell = roster.list_cells().next().expect("a roster has a cell");
-    let key = std::iter::repeat_with(rand::random::<[u8; 32]>)
-        .filter_map(|bytes| ReservationKey::from_bytes(&bytes).ok())
-        .find(|key| roster.get_validators(key.locator()).id() == cell.id())
+    let nullifier = std::iter::repeat_with(rand::random::<[u8; 32]>)
+        .filter_map(|bytes| Nullifier::from_bytes(&bytes).ok())
+        .find(|nullifier| roster.get_validators(nullifier).id() == cell.id())
         .expect("the iterator is endless");
-    let reservation = Reservation { epoch, key, digest: ReservationDigest::compute(secret, &key, &[0; 32]) };
-    let publish = wire::Publish { reservation: Some(reservation.to_wire()), ..Default::default() };
-    let coordinator = cell.ids().next().expect("a cell has validators");
+    let (owned, coordinator) =
+        (OwnedKey::derive(secret, &nullifier, roster), cell.ids().next().expect("a cell has validators"));
+    let reservation =
+        Reservation { epoch, key: owned.key, digest: ReservationDigest::compute(secret, &owned.key, &[0; 32]) };
+    let reservation = wire::Reservation { key_proof: owned.build_proof(roster, coordinator), ..reservation.to_wire() };
+    let publish = wire::Publish { reservation: Some(reservation), ..Default::default() };
     let reply = session.request(coordinator, RequestKind::Publish, &publish)?.next().await?;
     let reserved = reply.filter(|reply| matches!(reply.body, Some(reply::Body::Reserved(_))));
     Ok(require_field("reserved", reserved).map(drop)?)

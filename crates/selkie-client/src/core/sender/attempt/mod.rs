@@ -275,7 +275,7 @@ impl Attempt {
             Turn::Diversion | Turn::Retry | Turn::Paced => Priority::Retry,
         };
         let schedule = Schedule::Publish(priority, second_hop, ticket);
-        let publish = self.build_request();
+        let publish = self.build_request(route.target.id);
         let id = requests.send_request(context, route, RequestKind::Publish, &publish, schedule);
         if let Some((ticket, proxy)) = ticket.zip(requests.connections.find_proxy_mut(route.connection_id)) {
             proxy.expect_echo(context, ticket);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use selkie_protocol::{Envelope, Reservation, Roster, Tag, Ticket, Timestamp, wire};
+use selkie_protocol::{Envelope, RelayId, Reservation, Roster, Tag, Ticket, Timestamp, wire};
 
 use super::Attempt;
 use crate::core::ConnectionId;
@@ -58,8 +58,11 @@ impl Attempt {
     }
 
     /// Returns the reservation, or once that is granted the message itself.
-    pub(super) fn build_request(&mut self) -> wire::Publish {
-        let reservation = self.build_reservation().map(|reservation| reservation.to_wire());
+    pub(super) fn build_request(&mut self, coordinator_id: RelayId) -> wire::Publish {
+        let reservation = self.build_reservation().map(|reservation| wire::Reservation {
+            key_proof: self.id.owned_key.build_proof(&self.roster, coordinator_id),
+            ..reservation.to_wire()
+        });
         let Some(message) = self.message.as_mut().filter(|_| reservation.is_none()) else {
             return wire::Publish { reservation, ..Default::default() };
         };

@@ -74,7 +74,7 @@ fn publish_within(
     messages: &[(&Message, usize)],
     timeout: Duration,
 ) -> Vec<Result<(), RejectionCode>> {
-    let build_request = |message: &Message| wire::Publish {
+    let build_request = |message: &Message, _| wire::Publish {
         envelope: Some(message.envelope.to_wire()),
         proof: Some(message.proof.to_wire()),
         reservation: None,
@@ -95,14 +95,14 @@ fn send_requests(
     cluster: &mut Cluster,
     messages: &[(&Message, usize)],
     timeout: Duration,
-    build_request: impl Fn(&Message) -> wire::Publish,
+    build_request: impl Fn(&Message, RelayId) -> wire::Publish,
 ) -> Vec<Result<reply::Body, RejectionCode>> {
     cluster.received.clear();
     let mut rng = ChaCha12Rng::seed_from_u64(cluster.allocate_number());
     let mut openers = Vec::new();
     for (stream_id, (message, index)) in (0..).zip(messages) {
         let coordinator = list_validators(cluster, message)[*index];
-        let publish = build_request(message);
+        let publish = build_request(message, coordinator);
         let key = cluster.network.get_keys(coordinator).sealing_key();
         let (sealed, opener) = seal_request(&key, RequestKind::Publish, &publish, &mut rng).unwrap();
         let (kind, is_low_priority) = (RequestKind::Publish.into(), message.is_low_priority);

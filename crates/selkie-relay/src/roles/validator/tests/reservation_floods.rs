@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use selkie_protocol::{ReplyOpener, Reservation, ReservationKey};
+use selkie_protocol::ReplyOpener;
+use selkie_rln::Nullifier;
 
 use super::attestations::send_validation;
-use super::reservations::build_reservation;
+use super::reservations::derive_reservation;
 use super::*;
 
 const STEP: Duration = Duration::from_millis(10);
@@ -20,7 +21,6 @@ struct Load {
     cluster: Cluster,
     /// The first is the coordinator of all requests.
     validators: Vec<RelayId>,
-    template: Reservation,
     rng: ChaCha12Rng,
     /// The honest requests by stream id, with their start times.
     honest_requests: BTreeMap<u64, (ReplyOpener, Timestamp)>,
@@ -32,7 +32,7 @@ impl Load {
     fn new() -> Self {
         let mut cluster = Cluster::start();
         let message = make_message(&cluster, EPOCH, 0, b"a");
-        let (validators, template) = (list_validators(&cluster, &message), build_reservation(&message));
+        let validators = list_validators(&cluster, &message);
         let (coordinator, forwarded_reply_count) = (validators[0], Rc::new(Cell::new(0)));
         let count = forwarded_reply_count.clone();
         cluster.filter = Box::new(move |from, to, body| {
@@ -42,16 +42,20 @@ impl Load {
             true
         });
         let (rng, honest_requests) = (ChaCha12Rng::seed_from_u64(0), BTreeMap::new());
-        Self { cluster, validators, template, rng, honest_requests, forwarded_reply_count }
+        Self { cluster, validators, rng, honest_requests, forwarded_reply_count }
     }
 
     fn create_reservation(&mut self) -> wire::Reservation {
         loop {
             let mut bytes = selkie_protocol::hash_bytes(&self.cluster.allocate_number().to_le_bytes());
             bytes[31] = 0;
-            let key = ReservationKey::from_bytes(&bytes).unwrap();
-            if self.cluster.network.roster().get_validators(key.locator()).ids().eq(self.validators.iter().copied()) {
-                return Reservation { key, ..self.template }.to_wire();
+            let (nullifier, roster) = (Nullifier::from_bytes(&bytes).unwrap(), self.cluster.network.roster());
+            if roster.get_validators(&nullifier).ids().eq(self.validators.iter().copied()) {
+                let (reservation, owned) = derive_reservation(roster, &nullifier, &bytes);
+                return wire::Reservation {
+                    key_proof: owned.build_proof(roster, self.validators[0]),
+                    ..reservation.to_wire()
+                };
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use selkie_protocol::{Reservation, ReservationDigest, ReservationKey};
+use selkie_protocol::{OwnedKey, Reservation, ReservationDigest, ReservationKey, Roster};
 use selkie_rln::{IdentitySecret, Nullifier};
 use selkie_storage::Disk as _;
 
@@ -11,19 +11,33 @@ use super::*;
 use crate::roles::validator::records::MAX_PAGE_RECORDS;
 use crate::roles::validator::recovery::PAGES_PER_REQUEST;
 
-/// Validators cannot check a key or a digest, so any secret serves.
-pub(super) fn build_reservation(message: &Message) -> Reservation {
-    let (ballot, secret) = (message.envelope.ballot(), IdentitySecret::from_bytes(&[1; 32]).unwrap());
-    let key = ReservationKey::from_bytes(ballot.nullifier.as_bytes()).unwrap();
-    Reservation { epoch: ballot.epoch, key, digest: ReservationDigest::compute(&secret, &key, ballot.x.as_bytes()) }
+/// Relays cannot check whose secret it is, so any serves.
+pub(super) fn derive_reservation(
+    roster: &Roster,
+    nullifier: &Nullifier,
+    content: &[u8; 32],
+) -> (Reservation, OwnedKey) {
+    let secret = IdentitySecret::from_bytes(&[1; 32]).unwrap();
+    let owned = OwnedKey::derive(&secret, nullifier, roster);
+    let digest = ReservationDigest::compute(&secret, &owned.key, content);
+    (Reservation { epoch: EPOCH, key: owned.key, digest }, owned)
+}
+
+fn build_reservation(roster: &Roster, message: &Message) -> Reservation {
+    derive_reservation(roster, &message.envelope.ballot().nullifier, message.envelope.ballot().x.as_bytes()).0
+}
+
+fn build_request(roster: &Roster, message: &Message, coordinator: RelayId) -> wire::Publish {
+    let ballot = message.envelope.ballot();
+    let (reservation, owned) = derive_reservation(roster, &ballot.nullifier, ballot.x.as_bytes());
+    let reservation = wire::Reservation { key_proof: owned.build_proof(roster, coordinator), ..reservation.to_wire() };
+    wire::Publish { reservation: Some(reservation), ..Default::default() }
 }
 
 /// Reserves all `messages` at once, each through the validator at its index. Returns the number of other digests.
 fn reserve_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Result<usize, RejectionCode>> {
-    let build_request = |message: &Message| wire::Publish {
-        reservation: Some(build_reservation(message).to_wire()),
-        ..Default::default()
-    };
+    let roster = cluster.network.roster().clone();
+    let build_request = |message: &Message, coordinator| build_request(&roster, message, coordinator);
     let count_digests = |body| match body {
         reply::Body::Reserved(reserved) => {
             ReservationDigest::decode_list(&reserved.other_digests, usize::MAX).unwrap().len()
@@ -123,7 +137,7 @@ fn reservation_that_wiped_validators_forget_has_no_quorum() {
         let mut cluster = Cluster::start();
         let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
         let (validators, roster) = (list_validators(&cluster, &first), cluster.network.roster().clone());
-        let (reservation, answers) = (build_reservation(&first), withhold_answers(&mut cluster));
+        let (reservation, answers) = (build_reservation(&roster, &first), withhold_answers(&mut cluster));
         let request = wire::ReservationRequest { request_id: 0, reservation: Some(reservation.to_wire()) };
         let deliver_request = |cluster: &mut Cluster, recipients: &[_]| {
             let body = Validation::ReservationRequest(request.clone());
@@ -167,7 +181,7 @@ fn coordinator_replaces_an_inconsistent_grant() {
     let mut cluster = Cluster::start();
     let message = make_message(&cluster, EPOCH, 0, b"a");
     let (validators, roster) = (list_validators(&cluster, &message), cluster.network.roster().clone());
-    let (reservation, signer) = (build_reservation(&message), validators[1]);
+    let (reservation, signer) = (build_reservation(&roster, &message), validators[1]);
     validators[8 - absent_count..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
     let statement = reservation.hash_grant(&roster, &[], &incarnations);
     let signature = cluster.network.get_keys(signer).sign_digest(&statement);
@@ -179,8 +193,10 @@ fn coordinator_replaces_an_inconsistent_grant() {
         }
         true
     });
-    let request = wire::Publish { reservation: Some(reservation.to_wire()), ..Default::default() };
-    let reply = send_requests(&mut cluster, &[(&message, 0)], PUBLISH_TIME, |_| request.clone()).remove(0);
+    let reply = send_requests(&mut cluster, &[(&message, 0)], PUBLISH_TIME, |message, coordinator| {
+        build_request(&roster, message, coordinator)
+    })
+    .remove(0);
     let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
     let grants = reserved.list_grants();
     assert!(reservation.select_quorum(&grants, &roster) == Some(grants.clone()));
@@ -213,7 +229,7 @@ fn merge_brings_back_a_reservation_behind_several_pages_of_others() {
     let is_in_cell = |nullifier: &Nullifier| roster.get_validators(nullifier).ids().eq(validators.iter().copied());
     for nullifier in (0..).map(create_nullifier).filter(is_in_cell).take(PAGES_PER_REQUEST * MAX_PAGE_RECORDS + 1) {
         let key = ReservationKey::from_bytes(nullifier.as_bytes()).unwrap();
-        let reservation = Some(Reservation { key, ..build_reservation(&first) }.to_wire());
+        let reservation = Some(Reservation { key, ..build_reservation(&roster, &first) }.to_wire());
         let request = Validation::ReservationRequest(wire::ReservationRequest { request_id: 0, reservation });
         validators[1..5].iter().for_each(|&to| send_validation(&mut cluster, validators[7], to, request.clone()));
     }
@@ -241,4 +257,18 @@ fn reservations_are_deleted_after_their_epoch() {
     assert!(count_files(&cluster) >= 5);
     cluster.run_until(EPOCH.close_time() + Duration::from_secs(10));
     assert_eq!(count_files(&cluster), 0);
+}
+
+/// A lying coordinator withholds a reservation, and sends made-up digests of its key through all other coordinators.
+#[test]
+fn coordinator_that_has_seen_a_key_cannot_block_it() {
+    let mut cluster = Cluster::start();
+    let [message, made_up] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    let (liar, roster) = (list_validators(&cluster, &message)[0], cluster.network.roster().clone());
+    let attempts = Vec::from_iter((0..8).map(|index| (&made_up, index)));
+    send_requests(&mut cluster, &attempts, PUBLISH_TIME, |message, _| build_request(&roster, message, liar));
+    let build_request = |message: &Message, coordinator| build_request(&roster, message, coordinator);
+    let reply = send_requests(&mut cluster, &[(&message, 1)], PUBLISH_TIME, build_request).remove(0);
+    let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
+    assert!(build_reservation(&roster, &message).select_quorum(&reserved.list_grants(), &roster).is_some());
 }
