@@ -66,7 +66,7 @@ impl Connections {
                 (false, None) => proxy.round_trip = DelayEstimator::new(sample),
                 (false, Some(_)) => proxy.round_trip.record_sample(sample),
             }
-            proxy.flush_time = probe.sent_time;
+            (proxy.flush_time, proxy.last_probe_duration) = (probe.sent_time, sample);
             return self.handle_probe_answer(context, connection_id, probe, body).map(|()| None);
         }
         match body {

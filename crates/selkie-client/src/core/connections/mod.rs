@@ -198,7 +198,7 @@ impl Connections {
             self.proxies.iter().any(|other| {
                 other.is_admitted()
                     && other.flush_time >= silence_start
-                    && now >= silence_start + other.round_trip.get_timeout()
+                    && now >= silence_start + other.round_trip.get_timeout().max(2 * other.last_probe_duration)
             })
         })
     }

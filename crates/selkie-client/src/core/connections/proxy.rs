@@ -60,6 +60,8 @@ pub struct Proxy {
     pub last_frame_time: Timestamp,
     /// When the last answered probe left. The proxy sent every reply that it held back before that answer.
     pub flush_time: Timestamp,
+    /// What that probe took. `round_trip` needs several probes to follow a sudden queue.
+    pub last_probe_duration: Duration,
     /// When the last `GetView` left.
     pub view_request_time: Timestamp,
     /// Whether it has sent an `Alert` or reported a relay as unreachable since then.
@@ -117,6 +119,7 @@ impl Proxy {
             busy_period: context.busy_period,
             last_frame_time: context.now,
             flush_time: context.now,
+            last_probe_duration: Duration::ZERO,
             view_request_time: context.now,
             has_alerted: false,
             reporter_ids: BTreeSet::new(),
