@@ -50,6 +50,12 @@ fn every_promise_holds_while_each_member_has_two_devices() {
     }
 }
 
+/// The lying proxy is in fewer of a message's groups than the phone's other proxy.
+#[test]
+fn retries_leave_a_lying_proxy_among_eight_relays() {
+    assert_eq!(run_scenario(&Scenario::generate_with_tampering(30).pair_devices(), false).violations, [""; 0]);
+}
+
 /// In both, a store restarts between a failed fsync and a repeated write.
 #[test]
 fn seeds_that_once_failed_pass() {

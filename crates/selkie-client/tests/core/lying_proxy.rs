@@ -232,3 +232,20 @@ fn last_delivery_that_a_proxy_drops_arrives_within_forty_seconds_of_its_epoch() 
         assert_eq!(world.take_texts(), ["dropped"], "seed {seed}");
     }
 }
+
+#[test]
+fn share_avoids_the_proxy_that_has_withheld_its_reservation() {
+    let mut withheld_count = 0;
+    for seed in 0..6 {
+        let mut world = World::connect(9, seed);
+        world.send("first");
+        world.run_for(Duration::from_secs(1));
+        let liar = world.relays.publishes[0].proxy;
+        world.relays.withholding_proxy = Some((liar, None));
+        let id = world.send("second");
+        world.run_for(Duration::from_secs(1));
+        assert_eq!((world.list_accepted(&[id]).len(), world.relays.publishes.len()), (1, 2), "seed {seed}");
+        withheld_count += usize::from(world.relays.reservations[1].proxy == liar);
+    }
+    assert!(withheld_count >= 3, "{withheld_count}");
+}

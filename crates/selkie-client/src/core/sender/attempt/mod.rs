@@ -18,9 +18,9 @@ pub use self::reserving::Message;
 pub use self::routing::Groups;
 use super::backlog::{Backlog, Turn};
 use super::reservation_state::{ReservableId, ReservationState};
-use crate::core::RequestId;
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 use crate::core::requests::{Priority, Requests, Route, Schedule};
+use crate::core::{ConnectionId, RequestId};
 use crate::timing::DelayEstimator;
 use crate::{NetworkView, Result};
 
@@ -40,6 +40,7 @@ pub struct Request {
     id: RequestId,
     sent_time: Timestamp,
     turn: Turn,
+    connection_id: ConnectionId,
     second_hop: Option<RelayId>,
 }
 
@@ -58,6 +59,8 @@ pub struct Attempt {
     second_hop_counts: BTreeMap<RelayId, u32>,
     /// The second hop of the granted reservation, until the share follows it. Another would also learn the message's proxy.
     reservation_hop: Option<RelayId>,
+    /// The connection that has brought the grants. A proxy that withholds replies would otherwise delay the message twice.
+    reservation_connection_id: Option<ConnectionId>,
     pub next_send_time: Timestamp,
     failure_count: u32,
     /// The refusals as unreachable that have added no backoff.
@@ -84,6 +87,7 @@ impl Attempt {
             coordinator_index: 0,
             second_hop_counts: BTreeMap::new(),
             reservation_hop: None,
+            reservation_connection_id: None,
             next_send_time: Timestamp(0),
             failure_count: 0,
             reroute_count: 0,
@@ -284,7 +288,13 @@ impl Attempt {
         if turn != Turn::Paced && !context.is_overloaded() {
             requests.probe_request_proxy(context, id);
         }
-        self.requests.push(Request { id, sent_time: context.now, turn, second_hop });
+        self.requests.push(Request {
+            id,
+            sent_time: context.now,
+            turn,
+            connection_id: route.connection_id,
+            second_hop,
+        });
         self.request_count += 1;
         self.unresolved_count += 1;
     }

@@ -55,7 +55,7 @@ impl Attempt {
         requests: &mut Requests,
         backlog: &mut Backlog,
         latencies: &mut Latencies,
-        Request { sent_time, turn, second_hop, .. }: Request,
+        Request { sent_time, turn, connection_id, second_hop, .. }: Request,
         mut reply: Reply,
     ) -> Outcome {
         self.unanswered.take_if(|_| reply.forwarder.is_none());
@@ -64,7 +64,7 @@ impl Attempt {
             Some(ReservationOutcome::Granted) => {
                 latencies.reservation.record_sample(latency);
                 self.restart_requests(context, requests, reply.target);
-                self.reservation_hop = second_hop;
+                (self.reservation_connection_id, self.reservation_hop) = (Some(connection_id), second_hop);
                 backlog.record_reservation(turn);
                 if let ReservationState::PlaceholderRequested(placeholder) = self.reservation {
                     return Outcome::PlaceholderGranted(placeholder);

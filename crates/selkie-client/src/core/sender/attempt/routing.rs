@@ -111,8 +111,11 @@ impl Attempt {
             let is_other = placeholder_id.is_some_and(|connection_id| connection_id != proxy.connection_id);
             // A small roster promises no separation, and a lone ticket would show a store the message's time anyway.
             let overlap_rank = if groups.is_strict || placeholder_id.is_none() { overlap_count } else { 0 };
+            // Retries alternate, also if a lying proxy is in fewer groups than the others.
+            let failure_time = proxy.get_recent_failure(now).filter(|_| self.has_failed_request());
+            let record = (failure_time, self.reservation_connection_id != Some(proxy.connection_id));
             // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
-            let rank = (is_suspect, proxy.relay.id == coordinator_id, overlap_rank, is_other);
+            let rank = (is_suspect, proxy.relay.id == coordinator_id, record, overlap_rank, is_other);
             // A placeholder's grant is of no use without its connection, and would only make the id's loss certain.
             let is_excluded = (needs_outside_proxy && (overlap_count > 0 || is_isolated(proxy)))
                 || (is_other && self.reservation.is_requested());
