@@ -169,3 +169,16 @@ fn newer_root_reuses_a_spent_placeholder_without_a_second_reservation() {
         (1, 3, 19)
     );
 }
+
+#[test]
+fn phone_without_ids_reserves_for_the_next_epoch_before_it_starts() {
+    let mut world = World::connect(9, 1);
+    let epoch = world.time.epoch();
+    world.send_many(20);
+    world.run_until(epoch.end_time() - 2 * SECOND);
+    prepare_message(&mut world);
+    world.run_until(epoch.end_time());
+    assert_eq!((world.relays.reservations.len(), world.relays.publishes.len()), (21, 20));
+    assert_eq!(send_text(&mut world, "hello", SECOND), Some(epoch.next()));
+    assert_eq!((world.relays.reservations.len(), world.get_remaining_quota()), (21, 19));
+}

@@ -58,6 +58,8 @@ pub struct Sender {
     pub is_outbox_changed: bool,
     current: Option<SlotTable>,
     previous: Option<SlotTable>,
+    /// It exists in the current epoch's last seconds, and only for its placeholders.
+    next: Option<SlotTable>,
     /// Oldest first.
     announcements: VecDeque<Announcement>,
     last_use_time: Option<Timestamp>,
@@ -75,6 +77,7 @@ impl Sender {
             is_outbox_changed: true,
             current: None,
             previous: None,
+            next: None,
             announcements: VecDeque::new(),
             last_use_time: None,
             root_prefetch_lead: ROOT_PREFETCH_LEAD.start,
@@ -125,7 +128,11 @@ impl Sender {
                 repeat_id_count: 0,
                 full_channels: Default::default(),
             };
-            self.previous.iter_mut().chain([&mut *current]).for_each(|table| pass.drop_lost_placeholders(table));
+            self.previous
+                .iter_mut()
+                .chain([&mut *current])
+                .chain(&mut self.next)
+                .for_each(|table| pass.drop_lost_placeholders(table));
             for sending in others {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;
             }
@@ -151,7 +158,13 @@ impl Sender {
             if let Some(suspect_cell) = suspect_cell.filter(|_| self.announcements.is_empty()) {
                 pass.prepare_fallback_id(current, suspect_cell)?;
             }
-            for table in self.previous.iter_mut().chain([&mut *current]) {
+            if let Some(next) = &mut self.next {
+                for Announcement { invite, .. } in &self.announcements {
+                    pass.reserve_early_id(next, invite.as_ref().map(|invite| invite.derive_tag(next.epoch)))?;
+                }
+                next.release_slots();
+            }
+            for table in self.previous.iter_mut().chain([&mut *current]).chain(&mut self.next) {
                 pass.advance_placeholders(table, &self.latencies)?;
             }
             current.release_slots();
@@ -183,9 +196,11 @@ impl Sender {
         reply: Reply,
     ) -> Result<()> {
         self.check_reservations(context, requests);
-        let Some(reply) = self.current.iter_mut().chain(&mut self.previous).try_fold(reply, |reply, table| {
-            table.handle_placeholder_reply(context, requests, &mut self.backlog, &mut self.latencies, reply)
-        }) else {
+        let Some(reply) =
+            self.current.iter_mut().chain(&mut self.previous).chain(&mut self.next).try_fold(reply, |reply, table| {
+                table.handle_placeholder_reply(context, requests, &mut self.backlog, &mut self.latencies, reply)
+            })
+        else {
             return Ok(());
         };
         let Some((index, attempt, request)) = self.queue.iter_mut().enumerate().find_map(|(index, sending)| {
@@ -310,12 +325,22 @@ impl Sender {
         let network_time = context.get_network_time();
         let epoch = network_time.epoch();
         if self.current.as_ref().is_none_or(|table| table.epoch != epoch) {
-            self.previous = self.current.replace(SlotTable::load(context, &self.secret, epoch)?);
+            let next = self.next.take().filter(|table| table.epoch == epoch);
+            let table = next.map_or_else(|| SlotTable::load(context, &self.secret, epoch), Ok)?;
+            self.previous = self.current.replace(table);
             self.root_prefetch_lead = context.draw_duration(ROOT_PREFETCH_LEAD);
         }
         self.previous.take_if(|table| {
             table.epoch != epoch.previous() || network_time >= epoch.start_time() + PREPARED_PROOF_GRACE
         });
+        // Validators open an epoch early. Otherwise all typing phones would reserve at its first instant, and those without
+        // an id of this epoch would wait for that.
+        if self.next.is_none()
+            && !self.announcements.is_empty()
+            && context.is_network_time_due(epoch.end_time() - self.root_prefetch_lead / 2)
+        {
+            self.next = Some(SlotTable::load(context, &self.secret, epoch.next())?);
+        }
         // Otherwise every phone with a backlog would prove again at the same instant.
         if !self.backlog.is_holding(context) {
             context.is_network_time_due(epoch.end_time());

@@ -18,7 +18,7 @@ const MAX_RISKED_IDS: usize = 4;
 
 impl Pass<'_> {
     /// Requests a placeholder for the slot at `index` once its proof is prepared. An earlier request would show the cell
-    /// the proving time whenever the message follows at once.
+    /// the proving time whenever the message follows at once, which one of the next epoch cannot.
     pub fn request_placeholder(
         &mut self,
         table: &mut SlotTable,
@@ -28,7 +28,7 @@ impl Pass<'_> {
         let slot = &table.slots[index];
         if self.context.environment.uses_placeholders
             && matches!(slot.state, SlotState::Free)
-            && slot.rank_proof() == 0
+            && (slot.rank_proof() == 0 || self.context.get_network_time().epoch() < table.epoch)
             && table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count() < MAX_RISKED_IDS
             && !self.backlog.is_shedding(self.context.now)
             && let Ok(roster) = self.view.get_roster(table.epoch)

@@ -365,15 +365,27 @@ impl Pass<'_> {
         }
     }
 
-    /// Returns the index of the best unbound id outside `suspect_cell`, and starts its proof.
+    /// Keeps a placeholder of the next epoch's `table` ready. Its proof waits for that epoch's root.
+    pub fn reserve_early_id(&mut self, table: &mut SlotTable, tag: Option<Tag>) -> Result<()> {
+        let Some(index) = self.choose_spare_id(table, None) else { return Ok(()) };
+        table.slots[index].is_claimed = true;
+        self.request_placeholder(table, index, tag)
+    }
+
+    /// Like [`Self::choose_spare_id`], and starts that id's proof.
     fn claim_spare_id(&mut self, table: &mut SlotTable, suspect_cell: Option<Group>) -> Result<Option<usize>> {
-        let Ok(roster) = self.view.get_roster(table.epoch) else { return Ok(None) };
-        let index = table.choose_slot(|slot| {
+        let index = self.choose_spare_id(table, suspect_cell);
+        index.map(|index| table.claim_slot(self.context, self.roots, self.secret, index).map(|()| index)).transpose()
+    }
+
+    /// Returns the index of the best unbound id outside `suspect_cell`.
+    fn choose_spare_id(&self, table: &SlotTable, suspect_cell: Option<Group>) -> Option<usize> {
+        let roster = self.view.get_roster(table.epoch).ok()?;
+        table.choose_slot(|slot| {
             let cell = slot.is_unbound().then(|| roster.get_validators(&slot.nullifier))?;
             let is_suspect = suspect_cell.is_some_and(|suspect| suspect.ids().eq(cell.ids()));
             (!is_suspect && self.view.has_vote_quorum(cell))
                 .then(|| (slot.rank_reservation(self.context.now, &self.requests.connections), slot.rank_proof()))
-        });
-        index.map(|index| table.claim_slot(self.context, self.roots, self.secret, index).map(|()| index)).transpose()
+        })
     }
 }
