@@ -65,10 +65,16 @@ The peak workload uses all 20 ids of every phone, so a wasted id delays a messag
 
 A lost placeholder cannot be renewed or released, because a clone may have spent it. The model's `RenewedPlaceholder` shows that.
 
+## The start of an epoch
+
+A phone that has used its 20 ids could get no placeholder until the next epoch began. Its first message then paid the round trip, just when all other typing phones reserved too.
+Validators open an epoch 5 s early, so a phone with an open `prepare` now reserves the next epoch's placeholder 1 to 3.5 s before it. The proof still waits for the epoch, whose root may be provisional until then.
+
 ## Devices that share the ids
 
 With random ids, two devices that use all 20 need 1.6 requests per message, by calculation. Each device now takes neighbors of its own ids on the ring of 20,
 and turns away from a conflict. That needs no device numbers, and leaks nothing, because ids are hidden in the proof.
+In 100 epochs with three messages from each, they have 35 conflicts instead of 51. With ten from each they have 156 instead of 1,260, which is 1.08 requests per message.
 
 `selkie-dst --devices` gives each member two devices that send within 300 ms of each other, under all faults. In 700 seeds nobody honest was slashed,
 and all 1,356 offenders were. With the check for conflicts removed, the test of 24 seeds fails with slashed members.

@@ -137,7 +137,7 @@ impl Client {
         Ok(self.0.get_invite(&name)?.to_code())
     }
 
-    /// Prepares the proof of one message. Call it when the user starts to type.
+    /// Prepares the proof and reserves the id of one message. Call it when the user starts to type.
     pub fn prepare(&self) {
         self.0.prepare();
     }
@@ -145,6 +145,12 @@ impl Client {
     /// Like `prepare`, for a message to a joined channel, which makes some sends faster.
     pub fn prepare_for(&self, channel: String) -> Result<()> {
         Ok(self.0.prepare_for(&channel)?)
+    }
+
+    /// Makes later calls to `prepare` reserve no id, which costs each message a round trip. Call it first if the
+    /// process's memory can be snapshotted and run twice.
+    pub fn disable_placeholders(&self) {
+        self.0.disable_placeholders();
     }
 
     /// Puts up to 64 KiB into the durable outbox and returns the message's id. Without quota it waits there.

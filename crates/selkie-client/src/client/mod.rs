@@ -286,7 +286,8 @@ impl Client {
         Ok(self.read_store(|store| store.find_channel(name))?.invite)
     }
 
-    /// Prepares the proof of one message, so that its `send` takes a millisecond. Call it when the user starts to type.
+    /// Prepares the proof and reserves the id of one message, so that it leaves at its `send`. Call it when the user starts
+    /// to type.
     pub fn prepare(&self) {
         self.update_core(Request::Prepare, ClientCore::prepare);
     }
@@ -301,6 +302,11 @@ impl Client {
     /// Like [`Self::prepare_for`], for a channel that this phone need not have joined.
     pub fn prepare_to(&self, invite: &Invite) {
         self.update_core(Request::Prepare, |core, now| core.prepare_to(now, invite));
+    }
+
+    /// Makes later calls to [`Self::prepare`] reserve no id. See [`Environment::uses_placeholders`].
+    pub fn disable_placeholders(&self) {
+        self.shared.lock_state().core.disable_placeholders();
     }
 
     /// Puts a message of up to 64 KiB into the durable outbox. Without quota it waits there for the next epoch.

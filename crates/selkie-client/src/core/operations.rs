@@ -95,6 +95,11 @@ impl ClientCore {
         self.announce_message(now, Some(invite.clone()));
     }
 
+    /// Clears [`Environment::uses_placeholders`](crate::Environment::uses_placeholders) for later calls to `prepare`.
+    pub fn disable_placeholders(&mut self) {
+        self.context.environment.uses_placeholders = false;
+    }
+
     fn announce_message(&mut self, now: Timestamp, invite: Option<Invite>) {
         self.request_connection(now);
         self.context.last_activity_time = now;

@@ -94,9 +94,7 @@ fn memory_clones_on_new_connections_derive_different_placeholders() {
 #[test]
 fn without_placeholders_memory_clones_are_safe_from_a_proxy_that_ignores_tickets() {
     let start_process = |world: &mut World| {
-        world.environment.uses_placeholders = false;
-        world.restart_phone();
-        world.run_for(2 * SECOND);
+        world.core.disable_placeholders();
         prepare_message(world);
         assert!(world.relays.reservations.is_empty());
     };

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 
+use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use selkie_protocol::{Epoch, MESSAGE_LIMIT, OwnedKey, RelayId, Roster, Tag, Timestamp};
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Signal};
@@ -114,6 +115,16 @@ impl SlotTable {
     pub fn load(context: &mut Context, secret: &IdentitySecret, epoch: Epoch) -> Result<Self> {
         let external_nullifier = context.environment.network.id.derive_external_nullifier(epoch);
         let bindings = context.store.load_bindings(epoch)?;
+        Ok(Self::new(secret, epoch, external_nullifier, &bindings, &mut context.rng))
+    }
+
+    fn new(
+        secret: &IdentitySecret,
+        epoch: Epoch,
+        external_nullifier: ExternalNullifier,
+        bindings: &[(u16, [u8; 32])],
+        rng: &mut StdRng,
+    ) -> Self {
         let create_slot = |message_id| Slot {
             message_id,
             nullifier: secret.compute_nullifier(&external_nullifier, message_id),
@@ -125,8 +136,8 @@ impl SlotTable {
             expected_tag: None,
         };
         let mut slots: Vec<_> = (0..MESSAGE_LIMIT).map(create_slot).collect();
-        slots.shuffle(&mut context.rng);
-        Ok(Self { epoch, external_nullifier, slots })
+        slots.shuffle(rng);
+        Self { epoch, external_nullifier, slots }
     }
 
     pub fn list_unbound(&self) -> impl Iterator<Item = &Slot> + Clone {
@@ -196,5 +207,43 @@ impl SlotTable {
                 slot.job = None;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use selkie_protocol::NetworkId;
+
+    use super::*;
+
+    /// Two devices take turns until each has `message_count` ids. Returns their conflicts in 100 epochs.
+    fn count_conflicts(message_count: usize) -> usize {
+        let (rng, secret) = (&mut StdRng::seed_from_u64(1), IdentitySecret::from_bytes(&[1; 32]).unwrap());
+        let (external_nullifier, mut conflict_count) = (NetworkId([0; 32]).derive_external_nullifier(Epoch(0)), 0);
+        for _ in 0..100 {
+            let mut tables = [(); 2].map(|()| SlotTable::new(&secret, Epoch(0), external_nullifier, &[], rng));
+            let mut used_ids = Vec::new();
+            while used_ids.len() < 2 * message_count {
+                let table = &mut tables[used_ids.len() % 2];
+                let index = table.choose_slot(|slot| slot.is_unbound().then_some(())).unwrap();
+                let message_id = table.slots[index].message_id;
+                if used_ids.contains(&message_id) {
+                    table.record_conflict(message_id);
+                    conflict_count += 1;
+                } else {
+                    table.slots[index].state = SlotState::Bound([0; 32]);
+                    used_ids.push(message_id);
+                }
+            }
+        }
+        conflict_count
+    }
+
+    /// Random ids would give 51 and 1,260 conflicts on average.
+    #[test]
+    fn two_devices_rarely_choose_the_same_id() {
+        let counts = [3, 10].map(count_conflicts);
+        assert!(counts[0] < 45 && counts[1] < 200, "{counts:?}");
     }
 }
