@@ -210,8 +210,12 @@ impl Round {
         }
         self.resume_deferred(context, receive_state, view);
         while !self.batches.has_state(BatchState::Queued) && self.has_further_reads() {
-            if let Some((late_id, _)) = self.batches.list_open().next() {
-                if !context.is_timed_out(self.wave_deadline + 2 * view.get_longest_round_trip()) {
+            if let Some((late_id, batch)) = self.batches.list_open().max_by_key(|(_, batch)| batch.progress_time) {
+                // A silent read delays one wave, and not the later ones whose own reads have ended.
+                let round_trip = requests.find_request_proxy(late_id).map(|proxy| proxy.round_trip.get_mean());
+                let read_deadline =
+                    batch.progress_time.max(self.delivery_time) + round_trip.unwrap_or_default() + WAVE_MARGIN;
+                if !context.is_timed_out(self.wave_deadline.min(read_deadline) + 2 * view.get_longest_round_trip()) {
                     return true;
                 }
                 requests.probe_request_proxy(context, late_id);
