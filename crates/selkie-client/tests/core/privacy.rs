@@ -182,10 +182,9 @@ fn replaced_fanout_does_not_serve_a_neighboring_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restarted phone")]
-fn known_issue_restarted_phone_gives_a_fanout_a_neighboring_epoch() {
-    let count_reuses = |seed, is_restarted| {
-        let mut world = World::connect(16, seed);
+fn restarted_phone_gives_no_fanout_a_neighboring_epoch() {
+    let count_reuses = |relay_count, seed, is_restarted| {
+        let mut world = World::connect(relay_count, seed);
         world.use_coarse_timers();
         for _ in 0..4 {
             world.run_for(EPOCH_DURATION);
@@ -195,9 +194,9 @@ fn known_issue_restarted_phone_gives_a_fanout_a_neighboring_epoch() {
         }
         count_reused_relays(&world)
     };
-    for seed in 0..4 {
-        assert_eq!(count_reuses(seed, false), 0, "seed {seed}");
-        assert_eq!(count_reuses(seed, true), 0, "known issue: a restarted phone returns to a fanout with seed {seed}");
+    for (seed, relay_count) in (0..4).flat_map(|seed| [(seed, 8), (seed, 16)]) {
+        let counts = [false, true].map(|is_restarted| count_reuses(relay_count, seed, is_restarted));
+        assert_eq!(counts, [0, 0], "seed {seed}, {relay_count} relays");
     }
 }
 

@@ -78,6 +78,7 @@ pub fn draw_fanout(
     let coordinator_ids = roster.into_iter().flat_map(|roster| {
         roster.relays().iter().map(|relay| relay.id).filter(|&relay_id| roster.is_coordinator(relay_id))
     });
+    let is_small = roster.is_some_and(|roster| roster.relays().len() < MIN_SEPARATING_ROSTER);
     let skipped_ids = BTreeSet::from_iter(coordinator_ids.filter(|_| !context.rng.random_bool(COORDINATOR_WEIGHT)));
     let target = draw_relay(requests.view().directory(), epoch, &mut context.rng, |relay| {
         let is_excluded = (
@@ -86,10 +87,12 @@ pub fn draw_fanout(
             exclusions.used_relays.rank_relay(relay.id),
         );
         let rank = (
-            requests.connections.is_avoided(now, relay.id),
+            requests.connections.is_avoided(now, relay.id) || !requests.connections.is_undisputed(relay.id),
             is_excluded,
             exclusions.second_hop_ids.contains(&relay.id),
             requests.connections.is_proxy(relay.id),
+            // The hubs of a small roster have only coordinators.
+            is_small && skipped_ids.contains(&relay.id),
             !hubs.contains(relay.region.as_str()),
             skipped_ids.contains(&relay.id),
         );
