@@ -50,6 +50,8 @@ pub struct Backlog {
     resume_time: Timestamp,
     /// When the first paced request left since any request last made progress.
     failure_start_time: Option<Timestamp>,
+    /// Whether a paced request has been refused as overload since the last one left.
+    has_refusal: bool,
     shed_end_time: Timestamp,
     hold_end_time: Timestamp,
     next_diversion_time: Timestamp,
@@ -80,15 +82,16 @@ impl Backlog {
         let failure_duration = context.now.duration_since(*self.failure_start_time.get_or_insert(context.now));
         let max_delay = (failure_duration / 2).clamp(2 * RETRY_DELAYS.start, RETRY_DELAYS.end);
         let delays = if context.is_overloaded() { RETRY_DELAYS } else { RETRY_DELAYS.start..max_delay };
-        self.permit_count = self.permit_count.saturating_sub(1);
+        (self.permit_count, self.has_refusal) = (self.permit_count.saturating_sub(1), false);
         if self.permit_count == 0 {
             self.start_delay(context, self.delay_count + 1, delays);
         }
     }
 
-    /// Lets a message follow its granted reservation without a second delay.
+    /// Lets a message follow its granted reservation without a second delay, and releases another. The backlog then grows
+    /// by each round trip, although a message takes two.
     pub fn record_reservation(&mut self, turn: Turn) {
-        self.permit_count = (self.permit_count + u32::from(turn == Turn::Paced)).min(MAX_PERMITS);
+        self.permit_count = (self.permit_count + 2 * u32::from(turn == Turn::Paced)).min(MAX_PERMITS);
     }
 
     /// Notes an acceptance, or an answer that leads to a better request.
@@ -116,6 +119,10 @@ impl Backlog {
         context.overload_time = context.now;
         if matches!(turn, Turn::First | Turn::Diversion) {
             self.shed_end_time = context.now + SHED_PERIOD;
+        }
+        // The refusals of requests that were under way together show one overload.
+        if turn == Turn::Paced && std::mem::replace(&mut self.has_refusal, true) {
+            return;
         }
         // A new message's refusal prolongs no delay: a user who keeps sending must not starve the older messages.
         if turn == Turn::Paced || self.hold_end_time <= context.now {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use selkie_protocol::wire::reply;
 use selkie_protocol::{Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, wire};
 
-use super::store_order::order_stores;
+use super::store_order::{LoadBias, order_stores};
 use super::voting::Voting;
 use super::writing::{Outcome, Writing};
 use crate::common::context::Context;
@@ -110,11 +110,11 @@ impl Attempt {
         context: &mut Context,
         proof: MembershipProof,
         has_own_vote: bool,
-        attempt_count: usize,
+        bias: LoadBias,
     ) {
         if self.is_verifying() {
             let voting = Voting::new(context, &self.roster, *self.envelope.ballot(), proof, has_own_vote);
-            let stores = order_stores(context, &self.roster, self.envelope.tag().prefix(), attempt_count);
+            let stores = order_stores(context, &self.roster, self.envelope.tag().prefix(), bias);
             self.phase = match voting.filter(|_| !stores.is_empty()) {
                 Some(voting) => Phase::Voting { voting: voting.into(), stores },
                 None => Phase::Refusing,

@@ -24,6 +24,7 @@ use self::attempt::Attempt;
 use self::byte_window::ByteWindow;
 use self::reservation_queue::ReservationQueues;
 use self::store_limits::{BusyTagNotices, check_room};
+use self::store_order::LoadBias;
 use self::window::Windows;
 use self::writing::Outcome;
 use crate::chain::Chain;
@@ -175,15 +176,15 @@ impl Coordinator {
     }
 
     pub fn handle_valid_proof(&mut self, context: &mut Context, valid: ValidProof) {
-        let (message_id, attempt_count) = (valid.ballot.compute_message_id(), self.attempts.len());
+        let message_id = valid.ballot.compute_message_id();
+        let Some(attempt) = self.attempts.get_mut(&message_id) else { return };
+        let bias = LoadBias::new(&self.windows, attempt.priority);
         // Forged proofs and replays need no quota, so they must not count toward their channel's rate.
-        if let Some(attempt) = self.attempts.get_mut(&message_id)
-            && std::mem::take(&mut attempt.has_uncounted_share)
-        {
+        if std::mem::take(&mut attempt.has_uncounted_share) {
             self.tag_limiter.record_message(attempt.envelope.tag(), attempt.rate_share);
         }
         self.update_attempt(context, message_id, |context, attempt| {
-            attempt.handle_proof_verified(context, valid.proof, valid.will_vote, attempt_count)
+            attempt.handle_proof_verified(context, valid.proof, valid.will_vote, bias)
         });
     }
 

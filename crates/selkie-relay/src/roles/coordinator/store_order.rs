@@ -8,32 +8,57 @@ use std::time::Duration;
 use rand::RngExt;
 use selkie_protocol::{RelayId, Roster, TagPrefix};
 
+use super::window::Windows;
 use crate::common::context::Context;
 use crate::network::peers::Duty;
+use crate::roles::shared::forwarding::Priority;
 
 /// Stores whose round trips differ by less than this share the load at random.
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
 /// A coordinator at the network's peak has fewer attempts under way.
-const MAX_UNLOADED_ATTEMPTS: usize = 64;
+const MAX_UNLOADED_ATTEMPTS: u32 = 64;
 /// For each further attempt here, a store that is a coordinator counts as this much farther away.
 const DISTANCE_PER_ATTEMPT: Duration = Duration::from_micros(700);
 /// A store counts as this much farther away for each large frame that it reports as delayed.
 const DISTANCE_PER_DELAYED_FRAME: Duration = Duration::from_millis(500);
+/// This many retries under way show a backlog, for whose messages capacity matters more than distance.
+const MIN_BACKLOG_RETRIES: u32 = 4;
+/// Those go to stores within this round trip at random, and coordinators count as half of it farther away.
+const BACKLOG_TOLERANCE: Duration = Duration::from_millis(800);
+
+/// How a coordinator's load changes the distances of the stores.
+#[derive(Clone, Copy)]
+pub struct LoadBias {
+    /// Added for a store that is a coordinator.
+    coordinator_distance: Duration,
+    /// Up to this much is added at random.
+    tolerance: Duration,
+}
+
+impl LoadBias {
+    /// For a message of `priority`, given the attempts that this relay has under way.
+    pub fn new(windows: &Windows, priority: Priority) -> Self {
+        if priority == Priority::Retry && windows.count_attempts(priority) >= MIN_BACKLOG_RETRIES {
+            return Self { coordinator_distance: BACKLOG_TOLERANCE / 2, tolerance: BACKLOG_TOLERANCE };
+        }
+        let attempt_count: u32 = Priority::ALL.map(|priority| windows.count_attempts(priority)).iter().sum();
+        let penalty = DISTANCE_PER_ATTEMPT * attempt_count.saturating_sub(MAX_UNLOADED_ATTEMPTS);
+        Self { coordinator_distance: ROUND_TRIP_TOLERANCE + penalty, tolerance: ROUND_TRIP_TOLERANCE }
+    }
+}
 
 /// The stores of `prefix` that say they write: the entry store, the attester, and then their replacements.
-/// `attempt_count` is the number of attempts that this relay has under way.
-pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, attempt_count: usize) -> Vec<RelayId> {
-    let (peers, penalty) =
-        (&context.peers, DISTANCE_PER_ATTEMPT * attempt_count.saturating_sub(MAX_UNLOADED_ATTEMPTS) as u32);
+pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, bias: LoadBias) -> Vec<RelayId> {
+    let peers = &context.peers;
     let mut stores: Vec<_> = roster.get_stores(prefix).ids().filter(|&id| peers.is_storing(id)).collect();
     stores.sort_by_cached_key(|&id| {
-        let load_distance = (ROUND_TRIP_TOLERANCE + penalty) * u32::from(roster.is_coordinator(id));
+        let load_distance = bias.coordinator_distance * u32::from(roster.is_coordinator(id));
         let frame_count = match id == context.id && peers.are_links_slow() {
             true => context.flow.get_mean_queue_length(),
             false => context.flow.notices.count_announced(context.uptime, id),
         };
         let backlog_distance = peers.get_standing_delay(id) + DISTANCE_PER_DELAYED_FRAME * frame_count as u32;
-        peers.get_round_trip(id) + load_distance + backlog_distance + ROUND_TRIP_TOLERANCE.mul_f32(context.rng.random())
+        peers.get_round_trip(id) + load_distance + backlog_distance + bias.tolerance.mul_f32(context.rng.random())
     });
     stores.sort_by_key(|&id| context.is_demoted(id, Duty::EntryStore));
     // No delivery waits for the attester.

@@ -122,6 +122,10 @@ impl Windows {
         self.sizes[priority as usize].max(share * f64::from(self.attempt_counts[Priority::First as usize]))
     }
 
+    pub fn count_attempts(&self, priority: Priority) -> u32 {
+        self.attempt_counts[priority as usize]
+    }
+
     pub fn add_attempt(&mut self, priority: Priority) {
         self.attempt_counts[priority as usize] += 1;
     }
