@@ -37,8 +37,8 @@ impl ViewTracker {
     pub fn new(directory: Arc<Directory>, home_region: Option<String>) -> Self {
         Self {
             merged: None,
+            home_region: filter_region(&directory, home_region),
             directory,
-            home_region,
             home_round_trips: BTreeMap::new(),
             time_source: None,
             confirmed_offset: None,
@@ -130,7 +130,7 @@ impl ViewTracker {
 
     /// Forgets the distances, because the phone's network path has changed.
     pub fn reset_distances(&mut self, home_region: Option<String>) {
-        self.home_region = home_region;
+        self.home_region = filter_region(&self.directory, home_region);
         self.home_round_trips.clear();
     }
 
@@ -168,6 +168,11 @@ impl ViewTracker {
     pub fn handle_wake(&mut self) {
         self.confirmed_offset = None;
     }
+}
+
+/// A region without a relay says nothing about distances, so the relay that answers first decides instead.
+fn filter_region(directory: &Directory, region: Option<String>) -> Option<String> {
+    region.filter(|region| directory.relays().any(|relay| relay.region == *region))
 }
 
 /// Whether there are two `offsets` and they disagree, so that a third proxy has to decide.

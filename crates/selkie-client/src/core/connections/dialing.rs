@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::{Group, RelayId, RelayInfo, Timestamp};
@@ -90,13 +89,19 @@ impl Connections {
         is_excluded: impl Fn(&Proxy) -> bool,
     ) -> Result<bool> {
         let is_outside = |relay_id| groups.iter().all(|group| !group.contains(relay_id));
+        let list_candidates = || {
+            let epoch = context.get_network_time().epoch();
+            let relays = self.view.directory().relays().filter(|relay| relay.is_active(epoch) && is_outside(relay.id));
+            self.select_least_disputed(relays.map(|relay| relay.id))
+        };
         let is_usable = |proxy: &Proxy| {
             !is_excluded(proxy)
                 && !proxy.is_overdue(context.now)
-                && (proxy.view.is_some() || self.is_undisputed(proxy.relay.id))
+                && (proxy.view.is_some() || list_candidates().contains(&proxy.relay.id))
         };
         let usable = || self.proxies.iter().filter(|proxy| is_outside(proxy.relay.id) && is_usable(proxy));
         let (has_usable, has_connected) = (usable().next().is_some(), usable().any(|proxy| proxy.view.is_some()));
+        let candidate_ids = if has_usable { Vec::new() } else { list_candidates() };
         if !has_connected && self.proxies.iter().any(|proxy| proxy.is_losing_peers(context.now)) {
             // The view of a cut is incomplete at first, and the last candidates may be beyond it too.
             for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()) {
@@ -108,11 +113,6 @@ impl Connections {
         if has_usable {
             return Ok(true);
         }
-        let epoch = context.get_network_time().epoch();
-        let is_candidate =
-            |relay: &Arc<RelayInfo>| relay.is_active(epoch) && is_outside(relay.id) && self.is_undisputed(relay.id);
-        let candidate_ids =
-            Vec::from_iter(self.view.directory().relays().filter(|relay| is_candidate(relay)).map(|relay| relay.id));
         if candidate_ids.is_empty() {
             return Ok(false);
         }

@@ -56,9 +56,25 @@ impl Connections {
     /// Whether the view reaches `relay_id`, and at most one other proxy on its side has lost it. At the start of a cut, one proxy
     /// can take seconds longer than the others to lose a relay, and the view is then that proxy's.
     pub fn is_undisputed(&self, relay_id: RelayId) -> bool {
-        let Some(view) = self.view.merged().filter(|view| view.is_reachable(relay_id)) else { return false };
-        let same_side = list_recent_views(&self.proxies).filter(|(relay, _)| view.is_reachable(relay.id));
-        same_side.filter(|(_, own_view)| !own_view.is_reachable(relay_id)).count() < 2
+        self.count_disputes(relay_id).is_some_and(|count| count < 2)
+    }
+
+    /// Returns those of `relay_ids` that no proxy on the view's side has lost, or else the undisputed ones.
+    pub(super) fn select_least_disputed(&self, relay_ids: impl Iterator<Item = RelayId>) -> Vec<RelayId> {
+        let undisputed = relay_ids.filter(|&relay_id| self.is_undisputed(relay_id));
+        let (unanimous, others): (Vec<_>, Vec<_>) = undisputed.partition(|&id| self.count_disputes(id) == Some(0));
+        if unanimous.is_empty() { others } else { unanimous }
+    }
+
+    /// Returns `None` if the view itself lacks `relay_id`.
+    fn count_disputes(&self, relay_id: RelayId) -> Option<usize> {
+        let view = self.view.merged().filter(|view| view.is_reachable(relay_id))?;
+        // An isolated proxy loses the nearest relays first, long before the others have lost it.
+        let best = list_recent_views(&self.proxies).min_by_key(|(_, own_view)| own_view.unreachable_member_count);
+        let same_side = list_recent_views(&self.proxies).filter(|(relay, own_view)| {
+            view.is_reachable(relay.id) && best.is_none_or(|(best_relay, _)| own_view.is_reachable(best_relay.id))
+        });
+        Some(same_side.filter(|(_, own_view)| !own_view.is_reachable(relay_id)).count())
     }
 
     /// Makes sure that the phone has a recent view from `connection_id` before the reply to its next request.
