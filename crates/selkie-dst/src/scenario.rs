@@ -151,6 +151,28 @@ impl Scenario {
         Self::draw_scenario(seed, LieMode::General)
     }
 
+    /// Two stores restart between a failed fsync and a repeated write of the same message.
+    pub fn generate_restart_after_failed_fsync(seed: u64) -> Self {
+        let (relay_count, at) = (7, Duration::from_millis);
+        let fail_sync = |relay| Fault::Disk { relay, fault: DiskFault::SyncFails };
+        let mut steps = vec![(at(5000), Step::Send { phone: 0, channel: 0 })];
+        steps.extend([0, 1].map(|index| (at(10_000), Step::StartFault(index))));
+        steps.extend([(at(10_000), Step::Send { phone: 0, channel: 0 }), (at(10_600), Step::StartFault(2))]);
+        steps.extend([0, 1, 2].map(|index| (at(10_700), Step::EndFault(index))));
+        steps.extend((15..20).map(|second| (at(1000 * second), Step::Attack(Attack::Replay))));
+        Self {
+            relay_regions: vec![0; relay_count],
+            initial_relay_count: relay_count,
+            phone_regions: vec![0; PHONE_COUNT],
+            liar: None,
+            offender_count: 0,
+            start_offset: Duration::ZERO,
+            faults: vec![fail_sync(0), fail_sync(1), Fault::Crash { relays: vec![0, 1], crash: Crash::Kill }],
+            steps,
+            ..Self::generate(seed)
+        }
+    }
+
     /// Has the app call `prepare` before each send, so that ids are reserved ahead of their messages. Some phones sleep between the two.
     pub fn prepare_messages(mut self) -> Self {
         let mut rng = derive_rng(self.seed, "preparation", 0);

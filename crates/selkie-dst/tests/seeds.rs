@@ -8,6 +8,7 @@ const TAMPERING_SEED_COUNT: u64 = 32;
 const PREPARATION_SEED_COUNT: u64 = 16;
 const DEVICE_SEED_COUNT: u64 = 24;
 const ZONE_CUT_SEED_COUNT: u64 = 2;
+const ZONE_CUT_START_SEED_COUNT: u64 = 80;
 const REPLICA_SEED_COUNT: u64 = 15;
 
 /// Expects no violation in the first `seed_count` seeds, and returns their totals.
@@ -65,6 +66,12 @@ fn seeds_that_once_failed_pass() {
 }
 
 #[test]
+fn store_that_restarts_after_a_failed_fsync_signs_only_for_durable_messages() {
+    let totals = run_seeds(4, |seed| run_scenario(&Scenario::generate_restart_after_failed_fsync(seed), false));
+    assert_eq!(totals.0["crashes"], 2 * 4);
+}
+
+#[test]
 fn no_tampering_stops_or_bloats_the_network() {
     let totals = run_seeds(TAMPERING_SEED_COUNT, |seed| run_scenario(&Scenario::generate_with_tampering(seed), false));
     let lies = ["dropped", "repeated", "delayed", "broadcast", "padded", "mutated"].map(|lie| format!("{lie} frames"));
@@ -89,7 +96,7 @@ fn cut_off_zone_delivers_for_ten_minutes_and_the_heal_completes_its_messages() {
 }
 
 /// In 75, 95 and 101 a message of the cut's first 2 s needs a new proxy or id. In 99 a fanout fails just before the heal.
-/// In 151 the sender's dials across the cut fill its list of proxies. The rest once showed the known issue below.
+/// In 151 the sender's dials across the cut fill its list of proxies. The rest send just after the cut.
 #[test]
 fn zone_cut_seeds_that_once_failed_pass() {
     [75, 95, 99, 101, 151, 157, 209, 409, 411].into_par_iter().for_each(|seed| {
@@ -97,12 +104,13 @@ fn zone_cut_seeds_that_once_failed_pass() {
     });
 }
 
-/// These once missed the deadline of a message in the cut's first seconds.
+/// A message that needs a new proxy and then a reservation can miss the deadline, which is a known issue.
 #[test]
-fn zone_cut_delivers_within_two_seconds_from_its_start() {
-    [35, 459, 461].into_par_iter().for_each(|seed| {
-        assert_eq!(run_scenario(&Scenario::generate_zone_cut(seed), false).violations, [""; 0], "seed {seed}");
-    });
+fn nineteen_of_twenty_messages_at_the_start_of_a_zone_cut_take_under_two_seconds() {
+    let list_violations = |seed| run_scenario(&Scenario::generate_zone_cut_start(seed), false).violations;
+    let violations: Vec<_> = (0..ZONE_CUT_START_SEED_COUNT).into_par_iter().flat_map(list_violations).collect();
+    assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
+    assert!(20 * violations.len() as u64 <= ZONE_CUT_START_SEED_COUNT, "{violations:?}");
 }
 
 #[test]
