@@ -24,6 +24,9 @@ pub struct RelayBlueprint {
     pub index: usize,
     pub keys: RelayKeys,
     pub region: String,
+    /// Empty if the relay declares none, like `provider`.
+    pub owner: String,
+    pub provider: String,
     /// The `host:port` that others connect to.
     pub address: String,
     pub is_replica: bool,
@@ -76,7 +79,9 @@ impl Blueprint<'_> {
 impl RelayBlueprint {
     /// Returns the relay's entry in the network file.
     pub fn to_section(&self) -> RelaySection {
-        RelaySection::new(&self.keys, &format!("relay-{}", self.index), &self.address, &self.region, self.is_replica)
+        let name = format!("relay-{}", self.index);
+        let section = RelaySection::new(&self.keys, &name, &self.address, &self.region, self.is_replica);
+        RelaySection { owner: self.owner.clone(), provider: self.provider.clone(), ..section }
     }
 
     /// Writes the relay's key, and its configuration after `edit` has changed it.

@@ -196,6 +196,8 @@ fn create_network(
             index,
             keys: RelayKeys::generate(rng),
             region: "local".into(),
+            owner: String::new(),
+            provider: String::new(),
             address: address.to_string(),
             is_replica: index < replica_count,
         };

@@ -18,6 +18,10 @@ pub(super) fn check_deliveries(context: &Context, verdict: &mut Verdict) {
     let expiry_ms = find_retention(context.history).map(|retention_ms| context.history.end_ms - retention_ms);
     let retained: Vec<_> = accepted.iter().copied().filter(|(send, _)| Some(send.scheduled_ms) >= expiry_ms).collect();
     check_replicas(&retained, verdict);
+    let provider_counts = context.history.sends.iter().zip(count_providers(context));
+    let retained_counts =
+        provider_counts.filter(|(send, _)| send.is_accepted() && Some(send.scheduled_ms) >= expiry_ms);
+    verdict.min_providers = retained_counts.map(|(_, count)| count).min();
     check_completeness(context, &accepted, verdict);
     check_duplicates(context, verdict);
     verdict.checks.push(check_rejections(context));
@@ -30,6 +34,22 @@ fn count_replicas(context: &Context) -> Vec<u32> {
     let mut counts = vec![0; history.sends.len()];
     let keys = history.disks.iter().flat_map(|disk| &disk.keys);
     keys.filter_map(|key| history.find_send(*key)).for_each(|index| counts[index] += 1);
+    counts
+}
+
+/// Returns, for each send, the number of providers whose disks hold it.
+fn count_providers(context: &Context) -> Vec<u32> {
+    let history = context.history;
+    let get_provider = |relay: u32| context.topology.providers.get(relay as usize).copied().flatten().ok_or(relay);
+    let mut disks = Vec::from_iter(history.disks.iter().map(|disk| (get_provider(disk.relay), disk)));
+    disks.sort_by_key(|(provider, _)| *provider);
+    // For each send, the last provider that was counted.
+    let (mut counts, mut last_providers) = (vec![0; history.sends.len()], vec![None; history.sends.len()]);
+    for (provider, disk) in disks {
+        for index in disk.keys.iter().filter_map(|key| history.find_send(*key)) {
+            counts[index] += u32::from(last_providers[index].replace(provider) != Some(provider));
+        }
+    }
     counts
 }
 

@@ -168,6 +168,7 @@ pub struct Verdict {
     pub counts: CheckCounts,
     /// `None` if no message was accepted.
     pub min_replicas: Option<u32>,
+    pub min_providers: Option<u32>,
     /// For each registration, the time until the last reachable relay accepted its root.
     pub registration_visible_ms: Vec<TimeMs>,
     /// For each offender, the time until the last reachable relay blocked it.

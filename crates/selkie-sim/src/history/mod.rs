@@ -90,6 +90,10 @@ pub struct Topology {
     /// Each channel's subscribers, in ascending order.
     pub subscribers: Vec<Vec<MemberIndex>>,
     pub device_pairs: DevicePairs,
+    /// For each of the first relays: its index into `provider_shares`, or `None` if it has a provider of its own.
+    pub providers: Vec<Option<u32>>,
+    /// The same for `owner_shares`.
+    pub owners: Vec<Option<u32>>,
 }
 
 /// Consecutive phones, of which each two are the devices of one member.

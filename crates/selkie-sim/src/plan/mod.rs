@@ -1,6 +1,7 @@
 //! Everything that a run does, as a pure function of the workload. Each machine of a split run derives the same plan.
 
 mod channels;
+mod domains;
 mod members;
 mod random;
 mod schedule;
@@ -11,6 +12,8 @@ mod tests;
 use std::ops::Range;
 
 pub use channels::ChannelSampler;
+use domains::draw_domains;
+pub use domains::format_domain;
 pub use members::{Absence, Members};
 pub use random::{derive_rng, draw_arrivals};
 pub use schedule::PlannedMessage;
@@ -45,6 +48,8 @@ impl Plan {
                 replica_count: network.registry_replicas,
                 subscribers: channels::draw_subscribers(&workload),
                 device_pairs: members.device_pairs.clone(),
+                providers: draw_domains(workload.seed, "providers", &network.provider_shares, network.relays),
+                owners: draw_domains(workload.seed, "owners", &network.owner_shares, network.relays),
             },
             relay_regions: (world::apportion_regions((network.relays + joining_count) as usize)
                 .into_iter()

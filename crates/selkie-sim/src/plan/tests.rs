@@ -88,6 +88,18 @@ fn targets_select_the_stated_relays() {
 }
 
 #[test]
+fn providers_and_owners_get_their_shares_of_the_relays() {
+    let mut workload = Workload::parse(WORKLOAD).unwrap();
+    (workload.network.provider_shares, workload.network.owner_shares) = (vec![0.35, 0.01], vec![0.1]);
+    let (plan, relays) = (Plan::new(workload), Vec::from_iter(0..20));
+    let select = |text: &str| plan.select_targets(&text.parse().unwrap(), &relays, &mut derive_rng(1, "test", 0));
+    assert_eq!(["provider:1", "provider:2", "owner:1"].map(|text| select(text).unwrap().len()), [7, 1, 2]);
+    let labels =
+        std::collections::BTreeSet::from_iter((0..21).map(|relay| format_domain(&plan.topology.providers, relay)));
+    assert_eq!(labels.len(), 2 + 13);
+}
+
+#[test]
 fn two_devices_share_a_leaf_and_a_quota() {
     let mut workload = Workload::parse(WORKLOAD).unwrap();
     workload.members.second_device_share = 0.4;

@@ -158,6 +158,7 @@ fn render_totals(report @ Report { traffic, resources, .. }: &Report) -> Markup 
         cells!["Unresolved", traffic.unresolved],
         cells!["Deliveries", traffic.deliveries],
         cells!["Fewest copies of an accepted message", report.min_replicas],
+        cells!["Fewest providers of an accepted message", report.min_providers],
         cells!["Offenders removed", format!("{} of {}", report.counts.offenders_removed, report.counts.offenders)],
         cells!["Proofs verified", resources.verifications],
         cells!["CPU time of all relays", format!("{:.1} s", resources.relay_cpu_s)],

@@ -45,6 +45,8 @@ pub struct Report {
     pub counts: CheckCounts,
     /// The fewest disks that hold any one accepted message. Zero if no message was accepted.
     pub min_replicas: u32,
+    /// The same for providers.
+    pub min_providers: u32,
     /// Until the last reachable relay accepts a root with the new member.
     pub registration_visible_ms: Percentiles,
     /// Until the last reachable relay blocks the offender.
@@ -119,6 +121,7 @@ impl Report {
             checks: verdict.checks,
             counts: verdict.counts,
             min_replicas: verdict.min_replicas.unwrap_or(0),
+            min_providers: verdict.min_providers.unwrap_or(0),
             registration_visible_ms: verdict.registration_visible_ms.into_iter().collect(),
             removal_ms: verdict.removal_ms.into_iter().collect(),
             join_to_accept_ms: measure_joins(history),

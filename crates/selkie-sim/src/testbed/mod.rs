@@ -79,7 +79,9 @@ impl Testbed {
             };
             let (region, is_replica) =
                 (world::get_regions()[*region].name.into(), (index as u32) < plan.topology.replica_count);
-            relays.push(RelayBlueprint { index, keys: keys.clone(), region, address, is_replica });
+            let [owner, provider] = [&plan.topology.owners, &plan.topology.providers]
+                .map(|domains| crate::plan::format_domain(domains, index));
+            relays.push(RelayBlueprint { index, keys: keys.clone(), region, owner, provider, address, is_replica });
         }
         if plan.workload.has_fault(&[FaultAction::Upgrade]) {
             selkie_protocol::enable_test_version();

@@ -69,6 +69,12 @@ pub struct NetworkSpec {
     /// The same for phones.
     #[serde(default)]
     pub phone_regions: Vec<String>,
+    /// The shares of the first relays that have one provider each. Every other relay has a provider of its own.
+    #[serde(default)]
+    pub provider_shares: Vec<f64>,
+    /// The same for owners, drawn independently.
+    #[serde(default)]
+    pub owner_shares: Vec<f64>,
 }
 
 /// The propagation delay of links.

@@ -27,6 +27,10 @@ pub enum Target {
     Registry(u32),
     /// `busiest:N`: this many relays with the most traffic at that moment.
     Busiest(u32),
+    /// `provider:N`: the relays of this entry of `provider_shares`, counted from 1.
+    Provider(u32),
+    /// `owner:N`: the same for `owner_shares`.
+    Owner(u32),
 }
 
 impl FromStr for Target {
@@ -53,10 +57,12 @@ impl FromStr for Target {
             Some(("random", count)) => Self::Random(parse_count(count)?),
             Some(("registry", count)) => Self::Registry(parse_count(count)?),
             Some(("busiest", count)) => Self::Busiest(parse_count(count)?),
+            Some(("provider", number)) => Self::Provider(parse_count(number)?),
+            Some(("owner", number)) => Self::Owner(parse_count(number)?),
             Some(("region", names)) => Self::Regions(names.split(',').map(parse_region).collect::<Result<_>>()?),
             _ => bail!(
                 "unknown target `{text}`, expected all, random:N, random:N%, region:NAME[,NAME], registry_leader, \
-                 registry:N or busiest:N"
+                 registry:N, busiest:N, provider:N or owner:N"
             ),
         })
     }
@@ -75,6 +81,8 @@ impl fmt::Display for Target {
             Self::RegistryLeader => write!(formatter, "registry_leader"),
             Self::Registry(count) => write!(formatter, "registry:{count}"),
             Self::Busiest(count) => write!(formatter, "busiest:{count}"),
+            Self::Provider(number) => write!(formatter, "provider:{number}"),
+            Self::Owner(number) => write!(formatter, "owner:{number}"),
         }
     }
 }

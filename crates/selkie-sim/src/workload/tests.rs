@@ -64,9 +64,17 @@ fn errors_name_the_key_or_value() {
 
 #[test]
 fn targets_round_trip_through_text() {
-    for text in
-        ["all", "random:3", "random:2.5%", "region:eu-west,oceania", "registry_leader", "registry:2", "busiest:1"]
-    {
+    for text in [
+        "all",
+        "random:3",
+        "random:2.5%",
+        "region:eu-west,oceania",
+        "registry_leader",
+        "registry:2",
+        "busiest:1",
+        "provider:1",
+        "owner:2",
+    ] {
         assert_eq!(text.parse::<Target>().unwrap().to_string(), text);
     }
 }

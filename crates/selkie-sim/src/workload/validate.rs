@@ -49,6 +49,12 @@ impl Workload {
         for name in network.relay_regions.iter().chain(&network.phone_regions) {
             ensure!(crate::world::find_region(name).is_some(), "network: the region {name:?} is not in world-rtt.csv");
         }
+        for (key, shares) in
+            [("network.provider_shares", &network.provider_shares), ("network.owner_shares", &network.owner_shares)]
+        {
+            shares.iter().try_for_each(|&share| check_range(key, share, SHARES))?;
+            ensure!(shares.iter().sum::<f64>() <= 1.0 + 1e-9, "{key} add up to more than 1");
+        }
         check_range("network.loss_percent", network.loss_percent, 0.0..=50.0)?;
         ensure!(
             network.relay_cores.is_none() || network.shared_cores.is_none(),
@@ -126,8 +132,15 @@ impl Workload {
     }
 
     fn validate_target(&self, target: &Target) -> Result<()> {
+        let check_number = |kind: &str, number: u32, shares: &[f64]| {
+            let count = shares.len();
+            ensure!(number as usize <= count, "target `{kind}:{number}`: network.{kind}_shares has {count} entries");
+            Ok(())
+        };
         match target {
             Target::Registry(count) => check_range("the N of registry:N", *count, 1..=self.network.registry_replicas),
+            Target::Provider(number) => check_number("provider", *number, &self.network.provider_shares),
+            Target::Owner(number) => check_number("owner", *number, &self.network.owner_shares),
             _ => Ok(()),
         }
     }

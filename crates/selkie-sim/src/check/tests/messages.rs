@@ -39,6 +39,14 @@ fn two_copies_violate_p4_even_if_one_disk_has_the_message_twice() {
 }
 
 #[test]
+fn copies_at_one_provider_count_as_one() {
+    let mut scenario = Scenario::new();
+    assert_eq!(scenario.expect_failures(&[]).min_providers, Some(3));
+    scenario.topology.providers = vec![Some(0); scenario.topology.relay_count as usize];
+    assert_eq!(scenario.expect_failures(&[]).min_providers, Some(1));
+}
+
+#[test]
 fn missing_delivery_violates_p4_while_a_copy_is_reachable() {
     let mut scenario = Scenario::new();
     scenario.history.deliveries.remove(0);
