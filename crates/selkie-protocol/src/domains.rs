@@ -135,11 +135,6 @@ impl Domains {
         self.0[kind as usize]
     }
 
-    /// Whether one party controls both relays.
-    pub fn shares_owner(self, other: Self) -> bool {
-        [DomainKind::Host, DomainKind::Owner].into_iter().any(|kind| self.get_domain(kind) == other.get_domain(kind))
-    }
-
     /// Returns the excess of this relay beside `members`, and that of its region.
     pub fn compute_excess(self, members: &[Self]) -> (Excess, u32) {
         let mut counts = [1u32; 4];
@@ -191,6 +186,6 @@ mod tests {
         let names = Vec::from_iter(list_domain_names(&relays, Epoch(0)).iter().map(|names| names[1..3].join(" ")));
         assert_eq!(names, ["alice acme", "alice acme", "bob acme", "192.0.3.1 acme", "198.51.100.1 198.51.0.0/16"]);
         let domains = Domains::number_domains(&relays, Epoch(0));
-        assert!(domains[0].shares_owner(domains[2]) && !domains[0].shares_owner(domains[3]));
+        assert_eq!(domains[2], Domains([0, 2, 0, domains[2].get_domain(DomainKind::Region)]));
     }
 }

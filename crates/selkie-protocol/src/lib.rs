@@ -21,6 +21,7 @@ mod listing;
 mod member_status;
 mod network;
 mod nodes;
+mod owners;
 mod placement;
 mod rate_limit;
 mod reassembler;
@@ -80,6 +81,7 @@ pub use network::{
     ProofSection, RelaySection,
 };
 pub use nodes::{decode_nodes, encode_nodes};
+pub use owners::MIN_SEPARATING_ROSTER;
 pub use placement::{Group, GroupId, MIN_RELAY_COUNT, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
 pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAGE_LIMIT, MembershipProof};
 pub use reassembler::Reassembler;

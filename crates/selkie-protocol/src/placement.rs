@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use crate::seats::{ROW_STRIDE, SeatTable, Seats};
-use crate::{Hash, NetworkId, RelayId, RelayInfo, hash_parts};
+use crate::{Hash, NetworkId, RelayId, RelayInfo, Roster, hash_parts};
 
 /// The fewest relays that a roster has.
 pub const MIN_RELAY_COUNT: usize = 5;
@@ -126,18 +126,18 @@ impl Rows {
         GroupId((u64::from_le_bytes(key) % self.count_rows() as u64) as u32)
     }
 
-    pub fn get_group<'a>(&'a self, relays: &'a [Arc<RelayInfo>], id: GroupId) -> Group<'a> {
+    pub fn get_group<'a>(&'a self, roster: &'a Roster, id: GroupId) -> Group<'a> {
         let row = id.0 as usize % self.count_rows();
-        Group { id: GroupId(row as u32), relays, seats: &self.seats[row * self.size..][..self.size] }
+        Group { id: GroupId(row as u32), roster, seats: &self.seats[row * self.size..][..self.size] }
     }
 
-    pub fn list_groups<'a>(&'a self, relays: &'a [Arc<RelayInfo>]) -> impl ExactSizeIterator<Item = Group<'a>> {
-        (0..self.count_rows() as u32).map(move |row| self.get_group(relays, GroupId(row)))
+    pub fn list_groups<'a>(&'a self, roster: &'a Roster) -> impl ExactSizeIterator<Item = Group<'a>> {
+        (0..self.count_rows() as u32).map(move |row| self.get_group(roster, GroupId(row)))
     }
 
     pub fn list_groups_of<'a>(
         &'a self,
-        relays: &'a [Arc<RelayInfo>],
+        roster: &'a Roster,
         relay_index: Option<u32>,
     ) -> impl Iterator<Item = Group<'a>> {
         let seats = self.seats_by_relay.get_or_init(|| {
@@ -147,7 +147,7 @@ impl Rows {
             seats
         });
         let own_seats = seats[seats.partition_point(|&(index, _)| Some(index) < relay_index)..].iter();
-        own_seats.take_while(move |&&(index, _)| Some(index) == relay_index).map(|&(_, id)| self.get_group(relays, id))
+        own_seats.take_while(move |&&(index, _)| Some(index) == relay_index).map(|&(_, id)| self.get_group(roster, id))
     }
 }
 
@@ -155,8 +155,8 @@ impl Rows {
 #[derive(Clone, Copy)]
 pub struct Group<'a> {
     id: GroupId,
-    relays: &'a [Arc<RelayInfo>],
-    /// Indices into `relays`.
+    roster: &'a Roster,
+    /// Indices into the roster's relays.
     seats: &'a [u32],
 }
 
@@ -179,7 +179,7 @@ impl<'a> Group<'a> {
 
     /// The members in group order.
     pub fn members(self) -> impl Iterator<Item = &'a Arc<RelayInfo>> + Clone {
-        self.seats.iter().map(move |&index| &self.relays[index as usize])
+        self.seats.iter().map(move |&index| &self.roster.relays()[index as usize])
     }
 
     /// The members' ids in group order.
@@ -200,6 +200,19 @@ impl<'a> Group<'a> {
     /// Whether `relay_id` is a member.
     pub fn contains(&self, relay_id: RelayId) -> bool {
         self.get_index(relay_id).is_some()
+    }
+
+    /// Whether `relay_id` is a member, or [shares its owner](Roster::shares_owner) with one.
+    pub fn has_owner_of(&self, relay_id: RelayId) -> bool {
+        let numbers = &self.roster.get_owners().numbers;
+        let owner = self.roster.get_owner(relay_id);
+        self.seats.iter().any(|&index| Some(numbers[index as usize]) == owner)
+    }
+
+    /// Whether `relay_id` must not be the proxy of a message to this group: it is a member, or shares its owner with one in a
+    /// roster of at least [`crate::MIN_SEPARATING_ROSTER`] owners.
+    pub fn excludes_proxy(&self, relay_id: RelayId) -> bool {
+        if self.roster.get_owners().are_separated { self.has_owner_of(relay_id) } else { self.contains(relay_id) }
     }
 
     /// Votes in a certificate. Any two certificates share two signers, so one liar cannot make both.

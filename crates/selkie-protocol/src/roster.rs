@@ -8,11 +8,12 @@ use selkie_rln::Nullifier;
 use crate::cells::COORDINATOR_SEATS;
 use crate::domains::Domains;
 use crate::hash::take_prefix;
+use crate::owners::Owners;
 use crate::placement::Placement;
 use crate::seats::SeatTable;
 use crate::{
-    Epoch, FIRST_VERSION, Group, GroupId, Hash, MIN_RELAY_COUNT, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts,
-    wire,
+    DomainKind, Epoch, FIRST_VERSION, Group, GroupId, Hash, MIN_RELAY_COUNT, NetworkId, RelayId, RelayInfo, TagPrefix,
+    hash_parts, wire,
 };
 
 /// The relays of one epoch, with their seats in cells and store groups.
@@ -30,6 +31,7 @@ pub struct Roster {
     /// In the order of `relays`, computed on first use.
     domains: OnceLock<Vec<Domains>>,
     hash_with_domains: OnceLock<Hash>,
+    owners: OnceLock<Owners>,
 }
 
 /// Orders `relays` on a ring on which each region's relays are evenly spaced.
@@ -78,6 +80,7 @@ impl Roster {
             epoch,
             domains: OnceLock::new(),
             hash_with_domains: OnceLock::new(),
+            owners: OnceLock::new(),
         };
         let cells = roster.list_cells().filter(|_| roster.has_cells());
         roster.coordinator_ids = cells.flat_map(|cell| cell.ids().take(COORDINATOR_SEATS)).collect();
@@ -128,10 +131,31 @@ impl Roster {
         self.indices.get(&relay_id).map(|&index| self.list_domains()[index as usize])
     }
 
-    /// Whether the two relays are one, or are members with one owner or one host.
+    /// Whether the two relays are members with the same domain of `kind`.
+    pub fn shares_domain(&self, kind: DomainKind, first_id: RelayId, second_id: RelayId) -> bool {
+        let [first, second] = [first_id, second_id].map(|id| Some(self.get_domains(id)?.get_domain(kind)));
+        first.is_some() && first == second
+    }
+
+    pub(crate) fn get_owners(&self) -> &Owners {
+        self.owners.get_or_init(|| Owners::new(self.list_domains()))
+    }
+
+    pub(crate) fn get_owner(&self, relay_id: RelayId) -> Option<u32> {
+        self.indices.get(&relay_id).map(|&index| self.get_owners().numbers[index as usize])
+    }
+
+    /// Whether the two relays are one, or members with one owner that a phone can avoid: one with up to half of the roster.
     pub fn shares_owner(&self, first_id: RelayId, second_id: RelayId) -> bool {
-        let domains = self.get_domains(first_id).zip(self.get_domains(second_id));
-        first_id == second_id || domains.is_some_and(|(first, second)| first.shares_owner(second))
+        first_id == second_id || self.get_owner(first_id).is_some_and(|owner| self.get_owner(second_id) == Some(owner))
+    }
+
+    /// The groups of stores that [exclude](Group::excludes_proxy) `relay_id` as a proxy.
+    pub fn list_stores_excluding(&self, relay_id: RelayId) -> Vec<Group<'_>> {
+        match self.get_owners().are_separated {
+            true => self.list_store_groups().filter(|group| group.has_owner_of(relay_id)).collect(),
+            false => self.list_store_groups_of(relay_id).collect(),
+        }
     }
 
     /// Whether the seats come from the seat table. Otherwise each run of the ring is a group of stores.
@@ -157,7 +181,7 @@ impl Roster {
     /// The validators of `nullifier`.
     pub fn get_validators(&self, nullifier: &Nullifier) -> Group<'_> {
         let cells = &self.placement.cells;
-        cells.get_group(&self.relays, cells.locate_key(take_prefix(nullifier.as_bytes())))
+        cells.get_group(self, cells.locate_key(take_prefix(nullifier.as_bytes())))
     }
 
     /// Whether validators form fixed cells. Otherwise each run of the ring is a cell.
@@ -167,7 +191,7 @@ impl Roster {
 
     /// Every group of validators.
     pub fn list_cells(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
-        self.placement.cells.list_groups(&self.relays)
+        self.placement.cells.list_groups(self)
     }
 
     /// Whether `relay_id` has a coordinator's seat, which makes it several times as busy as other relays.
@@ -182,7 +206,7 @@ impl Roster {
 
     /// The groups of validators that contain `relay_id`.
     pub fn list_cells_of(&self, relay_id: RelayId) -> impl Iterator<Item = Group<'_>> {
-        self.placement.cells.list_groups_of(&self.relays, self.indices.get(&relay_id).copied())
+        self.placement.cells.list_groups_of(self, self.indices.get(&relay_id).copied())
     }
 
     /// The validators of `nullifier` in the order in which a phone tries them as coordinator. The nullifier draws the
@@ -209,17 +233,17 @@ impl Roster {
 
     /// The store group with `group_id`, modulo the number of groups: a peer or an index can name one of another roster.
     pub fn get_store_group(&self, group_id: GroupId) -> Group<'_> {
-        self.placement.stores.get_group(&self.relays, group_id)
+        self.placement.stores.get_group(self, group_id)
     }
 
     /// Every group of stores.
     pub fn list_store_groups(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
-        self.placement.stores.list_groups(&self.relays)
+        self.placement.stores.list_groups(self)
     }
 
     /// The groups of stores that contain `relay_id`.
     pub fn list_store_groups_of(&self, relay_id: RelayId) -> impl Iterator<Item = Group<'_>> {
-        self.placement.stores.list_groups_of(&self.relays, self.indices.get(&relay_id).copied())
+        self.placement.stores.list_groups_of(self, self.indices.get(&relay_id).copied())
     }
 
     /// The other relays that share a group of stores with `relay_id`, sorted by id.

@@ -160,8 +160,9 @@ impl Requests {
         let target = draw_relay(self.view().directory(), epoch, &mut context.rng, |relay| {
             let (is_avoided, distance) = self.connections.rank_relay(now, relay);
             let distance = (!spare_ids.contains(&relay.id)).then_some(distance);
+            let shares_owner = self.view().shares_owner(relay.id, proxy.relay.id);
             (relay.id != proxy.relay.id)
-                .then(|| (is_avoided, rank(relay.id), distance, self.connections.is_proxy(relay.id)))
+                .then(|| (is_avoided, shares_owner, rank(relay.id), distance, self.connections.is_proxy(relay.id)))
         })?;
         Some(Route { connection_id: proxy.connection_id, target })
     }

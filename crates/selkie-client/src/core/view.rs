@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Directory, Epoch, Rate, RelayInfo, Timestamp, TokenBucket, wire};
+use selkie_protocol::{Directory, Epoch, Rate, RelayId, RelayInfo, Timestamp, TokenBucket, wire};
 
 use super::ConnectionId;
 use super::context::Context;
@@ -53,6 +53,12 @@ impl ViewTracker {
 
     pub fn directory(&self) -> &Arc<Directory> {
         &self.directory
+    }
+
+    /// Whether the owner of `proxy_id`, who sees the phone's address, also has `relay_id` and can be avoided.
+    pub fn shares_owner(&self, relay_id: RelayId, proxy_id: RelayId) -> bool {
+        let roster = self.merged.as_ref().and_then(|view| self.directory.get_roster(view.checkpoint.time.epoch()));
+        roster.is_some_and(|roster| roster.shares_owner(relay_id, proxy_id))
     }
 
     pub fn has_home_region(&self) -> bool {

@@ -74,13 +74,13 @@ impl fmt::Display for Shortfall {
         let Self { name, domain_count, required_count, store_seat_count, cell_seat_count, .. } = self;
         let (kind, max_seats) = (self.kind.name(), self.kind.max_seats());
         if domain_count < required_count {
-            write!(formatter, "{domain_count} of {required_count} required {kind}s")?;
+            write!(formatter, "{domain_count} of {required_count} required {kind}s: ")?;
         } else {
-            write!(formatter, "too few relays in some of the {domain_count} {kind}s")?;
+            write!(formatter, "{domain_count} {kind}s, but ")?;
         }
         write!(
             formatter,
-            ": {name} has up to {store_seat_count} seats in a group of stores and {cell_seat_count} in a cell, "
+            "{name} has up to {store_seat_count} seats in a group of stores and {cell_seat_count} in a cell, "
         )?;
         write!(formatter, "above the limit of {max_seats}.")?;
         if self.weakened_promises.contains(&"P4") {

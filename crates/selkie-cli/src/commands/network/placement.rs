@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use selkie_protocol::{Directory, Epoch, RelayId, Roster, Shortfall};
+use selkie_protocol::{Directory, DomainKind, Epoch, RelayId, Roster, Shortfall};
 use serde::{Serialize, Serializer};
 use serde_json::json;
 
@@ -45,9 +45,12 @@ impl PlacementReport {
 }
 
 fn group_replicas(directory: &Directory, roster: &Roster) -> Vec<Vec<String>> {
+    let is_shared = |first_id, second_id| {
+        [DomainKind::Host, DomainKind::Owner].into_iter().any(|kind| roster.shares_domain(kind, first_id, second_id))
+    };
     let mut groups = Vec::<Vec<RelayId>>::new();
     for relay_id in directory.replicas().ids() {
-        match groups.iter_mut().find(|group| group.iter().any(|&other_id| roster.shares_owner(relay_id, other_id))) {
+        match groups.iter_mut().find(|group| group.iter().any(|&other_id| is_shared(relay_id, other_id))) {
             Some(group) => group.push(relay_id),
             None => groups.push(vec![relay_id]),
         }

@@ -120,9 +120,10 @@ impl Batch {
     }
 
     pub fn choose_proxy<'a>(&self, now: Timestamp, requests: &'a Requests) -> Option<&'a Proxy> {
-        requests
-            .connections
-            .choose_proxy(now, |proxy| (proxy.is_admitted() && proxy.relay.id != self.store.id).then_some(()))
+        requests.connections.choose_proxy(now, |proxy| {
+            let shares_owner = requests.view().shares_owner(self.store.id, proxy.relay.id);
+            (proxy.is_admitted() && proxy.relay.id != self.store.id).then_some(shares_owner)
+        })
     }
 
     pub fn list_gap_indices(&self) -> impl Iterator<Item = usize> {

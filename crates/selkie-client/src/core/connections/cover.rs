@@ -26,8 +26,8 @@ pub struct Candidate {
 struct GroupPair<'a>([Group<'a>; 2]);
 
 impl GroupPair<'_> {
-    fn contains(&self, relay_id: RelayId) -> bool {
-        self.0.iter().any(|group| group.contains(relay_id))
+    fn excludes_proxy(&self, relay_id: RelayId) -> bool {
+        self.0.iter().any(|group| group.excludes_proxy(relay_id))
     }
 }
 
@@ -41,7 +41,7 @@ struct Cost {
     total_distance: Duration,
 }
 
-/// The group pairs that contain every proxy that a phone holds.
+/// The group pairs that exclude every proxy that a phone holds.
 pub struct BlockedPairs<'a> {
     pairs: Vec<GroupPair<'a>>,
     /// How many pairs [`MAX_BLOCKED_SHARE`] allows.
@@ -55,13 +55,13 @@ impl<'a> BlockedPairs<'a> {
     pub fn new(roster: &'a Roster, proxy_ids: impl Iterator<Item = RelayId> + Clone) -> Self {
         let (pair_count, mut pairs) = (roster.list_cells().len() * roster.list_store_groups().len(), Vec::new());
         for cell in roster.list_cells() {
-            // The stores contain each proxy that the cell lacks, which keeps this linear in the roster's size.
-            let stores: Vec<_> = match proxy_ids.clone().find(|&proxy_id| !cell.contains(proxy_id)) {
-                Some(proxy_id) => roster.list_store_groups_of(proxy_id).collect(),
+            // The stores exclude each proxy that the cell allows, which keeps this linear in the roster's size.
+            let stores: Vec<_> = match proxy_ids.clone().find(|&proxy_id| !cell.excludes_proxy(proxy_id)) {
+                Some(proxy_id) => roster.list_stores_excluding(proxy_id),
                 None => roster.list_store_groups().collect(),
             };
             let candidates = stores.into_iter().map(|stores| GroupPair([cell, stores]));
-            pairs.extend(candidates.filter(|pair| proxy_ids.clone().all(|proxy_id| pair.contains(proxy_id))));
+            pairs.extend(candidates.filter(|pair| proxy_ids.clone().all(|proxy_id| pair.excludes_proxy(proxy_id))));
         }
         Self { pairs, needs_other_region: false, allowed_count: (MAX_BLOCKED_SHARE * pair_count as f64) as usize }
     }
@@ -102,10 +102,10 @@ impl<'a> BlockedPairs<'a> {
             return;
         }
         let list_outside =
-            |pair: GroupPair<'a>| candidates.iter().filter(move |candidate| !pair.contains(candidate.id));
+            |pair: GroupPair<'a>| candidates.iter().filter(move |candidate| !pair.excludes_proxy(candidate.id));
         let pair = self.pairs.iter().find(|&&pair| list_outside(pair).next().is_some());
         let is_useful = |candidate: &&Candidate| match pair {
-            Some(pair) => !pair.contains(candidate.id),
+            Some(pair) => !pair.excludes_proxy(candidate.id),
             None => self.needs_other_region && candidate.is_in_other_region,
         };
         for &candidate in candidates.iter().filter(is_useful) {
@@ -116,7 +116,7 @@ impl<'a> BlockedPairs<'a> {
     }
 
     fn add_proxy(&self, candidate: Candidate) -> Self {
-        let pairs = self.pairs.iter().copied().filter(|pair| pair.contains(candidate.id)).collect();
+        let pairs = self.pairs.iter().copied().filter(|pair| pair.excludes_proxy(candidate.id)).collect();
         Self { pairs, needs_other_region: self.needs_other_region && !candidate.is_in_other_region, ..*self }
     }
 

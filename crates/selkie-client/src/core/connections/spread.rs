@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
+pub use selkie_protocol::MIN_SEPARATING_ROSTER;
 use selkie_protocol::RelayInfo;
 
 use super::cover::{BlockedPairs, Candidate};
@@ -16,8 +17,6 @@ use super::{Connections, Proxy};
 use crate::Result;
 use crate::core::context::Context;
 
-/// From this size on, a roster always has relays outside both groups of a message, and only those may carry it.
-pub const MIN_SEPARATING_ROSTER: usize = 20;
 /// With a tenth of the relays down, 1% of the phones would lose both of two proxies, and get no alert.
 const MIN_ACTIVE_PROXIES: usize = 3;
 /// After this many failed dials in a row, further proxies are opened only for messages that need them.

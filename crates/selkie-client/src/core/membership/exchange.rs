@@ -180,8 +180,9 @@ impl Exchange {
             let has_refused = self.refusals.iter().any(|&(gateway_id, _)| gateway_id == relay.id);
             let is_recent = self.routes.iter().rev().take(2).any(|&[_, gateway_id]| gateway_id == relay.id);
             let distance = view.get_distance(&proxy.relay.region, relay);
+            let shares_owner = requests.view().shares_owner(relay.id, proxy.relay.id);
             (view.is_reachable(relay.id) && relay.id != proxy.relay.id)
-                .then(|| (has_refused, is_recent, distance, requests.connections.is_proxy(relay.id)))
+                .then(|| (has_refused, is_recent, shares_owner, distance, requests.connections.is_proxy(relay.id)))
         };
         let target = draw_relay(requests.view().directory(), epoch, &mut context.rng, rank)?;
         Some(Route { connection_id: proxy.connection_id, target })
