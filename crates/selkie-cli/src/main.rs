@@ -67,6 +67,11 @@ enum Command {
     Withdraw(member::WithdrawArguments),
     /// Spend a withdrawn stake on a new identity, after the unbonding period
     Refund,
+    /// Write the keys, channels and messages to FILE. To restore it, copy it into a home as client.sqlite
+    Backup {
+        /// The file to write, outside any home. It holds the member's secret, unencrypted
+        file: PathBuf,
+    },
     /// Move an identity and its channels to another home
     #[command(subcommand)]
     Identity(identity::Command),
@@ -159,6 +164,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Status => member::print_status(home, output).await,
         Command::Withdraw(arguments) => member::withdraw_member(arguments, home, output).await,
         Command::Refund => member::claim_refund(home, output).await,
+        Command::Backup { file } => identity::write_backup(&file, home, output),
         Command::Identity(command) => identity::run_command(command, home, output),
         Command::Relay(arguments) => relay::run_command(arguments, output).await,
         Command::Network(command) => network::run_command(command, output).await,

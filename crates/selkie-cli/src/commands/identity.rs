@@ -116,6 +116,11 @@ fn report_channel_changes(previous_names: &[String], names: &[String]) {
     }
 }
 
+pub fn write_backup(file: &Path, home: &Home, output: Output) -> Result<()> {
+    home.open_client()?.write_backup(file)?;
+    Ok(output.print_result(format_args!("wrote {}", file.display()), json!({ "file": file.to_string_lossy() }))?)
+}
+
 /// Whether the home in `directory` may have readable keys although its opening has failed with `error`. An import fails
 /// on a full disk, and for a damaged backup.
 fn has_readable_keys(directory: &Path, error: &Error) -> bool {

@@ -111,6 +111,27 @@ async fn app_that_has_copied_its_suspended_home_still_shares_it() {
 }
 
 #[tokio::test]
+async fn damaged_home_is_rebuilt_with_one_notice_and_a_backup_brings_its_read_marks_back() {
+    let fixture = Fixture::start().await;
+    let workspace = &fixture.workspace;
+    workspace.run("--home bob send chat first").await;
+    assert_eq!(workspace.run("--home alice listen chat --count 1").await, "first");
+    workspace.run("--home alice backup backups/alice").await;
+    fs::write(workspace.find_database("alice"), "damaged").unwrap();
+    for is_first_command in [true, false] {
+        let output = workspace.run_with_input("--home alice channel list".split(' '), b"").await;
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("read marks are lost"), is_first_command);
+    }
+    assert_eq!(workspace.run("--home alice listen chat --count 1").await, "first");
+    workspace.run("--home alice send chat second").await;
+    assert_eq!(workspace.run("--home alice listen chat --count 1").await, "second");
+
+    fs::copy(workspace.join("backups/alice"), workspace.join("alice/client.sqlite")).unwrap();
+    assert_eq!(workspace.run("--home alice listen chat --count 1").await, "second");
+    fixture.stop().await;
+}
+
+#[tokio::test]
 async fn restored_database_becomes_owner_only_and_decides_the_network() {
     let fixture = Fixture::start().await;
     let workspace = &fixture.workspace;

@@ -102,6 +102,36 @@ fn read_statistic(path: &str, key: &str) -> u64 {
 }
 
 #[test]
+#[ignore = "a measurement for journal/plain-sqlite-home.md"]
+fn measure_journal_modes() {
+    use std::time::Instant;
+    let modes = [("TRUNCATE", ""), ("WAL", ""), ("WAL", "PRAGMA wal_checkpoint(TRUNCATE)")];
+    for (mode, erase_sql) in modes.into_iter().cycle().take(9) {
+        let (_home, store) = create_home(10_000);
+        let (connection, channel) = (store.database.connect().unwrap(), store.find_channel("room").unwrap());
+        connection.pragma_update(None, "journal_mode", mode).unwrap();
+        let mut durations = [(); 3].map(|()| Vec::new());
+        for index in 0..200_u16 {
+            let (uid, text) = (MessageUid(rand::random()), format!("{index:200}"));
+            let start_time = Instant::now();
+            store.enqueue_message(uid, &channel.invite, text.as_bytes(), TIME).unwrap();
+            store.bind_message_id(EPOCH.next(), index, derive_signal(&text), uid).unwrap();
+            durations[0].push(start_time.elapsed());
+            store.accept_message(uid, EPOCH, true).unwrap();
+            let start_time = Instant::now();
+            store.insert_delivery(&create_delivery(&channel, EPOCH, &text), TIME).unwrap();
+            durations[1].push(start_time.elapsed());
+            store.mark_read(&store.peek_unread(None).unwrap().unwrap(), false).unwrap();
+            connection.execute_batch(erase_sql).unwrap();
+            durations[2].push(start_time.elapsed());
+        }
+        durations.iter_mut().for_each(|durations| durations.sort());
+        let [send, store, read] = durations.map(|durations| (durations[100], durations[197]));
+        println!("{mode} {erase_sql}: p50 and p99 to send {send:.1?}, store {store:.1?}, store and read {read:.1?}");
+    }
+}
+
+#[test]
 fn closed_store_verifies_a_restored_backup_once() {
     let count_read_bytes = || read_statistic("/proc/thread-self/io", "rchar:");
     let ((_original, backup), (home, mut store)) = (create_home(4000), create_home(1));
