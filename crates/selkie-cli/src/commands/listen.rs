@@ -202,8 +202,7 @@ mod tests {
         for timeout in [Some(Duration::ZERO), Some(Duration::from_secs(2)), None] {
             let home = tempfile::tempdir().unwrap();
             let client = create_client(home.path());
-            // A suspended member opens no connection, so its catch-up does not end.
-            client.suspend();
+            // The member gets no connection, so its catch-up does not end.
             client.adopt_identity(Identity::generate(&mut rand::rng()), 0).unwrap();
             insert_messages(home.path(), 2, ["later".into()]);
             let insert_earlier = async {

@@ -1,14 +1,24 @@
 //! A home without a network, for the commands' unit tests.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use selkie_client::{Client, Environment};
-use selkie_protocol::hash_parts;
+use selkie_client::{Client, DialFuture, Dialer, Environment};
 use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::{RelayId, hash_parts};
+
+struct OfflineDialer;
+
+impl Dialer for OfflineDialer {
+    fn dial(&self, _: RelayId, _: &str) -> DialFuture {
+        Box::pin(std::future::pending())
+    }
+}
 
 /// Opens `home` and creates its one channel, `chat`.
 pub fn create_client(home: &Path) -> Client {
-    let client = Client::open_with(Some(home), Environment::new(TestNetwork::new(5).network)).unwrap();
+    let environment = Environment { dialer: Arc::new(OfflineDialer), ..Environment::new(TestNetwork::new(5).network) };
+    let client = Client::open_with(Some(home), environment).unwrap();
     client.create_channel("chat").unwrap();
     client
 }
