@@ -335,17 +335,27 @@ async fn panic_in_the_background_fails_the_waiting_calls_and_releases_the_home()
 
 /// SIGSTOP cannot be deferred, and only the end of a process releases its lock on the database.
 #[tokio::test]
-#[should_panic(expected = "known issue: a process that is frozen in a commit blocks the others")]
+#[should_panic(expected = "known issue: a frozen process blocks the others")]
 async fn known_issue_process_that_is_frozen_in_a_commit_blocks_writes() {
+    check_write_beside_frozen_process("BEGIN IMMEDIATE");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a frozen process blocks the others")]
+async fn known_issue_process_that_is_frozen_in_a_read_blocks_writes() {
+    check_write_beside_frozen_process("BEGIN; CREATE TEMP TABLE result AS SELECT * FROM device");
+}
+
+fn check_write_beside_frozen_process(sql: &str) {
     let (home, client) = create_member();
     let frozen_process = rusqlite::Connection::open(get_database_path(home.path())).unwrap();
-    frozen_process.execute_batch("BEGIN IMMEDIATE").unwrap();
+    frozen_process.execute_batch(sql).unwrap();
     let (sender, receiver) = std::sync::mpsc::channel();
     let writer = std::thread::spawn(move || sender.send(client.create_channel("friends").is_ok()));
     let is_written = receiver.recv_timeout(Duration::from_secs(6)) == Ok(true);
     drop(frozen_process);
     writer.join().unwrap().unwrap();
-    assert!(is_written, "known issue: a process that is frozen in a commit blocks the others");
+    assert!(is_written, "known issue: a frozen process blocks the others");
 }
 
 /// Returns two clients on one home, whose channel `friends` has the unread messages `[0]` to `[message_count - 1]`.
