@@ -41,7 +41,7 @@ pub use {
     channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, outbox::MAX_PENDING_MESSAGES, pruning::HISTORY_RETENTION,
 };
 
-use self::database::{Database, connection, restore, schema};
+use self::database::{Database, restore, schema};
 use crate::home::Home;
 use crate::{Error, Result};
 
@@ -76,9 +76,7 @@ impl Store {
 
     /// Creates a database that lasts as long as this value.
     pub fn open_in_memory(network_id: &NetworkId) -> Result<Self> {
-        let connection = connection::open_in_memory()?;
-        schema::create_schema(&connection, network_id)?;
-        Ok(Self::new(Database::from_memory(connection, network_id), network_id))
+        Ok(Self::new(Database::from_memory(schema::create_in_memory(network_id)?, network_id), network_id))
     }
 
     /// Returns the network of the database of `home`, or `None` if it has none.

@@ -1,9 +1,13 @@
 //! The versions of the database, and the migrations between them.
 
+use std::sync::{LazyLock, Mutex};
+use std::time::Duration;
+
 use rusqlite::Connection;
+use rusqlite::backup::Backup;
 use selkie_protocol::NetworkId;
 
-use super::connection::run_transaction;
+use super::connection::{open_in_memory, run_transaction};
 use crate::{Error, Result};
 
 /// Element `n` takes the schema from version `n + 1` to the next.
@@ -32,6 +36,20 @@ pub fn create_schema(connection: &Connection, network_id: &NetworkId) -> Result<
     connection.execute("INSERT INTO device (network_id, file_id) VALUES (?, '')", [network_id.0])?;
     connection.pragma_update(None, "user_version", 1)?;
     migrate_schema(connection)
+}
+
+/// Returns an empty database in memory. It copies a template, because a simulator creates thousands, and the migrations
+/// take 10 ms.
+pub fn create_in_memory(network_id: &NetworkId) -> Result<Connection> {
+    static TEMPLATE: LazyLock<Result<Mutex<Connection>>> = LazyLock::new(|| {
+        let connection = open_in_memory()?;
+        create_schema(&connection, &NetworkId([0; 32])).map(|()| connection.into())
+    });
+    let template = TEMPLATE.as_ref().map_err(Error::clone)?.lock().expect("no panic occurs during a copy");
+    let mut connection = open_in_memory()?;
+    Backup::new(&template, &mut connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
+    connection.execute("UPDATE device SET network_id = ?", [network_id.0])?;
+    Ok(connection)
 }
 
 /// Takes a database of any earlier version to the current one.
