@@ -18,6 +18,18 @@ two epochs: the verified one to read from, and the clock's to report from. Expir
 `get_invite` repeats the original time, because `channel invite` is documented to print the code again. A late invitee therefore gets
 the retained history, which its secret could always read. A fresh time would have lost a greeting sent before the code was copied.
 
+### Periods that cannot be known
+
+The clock's date first decided what counted as lost, with a tolerance of half the retention and a correction by any earlier message. A clock
+that was faster still hid expired epochs, and no rule with two outcomes can do better: a fast clock looks like a long absence. There
+are now three outcomes. Expired time from the date on is *expired*, and that between the verified start and the date is *unknown*. The tolerance and the
+corrections are gone.
+
+An undated invite used to start at its join, which skipped retained messages under the result `Confirmed`. It now has no verified start, and reads the whole
+retention. Dating a freshly generated invite at its first join would have kept the bug for its second joiner, so simulators state a start with `with_start_time`.
+
+An epoch that a restore has left uncertain is unknown too. Treating it as lost would have read it again until it expired, for up to days of epochs.
+
 ## Cancelling `receive` in the bindings
 
 uniffi finishes the Rust future, and the foreign task collects the result one turn of its event loop later. A cancellation in
@@ -39,8 +51,8 @@ message of every loop that ends by its timeout.
 
 ## Leaving
 
-`secure_delete` would not reach what earlier releases left in free pages, so leaving runs `VACUUM` and truncates the log. A flag that
-commits with the deletion repeats this after a crash or a full disk.
+Leaving first ran `VACUUM`, because `secure_delete` would not reach what earlier releases left in free pages. [The import](plain-sqlite-home.md#erasure)
+now does that once.
 
 ## History
 
