@@ -33,3 +33,5 @@ only the liar, so preventing that takes four signatures, with which two crashes 
 replica has a usable snapshot, the others wait for the operator, where they used to copy it.
 
 The random fault test passed 200 seeds, and `selkie-dst --replicas` 300.
+
+Six or seven replicas now prevent the two chains, and still survive two crashes: see `registry-replica-count.md`.

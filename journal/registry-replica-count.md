@@ -50,3 +50,9 @@ networks, whose ids are in stored fixtures. An even split of six leaves neither 
 
 A member certificate carries every handover, and one among seven takes about 590 bytes instead of 380. So the limit of 300 changes is now
 also one of 115,000 bytes, which five replicas never reach first.
+
+## Runs
+
+- A devnet that release 0.3.0 had created was upgraded and grown to six. With two replicas killed, a registration took 2 s.
+- `selkie-sim` on nine real relays with six replicas, two of them killed for 25 s: 30 registrations, the slowest 1.8 s, and no broken promise. Debug builds on three cores.
+- The random fault test passed 160 seeds on five replicas, and 80 each on six and seven.
