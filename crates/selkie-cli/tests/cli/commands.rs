@@ -15,7 +15,7 @@ async fn demo_passes_and_leaves_no_file() {
 }
 
 #[tokio::test]
-async fn a_member_chats_moves_its_identity_and_withdraws() {
+async fn a_member_chats_adds_a_device_and_withdraws() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let devnet = workspace.start_devnet().await;
     workspace.expect_failure("--home alice status", 1, "register first").await;
@@ -46,12 +46,9 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     let import = "--home copy identity import --network net/network.toml".split(' ');
     get_stdout(&workspace.run_with_input(import, code.as_bytes()).await);
     assert_eq!(workspace.run("--home copy channel invite chat").await, invite);
-    // The messages of the export's incomplete epochs come first.
-    let mut listener = workspace.spawn("--home copy listen chat");
-    while listener.read_line().await != "since-export" {}
-    drop(listener);
+    assert_eq!(workspace.run("--home copy listen chat --count 1").await, "since-export");
 
-    workspace.expect_failure("--home bob refund", 1, "the membership is moved").await;
+    workspace.expect_failure("--home bob refund", 1, "the membership is active").await;
     workspace.expect_failure("--home copy refund", 1, "the membership is active").await;
     let fetch_root = async || workspace.run_json("network status --network net/network.toml").await["root"].take();
     let previous_root = fetch_root().await;

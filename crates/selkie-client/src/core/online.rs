@@ -33,13 +33,8 @@ pub struct Online {
 
 impl Online {
     pub fn new(context: &Context, secret: &IdentitySecret, directory: Arc<Directory>) -> Result<Self> {
-        // The relays that admitted the phone within this hour were the nearest then.
-        let admitting_ids = context.store.list_admitting_relays(context.get_network_time().hour())?;
-        let last_region =
-            admitting_ids.iter().find_map(|&relay_id| directory.get_relay(relay_id)).map(|relay| &relay.region);
-        let home_region = context.environment.region.as_ref().or(last_region).cloned();
         Ok(Self {
-            requests: Requests::new(Connections::new(context.now, ViewTracker::new(directory, home_region))),
+            requests: Requests::new(Connections::new(context.now, ViewTracker::open(context, directory)?)),
             sender: Sender::new(secret.clone()),
             subscriber: Subscriber::default(),
             catch_up: CatchUp::default(),

@@ -73,6 +73,20 @@ async fn late_answer_to_a_withdrawal_leaves_the_successor_active() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_answer_is_not_abandoned_and_a_lost_one_costs_one_hedge_delay() {
+    for (first_delay_s, later_delay_s, expected_s) in [(8, 8, 8), (100, 0, 2)] {
+        let network = Network::start(0).await;
+        let home = network.register_home().await;
+        network.lock_state().withdrawal_delay = Duration::from_secs(first_delay_s);
+        let change_delay = sleep(Duration::from_secs(1))
+            .map(|()| network.lock_state().withdrawal_delay = Duration::from_secs(later_delay_s));
+        let start_time = network.get_time();
+        tokio::join!(home.withdraw(), change_delay).0.unwrap();
+        assert_eq!(network.get_time().duration_since(start_time).as_secs(), expected_s);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn import_keeps_a_registration_that_has_cost_a_code() {
     let network = Network::start(0).await;
     let code = network.register_home().await.export_identity().unwrap();

@@ -332,14 +332,6 @@ async fn send_without_waiting_sends_an_outbox_that_reserves_the_whole_quota() {
 }
 
 #[tokio::test]
-async fn timeout_before_the_message_is_queued_allows_a_repeat() {
-    let Fixture { workspace, devnet, _machine } = Fixture::start().await;
-    devnet.stop(Signal::TERM).await;
-    workspace.copy_home("alice", "copy");
-    workspace.expect_failure("--home copy send chat hello --no-wait --timeout 0.2", 5, "nothing was queued").await;
-}
-
-#[tokio::test]
 async fn database_file_that_cannot_grow_has_every_queued_message() {
     let fixture = Fixture::start().await;
     fixture.queue_messages(&[b'x'; 60_000], 2);

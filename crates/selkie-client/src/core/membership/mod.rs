@@ -160,10 +160,13 @@ impl RegistryCalls {
         directory: &mut Arc<Directory>,
         is_sole_time_source: bool,
     ) -> Result<()> {
-        let requests = self.requests.get_or_insert_with(|| {
-            let view = ViewTracker::new(directory.clone(), context.environment.region.clone());
-            Requests::new(Connections::without_admission(context.now, view))
-        });
+        let requests = match &mut self.requests {
+            Some(requests) => requests,
+            None => {
+                let view = ViewTracker::open(context, directory.clone())?;
+                self.requests.insert(Requests::new(Connections::without_admission(context.now, view)))
+            }
+        };
         let clock_offset = requests.connections.list_proxies().find_map(|proxy| proxy.clock_offset);
         if let Some((view, clock_offset)) = requests.view().merged().zip(clock_offset) {
             if !std::mem::replace(&mut self.has_recorded_time, true) {
