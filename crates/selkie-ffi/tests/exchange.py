@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from typing import cast
 
-from selkie import Client, Membership, Message, SelkieError, SendState
+from selkie import Client, DeviceLink, Membership, Message, SelkieError, SendState
 
 
 def expect_invalid(call: Callable[[], object], expected_text: str) -> None:
@@ -213,6 +213,19 @@ async def check_cancelled_creates(home: str, network_file: str) -> None:
     raise AssertionError("a cancelled create has left a client running")
 
 
+async def check_second_device(phone: Client, home: str, network_file: str) -> None:
+    """Link another device, and expect each device to get the other's message as the member's own."""
+    phone.create_channel("notes")
+    laptop, link = await Client.create(home, network_file), phone.export_device_link()
+    expect_invalid(lambda: laptop.import_device_link(DeviceLink(key=link.key, file=link.file[:-1])), "incomplete")
+    laptop.import_device_link(link)
+    expected = {(device.send("notes", b"note"), True) for device in (phone, laptop)}
+    for device in (phone, laptop):
+        messages = [await device.receive("notes") for _ in expected]
+        assert {(message.id, message.is_own) for message in messages} == expected
+    laptop.go_offline()
+
+
 async def exchange_messages(network_file: str, directory: str) -> None:
     """Deliver one message live and one to a phone that was offline."""
     sender = await Client.create(f"{directory}/sender", network_file)
@@ -250,6 +263,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_forked_child_keeps_no_claim(sender, receiver, f"{directory}/receiver", network_file)
     await check_second_import(f"{directory}/reimported", network_file)
     await check_cancelled_creates(f"{directory}/cancelled", network_file)
+    await check_second_device(receiver, f"{directory}/laptop", network_file)
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")
     wide_view = cast(bytes, memoryview(bytearray(65540)).cast("I"))
