@@ -32,6 +32,10 @@ An unsealed refusal is never final.
 - The core first asked the registry only after its last attempt had ended. The scripted world had answered outside the network, which hid that a
   slashed member's proxies are gone by then. It now asks as soon as a root lacks the member.
 
+The commands got no slower. On loopback devnets that shared three cores of a loaded machine, the medians of nine alternating runs were
+279 and 151 ms for `register`, 133 and 80 ms for `status`, and 257 and 122 ms for `withdraw` (0.3.0's release build first, then a development build).
+The home's storage changed in between too, so the gain is not this change's.
+
 ## The issuer
 
 `reqwest` takes no stream from its caller, so the issuer's client uses `hyper` on the `Dialer`'s stream. It loses redirects and the proxy variables,
