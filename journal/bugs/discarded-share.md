@@ -14,4 +14,4 @@ how it sends, so no rule for phones helps either.
 The cap holds all the same. A discarded share has no certificate, so its message reaches nobody, and the offender gains nothing
 but its stake. The brief asks for a slashing where excess messages got through.
 
-**Test.** `known_issue_coordinator_that_discards_the_second_share_hides_no_offender`, which is expected to fail.
+**Test.** `known_limit_coordinator_that_discards_the_second_share_hides_no_offender`, which is expected to fail.

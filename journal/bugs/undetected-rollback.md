@@ -18,13 +18,21 @@ because a proxy would learn which stores its phones write to. `rollback_of_the_l
 **What no relay can detect.** Take two runs. In one, a store writes a message and is rolled back. In the other, it stops at the time of the copy, and the message is never sent.
 If every relay that has heard of the write is down or rolled back too, all running relays have the same disks, memory and clocks in both, and so give the same answer.
 
-- With every relay rolled back, they would have to report each outage as a loss (`known_issue_rollback_of_every_relay_at_once_is_not_detected`).
-- After a write in a partition whose other stores are down, a rollback looks like a restart (`known_issue_rollback_of_a_write_in_a_partition_is_detected_without_its_side`).
+- With every relay rolled back, they would have to report each outage as a loss (`known_limit_rollback_of_every_relay_at_once_is_not_detected`).
+- After a write in a partition whose other stores are down, a rollback looks like a restart (`known_limit_rollback_of_a_write_in_a_partition_is_detected_without_its_side`).
   Counting a restarted store as lost while three of its group are down would pass that test and gain nothing, because a catch-up needs five answers anyway.
   The wrong answer takes two signers that are rolled back and two that are down. To exclude it, two plain restarts with two stores down would have to block
   `wait_until_caught_up` until one returns. The message arrives then, and [the epoch is reopened](late-progress-mark.md) if it rested on those logs.
 
 Both take faults on four of a group's stores.
+
+**Unrelated rollbacks.** A view counted the rollbacks of all relays, and from four on a phone discarded its earlier read of every channel. An epoch that then expired
+was reported as unread, although no group had more than three faults. A range now names up to 64 relays, and the phone compares them with each tag's stores.
+`expiry_is_reported_only_if_the_four_rollbacks_are_among_the_stores_of_the_channel` shows both cases.
+
+**Final completeness was not built.** In that design a restarted store's log counts only once a majority of the roster has returned its marks, and notices, sources and
+reopened epochs go, about 460 lines. But a mark reaches only one neighbor at once, so a majority can lack it. A rollback whose witness returns later would then never be
+reported, which `late_marks.rs` requires, and a side of a partition without a majority could confirm no epoch after a restart. It would trade detected losses for silent ones.
 
 **Damage.** The search after a damaged length skipped records over 256 KiB, and a lost first sector lost the salt, and so the file. Long
 records are now found from their end, and the salt is recovered from the end marker. `long_records_after_a_damaged_length_are_kept` and
