@@ -5,8 +5,8 @@ mod forwarding;
 mod idle_peers;
 mod incarnations;
 mod intake;
-mod ledger;
 mod matching;
+mod open_records;
 mod peer_messages;
 mod records;
 mod recovery;
@@ -27,8 +27,8 @@ use self::idle_peers::IdlePeers;
 use self::incarnations::Incarnations;
 pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
-use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
 use self::matching::{MatchedPage, Matching};
+use self::open_records::{Commit, Durable, OpenRecords, StoredState, Waiters};
 use self::records::{ForwardingProgress, Record};
 use self::recovery::Recovery;
 use self::repair::Repair;
@@ -67,9 +67,9 @@ pub(crate) enum ValidatorEvent {
 pub(crate) struct Validator {
     intake: Intake,
     /// `None` until the clock is checked and the open epochs are read.
-    ledger: Option<Ledger>,
+    open_records: Option<OpenRecords>,
     is_loading: bool,
-    /// The merge requests that wait for `ledger`. After a restart of a whole cell, nobody votes before all have answered.
+    /// The merge requests that wait for `open_records`. After a restart of a whole cell, nobody votes before all have answered.
     early_merge_requests: Vec<(RelayId, wire::MergeRequest)>,
     recovery: Recovery,
     forwarding: ShareForwarding,
@@ -99,7 +99,7 @@ impl Validator {
     pub fn load(context: &mut Context, storage: &Storage, verifier_threads: usize) -> Result<Self, StorageError> {
         Ok(Self {
             intake: Intake::new(verifier_threads),
-            ledger: None,
+            open_records: None,
             is_loading: false,
             early_merge_requests: Vec::new(),
             recovery: Recovery::new(Incarnations::load(context, storage)?, storage.measure_capacity()?),
@@ -122,7 +122,7 @@ impl Validator {
     }
 
     pub fn has_unloaded_shares(&self) -> bool {
-        self.ledger.is_none()
+        self.open_records.is_none()
     }
 
     /// Whether the relay has left the roster and still has shares to forward, or has not read its backlogs yet.
@@ -146,7 +146,7 @@ impl Validator {
     pub fn is_voting(&self, context: &Context, chain: &Chain) -> bool {
         let epoch = context.now.epoch();
         chain.is_caught_up()
-            && self.ledger.as_ref().is_some_and(|ledger| !ledger.is_disk_failing())
+            && self.open_records.as_ref().is_some_and(|open_records| !open_records.is_disk_failing())
             && chain.get_roster(epoch).is_ok_and(|roster| {
                 let mut cells = roster.list_cells_of(context.id).peekable();
                 roster.contains(context.id)
@@ -162,12 +162,16 @@ impl Validator {
         if !chain.is_caught_up() {
             return Err(reject_not_ready("the validator lags the checkpoint chain"));
         }
-        if self.ledger.as_ref().is_none_or(Ledger::is_disk_failing) { Err(reject_disk_failure()) } else { Ok(()) }
+        if self.open_records.as_ref().is_none_or(OpenRecords::is_disk_failing) {
+            Err(reject_disk_failure())
+        } else {
+            Ok(())
+        }
     }
 
     /// The number of different shares that the nullifier of `ballot` has here.
     pub fn count_shares(&self, ballot: &Ballot) -> usize {
-        let records = self.ledger.as_ref().and_then(|ledger| ledger.epochs.get(&ballot.epoch));
+        let records = self.open_records.as_ref().and_then(|open_records| open_records.epochs.get(&ballot.epoch));
         records.map_or(0, |records| records.count_shares(&ballot.nullifier))
     }
 
@@ -180,7 +184,7 @@ impl Validator {
     }
 
     fn check_request(&self, context: &Context, chain: &Chain, request: &VoteRequest) -> Result<(), Rejection> {
-        if self.ledger.is_none() {
+        if self.open_records.is_none() {
             return Err(reject_not_ready("the validator is starting"));
         }
         request.ballot.epoch.check_within(&context.now.open_epochs())?;
@@ -262,7 +266,7 @@ impl Validator {
         for (epoch, record) in stored.undecided.drain(..) {
             self.forwarding.track_record(context, epoch, record);
         }
-        self.ledger = Some(Ledger::new(stored, load_time));
+        self.open_records = Some(OpenRecords::new(stored, load_time));
     }
 
     fn handle_verified(&mut self, context: &mut Context, chain: &Chain, request: VerifiedRequest) {
@@ -274,8 +278,8 @@ impl Validator {
             let will_vote = self.check_ready(chain, ballot.epoch, &ballot.nullifier).is_ok();
             self.events.push(ValidatorEvent::ProofVerified(ValidProof { ballot, proof, will_vote }));
         }
-        match self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
-            Some(ledger) => ledger.waiters.votes.push(request),
+        match self.open_records.as_mut().filter(|open_records| !open_records.is_disk_failing()) {
+            Some(open_records) => open_records.waiters.votes.push(request),
             None => request.refuse(context, reject_disk_failure()),
         }
     }
@@ -283,7 +287,7 @@ impl Validator {
     /// Records a share, and refuses it if the member has used its nullifier twice.
     fn record_share(&mut self, context: &Context, request: &VerifiedRequest) -> Result<(), Rejection> {
         let Ballot { epoch, nullifier, x } = request.ballot;
-        let records = self.ledger.as_mut().and_then(|ledger| ledger.get_records(context.now, epoch));
+        let records = self.open_records.as_mut().and_then(|open_records| open_records.get_records(context.now, epoch));
         let records =
             records.ok_or_else(|| Rejection::new(RejectionCode::BadEpoch, format!("epoch {epoch} is closed")))?;
         let record = Record { nullifier, share: Share { x, y: request.proof.y } };
@@ -299,8 +303,8 @@ impl Validator {
     }
 
     fn finish_commit(&mut self, context: &mut Context, chain: &Chain, commit: Commit, is_durable: bool) {
-        let Some(ledger) = &mut self.ledger else { return };
-        match ledger.finish_commit(context, &mut self.recovery.incarnations, commit, is_durable) {
+        let Some(open_records) = &mut self.open_records else { return };
+        match open_records.finish_commit(context, &mut self.recovery.incarnations, commit, is_durable) {
             Ok(waiters) => {
                 for (peer, request) in &waiters.page_requests {
                     self.send_pages(context, chain, *peer, request.clone());
@@ -356,15 +360,15 @@ impl Role for Validator {
     fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         self.update_neighbors(context, chain);
         self.intake.handle_timeout(context, chain);
-        if let Some(ledger) = &mut self.ledger {
-            ledger.expire_epochs(context);
-            self.forwarding.handle_timeout(context, chain, &ledger.epochs);
+        if let Some(open_records) = &mut self.open_records {
+            open_records.expire_epochs(context);
+            self.forwarding.handle_timeout(context, chain, &open_records.epochs);
             self.has_unforwarded_shares = self.forwarding.is_pending_after_departure(context, chain);
             if !self.has_unforwarded_shares {
                 self.forwarding.store_progress(context, chain);
             }
             self.repair.is_needed |= self.recovery.incarnations.has_lost_disk;
-            self.repair.handle_timeout(context, chain, |epoch| ledger.has_closed(epoch));
+            self.repair.handle_timeout(context, chain, |epoch| open_records.has_closed(epoch));
             self.recovery.send_requests(context, chain, &self.neighbors);
         } else if context.is_clock_checked
             && chain.get_roster(context.now.epoch()).is_ok()
@@ -383,8 +387,8 @@ impl Role for Validator {
             self.handle_verified(context, chain, request);
         }
         self.handle_early_merge_requests(context, chain);
-        if let Some(ledger) = &mut self.ledger {
-            ledger.start_commit(context, &mut self.recovery.incarnations);
+        if let Some(open_records) = &mut self.open_records {
+            open_records.start_commit(context, &mut self.recovery.incarnations);
         }
     }
 

@@ -85,7 +85,7 @@ impl Validator {
     }
 
     fn get_records(&mut self, context: &Context, epoch: Epoch) -> Option<&mut EpochRecords> {
-        self.ledger.as_mut()?.get_records(context.now, epoch)
+        self.open_records.as_mut()?.get_records(context.now, epoch)
     }
 
     fn handle_forwarded_shares(
@@ -108,7 +108,7 @@ impl Validator {
         } else if let Some(records) = self.get_records(context, epoch) {
             let matched = forwarded_page.match_records(peer, records);
             self.finish_forwarded_shares(context, chain, peer, matched);
-        } else if self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch)) {
+        } else if self.open_records.as_ref().is_some_and(|open_records| open_records.has_closed(epoch)) {
             let evidence = self.forwarding.match_unwritten_records(epoch, &forwarded_page.records);
             self.events.extend(evidence.into_iter().map(ValidatorEvent::Offense));
             self.matching.queue_page(context, peer, forwarded_page);
@@ -141,10 +141,10 @@ impl Validator {
         to_array::<64>("signature", &claim.signature)?;
         let has_room =
             |requests: &[(RelayId, _)]| requests.iter().filter(|(id, _)| *id == peer).count() < MAX_PAGE_REQUESTS;
-        match &mut self.ledger {
-            Some(ledger) if !ledger.is_disk_failing() && has_room(&ledger.waiters.page_requests) => {
+        match &mut self.open_records {
+            Some(open_records) if !open_records.is_disk_failing() && has_room(&open_records.waiters.page_requests) => {
                 self.recovery.incarnations.merge_claim(context, chain.get_directory(), claim);
-                ledger.waiters.page_requests.push((peer, request));
+                open_records.waiters.page_requests.push((peer, request));
             }
             None if has_room(&self.early_merge_requests) => self.early_merge_requests.push((peer, request)),
             _ => {}
@@ -153,7 +153,7 @@ impl Validator {
     }
 
     pub(super) fn handle_early_merge_requests(&mut self, context: &mut Context, chain: &Chain) {
-        if self.ledger.is_some() {
+        if self.open_records.is_some() {
             for (peer, request) in std::mem::take(&mut self.early_merge_requests) {
                 _ = self.handle_merge_request(context, chain, peer, request);
             }
@@ -168,9 +168,12 @@ impl Validator {
         mut request: wire::MergeRequest,
     ) {
         let epoch = Epoch(request.epoch);
-        let Some(ledger) = self.ledger.as_ref().filter(|ledger| !ledger.has_closed(epoch)) else { return };
-        let records = ledger.epochs.get(&epoch).map(EpochRecords::as_slice).unwrap_or_default();
-        let reservations = ledger.reservations.get_entries(epoch);
+        let Some(open_records) = self.open_records.as_ref().filter(|open_records| !open_records.has_closed(epoch))
+        else {
+            return;
+        };
+        let records = open_records.epochs.get(&epoch).map(EpochRecords::as_slice).unwrap_or_default();
+        let reservations = open_records.reservations.get_entries(epoch);
         // The lease may not reach the epoch of a request that only announces an incarnation.
         let Some(roster) = chain.get_directory().get_roster(epoch) else { return };
         // Pages have no flow control, so a slow link gets one at a time.
@@ -203,11 +206,11 @@ impl Validator {
         let reservations = page.reservations.iter().take(MAX_PAGE_RECORDS).map(Reservation::from_wire);
         let reservations = reservations.collect::<Result<Vec<_>, _>>()?;
         context.trigger_timer(Timer::Validator);
-        let Some(ledger) = &mut self.ledger else { return Ok(()) };
+        let Some(open_records) = &mut self.open_records else { return Ok(()) };
         let Some(answer) = self.recovery.handle_page(context, chain, &self.neighbors, peer, page) else {
             return Ok(());
         };
-        let Some(records) = ledger.get_records(context.now, epoch) else { return Ok(()) };
+        let Some(records) = open_records.get_records(context.now, epoch) else { return Ok(()) };
         let previous_count = records.as_slice().len();
         for record in merged {
             if !self.recovery.is_recovered(epoch, chain.get_roster(epoch)?.get_validators(&record.nullifier))
@@ -220,10 +223,10 @@ impl Validator {
         for reservation in reservations.into_iter().filter(|reservation| reservation.epoch == epoch) {
             let group = chain.get_roster(epoch)?.get_validators(reservation.key.locator());
             if group.contains(context.id) && group.contains(peer) && !self.recovery.is_recovered(epoch, group) {
-                ledger.reservations.insert_merged(reservation);
+                open_records.reservations.insert_merged(reservation);
             }
         }
-        ledger.waiters.merge_answers.extend(answer);
+        open_records.waiters.merge_answers.extend(answer);
         Ok(())
     }
 }

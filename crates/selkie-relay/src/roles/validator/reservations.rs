@@ -187,13 +187,13 @@ impl Validator {
         request: ReservationRequest,
     ) -> Result<(), Rejection> {
         self.check_reservation(context, chain, &request)?;
-        let ledger = self.ledger.as_mut().ok_or_else(reject_disk_failure)?;
+        let open_records = self.open_records.as_mut().ok_or_else(reject_disk_failure)?;
         let (ReservationRequest { coordinator, reservation, .. }, roster) =
             (request, chain.get_roster(request.reservation.epoch)?);
         let rate = ReservationRate::new(roster, roster.get_validators(reservation.key.locator()), coordinator);
-        ledger.reservations.take_quota(context.uptime, reservation.epoch, coordinator, rate)?;
-        ledger.reservations.insert(coordinator, reservation)?;
-        ledger.waiters.reservations.push(request);
+        open_records.reservations.take_quota(context.uptime, reservation.epoch, coordinator, rate)?;
+        open_records.reservations.insert(coordinator, reservation)?;
+        open_records.waiters.reservations.push(request);
         Ok(())
     }
 
@@ -208,7 +208,7 @@ impl Validator {
         find_shared_group(context, chain, request.coordinator, epoch, locator)?;
         self.check_ready(chain, epoch, locator)?;
         // The clock can have gone back.
-        let has_closed = self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch));
+        let has_closed = self.open_records.as_ref().is_some_and(|open_records| open_records.has_closed(epoch));
         if has_closed {
             Err(reject_not_ready("the validator has dropped the reservations of the epoch"))
         } else {
@@ -243,8 +243,9 @@ impl Validator {
     /// Returns an answer with only the key's other digests, and whether it has them all.
     fn build_reservation_answer(&self, request: &ReservationRequest) -> (wire::ReservationAnswer, bool) {
         let Reservation { epoch, key, digest } = request.reservation;
-        let mut digests =
-            BTreeSet::from_iter(self.ledger.iter().flat_map(|ledger| ledger.reservations.list_digests(epoch, key)));
+        let mut digests = BTreeSet::from_iter(
+            self.open_records.iter().flat_map(|open_records| open_records.reservations.list_digests(epoch, key)),
+        );
         digests.remove(&digest);
         let is_complete = digests.len() <= Reservation::MAX_OTHER_DIGESTS;
         let other_digests = ReservationDigest::encode_list(digests.into_iter().take(Reservation::MAX_OTHER_DIGESTS));

@@ -110,7 +110,7 @@ pub struct Waiters {
     pub merge_answers: Vec<Answer>,
 }
 
-pub struct Ledger {
+pub struct OpenRecords {
     pub epochs: BTreeMap<Epoch, EpochRecords>,
     pub reservations: Reservations,
     /// Earlier epochs have left memory. They stay closed even if the clock goes back.
@@ -120,7 +120,7 @@ pub struct Ledger {
     group_commit: GroupCommit,
 }
 
-impl Ledger {
+impl OpenRecords {
     /// `load_time` is the time that [`StoredState::load`] was given.
     pub fn new(stored: StoredState, load_time: Timestamp) -> Self {
         let first_epoch = get_first_kept_epoch(load_time);
