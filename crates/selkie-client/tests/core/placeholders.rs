@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use selkie_client::Invite;
 use selkie_protocol::{Epoch, MESSAGE_LIMIT};
 
 use crate::relays::Verdict;
@@ -179,4 +180,34 @@ fn phone_without_ids_reserves_for_the_next_epoch_before_it_starts() {
     assert_eq!((world.relays.reservations.len(), world.relays.publishes.len()), (21, 20));
     assert_eq!(send_text(&mut world, "hello", SECOND), Some(epoch.next()));
     assert_eq!((world.relays.reservations.len(), world.get_remaining_quota()), (21, 19));
+}
+
+/// Sends messages to ten channels among 20 relays, and returns how many of their tickets have gone to one of their stores.
+fn count_tickets_at_stores(is_channel_named: bool) -> usize {
+    let mut world = World::connect(20, 1);
+    let is_ticket_at_store = |_: &usize| {
+        let invite = Invite::generate(&mut world.rng);
+        if is_channel_named {
+            world.core.prepare_to(world.time, &invite)
+        } else {
+            world.core.prepare(world.time)
+        }
+        world.run_for(2 * SECOND);
+        let id = world.core.send_to(world.time, &invite, b"hello").unwrap();
+        world.run_for(2 * SECOND);
+        let stores = world.relays.test.roster().get_stores(invite.derive_tag(world.list_accepted(&[id])[0]).prefix());
+        world.relays.lone_ticket_proxies.drain(..).any(|proxy| stores.contains(proxy))
+    };
+    (0..10).filter(is_ticket_at_store).count()
+}
+
+#[test]
+fn ticket_of_a_message_that_was_prepared_for_its_channel_reaches_no_store() {
+    assert_eq!(count_tickets_at_stores(true), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a store")]
+fn known_issue_ticket_of_a_message_that_was_prepared_without_its_channel_shows_a_store_its_time() {
+    assert_eq!(count_tickets_at_stores(false), 0, "known issue: a store learns when its phone sends");
 }

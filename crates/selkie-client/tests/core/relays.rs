@@ -104,6 +104,8 @@ pub struct Relays {
     /// Every proxy accepts a ticket however often it comes.
     pub ignores_tickets: bool,
     pub drops_echoes: bool,
+    /// The proxies that have got a ticket without its message.
+    pub lone_ticket_proxies: Vec<RelayId>,
     pub stale_root: Option<MerkleRoot>,
     pub publishes: Vec<Seen<(Envelope, MerkleRoot)>>,
     pub reservations: Vec<Seen<wire::Reservation>>,
@@ -161,6 +163,7 @@ impl Relays {
             tamper_reservation: Box::new(|_, reserved| reply::Body::Reserved(reserved)),
             ignores_tickets: false,
             drops_echoes: false,
+            lone_ticket_proxies: Vec::new(),
             stale_root: None,
             publishes,
             reservations: Vec::new(),
@@ -214,6 +217,9 @@ impl Relays {
             && self.ignores_tickets
         {
             ticket.placeholder_hash = ticket.signal_hash.clone();
+        }
+        if matches!(frame.body, Some(client_frame::Body::Ticket(_))) {
+            self.lone_ticket_proxies.push(self.proxies[&connection_id]);
         }
         self.send_input(Input::Frame(connection_id, frame));
     }
