@@ -94,7 +94,7 @@ digests through the other seven, and hold up each message that reached it first 
 |---|---|
 | The phone moves on to another id | The liar burns a third of the quota in a network of one cell. |
 | The key is a public key, and digests are signed | A signature check for each validator and message. |
-| The key commits to one token for each coordinator | Chosen. It adds 70 bytes to the phone's request and two hashes at the coordinator, and nothing within the cell. |
+| The key commits to one token for each coordinator | Chosen. With a hash tree it adds 38 bytes to the phone's request and five hashes at the coordinator, and nothing within the cell. A flat list of 70 bytes took reservations to 10.1% of a message's bytes, over the limit of a tenth. |
 
 A cell with few requests can still pair a reservation with its share by time. For a prepared message that shows the typing time. For an unprepared one it shows the phone's round trip,
 which stays a known issue.

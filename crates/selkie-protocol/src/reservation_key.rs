@@ -9,20 +9,21 @@ use selkie_rln::{IdentitySecret, Nullifier};
 
 use crate::{Rejection, RelayId, Roster, VALIDATOR_GROUP_SIZE, hash_parts, take_prefix, to_array};
 
-/// A forged token only delays one message, and is of use for 80 s.
-const TOKEN_BYTES: usize = 8;
-/// The tokens' hashes in the order of the coordinators, and a counter.
-const PREIMAGE_BYTES: usize = VALIDATOR_GROUP_SIZE * TOKEN_BYTES + 4;
-
-type Preimage = [u8; PREIMAGE_BYTES];
+/// A token or a hash. A forged one only delays one message, and is of use for 80 s.
+type Node = [u8; 8];
+/// Of the binary hash tree over the tokens, which are in the order of the coordinators.
+const TREE_DEPTH: usize = VALIDATOR_GROUP_SIZE.ilog2() as usize;
+const _: () = assert!(VALIDATOR_GROUP_SIZE.is_power_of_two());
+/// A token, its siblings from the bottom up, and the counter.
+const PROOF_BYTES: usize = (1 + TREE_DEPTH) * size_of::<Node>() + size_of::<u32>();
 
 /// It is placed like a nullifier.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ReservationKey(Nullifier);
 
 impl ReservationKey {
-    fn hash_preimage(preimage: &Preimage) -> Self {
-        let mut hash = hash_parts("selkie reservation key v1", &[preimage]);
+    fn hash_root(root: &Node, counter: &[u8]) -> Self {
+        let mut hash = hash_parts("selkie reservation key v1", &[root, counter]);
         hash[31] = 0;
         Self(Nullifier::from_bytes(&hash).expect("248 bits are below the modulus"))
     }
@@ -39,12 +40,15 @@ impl ReservationKey {
 
     /// Checks that the key's owner has made `key_proof` for `coordinator_id`.
     pub fn check_proof(&self, key_proof: &[u8], roster: &Roster, coordinator_id: RelayId) -> Result<(), Rejection> {
-        let mut preimage: Preimage = to_array("key_proof", key_proof)?;
-        let token = self.find_coordinator(roster, coordinator_id).map(|index| &mut preimage.as_chunks_mut().0[index]);
-        match token.map(|token| *token = hash_token(token)) {
-            Some(()) if Self::hash_preimage(&preimage) == *self => Ok(()),
-            _ => Err(Rejection::malformed("key_proof lacks the token of this coordinator")),
-        }
+        let proof: [u8; PROOF_BYTES] = to_array("key_proof", key_proof)?;
+        let (nodes, counter) = proof.as_chunks();
+        let root = self.find_coordinator(roster, coordinator_id).map(|index| {
+            nodes[1..].iter().enumerate().fold(hash_nodes(&nodes[..1]), |node, (level, &sibling)| {
+                hash_nodes(&if index >> level & 1 == 0 { [node, sibling] } else { [sibling, node] })
+            })
+        });
+        let is_valid = root.is_some_and(|root| Self::hash_root(&root, counter) == *self);
+        is_valid.then_some(()).ok_or_else(|| Rejection::malformed("key_proof lacks the token of this coordinator"))
     }
 
     fn find_coordinator(&self, roster: &Roster, coordinator_id: RelayId) -> Option<usize> {
@@ -52,16 +56,24 @@ impl ReservationKey {
     }
 }
 
-fn hash_token(token: &[u8; TOKEN_BYTES]) -> [u8; TOKEN_BYTES] {
-    take_prefix(&hash_parts("selkie reservation token hash v1", &[token]))
+fn hash_nodes(nodes: &[Node]) -> Node {
+    take_prefix(&hash_parts("selkie reservation node v1", &[nodes.as_flattened()]))
+}
+
+/// Returns the root of the subtree over `tokens`.
+fn compute_root(tokens: &[Node]) -> Node {
+    match tokens.split_at(tokens.len() / 2) {
+        ([], token) => hash_nodes(token),
+        (left, right) => hash_nodes(&[compute_root(left), compute_root(right)]),
+    }
 }
 
 /// A key, with the secrets that only the member's devices know.
 pub struct OwnedKey {
     /// The part that relays see.
     pub key: ReservationKey,
-    preimage: Preimage,
-    tokens: [[u8; TOKEN_BYTES]; VALIDATOR_GROUP_SIZE],
+    tokens: [Node; VALIDATOR_GROUP_SIZE],
+    counter: u32,
 }
 
 impl OwnedKey {
@@ -72,24 +84,18 @@ impl OwnedKey {
             let parts = [&secret.expose_bytes()[..], nullifier.as_bytes(), &[index as u8]];
             take_prefix(&hash_parts("selkie reservation token v1", &parts))
         });
-        let mut preimage = [0; PREIMAGE_BYTES];
-        preimage.as_chunks_mut().0.copy_from_slice(&tokens.each_ref().map(hash_token));
+        let root = compute_root(&tokens);
         let list_ids = |locator: &Nullifier| roster.list_coordinators(locator).map(|relay| relay.id);
-        let mut keys = (0u32..).map(|counter| {
-            preimage[PREIMAGE_BYTES - 4..].copy_from_slice(&counter.to_le_bytes());
-            ReservationKey::hash_preimage(&preimage)
-        });
-        let key = keys.find(|key| list_ids(&key.0).eq(list_ids(nullifier))).expect("the series is long enough");
-        Self { key, preimage, tokens }
+        let mut keys = (0u32..).map(|counter| (ReservationKey::hash_root(&root, &counter.to_le_bytes()), counter));
+        let (key, counter) = keys.find(|(key, _)| list_ids(&key.0).eq(list_ids(nullifier))).expect("the series is long enough");
+        Self { key, tokens, counter }
     }
 
-    /// Returns the key's preimage, with the token of `coordinator_id` instead of that token's hash.
+    /// Returns the token of `coordinator_id`, with what leads from it to the key.
     pub fn build_proof(&self, roster: &Roster, coordinator_id: RelayId) -> Bytes {
-        let mut proof = self.preimage;
-        if let Some(index) = self.key.find_coordinator(roster, coordinator_id) {
-            proof.as_chunks_mut().0[index] = self.tokens[index];
-        }
-        Bytes::copy_from_slice(&proof)
+        let Some(index) = self.key.find_coordinator(roster, coordinator_id) else { return Bytes::new() };
+        let siblings = (0..TREE_DEPTH).map(|level| compute_root(&self.tokens[((index >> level) ^ 1) << level..][..1 << level]));
+        [self.tokens[index]].into_iter().chain(siblings).flatten().chain(self.counter.to_le_bytes()).collect()
     }
 }
 
