@@ -1,5 +1,7 @@
 # The delay between a reservation and its share showed the phone's proving time
 
+[Keyed reservations and placeholders](../reservations.md) have since narrowed the open case to unprepared messages in a cell with few requests.
+
 **Found by** a model's reading of reservations. In a core test with a proving time of 200 ms, the coordinator got the share exactly 200 ms
 after the reservation. Validators see both too, so they could link a slow phone's messages across epochs.
 

@@ -1,5 +1,7 @@
 # A snapshot, a clone or a second home on one leaf got an honest member slashed
 
+The open cases below ended when [every id was reserved](../reservations.md).
+
 **Found by** a reading of the guards in `bugs/unguarded-copies.md`, which left it open. On real processes, a home with a valid stamp
 and its own counter was slashed at its first message, after its original had sent 14. Two that ran at once were slashed at their third.
 

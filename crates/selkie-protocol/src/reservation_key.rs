@@ -87,14 +87,16 @@ impl OwnedKey {
         let root = compute_root(&tokens);
         let list_ids = |locator: &Nullifier| roster.list_coordinators(locator).map(|relay| relay.id);
         let mut keys = (0u32..).map(|counter| (ReservationKey::hash_root(&root, &counter.to_le_bytes()), counter));
-        let (key, counter) = keys.find(|(key, _)| list_ids(&key.0).eq(list_ids(nullifier))).expect("the series is long enough");
+        let (key, counter) =
+            keys.find(|(key, _)| list_ids(&key.0).eq(list_ids(nullifier))).expect("the series is long enough");
         Self { key, tokens, counter }
     }
 
     /// Returns the token of `coordinator_id`, with what leads from it to the key.
     pub fn build_proof(&self, roster: &Roster, coordinator_id: RelayId) -> Bytes {
         let Some(index) = self.key.find_coordinator(roster, coordinator_id) else { return Bytes::new() };
-        let siblings = (0..TREE_DEPTH).map(|level| compute_root(&self.tokens[((index >> level) ^ 1) << level..][..1 << level]));
+        let siblings =
+            (0..TREE_DEPTH).map(|level| compute_root(&self.tokens[((index >> level) ^ 1) << level..][..1 << level]));
         [self.tokens[index]].into_iter().chain(siblings).flatten().chain(self.counter.to_le_bytes()).collect()
     }
 }
