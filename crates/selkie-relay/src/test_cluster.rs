@@ -125,6 +125,7 @@ pub struct ClusterPlan {
     /// Indices in the group of [`TAG`], each with the epoch at which that relay leaves.
     pub departures: Vec<(usize, Epoch)>,
     pub lease_end_epoch: Epoch,
+    pub edit_file: fn(&mut selkie_protocol::NetworkFile),
 }
 
 impl Default for ClusterPlan {
@@ -135,6 +136,7 @@ impl Default for ClusterPlan {
             has_cells: true,
             departures: Vec::new(),
             lease_end_epoch: Epoch(u32::MAX.into()),
+            edit_file: |_| {},
         }
     }
 }
@@ -149,6 +151,7 @@ impl Cluster {
         let network = TestNetwork::with_edit(plan.relay_count, |file| {
             (file.first_epoch, file.parameters.retention_s) = (EPOCH.0 - 1, plan.retention_s);
             file.cells.take_if(|_| !plan.has_cells);
+            (plan.edit_file)(file);
         });
         let network = if plan.has_cells { network } else { network.without_seat_table() };
         let stores = network.roster().get_stores(Tag::from(TAG).prefix());

@@ -10,6 +10,7 @@ mod late_marks;
 mod long_reads;
 mod measurements;
 mod model;
+mod one_host;
 mod phone;
 mod reads;
 mod registrations;
