@@ -44,6 +44,7 @@ mod tree;
 mod types;
 mod view;
 
+pub use selkie_protocol::{DomainKind, Shortfall};
 pub use selkie_transport::{BoxedStream, ByteStream};
 
 pub use self::client::{ClaimedMessage, Client};

@@ -222,6 +222,11 @@ impl Client {
         Ok(self.0.get_status()?.into())
     }
 
+    /// Returns the placement rules that the network cannot meet. Returns nothing until the phone has seen a checkpoint.
+    pub fn list_shortfalls(&self) -> Option<Vec<types::Shortfall>> {
+        Some(self.0.list_shortfalls()?.into_iter().map(Into::into).collect())
+    }
+
     /// Returns why the latest attempt to connect has failed or was refused, if it was. The library keeps trying.
     pub fn get_dial_error(&self) -> Option<String> {
         self.0.get_dial_error().map(|error| error.to_string())

@@ -96,6 +96,24 @@ pub struct HistoryCursor {
     pub sequence: i64,
 }
 
+/// One host, owner, provider or region has more seats than the network's promises assume.
+#[derive(uniffi::Record)]
+pub struct Shortfall {
+    /// `host`, `owner`, `provider` or `region`.
+    pub kind: String,
+    /// `P2` if a member can exceed the rate limit, and `P4` if accepted messages can be lost.
+    pub weakened_promises: Vec<String>,
+    /// English sentences that name the cause and the consequences.
+    pub description: String,
+}
+
+impl From<client::Shortfall> for Shortfall {
+    fn from(shortfall: client::Shortfall) -> Self {
+        let weakened_promises = shortfall.weakened_promises.iter().map(|&promise| promise.into()).collect();
+        Self { kind: shortfall.kind.name().into(), weakened_promises, description: shortfall.to_string() }
+    }
+}
+
 /// `Unconfirmed` means that so few stores have answered that a lying one can have hidden a message. `Incomplete` means
 /// that a channel has a lost period, or an expired one that is not dismissed. `Unknown` means that `list_unknown` has one.
 pub type CatchUpResult = client::CatchUpResult;

@@ -403,6 +403,12 @@ impl Client {
         state.dial_error.clone().or_else(|| state.core.get_admission_refusal().cloned().map(Error::Refused))
     }
 
+    /// Returns the limits on hosts, owners, providers and regions that the network cannot meet in this epoch, each with the
+    /// promises that this weakens. Returns `None` until the phone has seen a checkpoint.
+    pub fn list_shortfalls(&self) -> Option<Vec<selkie_protocol::Shortfall>> {
+        self.shared.lock_state().core.list_shortfalls()
+    }
+
     /// Returns the bytes of membership tree data that this process has received for its proofs.
     pub fn count_tree_bytes(&self) -> u64 {
         self.shared.lock_state().core.count_tree_bytes()

@@ -1,7 +1,7 @@
 //! What the application asks of the core. [`Client`](crate::Client) documents each operation.
 
 use rand::RngExt;
-use selkie_protocol::{Epoch, Timestamp, get_size_class};
+use selkie_protocol::{Epoch, Shortfall, Timestamp, get_size_class};
 use selkie_voucher::{IssuerError, Voucher};
 
 use super::catch_up::get_readable_epochs;
@@ -163,6 +163,13 @@ impl ClientCore {
     /// Returns what is left of the current epoch's quota.
     pub fn get_quota(&self, now: Timestamp) -> Result<Quota> {
         self.store().get_quota(self.store().estimate_network_time(now)?)
+    }
+
+    /// See [`crate::Client::list_shortfalls`].
+    pub fn list_shortfalls(&self) -> Option<Vec<Shortfall>> {
+        // The network file's directory has no seat table.
+        let directory = Some(&self.directory).filter(|directory| directory.has_seat_table())?;
+        Some(directory.get_roster(self.context.get_network_time().epoch())?.list_shortfalls())
     }
 
     /// Returns the bytes of membership tree data that this core has received for its identity.

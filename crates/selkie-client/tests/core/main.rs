@@ -13,6 +13,7 @@ mod lying_fanout;
 mod lying_proxy;
 mod many_channels;
 mod overload;
+mod owners;
 mod partition;
 mod placeholders;
 mod privacy;

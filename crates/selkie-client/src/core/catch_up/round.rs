@@ -484,6 +484,7 @@ impl Round {
                 requests.connections.is_avoided(now, relay.id),
                 self.open_epoch_stores.contains(&relay.id),
                 batch.second_hop_ids.contains(&relay.id) && batch.cursor.is_empty() && batch.id_listing.is_none(),
+                [proxy_id, store.id].map(|other_id| requests.view().shares_owner(relay.id, other_id)),
                 relay.region != store.region,
             );
             (relay.id != proxy_id && relay.id != store.id).then_some(rank)

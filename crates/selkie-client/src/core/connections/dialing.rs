@@ -88,7 +88,7 @@ impl Connections {
         groups: [Group; 2],
         is_excluded: impl Fn(&Proxy) -> bool,
     ) -> Result<bool> {
-        let is_outside = |relay_id| groups.iter().all(|group| !group.contains(relay_id));
+        let is_outside = |relay_id| groups.iter().all(|group| !group.excludes_proxy(relay_id));
         let list_candidates = || {
             let epoch = context.get_network_time().epoch();
             let relays = self.view.directory().relays().filter(|relay| relay.is_active(epoch) && is_outside(relay.id));
@@ -189,6 +189,7 @@ impl Connections {
                     skipped_regions.contains(&relay.region.as_str()),
                     distance.map(|distance| distance.max(min_distance)),
                     !admitting_ids.contains(&relay.id),
+                    self.proxies.iter().any(|proxy| self.view.shares_owner(relay.id, proxy.relay.id)),
                     distance.is_none() && shares_stores(relay.id),
                 )
             })

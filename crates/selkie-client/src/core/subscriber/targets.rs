@@ -84,6 +84,7 @@ pub fn draw_fanout(
         let is_excluded = (
             exclusions.counterpart == Some(relay.id),
             degraded_fanouts.contains(&relay.id),
+            requests.view().shares_owner(relay.id, proxy.relay.id),
             exclusions.used_relays.rank_relay(relay.id),
         );
         let rank = (
@@ -112,6 +113,7 @@ pub fn draw_witness(
     let now = context.now;
     let target = draw_relay(requests.view().directory(), epoch.next(), &mut context.rng, |relay| {
         let is_exposed = (
+            requests.view().shares_owner(relay.id, proxy.relay.id),
             exclusions.used_relays.rank_relay(relay.id),
             exclusions.second_hop_ids.contains(&relay.id),
             requests.connections.is_proxy(relay.id),

@@ -30,16 +30,21 @@ impl<'a> Groups<'a> {
         Self { validators, stores, is_strict: roster.relays().len() >= MIN_SEPARATING_ROSTER }
     }
 
-    /// In how many of the groups `proxy` would see both the phone's address and its message.
+    /// How many of the groups exclude `proxy`, which would see both the phone's address and its message.
     pub fn count_overlaps(&self, proxy: &Proxy) -> usize {
-        [self.validators, self.stores].iter().filter(|group| group.contains(proxy.relay.id)).count()
+        [self.validators, self.stores].iter().filter(|group| group.excludes_proxy(proxy.relay.id)).count()
+    }
+
+    /// In how many of the groups the owner of `relay_id` has a seat.
+    fn count_owner_overlaps(&self, relay_id: RelayId) -> usize {
+        [self.validators, self.stores].iter().filter(|group| group.has_owner_of(relay_id)).count()
     }
 }
 
 impl Attempt {
     /// Draws the relay from which `coordinator` gets the next request, if the roster is large enough. It is outside both
     /// groups, whose members could match the message with its proxy by time. If possible it is no fanout of the epoch,
-    /// and in the coordinator's region, or else in a hub.
+    /// has none of their owners, and is in the coordinator's region, or else in a hub.
     ///
     /// The draw must not depend on the proxies, so it can give the request's own, which the coordinator cannot tell.
     pub(super) fn draw_second_hop(
@@ -49,7 +54,7 @@ impl Attempt {
         coordinator: &RelayInfo,
     ) -> Option<Arc<RelayInfo>> {
         let reservation_hop = self.reservation_hop.take();
-        let (Groups { validators, stores, .. }, now) =
+        let (groups @ Groups { validators, stores, .. }, now) =
             (Some(self.get_groups()).filter(|groups| groups.is_strict)?, context.now);
         let hop_ids = list_second_hops(requests.view().directory(), self.epoch());
         let (hubs, is_retry) = (list_hubs(&self.roster), self.has_failed_request());
@@ -60,7 +65,8 @@ impl Attempt {
             let health = (requests.connections.is_avoided(now, relay.id), self.second_hop_counts.get(&relay.id));
             // A retry can follow a cut, which the cell's regions are the likeliest to share with the coordinator.
             let role = (is_retry && is_outside_cell_regions, !hop_ids.contains(&relay.id));
-            let rank = (reservation_hop != Some(relay.id), health, role, distance);
+            let rank =
+                (reservation_hop != Some(relay.id), health, role, groups.count_owner_overlaps(relay.id), distance);
             (requests.connections.is_undisputed(relay.id)
                 && !validators.contains(relay.id)
                 && !stores.contains(relay.id))
@@ -110,7 +116,8 @@ impl Attempt {
             let is_suspect = [late_proxy, withholder].contains(&Some(proxy.relay.id));
             let is_other = placeholder_id.is_some_and(|connection_id| connection_id != proxy.connection_id);
             // A small roster promises no separation, and a lone ticket would show a store the message's time anyway.
-            let overlap_rank = if groups.is_strict || placeholder_id.is_none() { overlap_count } else { 0 };
+            let overlap_rank = (groups.is_strict || placeholder_id.is_none())
+                .then(|| (overlap_count, groups.count_owner_overlaps(proxy.relay.id)));
             // Retries alternate, also if a lying proxy is in fewer groups than the others.
             let failure_time = proxy.get_recent_failure(now).filter(|_| self.has_failed_request());
             let record = (failure_time, self.reservation_connection_id != Some(proxy.connection_id));
