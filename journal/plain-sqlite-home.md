@@ -35,6 +35,10 @@ discarded only if two checks name the same defect and a plain read of the file b
 
 A copy is checked once: `verified-v1` names the inode and birth time of the file that has passed. An extended attribute changes neither.
 
+On a devnet, 320 `SIGKILL`s of senders and listeners damaged no home and lost none of 28 accepted messages. Of 1,450 copies that were read slowly while
+the home was written, all opened with their keys and channel, and 162 were rebuilt. Nothing shows how many of the others had half of a commit.
+That is what the checksum found, and it is now a [stated limit](../docs/guarantees.md#limits-of-a-copied-home).
+
 ## The journal mode
 
 `measure_journal_modes`, on ext4 on a virtual disk that other jobs shared (load 55 on 32 cores). Each cell has the medians of three alternating runs,

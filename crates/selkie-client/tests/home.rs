@@ -553,7 +553,7 @@ async fn failing_owner_leaves_the_home_to_another_process() {
     let environment = Environment { dialer, ..Environment::new(TestNetwork::new(5).network) };
     // The owner's next step opens the database again, which fails only in its own directory.
     owner.suspend();
-    fs::write(linked_home.path().join("home-other.sqlite"), "").unwrap();
+    fs::write(linked_home.path().join("home-0123456789abcdef.sqlite"), "").unwrap();
     owner.resume();
     tokio::task::yield_now().await;
     assert!(matches!(owner.wait_until_connected().await, Err(Error::File { .. })));

@@ -61,17 +61,17 @@ impl Home {
         self.directory.join(name)
     }
 
-    /// Returns the files whose names start with `prefix` and end with `suffix`.
+    /// Returns the files whose names have 16 or more hexadecimal digits between `prefix` and `suffix`. The user can have added others.
     pub fn list_files(&self, prefix: &str, suffix: &str) -> Result<Vec<PathBuf>> {
         let names = self.directory.read_dir().and_then(|entries| {
             entries.map(|entry| entry.map(|entry| entry.file_name())).collect::<io::Result<Vec<_>>>()
         });
         let names = names.map_err(|error| Error::from_io(&self.directory, error))?;
-        let names = names.iter().filter_map(|name| name.to_str());
-        Ok(names
-            .filter(|name| name.starts_with(prefix) && name.ends_with(suffix))
-            .map(|name| self.join(name))
-            .collect())
+        let is_match = |name: &&str| {
+            let digits = name.strip_prefix(prefix).and_then(|rest| rest.strip_suffix(suffix));
+            digits.is_some_and(|digits| digits.len() >= 16 && digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
+        };
+        Ok(names.iter().filter_map(|name| name.to_str()).filter(is_match).map(|name| self.join(name)).collect())
     }
 
     pub fn list_databases(&self) -> Result<Vec<PathBuf>> {
@@ -106,7 +106,7 @@ impl Home {
             .map_err(|error| Error::from_io(staging_path, error))?;
         // After a crash from here on, the next opening starts again from the backup or the key file.
         self.remove_files(&self.list_databases()?)?;
-        self.remove_files(&self.list_files(DATABASE_PREFIX, JOURNAL_SUFFIX)?)?;
+        self.remove_files(&self.list_files(DATABASE_PREFIX, &format!("{DATABASE_SUFFIX}{JOURNAL_SUFFIX}"))?)?;
         self.remove_files(&[self.join(BACKUP_SEQUENCE_FILE)])?;
         fs::rename(staging_path, &path).map_err(|error| Error::from_io(&path, error))?;
         self.sync_directory().map(|()| path)
@@ -114,7 +114,9 @@ impl Home {
 
     /// Deletes the imported backup, and the files that earlier releases kept beside it.
     pub fn remove_backup(&self) -> Result<()> {
-        let mut paths = [self.list_files("client.sqlite-", "")?, self.list_files("client.sqlite.stamp", "")?].concat();
+        let mut paths = self.list_files("client.sqlite.stamp.", "")?;
+        let suffixes = ["-wal", "-shm", JOURNAL_SUFFIX, ".stamp", ".stamp.sequence-v1"];
+        paths.extend(suffixes.map(|suffix| self.join(format!("{BACKUP_FILE}{suffix}"))));
         paths.extend(["inbox.lock", "owner.fifo", BACKUP_FILE].map(|name| self.join(name)));
         self.remove_files(&paths)?;
         self.sync_directory()

@@ -212,6 +212,15 @@ fn files_of_two_homes_in_one_directory_are_refused_and_stay() {
 }
 
 #[test]
+fn restore_keeps_the_files_that_the_user_has_put_into_the_home() {
+    let (home, store) = create_home();
+    let (backup, names) = (write_backup(&store), ["client.sqlite-old", "home-2026.sqlite"]);
+    names.iter().chain([&BACKUP_FILE]).for_each(|name| fs::write(home.path().join(name), &backup).unwrap());
+    (0..2).for_each(|_| drop(open_store(&home).unwrap()));
+    assert!(names.iter().all(|name| home.path().join(name).exists()));
+}
+
+#[test]
 fn processes_that_open_a_restored_home_at_once_import_it_once() {
     let (backup, home) = (write_backup(&create_home().1), tempdir().unwrap());
     fs::write(home.path().join(BACKUP_FILE), backup).unwrap();
@@ -299,7 +308,7 @@ fn killed_home_of_release_0_3_0_opens_whole_and_without_its_deleted_text() {
         queue_message(&store, 1).unwrap();
     }
     assert!(!has_deleted_text());
-    assert_eq!(Home::open(home.path()).unwrap().list_files(BACKUP_FILE, "").unwrap(), [""; 0].map(PathBuf::from));
+    assert!([BACKUP_FILE, "client.sqlite-wal"].iter().all(|name| !home.path().join(name).exists()));
 }
 
 #[test]
