@@ -1,0 +1,105 @@
+# Journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, and the choice. An entry
+describes the code of its time, and [the docs](../docs) describe today's. [`bugs/`](bugs) has one entry for each bug.
+
+## Proofs and membership
+
+- [The circuit and the tree](circuit.md)
+- [The prover](prover.md)
+- [Making Groth16 verification fast](verifier.md)
+- [A review of the Ed25519 arithmetic](ed25519-review.md)
+- [What a voucher signs](vouchers.md)
+- [Serving the membership tree from ordinary relays](tree-service.md)
+
+## The path of a message
+
+- [The message path for 400 relays](message-path.md)
+- [Cells](cells.md)
+- [The route of votes](vote-route.md)
+- [How many validators verify a proof](attestation.md)
+- [Validator recovery](validator-recovery.md)
+- [Reserving every message id](reservations.md)
+- [A rate for reservations](reservation-floods.md)
+- [Getting a message from its stores to a fanout](push-and-announce.md)
+- [Hiding a channel's regions](fanout-regions.md)
+- [Checking a fanout](witness.md)
+- [What a proxy and a fanout take on trust](lying-targets.md)
+- [Service in a cut-off zone, and the backlog after it](zone-service.md)
+
+## Storage and placement
+
+- [Segment logs and the epoch index](segment-logs.md)
+- [Damage in segments](segment-damage.md)
+- [Replication, completeness and custody](completeness.md)
+- [Repair on slow links, and when a relay may go down](repair.md)
+- [Disk capacity](disk-capacity.md)
+
+## The registry
+
+- [Cutting and signing checkpoints](checkpoint-signing.md)
+- [Spreading checkpoints and evidence](checkpoint-spreading.md)
+- [Not believing the registry's leader](registry-leader.md)
+- [One lying replica against Raft](registry-lying-replica.md)
+- [Five to seven replicas](registry-replica-count.md)
+- [Recovering a registry replica](registry-recovery.md)
+- [Restoring the registry](registry-restore.md)
+- [A registry with 100 million former members](registry-snapshots.md)
+- [Ten million members in one gigabyte](registry-memory.md)
+- [Registration on starved relays](registry-overload.md)
+- [Where the registry departs from openraft's advice](registry-openraft.md)
+- [Replicas of two releases](registry-message-format.md)
+
+## The relay
+
+- [The relay's modules, and what its roles share](relay-structure.md)
+- [Protocol versions](versions.md)
+- [Transport and runtime](transport.md)
+- [The runtime under load](runtime.md)
+- [Timers in the core, and the cost of a round](event-loop.md)
+- [Flow control between relays](flow-control.md)
+- [Failure detection with few pings](few-pings.md)
+- [Who may set the network time](network-time.md)
+- [Congestion control](overload.md)
+- [Sharing a relay among unauthenticated connections](flood-protection.md)
+
+## The phone
+
+- [The client's network stack in three layers](client-layers.md)
+- [The phone's calls to the registry and the issuer](registry-calls.md)
+- [Several devices of one member](devices.md)
+- [Two homes of one member](takeover.md)
+- [Admission slots of several devices](admission-slots.md)
+- [A home in plain SQLite](plain-sqlite-home.md)
+- [Several processes on one identity](client-processes.md)
+- [Where a phone starts to read, and what it keeps](read-positions.md)
+- [Idle traffic and catch-up](client-idle-and-catch-up.md)
+- [Failover on the phone](client-failover.md)
+- [Slow links and sleeping phones](slow-links.md)
+- [Sleep, name servers, tunnels and firewalls](ordinary-networks.md)
+- [Wrappers around the generated bindings](bindings.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [CPU cost per message](cost.md)
+- [What the fixes of 0.3.0 cost on the message path](cost-of-the-fixes.md)
+- [The peak on separate machines](scale.md)
+- [The slowest messages while relays fail](slowest-messages.md)
+- [Runs of the store](storage-runs.md)
+- [Runs of floods, heavy users and overload](flood-runs.md)
+- [Attacks of members, and what the fault workloads found](member-attacks.md)
+
+## Testing
+
+- [Load generator and checker](simulator.md)
+- [One in-memory harness](harness.md)
+- [Deterministic simulation](deterministic-simulation.md)
+- [A liar that nobody scripted](general-liar.md)
+- [Auditing unlinkability](privacy-audit.md)
+- [Fuzzing](fuzzing.md)
+- [An independent fault check](fault-check.md)
+- [A review of changed tests](test-review.md)
+- [Tests that had never been seen to fail](tests-without-their-fixes.md)
+- [A network that was not ready after its first start](first-start-hang.md)
+- [Two homes sent across a partition, and nobody was slashed](lead-missed-slashing.md)
