@@ -114,3 +114,10 @@ was not done. A reservation could leave one expected round trip before the proof
 
 Seed 30 of `selkie-dst --devices --tamper` showed a like cause among eight relays. Retries kept a lying proxy because it was in fewer of the message's groups than the other, and
 two requests for each message made that exceed 30 s. After a failure, a proxy's own failures now count before that overlap.
+Seed 15 of the same command still misses a probe of progress, which is no fault of the phones. Their backlog and the probes had used 19 ids of that epoch, and
+they lost the last by asking for it at the same instant.
+
+## On real processes
+
+`workloads/devices.toml --scale 0.4` ran on nine relays and four shared cores, with kills, two wipes, a partition and a restart of all relays. All 5,722 messages were
+accepted, none of 240 honest members was slashed, and all 12 offenders were. `workloads/privacy.toml` passed all eight checks of the audit, which now opens reservations too.

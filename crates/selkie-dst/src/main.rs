@@ -33,7 +33,7 @@ struct Arguments {
     /// Call `prepare` before each send, so that ids are reserved ahead of their messages.
     #[arg(long, conflicts_with = "replicas")]
     prepare: bool,
-    /// Give each member two devices, which send side by side.
+    /// Give each member two devices, which send side by side. With `--tamper`, a probe of progress fails if they have used up their quota.
     #[arg(long, conflicts_with_all = ["replicas", "zone_cut", "prepare"])]
     devices: bool,
     /// Print each fault, send, lie and frame to standard error.
