@@ -108,6 +108,8 @@ struct Vacancy {
     member_domains: Vec<Domains>,
     /// By continent: whether the row has fewer seats there than it should.
     needs_continent: Vec<bool>,
+    /// The excess of a seat's holder. A validator that swaps seats with a coordinator leaves the cell's excess as it is.
+    holder_excess: Option<Excess>,
 }
 
 /// Plans the rows of one role.
@@ -220,8 +222,9 @@ impl<'a> Planner<'a> {
     fn improve_seat(&mut self, number: usize) -> bool {
         let holder_index = self.holders[number].expect("every seat is filled");
         self.set_holder(number, None);
-        let vacancy = self.describe_vacancy(number);
+        let mut vacancy = self.describe_vacancy(number);
         let holder = self.rank_candidate(&vacancy, holder_index);
+        vacancy.holder_excess = Some(holder.penalty.domains);
         let load_limit = (holder.load * 100).div_ceil(REBALANCE_THRESHOLD_PERCENT);
         let best = self.find_best(&vacancy, if holder.penalty == Penalty::default() { load_limit } else { u64::MAX });
         let better = best.filter(|best| (best.penalty, best.load) < (holder.penalty, load_limit));
@@ -251,6 +254,7 @@ impl<'a> Planner<'a> {
         Vacancy {
             number,
             is_coordinator,
+            holder_excess: None,
             needs_continent: needs_continent.collect(),
             member_domains: members.clone().map(|index| self.input.domains[index]).collect(),
             member_indices: members.collect(),
@@ -265,6 +269,8 @@ impl<'a> Planner<'a> {
         let order = match self.role {
             Role::Validator => {
                 penalty.domains.write_quorum = 0;
+                let is_swap = self.get_row(vacancy.number).contains(&Some(candidate_index));
+                penalty.domains = vacancy.holder_excess.filter(|_| is_swap).unwrap_or(penalty.domains);
                 penalty.declines_coordination = vacancy.is_coordinator && candidate.declines_coordination;
                 penalty.excess_load = match vacancy.is_coordinator {
                     true => candidate.coordinator_seat_count * candidate.seat_load / LOAD_UNIT,

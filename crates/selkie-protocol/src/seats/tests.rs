@@ -229,6 +229,16 @@ fn arriving_owners_take_the_excess_seats_of_one_host() {
 }
 
 #[test]
+fn relay_that_is_in_every_cell_for_its_provider_coordinates_at_most_one() {
+    let test = create_network(100, |index, relay| relay.provider = if index < 2 { index } else { 2 }.to_string());
+    for relay_id in test.list_relay_ids().take(2) {
+        let seat_indices = Vec::from_iter(test.roster().list_cells().filter_map(|cell| cell.get_index(relay_id)));
+        assert_eq!(seat_indices.len(), 13);
+        assert!(seat_indices.iter().filter(|&&index| index < COORDINATOR_SEATS).count() <= 1, "{seat_indices:?}");
+    }
+}
+
+#[test]
 fn member_of_the_only_cell_hands_its_coordinator_seat_over() {
     let test = TestNetwork::new(8);
     let coordinator = test.roster().list_cells().next().unwrap().get_member(0).unwrap();
