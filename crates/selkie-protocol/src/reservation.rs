@@ -132,19 +132,38 @@ impl Reservation {
     }
 }
 
+/// A signer's index and its signature.
+const PACKED_GRANT_BYTES: usize = 1 + 64;
+
 impl wire::Reserved {
-    /// Encodes `grants`, with only one copy of their incarnations if those are equal.
+    /// Encodes `grants`, with only one copy of their incarnations if those are equal, and the usual ones packed.
     pub fn new(other_digests: Bytes, mut grants: Vec<wire::ReservationGrant>) -> Self {
         let mut incarnations = Vec::new();
         if grants.iter().all(|grant| grant.incarnations == grants[0].incarnations) {
             grants.iter_mut().for_each(|grant| incarnations = std::mem::take(&mut grant.incarnations));
         }
-        Self { other_digests, grants, incarnations }
+        let is_plain = |grant: &mut wire::ReservationGrant| {
+            grant.incarnations.is_empty()
+                && grant.other_digests.is_empty()
+                && grant.signature.len() == PACKED_GRANT_BYTES - 1
+        };
+        let mut packed_grants = Vec::new();
+        for grant in grants.extract_if(.., is_plain) {
+            packed_grants.push(grant.signer_index as u8);
+            packed_grants.extend(grant.signature);
+        }
+        Self { other_digests, grants, incarnations, packed_grants: packed_grants.into() }
     }
 
     /// Returns the grants, each with its incarnations, up to the size of a group.
     pub fn list_grants(&self) -> Vec<wire::ReservationGrant> {
-        let mut grants = Vec::from_iter(self.grants.iter().take(crate::VALIDATOR_GROUP_SIZE).cloned());
+        let unpack_grant = |bytes: &[u8]| wire::ReservationGrant {
+            signer_index: bytes[0].into(),
+            signature: Bytes::copy_from_slice(&bytes[1..]),
+            ..Default::default()
+        };
+        let packed = self.packed_grants.chunks_exact(PACKED_GRANT_BYTES).map(unpack_grant);
+        let mut grants = Vec::from_iter(self.grants.iter().cloned().chain(packed).take(crate::VALIDATOR_GROUP_SIZE));
         for grant in grants.iter_mut().filter(|grant| grant.incarnations.is_empty()) {
             grant.incarnations.clone_from(&self.incarnations);
         }
@@ -158,6 +177,19 @@ mod tests {
     use rand::rngs::StdRng;
 
     use super::*;
+
+    #[test]
+    fn grants_keep_their_fields_whether_or_not_they_are_packed() {
+        let create_grant = |signer_index, digest_bytes| wire::ReservationGrant {
+            signer_index,
+            other_digests: vec![7; digest_bytes].into(),
+            signature: vec![signer_index as u8; 64].into(),
+            incarnations: vec![1, 2],
+        };
+        let grants = vec![create_grant(4, DIGEST_BYTES), create_grant(0, 0), create_grant(7, 0)];
+        let reserved = wire::Reserved::new(Bytes::new(), grants.clone());
+        assert!(reserved.grants.len() == 1 && reserved.list_grants() == grants);
+    }
 
     #[test]
     fn digest_is_authentic_only_unchanged_and_for_its_secret_and_key() {

@@ -112,7 +112,10 @@ impl ReservationRounds {
         let mut unasked_ids = Vec::from_iter(group.ids().filter(|&relay_id| context.peers.is_reachable(relay_id)));
         unasked_ids.sort_by_key(|&relay_id| (relay_id != context.id, context.peers.get_round_trip(relay_id)));
         let (hedge_time, request_times, grants, other_digests) = Default::default();
-        let (request_id, deadline) = (context.rng.next_u64(), context.uptime + compute_attempt_timeout(context));
+        // An id is in eight frames, so it is short. The signatures show an answer to another round.
+        let mut request_ids = std::iter::repeat_with(|| u64::from(context.rng.next_u32()));
+        let request_id = request_ids.find(|id| !self.0.contains_key(id)).expect("the ids do not end");
+        let deadline = context.uptime + compute_attempt_timeout(context);
         let mut round = Round {
             responder,
             priority,

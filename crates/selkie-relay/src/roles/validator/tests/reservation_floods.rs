@@ -94,7 +94,7 @@ impl Load {
             };
             let (opener, start_time) = self.honest_requests.get_mut(stream_id)?;
             let reply::Body::Reserved(reserved) = opener.open_reply(&reply.ciphertext).unwrap() else { return None };
-            (reserved.grants.len() == 5).then(|| time.duration_since(*start_time))
+            (reserved.list_grants().len() == 5).then(|| time.duration_since(*start_time))
         };
         self.cluster.received.iter().filter_map(find_latency).collect()
     }
