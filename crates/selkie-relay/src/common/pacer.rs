@@ -1,7 +1,7 @@
 //! Trades a loaded relay's latency for CPU time.
 //!
 //! Whatever its size, a batch of proofs or writes costs a wake-up, an fsync or a final exponentiation, and a packet on
-//! each link. So each kind of batch starts at most once in each slot of network time. Work that finds its slot unused
+//! each link. So each kind of batch starts on average at most once in each slot of network time. Work that finds its slot unused
 //! starts at once, and an idle relay delays nothing. Under load, batches start at the slots' boundaries on all relays
 //! together, so that the frames of a cell's coordinators share their voters' commits. `journal/message-path.md` has the
 //! measurements.
@@ -17,22 +17,34 @@ pub(crate) const PROOF_SLOT: Duration = Duration::from_millis(20);
 pub(crate) const VOTE_SLOT: Duration = Duration::from_millis(10);
 /// Only the sender's receipts wait for a store's commit.
 pub(crate) const WRITE_SLOT: Duration = Duration::from_millis(100);
+/// A delivery's batches can make up for this many unused slots. Requests arrive at random, so even on a relay with few
+/// of them, one often closely follows another.
+const MAX_SAVED_SLOTS: u32 = 3;
 
 pub(crate) struct Pacer {
     slot: Duration,
     /// The uptime at which the slot of the last batch ends.
     slot_end_time: Duration,
+    /// Earlier slots without a batch.
+    saved_count: u32,
 }
 
 impl Pacer {
     pub fn new(slot: Duration) -> Self {
-        Self { slot, slot_end_time: Duration::ZERO }
+        Self { slot, slot_end_time: Duration::ZERO, saved_count: 0 }
     }
 
-    /// Uses up the current slot, and returns whether it was unused. Call it in each flush while work waits.
+    /// Uses up the current slot or a saved one, and returns whether there was one. Call it in each flush while work waits.
     pub fn take_slot(&mut self, context: &mut Context) -> bool {
+        if context.uptime < self.slot_end_time && self.saved_count > 0 {
+            self.saved_count -= 1;
+            return true;
+        }
         let is_unused = context.is_due(self.slot_end_time);
         if is_unused {
+            let unused_count = (context.uptime - self.slot_end_time).div_duration_f64(self.slot) as u32;
+            let max_count = if self.slot < WRITE_SLOT { MAX_SAVED_SLOTS } else { 0 };
+            self.saved_count = self.saved_count.saturating_add(unused_count).min(max_count);
             self.slot_end_time = find_slot(context.uptime, context.now, self.slot).1;
         }
         is_unused
@@ -48,14 +60,14 @@ mod tests {
     use crate::Now;
 
     #[test]
-    fn first_batch_starts_at_once_and_later_ones_at_boundaries_of_network_time() {
+    fn first_batch_starts_at_once_and_later_ones_in_saved_slots_or_at_boundaries_of_network_time() {
         let (network, now) = (TestNetwork::new(5), Now { uptime: Duration::ZERO, wall_time: Timestamp(1007) });
         let mut context = Context::new(network.network.clone(), network.relay_keys[0].clone().into(), [0; 32], now);
         let mut pacer = Pacer::new(Duration::from_millis(20));
-        let start_times = (1007..1050).chain(1093..1110).filter(|&time_ms| {
+        let start_times = (1007..1050).chain(1103..1130).filter(|&time_ms| {
             (context.now, context.uptime) = (Timestamp(time_ms), Duration::from_millis(time_ms - 1007));
             pacer.take_slot(&mut context)
         });
-        assert_eq!(Vec::from_iter(start_times), [1007, 1020, 1040, 1093, 1100]);
+        assert_eq!(Vec::from_iter(start_times), [1007, 1020, 1040, 1103, 1104, 1105, 1120]);
     }
 }

@@ -20,6 +20,9 @@ const SEAT_DISTANCE: Duration = Duration::from_millis(5);
 /// An attester can delay four votes of five, which would close the coordinator's windows. Above this hedge slack, votes are
 /// slow enough for that, and each attempt draws its attester.
 const FIXED_ATTESTER_MAX_SLACK: Duration = Duration::from_millis(240);
+/// A voter beyond this round trip stands in for a failed one, and its messages are the slowest. Unless votes are slow, it
+/// verifies the proof itself instead of waiting for the attester.
+const MAX_ATTESTED_ROUND_TRIP: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum VoterState {
@@ -157,8 +160,13 @@ impl Voting {
             }
             self.attester = Some(*nearest);
         }
+        let is_distant = |&mut voter: &mut RelayId| {
+            hedge_slack <= FIXED_ATTESTER_MAX_SLACK && context.peers.get_round_trip(voter) > MAX_ATTESTED_ROUND_TRIP
+        };
+        let (asked_count, distant) = (asked.len(), Vec::from_iter(asked.extract_if(asked.len().min(1).., is_distant)));
         self.send_requests(context, &asked, !is_hedge_due);
-        if pending_count + asked.len() >= needed_count { Ok(()) } else { Err(self.describe_failure()) }
+        self.send_requests(context, &distant, false);
+        if pending_count + asked_count >= needed_count { Ok(()) } else { Err(self.describe_failure()) }
     }
 
     /// With `has_attester`, the first of `voters` verifies the proof for the others.

@@ -18,9 +18,11 @@ const MAX_BATCH_DELAY: Duration = Duration::from_secs(10);
 const MIN_LEAD_TIME: Duration = Duration::from_secs(2);
 /// The last batches of an epoch leave within this period.
 const DEADLINE_SPREAD: Duration = Duration::from_millis(800);
-/// The least time between two rounds of registrations for open epochs. A subscription reaches about a hundred stores, and
+/// The least time between two rounds of registrations for open epochs, among 400 relays or more. A subscription reaches about a hundred stores, and
 /// a fault moves thousands of subscriptions at once, whose packets would otherwise congest every relay.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(150);
+/// A smaller roster has shorter intervals, which give the same rate of packets.
+const INTERVAL_PER_STORE: Duration = Duration::from_micros(375);
 /// How often a prefix is replayed while its pushes and announcements can both be missed.
 const POLL_INTERVAL: Duration = Duration::from_secs(3);
 /// The stores that tell the fanouts of a message: its entry store and its attester.
@@ -64,8 +66,9 @@ impl Registrar {
         let now = context.now;
         let mut send_time = plan_send_time(now, epoch, context.id, store);
         if send_time <= now {
-            let interval = if self.round_time < now { MIN_ROUND_INTERVAL } else { Duration::ZERO };
-            self.round_time = (self.round_time + interval).clamp(now, now + MIN_ROUND_INTERVAL);
+            let min_interval = MIN_ROUND_INTERVAL.min(INTERVAL_PER_STORE * context.peers.count_reachable() as u32);
+            let interval = if self.round_time < now { min_interval } else { Duration::ZERO };
+            self.round_time = (self.round_time + interval).clamp(now, now + min_interval);
             send_time = self.round_time;
         }
         let batch = self.batches.entry((epoch, store)).or_insert(Batch { prefixes: BTreeSet::new(), send_time });

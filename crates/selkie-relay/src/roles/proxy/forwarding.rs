@@ -240,8 +240,15 @@ impl Proxy {
         }
     }
 
+    /// Also refuses the messages that are on their way to `target` through a second hop, whose own refusal would take
+    /// up to a round trip longer. Their streams stay open for a verdict.
     pub(super) fn end_streams_to(&mut self, context: &mut Context, target: RelayId) {
         self.end_streams(context, (target, 0)..=(target, u64::MAX), |_| true, &create_unreachable(target));
+        let messages =
+            self.streams.values_mut().filter(|stream| stream.kind == RequestKind::Publish && stream.path[1] == target);
+        for (id, request_id) in Vec::from_iter(messages.filter_map(|stream| stream.requester.take())) {
+            self.refuse_request(context, id, request_id, create_unreachable(target));
+        }
     }
 
     pub(super) fn end_expired_streams(&mut self, context: &mut Context) {
