@@ -149,7 +149,7 @@ impl Connections {
         (self.proxies.iter().filter(|proxy| proxy.view.is_some()))
             .filter_map(|proxy| {
                 let health = (proxy.is_overdue(now), self.is_cut_off(now, proxy), proxy.is_suspected(now));
-                let health = (health, proxy.has_late_upload(now));
+                let health = (health, proxy.is_reported(), proxy.has_late_upload(now));
                 Some((
                     (health, rank(proxy)?, proxy.get_recent_failure(now), self.view.get_distance(&proxy.relay)),
                     proxy,

@@ -26,7 +26,7 @@ const DIAL_ROUND_TRIP_COUNT: u32 = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A proxy that is silent for two round trips and this margin after a probe is used last.
 const SUSPICION_MARGIN: Duration = Duration::from_millis(200);
-/// The same for one round trip and this margin, if two other proxies have lost it.
+/// Its replacement if another proxy has lost this one. If two have, one round trip counts instead of two.
 const REPORTED_MARGIN: Duration = Duration::from_millis(50);
 /// For this long after a request has failed without its target's answer, its proxy yields to the others.
 const REQUEST_FAILURE_PERIOD: Duration = Duration::from_secs(60);
@@ -193,6 +193,9 @@ impl Proxy {
             Some(_) if self.reporter_ids.len() >= 2 => {
                 self.get_silence_start()? + self.round_trip.get_mean() + REPORTED_MARGIN
             }
+            Some(_) if self.is_reported() => {
+                self.get_silence_start()? + self.round_trip.get_timeout() + REPORTED_MARGIN
+            }
             Some(_) => self.get_silence_start()? + self.round_trip.get_timeout() + SUSPICION_MARGIN,
         }))
     }
@@ -206,6 +209,11 @@ impl Proxy {
 
     pub fn is_overdue(&self, now: Timestamp) -> bool {
         self.get_overdue_time().is_some_and(|time| now >= time)
+    }
+
+    /// Whether another proxy has lost it, and it has sent nothing since.
+    pub fn is_reported(&self) -> bool {
+        !self.reporter_ids.is_empty()
     }
 
     pub fn is_losing_peers(&self, now: Timestamp) -> bool {

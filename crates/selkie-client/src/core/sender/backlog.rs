@@ -50,7 +50,9 @@ pub struct Backlog {
     resume_time: Timestamp,
     /// When the first paced request left since any request last made progress.
     failure_start_time: Option<Timestamp>,
-    /// Whether a paced request has been refused as overload since the last one left.
+    /// When the last paced request left.
+    request_time: Timestamp,
+    /// Whether a paced request has been refused as overload since then.
     has_refusal: bool,
     shed_end_time: Timestamp,
     hold_end_time: Timestamp,
@@ -82,7 +84,8 @@ impl Backlog {
         let failure_duration = context.now.duration_since(*self.failure_start_time.get_or_insert(context.now));
         let max_delay = (failure_duration / 2).clamp(2 * RETRY_DELAYS.start, RETRY_DELAYS.end);
         let delays = if context.is_overloaded() { RETRY_DELAYS } else { RETRY_DELAYS.start..max_delay };
-        (self.permit_count, self.has_refusal) = (self.permit_count.saturating_sub(1), false);
+        self.permit_count = self.permit_count.saturating_sub(1);
+        (self.request_time, self.has_refusal) = (context.now, false);
         if self.permit_count == 0 {
             self.start_delay(context, self.delay_count + 1, delays);
         }
@@ -102,7 +105,7 @@ impl Backlog {
             // One acceptance does not show that the overload is over, so a part of the delay remains for the next refusal.
             let (permit_count, delay_count) =
                 ((self.permit_count + added_count).min(MAX_PERMITS), self.delay_count / 2);
-            *self = Self { permit_count, delay_count, ..Self::default() };
+            *self = Self { permit_count, delay_count, request_time: self.request_time, ..Self::default() };
         }
     }
 
@@ -128,6 +131,10 @@ impl Backlog {
         if turn == Turn::Paced || self.hold_end_time <= context.now {
             let delay_count = if turn == Turn::Paced && is_repeated { self.delay_count + 1 } else { 1 };
             self.start_delay(context, delay_count, OVERLOAD_DELAYS);
+            // The request has already waited for a part of the delay in the coordinator's queue.
+            let queue_delay =
+                if turn == Turn::Paced { context.now.duration_since(self.request_time) } else { Duration::ZERO };
+            self.resume_time = self.resume_time - queue_delay.min(self.resume_time.duration_since(context.now) / 2);
             self.hold_end_time = self.resume_time + SLOW_ANSWER_TIMEOUT;
         }
     }

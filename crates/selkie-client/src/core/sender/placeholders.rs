@@ -3,10 +3,13 @@
 //! A placeholder is an optimization, and never retried for long. One whose connection ends costs its id until the next
 //! epoch.
 
+use std::time::Duration;
+
 use selkie_protocol::Tag;
 
 use super::attempt::{Attempt, Latencies, Outcome};
 use super::backlog::{Backlog, Turn};
+use super::reservation_state::ReservationState;
 use super::sending::Pass;
 use super::slots::{SlotState, SlotTable};
 use crate::Result;
@@ -15,6 +18,8 @@ use crate::core::requests::{Reply, Requests};
 
 /// An epoch's placeholders that are unspent or lost. No series of lost connections costs more ids.
 const MAX_RISKED_IDS: usize = 4;
+/// A placeholder whose requests have failed is not requested again for this long.
+const DEFERRAL: Duration = Duration::from_secs(5);
 
 impl Pass<'_> {
     /// Requests a placeholder for the slot at `index` once its proof is prepared. An earlier request would show the cell
@@ -26,16 +31,23 @@ impl Pass<'_> {
         expected_tag: Option<Tag>,
     ) -> Result<()> {
         let slot = &table.slots[index];
+        let risked_count = table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count();
+        let deferred = slot.get_due_placeholder(self.context.now, &self.requests.connections);
+        let is_requestable =
+            deferred.is_some() || (matches!(slot.state, SlotState::Free) && risked_count < MAX_RISKED_IDS);
         if self.context.environment.uses_placeholders
-            && matches!(slot.state, SlotState::Free)
+            && is_requestable
             && (slot.rank_proof() == 0 || self.context.get_network_time().epoch() < table.epoch)
-            && table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count() < MAX_RISKED_IDS
             && !self.backlog.is_shedding(self.context.now)
             && let Ok(roster) = self.view.get_roster(table.epoch)
             && self.requests.view().has_opened(self.context.now, table.epoch)
         {
             let id = slot.derive_reservable_id(self.secret, table.epoch, roster);
-            if let Some(attempt) =
+            if let Some(placeholder) = deferred {
+                let attempt =
+                    Attempt::new(id, None, ReservationState::PlaceholderRequested(placeholder), roster.clone());
+                table.slots[index].state = SlotState::PlaceholderRequested(Box::new(attempt));
+            } else if let Some(attempt) =
                 Attempt::for_placeholder(self.context, self.requests, self.view, id, roster, expected_tag)?
             {
                 table.slots[index].state = SlotState::PlaceholderRequested(Box::new(attempt));
@@ -45,22 +57,21 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// Gives up the placeholders that no message will be able to spend.
+    /// Defers the requests whose proxy or cell fails, and gives up the placeholders whose connections have ended.
     pub fn drop_lost_placeholders(&mut self, table: &mut SlotTable) {
         for slot in &mut table.slots {
-            let is_lost = match &slot.state {
-                SlotState::PlaceholderRequested(attempt) => {
-                    attempt.has_lost_connection(self.context.now, self.requests)
-                        || attempt.is_stalled(self.context.now, self.requests)
-                        || !self.view.has_vote_quorum(attempt.get_groups().validators)
-                }
-                SlotState::PlaceholderHeld(placeholder, _) => {
-                    self.requests.connections.find_proxy(placeholder.connection_id).is_none()
-                }
-                _ => false,
-            };
-            if is_lost {
-                slot.state.abandon_placeholder(self.context, self.requests);
+            if let SlotState::PlaceholderRequested(attempt) = &slot.state
+                && (attempt.has_lost_connection(self.context.now, self.requests)
+                    || attempt.is_stalled(self.context.now, self.requests)
+                    || !self.view.has_vote_quorum(attempt.get_groups().validators))
+            {
+                slot.state.defer_placeholder(self.context, self.requests);
+            }
+            if let SlotState::PlaceholderHeld(placeholder, _) | SlotState::PlaceholderDeferred(placeholder, _) =
+                slot.state
+                && self.requests.connections.find_proxy(placeholder.connection_id).is_none()
+            {
+                slot.state = SlotState::Abandoned;
             }
         }
     }
@@ -72,7 +83,7 @@ impl Pass<'_> {
             match attempt.get_due_turn(self.context, self.requests, self.backlog, false) {
                 None => {}
                 Some(Turn::Paced) => {
-                    slot.state.abandon_placeholder(self.context, self.requests);
+                    slot.state.defer_placeholder(self.context, self.requests);
                     self.context.wake_at(self.context.now);
                 }
                 Some(turn) => _ = attempt.send_next(self.context, self.requests, self.view, turn, latencies)?,
@@ -105,7 +116,7 @@ impl SlotTable {
                     attempt.cancel_requests(context, requests);
                     (slot.state, slot.job) = (SlotState::Foreign, None);
                 }
-                _ => slot.state.abandon_placeholder(context, requests),
+                _ => slot.state.defer_placeholder(context, requests),
             }
             return None;
         }
@@ -115,12 +126,18 @@ impl SlotTable {
 
 impl SlotState {
     fn has_unspent_placeholder(&self) -> bool {
-        matches!(self, Self::PlaceholderRequested(_) | Self::PlaceholderHeld(..) | Self::Abandoned)
+        matches!(
+            self,
+            Self::PlaceholderRequested(_) | Self::PlaceholderHeld(..) | Self::PlaceholderDeferred(..) | Self::Abandoned
+        )
     }
 
-    fn abandon_placeholder(&mut self, context: &mut Context, requests: &mut Requests) {
-        if let Self::PlaceholderRequested(mut attempt) = std::mem::replace(self, Self::Abandoned) {
+    fn defer_placeholder(&mut self, context: &mut Context, requests: &mut Requests) {
+        if let Self::PlaceholderRequested(attempt) = self
+            && let Some(placeholder) = attempt.get_requested_placeholder()
+        {
             attempt.cancel_requests(context, requests);
+            *self = Self::PlaceholderDeferred(placeholder, context.now + DEFERRAL);
         }
     }
 }

@@ -280,9 +280,9 @@ impl Pass<'_> {
         let lacks_stores = !self.has_stores(groups.stores, outgoing);
         let lacks_quorum =
             !self.view.has_vote_quorum(groups.validators) || (network_time >= epoch.end_time() && lacks_stores);
-        // Until then an open request can still succeed, with votes from before the fault.
+        // Until then a first request can still succeed, with votes from before the fault.
         let has_failed = self.context.now >= attempt.next_send_time
-            || attempt.no_quorum_count > 0
+            || attempt.has_failed_request()
             || attempt.is_stalled(self.context.now, self.requests);
         let end_time = self.context.clock_offset.to_local_time(epoch.close_time() - CLOSE_MARGIN);
         // An open request's acceptance can be waiting behind a download.
@@ -384,8 +384,11 @@ impl Pass<'_> {
         table.choose_slot(|slot| {
             let cell = slot.is_unbound().then(|| roster.get_validators(&slot.nullifier))?;
             let is_suspect = suspect_cell.is_some_and(|suspect| suspect.ids().eq(cell.ids()));
-            (!is_suspect && self.view.has_vote_quorum(cell))
-                .then(|| (slot.rank_reservation(self.context.now, &self.requests.connections), slot.rank_proof()))
+            let readiness = match slot.get_due_placeholder(self.context.now, &self.requests.connections) {
+                Some(_) => Readiness::Requested,
+                None => slot.rank_reservation(self.context.now, &self.requests.connections),
+            };
+            (!is_suspect && self.view.has_vote_quorum(cell)).then(|| (readiness, slot.rank_proof()))
         })
     }
 }

@@ -33,7 +33,9 @@ pub enum SlotState {
     PlaceholderRequested(Box<Attempt>),
     /// With the coordinator that has brought the grants.
     PlaceholderHeld(Placeholder, RelayId),
-    /// This process has given up its placeholder, which can have reached the cell.
+    /// Its requests have failed. From that time on, a call to `prepare` requests it again, which risks no further id.
+    PlaceholderDeferred(Placeholder, Timestamp),
+    /// The connection of its placeholder has ended, and that can have reached the cell.
     Abandoned,
     /// The store has bound it to this encoded signal.
     Bound([u8; 32]),
@@ -93,11 +95,18 @@ impl Slot {
             {
                 Readiness::Held
             }
-            SlotState::PlaceholderRequested(attempt) if !attempt.has_failed_request() => Readiness::Requested,
+            SlotState::PlaceholderRequested(attempt) if attempt.is_on_schedule() => Readiness::Requested,
             SlotState::Free => Readiness::Free,
             SlotState::PlaceholderHeld(..) | SlotState::PlaceholderRequested(_) => Readiness::Late,
-            SlotState::Abandoned | SlotState::Foreign => Readiness::Doubtful,
+            SlotState::PlaceholderDeferred(..) | SlotState::Abandoned | SlotState::Foreign => Readiness::Doubtful,
         }
+    }
+
+    /// Returns its deferred placeholder, if that may be requested again.
+    pub fn get_due_placeholder(&self, now: Timestamp, connections: &Connections) -> Option<Placeholder> {
+        let SlotState::PlaceholderDeferred(placeholder, retry_time) = self.state else { return None };
+        let proxy = connections.find_proxy(placeholder.connection_id)?;
+        (now >= retry_time && !proxy.is_overdue(now)).then_some(placeholder)
     }
 
     /// Orders slots by how soon their proof is ready.

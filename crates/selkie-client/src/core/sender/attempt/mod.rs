@@ -17,7 +17,7 @@ use self::replies::SuspectRefusal;
 pub use self::reserving::Message;
 pub use self::routing::Groups;
 use super::backlog::{Backlog, Turn};
-use super::reservation_state::{ReservableId, ReservationState};
+use super::reservation_state::{Placeholder, ReservableId, ReservationState};
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 use crate::core::requests::{Priority, Requests, Route, Schedule};
 use crate::core::{ConnectionId, RequestId};
@@ -142,6 +142,23 @@ impl Attempt {
     /// Whether a request has failed, or was late enough for a hedge.
     pub fn has_failed_request(&self) -> bool {
         self.failure_count > 0 || self.request_count > 1
+    }
+
+    /// Whether no request is late, and none waits for a retry. One that has been rerouted is no slower than a new one.
+    pub fn is_on_schedule(&self) -> bool {
+        match self.requests.len() {
+            0 => self.planned_turn.is_some(),
+            open_count => open_count == 1 && self.no_quorum_count == 0,
+        }
+    }
+
+    /// Returns the placeholder that the attempt's requests ask for.
+    pub fn get_requested_placeholder(&self) -> Option<Placeholder> {
+        if let ReservationState::PlaceholderRequested(placeholder) = self.reservation {
+            Some(placeholder)
+        } else {
+            None
+        }
     }
 
     /// Whether the last request's proxy is silent or cut off.
