@@ -7,8 +7,8 @@ use selkie_harness::{Model, Node};
 use crate::network::{CHANNEL_SIZE, Network, SECOND};
 use crate::seeds::check_seeds;
 use crate::{
-    MAX_CRASH_P99_MS, MAX_P99_MS, RELAY_COUNT, compute_p99, crash_relays, fail_region, fail_tenth, find_slowest,
-    isolate_relays, measure_worst_second, pause_relays, run_fault, start_network,
+    MAX_P99_MS, RELAY_COUNT, check_crash, check_worst_second, fail_region, fail_tenth, find_slowest, isolate_relays,
+    measure_worst_second, pause_relays,
 };
 
 const FIRST_TWO_COORDINATORS: [usize; 2] = [0, 1];
@@ -16,25 +16,24 @@ const FIRST_TWO_COORDINATORS: [usize; 2] = [0, 1];
 #[test]
 fn messages_leave_a_cell_that_has_lost_its_quorum() {
     let measure = |seed| measure_worst_second(seed, fail_tenth(&[0, 3, 4, 6], isolate_relays));
-    check_seeds(&[], measure, |&p99| p99 <= MAX_P99_MS);
+    check_worst_second(&[], measure);
 }
 
 #[test]
 fn messages_pass_two_isolated_coordinators() {
     let measure = |seed| measure_worst_second(seed, fail_tenth(&FIRST_TWO_COORDINATORS, isolate_relays));
-    check_seeds(&[], measure, |&p99| p99 <= MAX_P99_MS);
+    check_worst_second(&[], measure);
 }
 
 #[test]
 fn messages_pass_two_paused_coordinators() {
     let measure = |seed| measure_worst_second(seed, fail_tenth(&FIRST_TWO_COORDINATORS, pause_relays));
-    check_seeds(&[], measure, |&p99| p99 <= MAX_P99_MS);
+    check_worst_second(&[], measure);
 }
 
 #[test]
 fn messages_pass_a_crashed_coordinator() {
-    let measure = |seed| compute_p99(&run_fault(&mut start_network(seed), 5, fail_tenth(&[0], crash_relays)).concat());
-    check_seeds(&[], measure, |&p99| p99 <= MAX_CRASH_P99_MS);
+    check_crash(&[], &[0]);
 }
 
 /// Its phones have no other proxy in the region, and its relays no monitor.

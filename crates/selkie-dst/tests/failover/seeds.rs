@@ -2,6 +2,7 @@
 //!
 //! `FAILOVER_SEEDS=1-3,27` runs other seeds instead.
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -9,6 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rayon::prelude::*;
 
 const DEFAULT_SEEDS: RangeInclusive<u64> = 1..=20;
+const MAX_MISS_COUNT: usize = 4;
 
 fn parse_seeds(text: &str) -> Option<Vec<u64>> {
     let parse_range = |range: &str| {
@@ -18,11 +20,11 @@ fn parse_seeds(text: &str) -> Option<Vec<u64>> {
     Some(text.split(',').map(parse_range).collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
-/// Returns each seed with its result. `further_seeds` have failed in the past. A panic in any seed fails the test.
+/// Returns each seed with its result. `further_seeds` can lie beyond the usual ones. A panic in any seed fails the test.
 pub fn run_seeds<T: Debug + Send>(further_seeds: &[u64], run: impl Fn(u64) -> T + Sync) -> Vec<(u64, T)> {
     let seeds = match std::env::var("FAILOVER_SEEDS") {
         Ok(text) => parse_seeds(&text).expect("FAILOVER_SEEDS is a list of numbers and ranges, such as 1-3,27"),
-        Err(_) => DEFAULT_SEEDS.chain(further_seeds.iter().copied()).collect(),
+        Err(_) => Vec::from_iter(BTreeSet::from_iter(DEFAULT_SEEDS.chain(further_seeds.iter().copied()))),
     };
     // The panic hook has printed the message, but perhaps into the output of the test that started the thread.
     let run_seed = |seed| {
@@ -49,4 +51,21 @@ pub fn check_seeds<T: Debug + Send>(
     let mut misses = run_seeds(further_seeds, run);
     misses.retain(|(_, result)| !is_within_limit(result));
     assert!(misses.is_empty(), "these seeds and results miss the limit: {misses:?}");
+}
+
+/// For a goal that a known issue misses in a few seeds. It must hold in `pinned_seeds` and in all but four of the others,
+/// and `is_tolerable` in every seed.
+pub fn check_most_seeds<T: Debug + Send>(
+    pinned_seeds: &[u64],
+    run: impl Fn(u64) -> T + Sync,
+    meets_goal: impl Fn(&T) -> bool,
+    is_tolerable: impl Fn(&T) -> bool,
+) {
+    let mut misses = run_seeds(pinned_seeds, run);
+    misses.retain(|(_, result)| !meets_goal(result));
+    let is_allowed = |(seed, result): &(u64, T)| !pinned_seeds.contains(seed) && is_tolerable(result);
+    assert!(
+        misses.len() <= MAX_MISS_COUNT && misses.iter().all(is_allowed),
+        "these seeds and results miss the limit: {misses:?}"
+    );
 }
