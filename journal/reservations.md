@@ -85,7 +85,7 @@ and all 1,356 offenders were. With the check for conflicts removed, the test of 
 now a keyed hash that selects the same coordinators, and the digest a keyed hash with a MAC. The stored format is unchanged. Two costs follow:
 
 - A validator can no longer report a recorded share as a conflict. That only helped against phones that did not reserve.
-- A reservation of 0.3.0 conflicts with none of 0.4.0. Two copies of one home must not send in one epoch with different releases.
+- A share or reservation of 0.3.0 conflicts with no reservation of 0.4.0. So an upgraded validator [abstains in the epochs that 0.3.0 can have served](bugs/upgrade-slashes-second-device.md).
 
 **A wrong guess.** The first key was a plain PRF. But a validator takes only one digest per key from each coordinator, so a lying coordinator could withhold a request, send made-up
 digests through the other seven, and hold up each message that reached it first for an epoch. The nullifier had the same flaw in 0.3.0, where few messages reserved.

@@ -10,7 +10,13 @@ use selkie_storage::{Integrity, SCRUB_INTERVAL, SegmentId, Storage, StorageError
 
 use crate::common::context::Context;
 
-const SEGMENT: SegmentId = SegmentId { kind: "incarnations-v1", number: 0 };
+const SEGMENT: SegmentId = SegmentId { kind: "incarnations-v2", number: 0 };
+/// The same records, from a release before 0.4.0. It stays until the epochs that such a release can have served are closed.
+const EARLIER_SEGMENT: SegmentId = SegmentId { kind: "incarnations-v1", number: 0 };
+
+fn select_segment(storage: &Storage) -> SegmentId {
+    if storage.get_length(SEGMENT) > 0 { SEGMENT } else { EARLIER_SEGMENT }
+}
 
 fn hash_claim(network_id: &NetworkId, claim: &wire::Incarnation) -> Hash {
     let numbers = [claim.relay_id.into(), claim.number, claim.boot_nonce].map(u64::to_le_bytes);
@@ -20,9 +26,10 @@ fn hash_claim(network_id: &NetworkId, claim: &wire::Incarnation) -> Hash {
 /// Whether `storage` has intact claims, of which none shows a start of `public_key` in the network `network_id`.
 pub(crate) fn has_only_foreign_claims(storage: &Storage, network_id: &NetworkId, public_key: &PublicKey) -> bool {
     let is_own = |claim: wire::Incarnation| public_key.has_signed(&hash_claim(network_id, &claim), &claim.signature);
+    let segment = select_segment(storage);
     // The file is replaced atomically, so a torn end is damage, which can have taken the claim.
-    let is_intact = matches!(storage.check_segment(SEGMENT), Ok(0));
-    let records = storage.scan(SEGMENT).ok().filter(|_| is_intact).unwrap_or_default();
+    let is_intact = matches!(storage.check_segment(segment), Ok(0));
+    let records = storage.scan(segment).ok().filter(|_| is_intact).unwrap_or_default();
     !records.is_empty() && !records.into_iter().any(|(_, bytes)| wire::Incarnation::decode(bytes).is_ok_and(is_own))
 }
 
@@ -42,6 +49,8 @@ pub struct Incarnations {
     pub is_stored: bool,
     /// Set once a peer has shown a start of this relay that its disk does not know of.
     pub has_lost_disk: bool,
+    /// Whether a release before 0.4.0 can have run on this disk in an epoch that is still open.
+    pub follows_earlier_release: bool,
     rewrite_time: Duration,
     /// Whether a read error at the start explains a missing claim. Only the store's progress marks then show a rollback.
     was_unreadable: bool,
@@ -50,14 +59,16 @@ pub struct Incarnations {
 impl Incarnations {
     /// Loads the known claims, and claims the number after this relay's last. The disk may be old: peers correct that.
     pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
-        let was_unreadable = storage.inspect_segment(SEGMENT, |_, _| {})? == Integrity::Unreadable;
+        let segment = select_segment(storage);
+        let was_unreadable = storage.inspect_segment(segment, |_, _| {})? == Integrity::Unreadable;
         let stored =
-            storage.scan_intact(SEGMENT)?.into_iter().filter_map(|(_, bytes)| wire::Incarnation::decode(bytes).ok());
+            storage.scan_intact(segment)?.into_iter().filter_map(|(_, bytes)| wire::Incarnation::decode(bytes).ok());
         let mut incarnations = Self {
             claims: stored.map(|claim| (RelayId(claim.relay_id), claim)).collect(),
             is_dirty: true,
             is_stored: false,
             has_lost_disk: false,
+            follows_earlier_release: storage.get_length(EARLIER_SEGMENT) > 0,
             was_unreadable,
             rewrite_time: context.uptime + SCRUB_INTERVAL,
         };
@@ -74,6 +85,10 @@ impl Incarnations {
 
     pub fn store(storage: &Storage, claims: &[wire::Incarnation]) -> Result<(), StorageError> {
         storage.replace(SEGMENT, claims.iter().map(Message::encode_to_vec)).map(drop)
+    }
+
+    pub fn remove_earlier_segment(storage: &Storage) -> Result<(), StorageError> {
+        storage.remove(EARLIER_SEGMENT)
     }
 
     fn claim_number(&mut self, context: &mut Context, number: u64) {

@@ -370,6 +370,11 @@ impl Role for Validator {
             self.repair.is_needed |= self.recovery.incarnations.has_lost_disk;
             self.repair.handle_timeout(context, chain, |epoch| open_records.has_closed(epoch));
             self.recovery.send_requests(context, chain, &self.neighbors);
+            if self.recovery.take_finished_upgrade(context) {
+                context.spawn(Lane::Records, |services| {
+                    Completion::Maintained(Incarnations::remove_earlier_segment(&services.storage))
+                });
+            }
         } else if context.is_clock_checked
             && chain.get_roster(context.now.epoch()).is_ok()
             && !std::mem::replace(&mut self.is_loading, true)

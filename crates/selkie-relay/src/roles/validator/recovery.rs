@@ -106,9 +106,20 @@ impl Recovery {
 
     /// Even in an epoch that needs no merge, enough peers must know this incarnation that the next start's merge quorum
     /// reports it. Otherwise that start could take the same number, and the votes of this one would stay valid.
+    ///
+    /// No merge can tell which ids the phones of a release before 0.4.0 have used: they revealed shares without a reservation,
+    /// and no key can be matched with a nullifier. A grant in one of their epochs could get a member with two devices slashed.
     pub fn may_vote(&self, epoch: Epoch, group: Group<'_>) -> bool {
         self.is_recovered(epoch, group)
+            && !(self.incarnations.follows_earlier_release && self.was_open_at_start(epoch))
             && group.ids().filter(|relay_id| self.informed_peers.contains(relay_id)).count() + 1 >= group.vote_quorum()
+    }
+
+    /// Returns `true` once, when the epochs that an earlier release can have served are closed.
+    pub fn take_finished_upgrade(&mut self, context: &Context) -> bool {
+        self.incarnations.is_stored
+            && !self.was_open_at_start(*(context.now - CLOCK_MARGIN).open_epochs().start())
+            && std::mem::take(&mut self.incarnations.follows_earlier_release)
     }
 
     /// Asks every reachable neighbor whose records or acknowledgement is still needed.

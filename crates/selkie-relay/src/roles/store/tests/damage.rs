@@ -576,7 +576,7 @@ fn store_signs_for_no_message_of_an_epoch_whose_log_was_unreadable_at_its_start(
 fn damaged_incarnations_of_a_running_relay_do_not_make_a_later_start_count_as_a_loss() {
     let mut cluster = Cluster::start();
     let store = cluster.list_stores()[0];
-    cluster.disks[&store].remove("incarnations-v1-0.seg").unwrap();
+    cluster.disks[&store].remove("incarnations-v2-0.seg").unwrap();
     cluster.run_for(SCRUB_INTERVAL + 5 * SECOND);
     cluster.kill_relay(store);
     cluster.start_relay(store);

@@ -24,13 +24,15 @@ pub(super) fn derive_reservation(
 }
 
 fn build_reservation(roster: &Roster, message: &Message) -> Reservation {
-    derive_reservation(roster, &message.envelope.ballot().nullifier, message.envelope.ballot().x.as_bytes()).0
+    let ballot = message.envelope.ballot();
+    Reservation { epoch: ballot.epoch, ..derive_reservation(roster, &ballot.nullifier, ballot.x.as_bytes()).0 }
 }
 
 fn build_request(roster: &Roster, message: &Message, coordinator: RelayId) -> wire::Publish {
     let ballot = message.envelope.ballot();
-    let (reservation, owned) = derive_reservation(roster, &ballot.nullifier, ballot.x.as_bytes());
-    let reservation = wire::Reservation { key_proof: owned.build_proof(roster, coordinator), ..reservation.to_wire() };
+    let key_proof =
+        derive_reservation(roster, &ballot.nullifier, ballot.x.as_bytes()).1.build_proof(roster, coordinator);
+    let reservation = wire::Reservation { key_proof, ..build_reservation(roster, message).to_wire() };
     wire::Publish { reservation: Some(reservation), ..Default::default() }
 }
 
@@ -113,6 +115,41 @@ fn validators_that_have_lost_reservations_merge_them_before_they_grant_another()
             "is_wiped = {is_wiped}, restart_count = {restart_count}"
         );
         assert_eq!(publish(&mut cluster, &second, 7), Ok(()));
+    }
+}
+
+/// Phones of 0.3.0 revealed shares without a reservation, so another device of the member would meet no conflict.
+#[test]
+fn epoch_that_release_0_3_0_can_have_served_gets_no_grant() {
+    let [earlier_name, name] = [1, 2].map(|version| format!("incarnations-v{version}-0.seg"));
+    // Four validators of the cell are too few for a quorum.
+    for (upgrade_count, start_count) in [(8, 1), (8, 2), (4, 1)] {
+        let mut cluster = Cluster::start();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        assert_eq!(publish(&mut cluster, &first, 0), Ok(()));
+        let upgraded_ids = list_validators(&cluster, &first)[..upgrade_count].to_vec();
+        let restart_relays = |cluster: &mut Cluster, is_upgrade: bool| {
+            for &relay_id in &upgraded_ids {
+                cluster.kill_relay(relay_id);
+                if is_upgrade {
+                    cluster.disks[&relay_id].rename(&name, &earlier_name).unwrap();
+                }
+                cluster.start_relay(relay_id);
+            }
+            cluster.run_for(Duration::from_secs(5));
+        };
+        (0..start_count).for_each(|index| restart_relays(&mut cluster, index == 0));
+        assert_eq!(reserve_all(&mut cluster, &[(&second, 7)]), [Err(RejectionCode::NoQuorum)]);
+
+        cluster.run_until(EPOCH.next().start_time());
+        let message = make_message(&cluster, EPOCH.next(), 0, b"c");
+        assert_eq!(reserve_all(&mut cluster, &[(&message, 0)]), [Ok(0)]);
+
+        // A later restart costs only a merge.
+        cluster.run_past_freeze(EPOCH);
+        restart_relays(&mut cluster, false);
+        let message = make_message(&cluster, EPOCH.next(), 1, b"d");
+        assert_eq!(reserve_all(&mut cluster, &[(&message, 0)]), [Ok(0)]);
     }
 }
 
