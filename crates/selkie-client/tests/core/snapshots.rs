@@ -1,6 +1,7 @@
 //! Copies of a home, which share its ids. The scripted relays fail the test if two envelopes have one nullifier.
 
 use std::cell::OnceCell;
+use std::fs;
 use std::time::Duration;
 
 use selkie_client::Event;
@@ -40,6 +41,37 @@ fn restart_all_relays(world: &mut World) {
 #[test]
 fn copy_reveals_no_second_share() {
     send_from_both_homes(World::connect(9, 1), |_| {});
+}
+
+/// Pitfall test (quota): A restored phone binds no id twice.
+#[test]
+fn backup_that_is_written_over_the_original_files_reveals_no_second_share() {
+    for (is_whole_home, is_prepared) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = World::connect(9, 1);
+        let database_path = selkie_client::find_database(world.home.path()).unwrap().unwrap();
+        let paths = world.home.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let paths = paths.filter(|path| is_whole_home || *path == database_path);
+        let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+        let send_messages = |world: &mut World, message_count| {
+            if is_prepared {
+                world.core.prepare(world.time);
+                world.run_for(Duration::from_secs(1));
+            }
+            let ids = world.send_many(message_count);
+            world.run_for(Duration::from_secs(5));
+            ids
+        };
+        let (ids, epoch) = (send_messages(&mut world, 20), world.time.epoch());
+        assert_eq!(world.list_accepted(&ids), [epoch; 20]);
+
+        // As `cp` does, this keeps each inode.
+        backup.iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+        world.restart_phone();
+        let ids = send_messages(&mut world, 5);
+        assert!(world.relays.reservations.len() > 20 && world.relays.publishes.len() == 20);
+        world.run_for(EPOCH_DURATION);
+        assert_eq!(world.list_accepted(&ids), [epoch.next(); 5]);
+    }
 }
 
 #[test]
