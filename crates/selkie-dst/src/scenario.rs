@@ -123,6 +123,8 @@ pub struct Scenario {
     /// Whether the cells follow the continents.
     pub(crate) has_zones: bool,
     pub(crate) lease_epochs: u64,
+    /// Whether the first epoch has the ring of an earlier release, and the seat table starts with the second.
+    pub(crate) starts_on_ring: bool,
     /// How many consecutive phones have one identity.
     pub(crate) device_count: usize,
     pub(crate) liar: Option<usize>,
@@ -203,6 +205,11 @@ impl Scenario {
         Self { device_count: 2, ..self }
     }
 
+    /// Has the seat table replace the ring amid the traffic, as after an upgrade. With an odd seed the ring has no cells.
+    pub fn start_on_ring(self) -> Self {
+        Self { starts_on_ring: true, ..self }
+    }
+
     fn draw_scenario(seed: u64, lie_mode: LieMode) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let initial_relay_count = *[5, 6, 7, 8, 8, 9, 9, 9, 12].choose(&mut rng).expect("the list is not empty");
@@ -216,6 +223,7 @@ impl Scenario {
             phone_regions: draw_regions(PHONE_COUNT),
             has_zones: false,
             lease_epochs: LEASE_EPOCHS,
+            starts_on_ring: false,
             device_count: 1,
             lie_mode,
             liar: (rng.random_bool(0.4) || lie_mode == LieMode::General)

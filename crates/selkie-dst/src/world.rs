@@ -155,7 +155,7 @@ impl Model for World<'_> {
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, is_traced: bool) -> Self {
         let (mut streams, mut new_relay) = (RandomStreams::new(scenario.seed), None);
-        let test = TestNetwork::with_edit(scenario.relay_regions.len(), |file| {
+        let mut test = TestNetwork::with_edit(scenario.relay_regions.len(), |file| {
             file.first_epoch = FIRST_EPOCH.0;
             for (relay, &region) in file.relays.iter_mut().zip(&scenario.relay_regions) {
                 relay.region = get_regions()[region].name.into();
@@ -163,8 +163,12 @@ impl<'a> World<'a> {
             if scenario.has_zones {
                 file.cells = Some(plan_cells(&scenario.relay_regions));
             }
+            file.cells.take_if(|_| scenario.starts_on_ring && scenario.seed % 2 == 1);
             new_relay = file.relays.drain(scenario.initial_relay_count..).find_map(|relay| relay.to_wire().ok());
         });
+        if scenario.starts_on_ring {
+            test.directory = test.network.genesis.plan_seats(FIRST_EPOCH.next()).into();
+        }
         let members: Vec<_> = (0..PHONE_COUNT + scenario.offender_count)
             .map(|member| IdentitySecret::generate(streams.get_rng("secret", member)))
             .collect();

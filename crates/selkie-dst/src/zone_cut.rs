@@ -67,6 +67,7 @@ impl Scenario {
             phone_regions: phone_regions.into(),
             has_zones: true,
             lease_epochs: LEASE_EPOCHS,
+            starts_on_ring: false,
             device_count: 1,
             liar: None,
             lie_mode: LieMode::Scripted,

@@ -7,6 +7,7 @@ const QUICK_SEED_COUNT: u64 = 64;
 const TAMPERING_SEED_COUNT: u64 = 32;
 const PREPARATION_SEED_COUNT: u64 = 16;
 const DEVICE_SEED_COUNT: u64 = 24;
+const RING_SEED_COUNT: u64 = 12;
 const ZONE_CUT_SEED_COUNT: u64 = 2;
 const ZONE_CUT_START_SEED_COUNT: u64 = 80;
 const REPLICA_SEED_COUNT: u64 = 15;
@@ -49,6 +50,11 @@ fn every_promise_holds_while_each_member_has_two_devices() {
     for kind in ["crashes", "offenders", "reservation conflicts"] {
         assert!(totals.0[kind] >= DEVICE_SEED_COUNT, "too few cases of {kind}: {totals}");
     }
+}
+
+#[test]
+fn every_promise_holds_across_the_switch_from_the_ring_to_the_seat_table() {
+    run_seeds(RING_SEED_COUNT, |seed| run_scenario(&Scenario::generate(seed).pair_devices().start_on_ring(), false));
 }
 
 /// The lying proxy is in fewer of a message's groups than the phone's other proxy.
