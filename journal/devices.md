@@ -49,7 +49,8 @@ It now also has the inbox's 16-byte key of each read message outside those epoch
 pruned messages, with their epoch, so that its own export passes them on. This also ended a known issue: an export after a rollback
 of four stores repeated that epoch's messages.
 
-An import does not mark a message that the home already has. That could hide a text that was shown only on a device that is now lost.
+An import brings marks only for the channels that it adds. At first it spared only the messages that the home already had. A second import, which is
+how a device gains a channel, then made a laptop that had been offline skip all three texts that the phone had read meanwhile.
 
 ## Own messages across a refund
 

@@ -72,7 +72,7 @@ enum Command {
         /// The file to write, outside any home. It holds the member's secret, unencrypted
         file: PathBuf,
     },
-    /// Move an identity and its channels to another home
+    /// Add another device of this member, by an export and an import
     #[command(subcommand)]
     Identity(identity::Command),
     /// Run a relay, or set one up

@@ -28,8 +28,9 @@ pub enum Error {
     /// SQLite has found the home's database damaged. The next opening checks it, and [rebuilds](crate::RebuildReport) it.
     #[error("the home's database is damaged ({0}); open the home again to rebuild it")]
     HomeDamaged(Arc<rusqlite::Error>),
-    /// The home's `client.sqlite` cannot be imported. The home opens again once that file is gone.
-    #[error("cannot import the backup {}: {detail}; remove the file to open the home without it", path.display())]
+    /// The home's `client.sqlite` cannot be imported. Do not delete it unchecked: until its first import, it is the only
+    /// database of a home from before 0.4.0.
+    #[error("cannot import {}: {detail}", path.display())]
     BackupRefused { path: PathBuf, detail: String },
     /// A file of the home directory is inaccessible.
     #[error("cannot access {}: {cause}", path.display())]

@@ -171,10 +171,14 @@ impl Home {
         }
     }
 
+    pub fn get_staging_path(&self, name: &str) -> PathBuf {
+        self.join(format!("{name}.new"))
+    }
+
     /// Returns the path of an empty file in which the next content of `name` can be built. It replaces what a killed
     /// process has left there, so the caller must hold a lock that excludes the other writers of `name`.
     pub fn create_staging_file(&self, name: &str) -> Result<tempfile::NamedTempFile> {
-        let path = self.join(format!("{name}.new"));
+        let path = self.get_staging_path(name);
         self.remove_files(std::slice::from_ref(&path))?;
         let result = create_file(&path)
             .and_then(|file| Ok(tempfile::NamedTempFile::from_parts(file, tempfile::TempPath::try_from_path(&path)?)));
@@ -186,7 +190,7 @@ impl Home {
     pub fn replace_file(&self, name: &str, content: &[u8]) -> Result<()> {
         let path = self.join(name);
         if fs::read(&path).is_ok_and(|existing| *zeroize::Zeroizing::new(existing) == content) {
-            return self.remove_files(&[path.with_added_extension("new")]);
+            return self.remove_files(&[self.get_staging_path(name)]);
         }
         let mut file = self.create_staging_file(name)?;
         let result = file.write_all(content).and_then(|()| file.as_file().sync_all());
@@ -199,7 +203,7 @@ impl Home {
         result.map_err(|error| Error::from_io(&self.directory, error))
     }
 
-    fn remove_files(&self, paths: &[PathBuf]) -> Result<()> {
+    pub fn remove_files(&self, paths: &[PathBuf]) -> Result<()> {
         // A read-only file system refuses even the deletion of a missing file.
         let mut existing_paths = paths.iter().filter(|path| path.symlink_metadata().is_ok());
         existing_paths.try_for_each(|path| match fs::remove_file(path) {

@@ -90,18 +90,22 @@ impl Store {
     }
 
     /// Joins a channel as `name` at its exported read position. Without one, it reads all that the network retains.
+    /// A channel that this home already has keeps its own position, or the device would skip what only another has read.
     fn import_channel(&self, exported: &ExportedChannel, name: &str, now: Timestamp) -> Result<()> {
         let secret = exported.secret.as_slice().try_into().map_err(|_| CodeError::Malformed)?;
         let invite_epoch = exported.invite_epoch.map_or(now.epoch(), Epoch);
         let date = InviteDate { first_epoch: Epoch(exported.first_epoch), invite_epoch };
+        let is_joined: bool = self.query_value("SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ?)", [secret])?;
         // The migration of an old home can have left two rows with one secret.
         self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (name, secret))?;
         self.add_channel(name, &Invite::from_bytes(secret).with_date(date), now)?;
+        if is_joined {
+            return Ok(());
+        }
         let mut channel = self.find_channel(name)?;
         let read_epochs = decode_epochs(&exported.read_epochs);
         // This home lacks the messages that were read in another home, and would deliver them again.
-        let imported_epochs = read_epochs.iter().flat_map(|epochs| channel.complete_epochs.gaps(epochs));
-        self.raise_rollback_counts(imported_epochs.map(|epochs| create_range(epochs, FINAL_COUNT)))?;
+        self.raise_rollback_counts(read_epochs.iter().map(|epochs| create_range(epochs.clone(), FINAL_COUNT)))?;
         self.import_read_marks(channel.id, &exported.read_marks)?;
         channel.complete_epochs.extend(read_epochs);
         self.save_cursor(&channel)

@@ -32,10 +32,9 @@ impl Store {
         Ok(marks)
     }
 
-    /// Keeps the messages of `marks` from being delivered. Those that have arrived keep their own marks.
+    /// Keeps the messages of `marks` from being delivered in a new channel.
     pub(super) fn import_read_marks(&self, channel_id: ChannelId, marks: &[ReadMark]) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO pruned_digests (channel_id, epoch, digest) SELECT ?1, ?2, ?3
-                   WHERE NOT EXISTS (SELECT 1 FROM received WHERE channel_id = ?1 AND digest = ?3)";
+        let sql = "INSERT OR IGNORE INTO pruned_digests (channel_id, epoch, digest) VALUES (?, ?, ?)";
         marks.iter().try_for_each(|mark| self.execute(sql, (channel_id.0, mark.epoch, &mark.digest)).map(drop))
     }
 }

@@ -16,11 +16,14 @@ use super::schema::{create_schema, migrate_schema, read_version};
 use crate::home::{Home, KEY_FILE, restrict_permissions};
 use crate::{Error, Result};
 
+const STAGING_NAME: &str = "database";
+
 /// Returns the path of the working database of `home` and a connection to it. A home without any content gets an empty
 /// database for `network_id`, and otherwise fails with [`Error::HomeReplaced`].
 pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(PathBuf, Connection)> {
     if let (None, Ok(Some(path))) = (home.find_backup(), home.find_database())
         && home.is_verified(&path)
+        && !home.get_staging_path(STAGING_NAME).exists()
     {
         home.prepare_files(&path);
         match open_working_file(&path).and_then(|connection| Ok((read_version(&connection)?, connection))) {
@@ -30,6 +33,8 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
         }
     }
     let _lock = home.lock_setup()?;
+    // That of a killed import has texts and secrets, which no later deletion would reach.
+    home.remove_files(&[home.get_staging_path(STAGING_NAME)])?;
     let path = if let Some(backup_path) = home.find_backup() {
         import_backup(home, &backup_path)?
     } else if let Some(path) = home.find_database()? {
@@ -50,7 +55,13 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
 }
 
 fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
-    let refuse = |detail: String| Error::BackupRefused { path: path.into(), detail };
+    let key_path = home.join(KEY_FILE);
+    let advice = if key_path.exists() {
+        "remove the file to open the home without it"
+    } else {
+        "keep the file, because the home has no other copy of the keys"
+    };
+    let refuse = |cause: String| Error::BackupRefused { path: path.into(), detail: format!("{cause}; {advice}") };
     restrict_permissions(path);
     let result = find_defect(path, open_backup).and_then(|defect| match defect {
         Some(defect) => Err(refuse(format!("it is damaged or incomplete ({defect})"))),
@@ -58,12 +69,11 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
     });
     let backup = result.map_err(|error| match error {
         Error::Database(cause) if cause.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {
-            refuse("another program has it open".into())
+            refuse("another program has it open, and must end first".into())
         }
         error => error,
     })?;
     // A release before 0.4.0 that runs on this home creates an empty database under the backup's name.
-    let key_path = home.join(KEY_FILE);
     if key_path.exists()
         && let Some(secret) = read_secret(&open_file(&key_path, "mode=ro")?)?
         && read_secret(&backup)? != Some(secret)
@@ -109,7 +119,7 @@ fn replace_database(
 ) -> Result<PathBuf> {
     // With `auto_vacuum`, each commit returns the pages that it has freed to the file system.
     const FILE_FORMAT: &str = "PRAGMA page_size = 4096; PRAGMA auto_vacuum = FULL";
-    let staging_file = home.create_staging_file("database")?;
+    let staging_file = home.create_staging_file(STAGING_NAME)?;
     if let Some(source) = source {
         source.execute_batch(FILE_FORMAT)?;
         copy_database(source, staging_file.path())?;

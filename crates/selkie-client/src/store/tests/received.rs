@@ -64,6 +64,28 @@ fn import_reads_every_epoch_that_the_exporting_app_has_not_read() {
 }
 
 #[test]
+fn second_import_skips_no_message_that_only_the_exporting_device_has_read() {
+    let (phone, mut channel) = create_store_with_channel();
+    let laptop = Store::open_in_memory(&NETWORK_ID).unwrap();
+    laptop.import_channels(&phone.export_channels().unwrap(), TIME).unwrap();
+    // The code then has a read epoch for the first message, and a read mark for the second.
+    channel.complete_epochs.insert(EPOCH.0..EPOCH.0 + 1);
+    phone.save_cursor(&channel).unwrap();
+    let messages = [(EPOCH, "first"), (EPOCH.next(), "second")];
+    for (epoch, text) in messages {
+        phone.insert_delivery(&create_delivery(&channel, epoch, text), TIME).unwrap();
+        phone.mark_read(&phone.peek_unread(None).unwrap().unwrap(), true).unwrap();
+    }
+    laptop.import_channels(&phone.export_channels().unwrap(), TIME).unwrap();
+
+    let channel = laptop.find_channel("friends").unwrap();
+    for (epoch, text) in messages {
+        laptop.insert_delivery(&create_delivery(&channel, epoch, text), TIME).unwrap();
+    }
+    assert_eq!((channel.complete_epochs.len(), laptop.count_unread().unwrap()), (0, 2));
+}
+
+#[test]
 fn expired_gaps_are_listed_until_dismissed_and_hold_no_cursor_back() {
     let (store, network) = (Store::open_in_memory(&NETWORK_ID).unwrap(), TestNetwork::new(5).network);
     // The channel reads from this time on, and a fast clock could have dated its creation.

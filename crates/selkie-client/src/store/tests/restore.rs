@@ -221,6 +221,15 @@ fn restore_keeps_the_files_that_the_user_has_put_into_the_home() {
 }
 
 #[test]
+fn opening_deletes_the_staging_file_of_a_killed_import_whose_backup_was_removed() {
+    let (home, store) = create_home();
+    let path = home.path().join("database.new");
+    fs::write(&path, write_backup(&store)).unwrap();
+    assert_eq!(open_store(&home).unwrap().count_pending().unwrap(), 1);
+    assert!(!path.exists());
+}
+
+#[test]
 fn processes_that_open_a_restored_home_at_once_import_it_once() {
     let (backup, home) = (write_backup(&create_home().1), tempdir().unwrap());
     fs::write(home.path().join(BACKUP_FILE), backup).unwrap();
@@ -309,6 +318,24 @@ fn killed_home_of_release_0_3_0_opens_whole_and_without_its_deleted_text() {
     }
     assert!(!has_deleted_text());
     assert!([BACKUP_FILE, "client.sqlite-wal"].iter().all(|name| !home.path().join(name).exists()));
+}
+
+#[test]
+fn refusal_advises_a_removal_only_if_the_home_has_another_copy_of_the_keys() {
+    let advises_removal = |home: &TempDir, network_id| {
+        let error = Store::open(home.path(), network_id).err().unwrap();
+        assert!(matches!(error, Error::BackupRefused { .. }), "{error}");
+        error.to_string().contains("remove the file")
+    };
+    let (released_home, network_id) = copy_released_home();
+    let other_process = Connection::open(released_home.path().join(BACKUP_FILE)).unwrap();
+    other_process.query_row("SELECT 1 FROM device", [], |_| Ok(())).unwrap();
+    assert!(!advises_removal(&released_home, &network_id));
+    drop(other_process);
+    for (home, expected) in [(released_home, false), (create_home().0, true)] {
+        fs::write(home.path().join(BACKUP_FILE), "damaged").unwrap();
+        assert_eq!(advises_removal(&home, &network_id), expected);
+    }
 }
 
 #[test]
