@@ -104,6 +104,8 @@ struct Rank {
 struct Vacancy {
     number: usize,
     is_coordinator: bool,
+    /// The relay that has this seat if each group of stores is a run of the ring.
+    ring_index: usize,
     member_indices: Vec<usize>,
     member_domains: Vec<Domains>,
     /// By continent: whether the row has fewer seats there than it should.
@@ -212,7 +214,7 @@ impl<'a> Planner<'a> {
     fn fill_vacancies(&mut self) {
         for number in self.list_seat_numbers() {
             if self.holders[number].is_none() {
-                let best = self.find_best(&self.describe_vacancy(number), u64::MAX);
+                let best = self.find_best(&self.describe_vacancy(number), None);
                 self.give_seat(number, best.expect("a row has no more seats than there are relays").candidate_index);
             }
         }
@@ -223,24 +225,46 @@ impl<'a> Planner<'a> {
         let holder_index = self.holders[number].expect("every seat is filled");
         self.set_holder(number, None);
         let mut vacancy = self.describe_vacancy(number);
-        let holder = self.rank_candidate(&vacancy, holder_index);
+        let holder = self.add_excess(&vacancy, self.rank_candidate(&vacancy, holder_index));
         vacancy.holder_excess = Some(holder.penalty.domains);
-        let load_limit = (holder.load * 100).div_ceil(REBALANCE_THRESHOLD_PERCENT);
-        let best = self.find_best(&vacancy, if holder.penalty == Penalty::default() { load_limit } else { u64::MAX });
-        let better = best.filter(|best| (best.penalty, best.load) < (holder.penalty, load_limit));
+        let load = (holder.load * 100).div_ceil(REBALANCE_THRESHOLD_PERCENT);
+        let better =
+            self.find_best(&vacancy, Some(Rank { penalty: holder.penalty, load, order: 0, candidate_index: 0 }));
         if self.give_seat(number, better.map_or(holder_index, |best| best.candidate_index)) {
             self.fill_vacancies();
         }
         better.is_some()
     }
 
-    /// Returns the best candidate whose load stays below `load_limit`.
-    fn find_best(&self, vacancy: &Vacancy, load_limit: u64) -> Option<Rank> {
+    /// Returns the best candidate that ranks below `limit`.
+    fn find_best(&self, vacancy: &Vacancy, limit: Option<Rank>) -> Option<Rank> {
+        // Only a lower load beats a holder that breaks no rule, which spares most candidates the ranking.
+        let load_limit = limit.filter(|limit| limit.penalty == Penalty::default()).map_or(u64::MAX, |limit| limit.load);
         let cost = self.get_cost(vacancy.number);
-        let indices = (0..).zip(&self.candidates).filter_map(|(index, Candidate { load, seat_load, .. })| {
-            (load + cost * seat_load < load_limit && !vacancy.member_indices.contains(&index)).then_some(index)
-        });
-        indices.map(|index| self.rank_candidate(vacancy, index)).min()
+        let mut best = None;
+        for (index, candidate) in self.candidates.iter().enumerate() {
+            if candidate.load + cost * candidate.seat_load >= load_limit {
+                continue;
+            }
+            let is_better = |rank: &Rank| best.or(limit).is_none_or(|bound| *rank < bound);
+            // The excess only raises a rank, and takes the most time.
+            let rank = self.rank_candidate(vacancy, index);
+            if is_better(&rank) && !vacancy.member_indices.contains(&index) {
+                best = Some(self.add_excess(vacancy, rank)).filter(is_better).or(best);
+            }
+        }
+        best
+    }
+
+    /// Adds the excess over the limits on domains to the result of [`Self::rank_candidate`].
+    fn add_excess(&self, vacancy: &Vacancy, rank: Rank) -> Rank {
+        let (mut domains, region_excess) =
+            self.input.domains[rank.candidate_index].compute_excess(&vacancy.member_domains);
+        if self.role == Role::Validator {
+            let is_swap = self.get_row(vacancy.number).contains(&Some(rank.candidate_index));
+            domains = vacancy.holder_excess.filter(|_| is_swap).unwrap_or(Excess { write_quorum: 0, ..domains });
+        }
+        Rank { penalty: Penalty { domains, region_excess, ..rank.penalty }, ..rank }
     }
 
     /// A coordinator's seat ignores the cell's other validators, which adapt to it. Otherwise they could keep it out of
@@ -251,8 +275,10 @@ impl<'a> Planner<'a> {
         let needs_continent = self.continent_seat_counts.iter().enumerate().map(|(continent, &seat_count)| {
             members.clone().filter(|&index| self.candidates[index].continent == Some(continent)).count() < seat_count
         });
+        let relay_count = self.candidates.len();
         Vacancy {
             number,
+            ring_index: (number / ROW_STRIDE * relay_count / self.count_rows() + number % ROW_STRIDE) % relay_count,
             is_coordinator,
             holder_excess: None,
             needs_continent: needs_continent.collect(),
@@ -261,16 +287,13 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Ranks a candidate as if it shared no domain with the members.
     fn rank_candidate(&self, vacancy: &Vacancy, candidate_index: usize) -> Rank {
         let (candidate, row) = (&self.candidates[candidate_index], vacancy.number / ROW_STRIDE);
         let load = candidate.load + self.get_cost(vacancy.number) * candidate.seat_load;
-        let (domains, region_excess) = self.input.domains[candidate_index].compute_excess(&vacancy.member_domains);
-        let mut penalty = Penalty { domains, region_excess, is_overloaded: load > self.max_load, ..Penalty::default() };
+        let mut penalty = Penalty { is_overloaded: load > self.max_load, ..Penalty::default() };
         let order = match self.role {
             Role::Validator => {
-                penalty.domains.write_quorum = 0;
-                let is_swap = self.get_row(vacancy.number).contains(&Some(candidate_index));
-                penalty.domains = vacancy.holder_excess.filter(|_| is_swap).unwrap_or(penalty.domains);
                 penalty.declines_coordination = vacancy.is_coordinator && candidate.declines_coordination;
                 penalty.excess_load = match vacancy.is_coordinator {
                     true => candidate.coordinator_seat_count * candidate.seat_load / LOAD_UNIT,
@@ -283,9 +306,8 @@ impl<'a> Planner<'a> {
                 let is_needed = candidate.continent.is_some_and(|continent| vacancy.needs_continent[continent]);
                 penalty.location_rank = usize::from(!is_needed && vacancy.needs_continent.contains(&true));
                 // Runs of the ring mix the regions evenly, and give a store few neighbors, so that its batches fill.
-                let relay_count = self.candidates.len();
-                let ring_index = row * relay_count / self.count_rows() + vacancy.number % ROW_STRIDE;
-                (candidate_index + 2 * relay_count - ring_index) % relay_count
+                let wrapped_count = if candidate_index < vacancy.ring_index { self.candidates.len() } else { 0 };
+                candidate_index + wrapped_count - vacancy.ring_index
             }
         };
         Rank { penalty, load, order, candidate_index }
