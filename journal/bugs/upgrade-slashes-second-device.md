@@ -9,7 +9,7 @@ nullifier, so the second device met no conflict. The upgrade makes this likelier
 | Tell operators to wait 80 s between the releases | The stake would depend on a step that nothing checks. |
 | A migrated home skips the open epochs | It misses a home that imports an old code, and one that was upgraded before the relays. |
 | A validator refuses in the epochs for which it has stored shares | It misses a share that only its coordinator has. |
-| A validator that starts on the directory of an earlier release abstains in the epochs that are open at that start | **Chosen.** Messages wait for up to 70 s, once. |
+| A validator that starts on the directory of an earlier release abstains in the epochs that are open at that start | **Chosen.** Messages wait for up to 90 s, once. On the devnet, 13 of them took 72 s, and the member stayed active. |
 
 A phone of 0.3.0 sends only to a cell with a quorum of that release, and every quorum of grants includes two of its members. The file `incarnations-v1` marks such a
 directory. The claims are now written to `incarnations-v2`, and the old file is deleted once those epochs are closed, so a second restart abstains too.

@@ -134,18 +134,24 @@ fn proxy_that_lies_about_the_time_or_the_stores_blocks_nothing() {
 
 #[test]
 fn refusal_for_the_rate_of_a_channel_does_not_hold_back_the_next_message() {
-    let mut world = World::connect(9, 1);
-    world.relays.default_verdict = Verdict::Refuse(RejectionCode::QuotaExceeded);
-    let refused_id = world.send("refused");
-    world.run_for(Duration::from_secs(2));
-    world.relays.default_verdict = Verdict::Accept;
-    let low_priority_count = world.relays.low_priority_count;
-    let next_id = world.send("next");
-    world.run_for(Duration::from_millis(400) + RESERVATION_TIME);
-    assert_eq!(world.list_accepted(&[next_id]).len(), 1);
-    assert!(world.relays.low_priority_count <= low_priority_count + 1, "only the refused message is paced");
-    world.run_for(Duration::from_secs(5));
-    assert_eq!(world.list_accepted(&[refused_id]).len(), 1);
+    for is_prepared in [false, true] {
+        let mut world = World::connect(9, 1);
+        world.relays.default_verdict = Verdict::Refuse(RejectionCode::QuotaExceeded);
+        let refused_id = world.send("refused");
+        world.run_for(Duration::from_secs(1));
+        if is_prepared {
+            world.core.prepare(world.time);
+        }
+        world.run_for(Duration::from_secs(1));
+        world.relays.default_verdict = Verdict::Accept;
+        let low_priority_count = world.relays.low_priority_count;
+        let next_id = world.send("next");
+        world.run_for(Duration::from_millis(400) + RESERVATION_TIME * u32::from(!is_prepared));
+        assert_eq!(world.list_accepted(&[next_id]).len(), 1);
+        assert!(world.relays.low_priority_count <= low_priority_count + 1, "only the refused message is paced");
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(world.list_accepted(&[refused_id]).len(), 1);
+    }
 }
 
 #[test]

@@ -110,6 +110,14 @@ fn time_from_before_the_checkpoint_delays_no_message() {
     (world.relays.false_view, world.relays.default_verdict) = (None, Verdict::Accept);
     world.run_for(Duration::from_secs(10));
     assert_eq!(world.list_accepted(&[id]).len(), 1);
+
+    // The phone distrusts the liar, which would otherwise carry some of the later messages.
+    world.relays.publishes.clear();
+    for _ in 0..3 {
+        world.send_many(5);
+        world.run_for(EPOCH_DURATION);
+    }
+    assert!(world.relays.publishes.len() >= 15 && world.relays.publishes.iter().all(|seen| seen.proxy != liar));
 }
 
 #[test]
