@@ -110,13 +110,15 @@ fn zone_cut_seeds_that_once_failed_pass() {
     });
 }
 
-/// A message that needs a new proxy and then a reservation can miss the deadline, which is a known issue.
+/// A message that needs a new proxy and then a reservation can miss the deadline. Nineteen of twenty must meet it.
 #[test]
-fn nineteen_of_twenty_messages_at_the_start_of_a_zone_cut_take_under_two_seconds() {
+#[should_panic(expected = "known issue: a message")]
+fn known_issue_message_at_the_start_of_a_zone_cut_takes_over_two_seconds() {
     let list_violations = |seed| run_scenario(&Scenario::generate_zone_cut_start(seed), false).violations;
     let violations: Vec<_> = (0..ZONE_CUT_START_SEED_COUNT).into_par_iter().flat_map(list_violations).collect();
     assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
     assert!(20 * violations.len() as u64 <= ZONE_CUT_START_SEED_COUNT, "{violations:?}");
+    assert!(violations.is_empty(), "known issue: a message waits until the views show the cut: {violations:?}");
 }
 
 #[test]

@@ -60,9 +60,13 @@ fn check_worst_second(pinned_seeds: &[u64], measure: impl Fn(u64) -> u128 + Sync
     check_most_seeds(pinned_seeds, measure, |&p99| p99 <= MAX_P99_MS, |&p99| p99 <= 2500);
 }
 
+fn measure_crash(seed: u64, seats: &[usize]) -> u128 {
+    compute_p99(&run_fault(&mut start_network(seed), 5, fail_tenth(seats, crash_relays)).concat())
+}
+
 /// A cell that loses several nearby validators needs a distant vote for every message.
 fn check_crash(pinned_seeds: &[u64], seats: &[usize]) {
-    let measure = |seed| compute_p99(&run_fault(&mut start_network(seed), 5, fail_tenth(seats, crash_relays)).concat());
+    let measure = |seed| measure_crash(seed, seats);
     check_most_seeds(pinned_seeds, measure, |&p99| p99 <= MAX_CRASH_P99_MS, |&p99| p99 <= MAX_TOLERATED_CRASH_P99_MS);
 }
 
@@ -190,6 +194,15 @@ fn subscriptions_leave_relays_that_reach_only_each_other() {
 #[test]
 fn tenth_of_the_relays_crash() {
     check_crash(&[1, 22], &[]);
+}
+
+/// One miss among the seeds is enough, because each moves a little with any change of timing.
+#[test]
+#[should_panic(expected = "known issue: the p99")]
+fn known_issue_crash_of_a_tenth_raises_the_p99_above_600_ms() {
+    let p99 = [3, 4, 14, 24].map(|seed| measure_crash(seed, &[])).into_iter().max().unwrap();
+    assert!(p99 <= MAX_TOLERATED_CRASH_P99_MS, "p99 = {p99}");
+    assert!(p99 <= MAX_CRASH_P99_MS, "known issue: the p99 is {p99} ms");
 }
 
 #[test]

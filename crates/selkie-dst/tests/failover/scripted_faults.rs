@@ -16,7 +16,7 @@ const FIRST_TWO_COORDINATORS: [usize; 2] = [0, 1];
 #[test]
 fn messages_leave_a_cell_that_has_lost_its_quorum() {
     let measure = |seed| measure_worst_second(seed, fail_tenth(&[0, 3, 4, 6], isolate_relays));
-    check_worst_second(&[], measure);
+    check_worst_second(&[6], measure);
 }
 
 #[test]

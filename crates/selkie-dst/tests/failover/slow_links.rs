@@ -66,6 +66,20 @@ fn large_messages_are_not_repeated_behind_a_second_hop() {
     check_large_message_bytes(20, &[1]);
 }
 
+/// About one seed in 25 shows it, and any change of timing moves them.
+#[test]
+#[should_panic(expected = "known issue: large messages")]
+fn known_issue_large_message_is_repeated_while_a_relay_knows_of_few_slow_links() {
+    for seed in 2..=100 {
+        let [fast_bytes, slow_bytes] = measure_large_message_bytes(20, seed);
+        assert!(slow_bytes <= 2 * fast_bytes, "seed {seed}: slow_bytes = {slow_bytes}, fast_bytes = {fast_bytes}");
+        assert!(
+            4 * slow_bytes <= 5 * fast_bytes,
+            "known issue: large messages cost {slow_bytes} bytes with seed {seed}"
+        );
+    }
+}
+
 #[test]
 fn catch_up_at_1_mbit_s_takes_at_most_twice_the_time_of_the_link() {
     let measure = |seed, offline_s: u32| {
