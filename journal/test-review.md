@@ -235,3 +235,24 @@ A model that wrote none of them read the changes. Every existing test is as stri
 
 **Added** in `6a0adb9`: expected failures for a changed roster with one reachable holder, an epoch read before the upgrade, a wiped relay with an older chain,
 and a phone that reaches few relays.
+
+## Changed between 0.3.0 and 0.4.0
+
+A model that wrote none of these changes compared the name and body of every test at both versions, and the numbers and assertions in their helpers.
+Nobody else has checked the tests that it added or restored.
+
+| Change | Verdict |
+|---|---|
+| The pitfall test of a backup that is written over its home went with the stamp file | **Restored** on the core. It fails without the check for conflicts. Every other pitfall test remains. |
+| No test sent messages across a switch away from the ring, which every upgraded network makes | **Added** to the deterministic simulation, with faults and two devices. |
+| The expected failures of a crash's p99, of repeated large messages and of a zone cut's first messages became tests that tolerate some seeds | All three issues are open: 612 ms, 4 of 100 seeds, and 2 of 80. **Restored.** |
+| The failover tests run 20 seeds, of which four may miss within a bound | As strict for the former seed numbers, which now draw other faults. The scripted loss of a cell's quorum had no strict seed, and **now has one.** Its seed 1 takes 1,627 ms. |
+| `time_from_before_the_checkpoint_delays_no_message` lost its setup | It passed without the distrust that it tests. **Tightened,** and it now fails without it. |
+| Three tests give an unprepared message one more round trip | **Weaker, by design.** The two with a latency limit keep the former one for a prepared message. |
+| The listener in `stopped_listener_does_not_block_a_send_…` is never stopped in a read | **Weaker:** with a rollback journal, such a process blocks writers. That is a new known issue. |
+| A torn copy of a home with an intact structure opens, and one that is written over its own home is not checked at the opening | **Weaker, by design.** The stake is safe, and the guarantees state the limit. |
+| A message is still unreadable once a second restore brings its roster back | Its expected failure now asserts the report of that epoch, and the guarantees state the limit. |
+| Three expected failures for data of 0.2.0 were deleted unfixed | **Now stated** in the guarantees. |
+
+It also read the reservations for a path to a second share: retries, deferred placeholders, tickets, pruned bindings, changes of the epoch and the roster, merges, and
+the key's derivation. It found one, [at the upgrade itself](bugs/upgrade-slashes-second-device.md).
