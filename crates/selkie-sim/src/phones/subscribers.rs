@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::time::Instant;
 
 use anyhow::Result;
@@ -23,6 +23,8 @@ pub(super) struct Phone {
     pub client: Client,
     dialer: Arc<PhoneDialer>,
     pub is_online: AtomicBool,
+    /// The messages that its user is typing.
+    pub typing_count: AtomicU16,
 }
 
 /// This machine's subscribers.
@@ -69,7 +71,7 @@ async fn connect_phone(testbed: Arc<Testbed>, member: MemberIndex, channels: Vec
         client.join_channel(&channel.to_string(), &invite)?;
     }
     client.wait_until_caught_up().await?;
-    Ok(Phone { client, dialer, is_online: AtomicBool::new(true) })
+    Ok(Phone { client, dialer, is_online: AtomicBool::new(true), typing_count: AtomicU16::new(0) })
 }
 
 pub(super) fn start_subscribers(run: &Arc<Run>) {

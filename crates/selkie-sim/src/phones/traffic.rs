@@ -5,8 +5,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use selkie_client::Quota;
 
 use super::HonestMessage;
+use super::subscribers::Phone;
 use crate::history::{ChannelIndex, Event, GeneratorTotals, KeySpace, MemberIndex, MessageKey, TimeMs};
 use crate::plan::PlannedMessage;
 use crate::run::Run;
@@ -54,12 +56,21 @@ pub(super) async fn send_schedule(run: Arc<Run>) -> Result<()> {
 async fn send_message(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex) -> Result<()> {
     let run = tally.0.clone();
     let PlannedMessage { time_ms: scheduled_ms, channel, size, .. } = run.schedule[index as usize];
+    let typing_duration = Duration::from_millis((scheduled_ms - run.clock.get_time_ms()).max(0) as u64);
+    let has_later_quota = |phone: &Phone, quota: Quota| {
+        quota.remaining > phone.typing_count.load(Ordering::Relaxed) || quota.resets_in < typing_duration
+    };
+    let typist = select_sender(&run, planned_sender, channel, has_later_quota)?.unwrap_or(planned_sender);
+    let Phone { client, typing_count, .. } = &run.subscribers.phones[&typist];
     if run.get_plan().workload.traffic.is_prepared(index) {
-        run.subscribers.phones[&planned_sender].client.prepare_to(&run.testbed.keys.derive_invite(channel));
+        client.prepare_to(&run.testbed.keys.derive_invite(channel));
     }
+    typing_count.fetch_add(1, Ordering::Relaxed);
     run.clock.sleep_until(scheduled_ms).await;
+    typing_count.fetch_sub(1, Ordering::Relaxed);
 
-    let Some(member) = select_sender(&run, planned_sender, channel)? else {
+    let has_quota = |_: &Phone, quota: Quota| quota.remaining > 0 || quota.resets_in < EPOCH_TOLERANCE;
+    let Some(member) = select_sender(&run, typist, channel, has_quota)? else {
         tally.edit_totals(|totals| totals.not_offered += 1);
         return Ok(());
     };
@@ -71,18 +82,24 @@ async fn send_message(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex
     message.send(&run, &run.subscribers.phones[&member].client).await
 }
 
-/// Retries can use up quota that the plan counted on. Another local subscriber, or else any local phone, then sends.
-fn select_sender(run: &Run, planned_sender: MemberIndex, channel: ChannelIndex) -> Result<Option<MemberIndex>> {
+/// Retries and lost reservations can use up quota that the plan counted on. If `preferred_sender` fails `has_quota`, this
+/// returns another local subscriber, or else any local phone.
+fn select_sender(
+    run: &Run,
+    preferred_sender: MemberIndex,
+    channel: ChannelIndex,
+    has_quota: impl Fn(&Phone, Quota) -> bool,
+) -> Result<Option<MemberIndex>> {
     let (plan, phones) = (run.get_plan(), &run.subscribers.phones);
-    let quota = phones[&planned_sender].client.get_quota()?;
-    if quota.remaining > 0 || quota.resets_in < EPOCH_TOLERANCE {
-        return Ok(Some(planned_sender));
+    let preferred = &phones[&preferred_sender];
+    if has_quota(preferred, preferred.client.get_quota()?) {
+        return Ok(Some(preferred_sender));
     }
     let subscribers =
         plan.topology.subscribers[channel as usize].iter().filter_map(|member| phones.get_key_value(member));
     let others = phones.range(rand::random_range(plan.members.online.clone())..).chain(phones);
     for (member, phone) in subscribers.take(MAX_SUBSTITUTE_COUNT).chain(others.take(MAX_SUBSTITUTE_COUNT)) {
-        if phone.is_online.load(Ordering::Relaxed) && phone.client.get_quota()?.remaining > 0 {
+        if phone.is_online.load(Ordering::Relaxed) && has_quota(phone, phone.client.get_quota()?) {
             return Ok(Some(*member));
         }
     }
