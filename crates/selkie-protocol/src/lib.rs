@@ -91,7 +91,7 @@ pub use reservation::{Reservation, ReservationDigest};
 pub use reservation_key::{OwnedKey, ReservationKey};
 pub use roster::Roster;
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
-pub use seats::Shortfall;
+pub use seats::{Shortfall, StoredQuorum};
 pub use signature_checker::SignatureChecker;
 pub use text_file::{decode_text, read_text_file};
 pub use ticket::{TICKET_HASH_BYTES, Ticket};

@@ -9,7 +9,7 @@ mod shortfalls;
 mod tests;
 
 pub(crate) use planner::plan_revision;
-pub use shortfalls::Shortfall;
+pub use shortfalls::{Shortfall, StoredQuorum};
 
 use crate::cells::MAX_CELL_COUNT;
 use crate::{Epoch, Rejection, RelayId, VALIDATOR_GROUP_SIZE, wire};

@@ -1,10 +1,12 @@
 //! The rules that a roster does not meet, and the promises that this weakens.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 
 use crate::domains::list_domain_names;
-use crate::{DomainKind, Group, Roster, WRITE_QUORUM};
+use crate::{Directory, DomainKind, Epoch, Group, Roster, WRITE_QUORUM};
 
 /// A kind of failure domain of which one has more seats in a cell or a group of stores than [`DomainKind::max_seats`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +29,41 @@ pub struct Shortfall {
     pub stops_messages: bool,
 }
 
+/// A host, owner or provider that has a write quorum in past epochs, and fewer seats now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredQuorum {
+    /// What the relays have in common.
+    pub kind: DomainKind,
+    /// The domain with the most seats in one group of stores.
+    pub name: String,
+    /// Its seats in that group.
+    pub seat_count: usize,
+    /// The epoch after the last one in which a domain of this kind has such a quorum.
+    pub end_epoch: Epoch,
+}
+
+impl Directory {
+    /// Finds the largest write quorum in `epochs` that exceeds the seats of `epochs.end`, whose domains it applies.
+    ///
+    /// A declaration and the start of the seat table move no stored message. Departed stores do not count.
+    pub fn find_stored_quorum(&self, epochs: Range<Epoch>) -> Option<StoredQuorum> {
+        let current = self.get_roster(epochs.end)?;
+        let changes = self.list_roster_changes().filter(|&epoch| epochs.start < epoch && epoch < epochs.end);
+        let bounds = Vec::from_iter([epochs.start].into_iter().chain(changes).chain([epochs.end]));
+        let find_quorum = |kind: DomainKind| {
+            let find_largest = |roster: &Roster| current.find_largest_domain(kind, roster.list_store_groups());
+            let min_count = WRITE_QUORUM.max(find_largest(current)?.0 + 1);
+            let periods = bounds.windows(2).filter_map(|it| Some((find_largest(self.get_roster(it[0])?)?, it[1])));
+            let quorums = Vec::from_iter(periods.filter(|&((seat_count, _), _)| seat_count >= min_count));
+            let (&((seat_count, domain), _), &(_, end_epoch)) = (quorums.iter().max()?, quorums.last()?);
+            let name = list_domain_names(current.relays(), current.epoch())[domain as usize][kind as usize].clone();
+            Some(StoredQuorum { kind, name, seat_count, end_epoch })
+        };
+        let quorums = [DomainKind::Host, DomainKind::Owner, DomainKind::Provider].into_iter().filter_map(find_quorum);
+        quorums.min_by_key(|quorum| Reverse(quorum.seat_count))
+    }
+}
+
 impl Roster {
     /// Lists the rules for hosts, owners, providers and regions that the seats do not meet.
     pub fn list_shortfalls(&self) -> Vec<Shortfall> {
@@ -38,7 +75,12 @@ impl Roster {
         shortfalls
     }
 
-    fn find_shortfall(&self, kind: DomainKind) -> Option<Shortfall> {
+    /// Returns the most seats that one of this roster's domains has in one of `groups`, and that domain.
+    fn find_largest_domain<'a>(
+        &self,
+        kind: DomainKind,
+        groups: impl Iterator<Item = Group<'a>>,
+    ) -> Option<(usize, u32)> {
         let count_seats = |group: Group| {
             let mut counts = BTreeMap::<u32, usize>::new();
             for domains in group.ids().filter_map(|relay_id| self.get_domains(relay_id)) {
@@ -46,8 +88,12 @@ impl Roster {
             }
             counts.into_iter().map(|(domain, count)| (count, domain)).max()
         };
-        let (store_seat_count, store_domain) = self.list_store_groups().filter_map(count_seats).max()?;
-        let (cell_seat_count, cell_domain) = self.list_cells().filter_map(count_seats).max()?;
+        groups.filter_map(count_seats).max()
+    }
+
+    fn find_shortfall(&self, kind: DomainKind) -> Option<Shortfall> {
+        let (store_seat_count, store_domain) = self.find_largest_domain(kind, self.list_store_groups())?;
+        let (cell_seat_count, cell_domain) = self.find_largest_domain(kind, self.list_cells())?;
         if store_seat_count.max(cell_seat_count) <= kind.max_seats() {
             return None;
         }

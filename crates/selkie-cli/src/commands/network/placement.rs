@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use selkie_protocol::{Directory, DomainKind, Epoch, RelayId, Roster, Shortfall};
+use selkie_protocol::{Directory, DomainKind, Epoch, RelayId, Roster, Shortfall, StoredQuorum};
 use serde::{Serialize, Serializer};
 use serde_json::json;
 
@@ -17,6 +17,8 @@ pub(super) struct PlacementReport {
     shortfalls: Vec<Shortfall>,
     /// The published change after which there are other shortfalls.
     next: Option<NextShortfalls>,
+    /// A write quorum that remains in the retained epochs.
+    stored_quorum: Option<StoredQuorumReport>,
     /// The names of each set of registry replicas that have one owner or host.
     replicas_of_one_owner: Vec<Vec<String>>,
 }
@@ -28,8 +30,16 @@ struct NextShortfalls {
     shortfalls: Vec<Shortfall>,
 }
 
+#[derive(Serialize)]
+struct StoredQuorumReport {
+    kind: &'static str,
+    name: String,
+    seat_count: usize,
+    end_epoch: u64,
+}
+
 impl PlacementReport {
-    pub fn new(directory: &Directory, epoch: Epoch) -> Self {
+    pub fn new(directory: &Directory, first_retained_epoch: Epoch, epoch: Epoch) -> Self {
         let Some(roster) = directory.get_roster(epoch) else { return Self::default() };
         let shortfalls = roster.list_shortfalls();
         let last_change = directory.list_roster_changes().last().filter(|&first_epoch| first_epoch > epoch);
@@ -40,7 +50,15 @@ impl PlacementReport {
             })
         });
         let next = next.filter(|next| next.shortfalls != shortfalls);
-        Self { shortfalls, next, replicas_of_one_owner: group_replicas(directory, roster) }
+        let stored_quorum = directory.find_stored_quorum(first_retained_epoch..epoch).map(
+            |StoredQuorum { kind, name, seat_count, end_epoch }| StoredQuorumReport {
+                kind: kind.name(),
+                name,
+                seat_count,
+                end_epoch: end_epoch.0,
+            },
+        );
+        Self { shortfalls, next, stored_quorum, replicas_of_one_owner: group_replicas(directory, roster) }
     }
 }
 
@@ -85,6 +103,13 @@ fn list_lines(shortfalls: &[Shortfall]) -> Vec<String> {
 impl fmt::Display for PlacementReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut lines = list_lines(&self.shortfalls);
+        lines.extend(self.stored_quorum.iter().map(|StoredQuorumReport { kind, name, seat_count, end_epoch }| {
+            format!(
+                "Messages from before {} keep their stores until they expire. The {kind} {name} has up to {seat_count} seats in a \
+                 group of those, so losing its disks can lose them (P4).",
+                describe_epoch(Epoch(*end_epoch))
+            )
+        }));
         lines.extend(self.replicas_of_one_owner.iter().map(|names| {
             format!("The replicas {} have one owner or host, so one fault can hit them all (P1).", names.join(", "))
         }));
@@ -108,9 +133,25 @@ mod tests {
             file.relays[3..13].iter_mut().for_each(|relay| relay.owner = "alice".into());
         });
         let directory = test.network.genesis.plan_seats(Epoch(5));
-        let [before, after] = [4, 5].map(|epoch| PlacementReport::new(&directory, Epoch(epoch)).to_string());
+        let [before, after] = [4, 5].map(|epoch| PlacementReport::new(&directory, Epoch(epoch), Epoch(epoch)).to_string());
         assert!(before.contains("alice has up to") && before.contains("(P4)"), "{before}");
         assert!(before.contains("From epoch 5") && before.ends_with("holds"), "{before}");
         assert!(after.starts_with("every limit") && after.contains("replicas relay-3, relay-4 have one"), "{after}");
+    }
+
+    #[test]
+    fn report_names_a_write_quorum_of_past_epochs_until_they_expire() {
+        let test = TestNetwork::with_edit(20, |file| {
+            file.relays[5..18].iter_mut().for_each(|relay| relay.owner = "alice".into());
+        });
+        let directory = test.network.genesis.plan_seats(Epoch(5));
+        let describe = |first_retained_epoch, epoch| {
+            PlacementReport::new(&directory, Epoch(first_retained_epoch), Epoch(epoch)).to_string()
+        };
+        let report = describe(4, 9);
+        assert!(report.contains("from before epoch 5") && report.contains("The owner alice has up to"), "{report}");
+        for report in [describe(0, 4), describe(5, 9)] {
+            assert!(!report.contains("from before"), "{report}");
+        }
     }
 }

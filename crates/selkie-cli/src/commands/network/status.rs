@@ -242,7 +242,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         lease_end_epoch: checkpoint.lease_end_epoch.0,
         protocol: ProtocolReport::new(&directory, epoch, &relays),
         cells: CellsReport::new(&directory, epoch),
-        placement: PlacementReport::new(&directory, epoch),
+        placement: PlacementReport::new(&directory, first_retained_epoch, epoch),
         leader: leader.map(|relay| relay.name.clone()),
         member_count: registry.as_ref().filter(is_current).map(|status| status.member_count),
         has_registry_answered: registry.is_some(),
