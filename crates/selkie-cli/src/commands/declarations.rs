@@ -1,7 +1,7 @@
 //! The options that declare who controls and who hosts a relay.
 
 use anyhow::{Context, Result, ensure};
-use selkie_protocol::RelaySection;
+use selkie_protocol::{RelayInfo, RelaySection};
 
 /// The declarations of one relay.
 #[derive(clap::Args)]
@@ -22,6 +22,20 @@ impl Declarations {
                 label.clone_from(declared);
             }
         }
+    }
+
+    /// Fails if `entry` would replace a declaration of `known` without the option for it. Either label can be the outdated one.
+    pub fn check_entry(&self, entry: &RelaySection, known: &RelayInfo) -> Result<()> {
+        for (kind, declared, label, known_label) in [
+            ("owner", &self.owner, &entry.owner, &known.owner),
+            ("provider", &self.provider, &entry.provider, &known.provider),
+        ] {
+            ensure!(
+                declared.is_some() || label.is_empty() || known_label.is_empty() || label == known_label,
+                "the entry declares the {kind} {label:?}, but the roster has {known_label:?}; pass --{kind} with the right one"
+            );
+        }
+        Ok(())
     }
 }
 

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use selkie_client::{Environment, Error, Session};
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::{self, ReplicaPhase, registry_request, registry_response};
-use selkie_protocol::{CellsSection, Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys};
+use selkie_protocol::{CellsSection, Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys, RelaySection};
 use selkie_registry::sign_command;
 use selkie_relay::{Config, read_key_file};
 use serde_json::json;
@@ -182,9 +182,8 @@ pub async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
 async fn execute_command(command: Command) -> Result<Summary> {
     match command {
         Command::Admit { entry, declarations, files } => {
-            let mut entry = read_entry_file(&entry)?;
-            declarations.apply_to(&mut entry.owner, &mut entry.provider);
-            CommandSigner::load(&files)?.admit_relay(entry.to_wire()?).await
+            let entry = read_entry_file(&entry)?;
+            CommandSigner::load(&files)?.admit_relay(entry, &declarations).await
         }
         Command::Declare { relays, declarations, files } => {
             CommandSigner::load(&files)?.declare_relays(&relays, &declarations).await
@@ -227,10 +226,14 @@ impl CommandSigner {
         })
     }
 
-    async fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Summary> {
-        let expected = RelayInfo::from_wire(entry.clone())?;
+    async fn admit_relay(&self, mut entry: RelaySection, declarations: &Declarations) -> Result<Summary> {
+        declarations.apply_to(&mut entry.owner, &mut entry.provider);
+        let expected = RelayInfo::from_wire(entry.to_wire()?)?;
         let (id, name) = (expected.id, &expected.name);
-        self.submit_action(Action::AdmitRelay(entry)).await?;
+        if let Some(known) = self.fetch_directory().await?.get_relay(id) {
+            declarations.check_entry(&entry, known)?;
+        }
+        self.submit_action(Action::AdmitRelay(entry.to_wire()?)).await?;
         let get_settings = |relay: &RelayInfo| {
             (relay.name.clone(), relay.address.clone(), relay.end_epoch, relay.declines_coordination(Epoch(u64::MAX)))
         };

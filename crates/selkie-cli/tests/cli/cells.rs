@@ -97,6 +97,10 @@ async fn messages_flow_across_a_change_of_the_layout_and_of_owners() {
     workspace.expect_failure(&format!("roster declare a {OPERATOR}"), 2, "--owner").await;
     workspace.run(&format!("roster declare {} --owner alice {OPERATOR}", NAMES.join(" "))).await;
     workspace.run(&format!("roster admit i/entry.toml --provider acme {OPERATOR}")).await;
+    let entry = std::fs::read_to_string(workspace.join("i/entry.toml")).unwrap();
+    std::fs::write(workspace.join("alias.toml"), format!("owner = 'alias'\n{entry}")).unwrap();
+    workspace.expect_failure(&format!("roster admit alias.toml {OPERATOR}"), 1, "the roster has \"alice\"").await;
+    workspace.run(&format!("roster admit alias.toml --owner alice {OPERATOR}")).await;
     let report = workspace.run_json(&status).await;
     assert_eq!((&report["relays"][8]["owner"], &report["relays"][8]["provider"]), (&"alice".into(), &"acme".into()));
     assert!(!list_next_coordinators(&workspace).await.contains(&name));

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use selkie_protocol::{Checkpoint, Directory, Epoch, RelayKeys, Timestamp, sign_restore, wire};
+use selkie_protocol::{Checkpoint, Directory, Epoch, PublicKey, Rejection, RelayKeys, Timestamp, sign_restore, wire};
 use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, IdentitySecret, LEAF_COUNT, TreeNode};
 use selkie_voucher::OwnerPublicKey;
 
@@ -97,6 +97,18 @@ impl Registry {
         Ok(unknown_count)
     }
 
+    /// Gives `entry` the owner and the provider that the roster declares, because its file lacks the operator's corrections.
+    fn keep_declarations(&self, mut entry: wire::RelayEntry) -> Result<wire::RelayEntry, Rejection> {
+        if let Some(known) = self.directory.get_relay(PublicKey::from_bytes(&entry.public_key)?.relay_id()) {
+            for (label, known_label) in [(&mut entry.owner, &known.owner), (&mut entry.provider, &known.provider)] {
+                if !known_label.is_empty() {
+                    label.clone_from(known_label);
+                }
+            }
+        }
+        Ok(entry)
+    }
+
     /// Appends the successor of the head of `chain`, in which the operator hands the registry to `replicas`.
     pub fn continue_chain(
         &mut self,
@@ -121,7 +133,8 @@ impl Registry {
         })]
         .into();
         for entry in replicas {
-            self.directory = self.edit_directory().admit_relay(entry.clone()).map_err(to_invalid_data)?;
+            let entry = self.keep_declarations(entry.clone()).map_err(to_invalid_data)?;
+            self.directory = self.edit_directory().admit_relay(entry).map_err(to_invalid_data)?;
         }
         let public_keys = replicas.iter().map(|entry| entry.public_key.clone()).collect();
         let handover = sign_restore(operator_keys, self.directory.replicas(), public_keys, restore_time);

@@ -21,6 +21,8 @@ pub(super) struct PlacementReport {
     stored_quorum: Option<StoredQuorumReport>,
     /// The names of each set of registry replicas that have one owner or host.
     replicas_of_one_owner: Vec<Vec<String>>,
+    /// The same for a provider whose outage would stop the registry, unless they also have one owner.
+    replicas_of_one_provider: Vec<Vec<String>>,
 }
 
 #[derive(Serialize)]
@@ -58,13 +60,17 @@ impl PlacementReport {
                 end_epoch: end_epoch.0,
             },
         );
-        Self { shortfalls, next, stored_quorum, replicas_of_one_owner: group_replicas(directory, roster) }
+        let replicas_of_one_owner = group_replicas(directory, roster, &[DomainKind::Host, DomainKind::Owner]);
+        let mut replicas_of_one_provider = group_replicas(directory, roster, &[DomainKind::Provider]);
+        replicas_of_one_provider.retain(|names| !replicas_of_one_owner.contains(names));
+        Self { shortfalls, next, stored_quorum, replicas_of_one_owner, replicas_of_one_provider }
     }
 }
 
-fn group_replicas(directory: &Directory, roster: &Roster) -> Vec<Vec<String>> {
+/// Lists the names of each set of replicas that share a domain of one of `kinds`, and exceed its limit.
+fn group_replicas(directory: &Directory, roster: &Roster, kinds: &[DomainKind]) -> Vec<Vec<String>> {
     let is_shared = |first_id, second_id| {
-        [DomainKind::Host, DomainKind::Owner].into_iter().any(|kind| roster.shares_domain(kind, first_id, second_id))
+        kinds.iter().any(|&kind| roster.shares_domain(kind, first_id, second_id))
     };
     let mut groups = Vec::<Vec<RelayId>>::new();
     for relay_id in directory.replicas().ids() {
@@ -75,7 +81,7 @@ fn group_replicas(directory: &Directory, roster: &Roster) -> Vec<Vec<String>> {
     }
     let list_names =
         |ids: Vec<_>| ids.into_iter().filter_map(|id| Some(directory.get_relay(id)?.name.clone())).collect();
-    groups.into_iter().filter(|group| group.len() > 1).map(list_names).collect()
+    groups.into_iter().filter(|group| kinds.iter().any(|kind| group.len() > kind.max_seats())).map(list_names).collect()
 }
 
 fn serialize_shortfalls<S: Serializer>(shortfalls: &[Shortfall], serializer: S) -> Result<S::Ok, S::Error> {
@@ -113,6 +119,9 @@ impl fmt::Display for PlacementReport {
         lines.extend(self.replicas_of_one_owner.iter().map(|names| {
             format!("The replicas {} have one owner or host, so one fault can hit them all (P1).", names.join(", "))
         }));
+        lines.extend(self.replicas_of_one_provider.iter().map(|names| {
+            format!("The replicas {} have one provider, so its outage stops the registry (P1).", names.join(", "))
+        }));
         if let Some(NextShortfalls { first_epoch, shortfalls }) = &self.next {
             lines.push(format!("From {}:", describe_epoch(Epoch(*first_epoch))));
             lines.extend(list_lines(shortfalls).iter().map(|line| format!("  {line}")));
@@ -137,6 +146,19 @@ mod tests {
         assert!(before.contains("alice has up to") && before.contains("(P4)"), "{before}");
         assert!(before.contains("From epoch 5") && before.ends_with("holds"), "{before}");
         assert!(after.starts_with("every limit") && after.contains("replicas relay-3, relay-4 have one"), "{after}");
+    }
+
+    #[test]
+    fn report_names_a_provider_with_three_replicas() {
+        let describe = |replica_count| {
+            let test = TestNetwork::with_edit(20, |file| {
+                file.relays.iter_mut().for_each(|relay| relay.provider.clone_from(&relay.name));
+                file.relays[..replica_count].iter_mut().for_each(|relay| relay.provider = "acme".into());
+            });
+            PlacementReport::new(&test.directory, Epoch(5), Epoch(5)).to_string()
+        };
+        assert!(describe(2).ends_with("holds"), "{}", describe(2));
+        assert!(describe(3).contains("have one provider, so its outage stops the registry"), "{}", describe(3));
     }
 
     #[test]

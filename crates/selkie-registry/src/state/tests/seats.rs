@@ -78,6 +78,20 @@ fn declaration_moves_seats_from_the_end_of_the_lease_and_outlasts_an_entry_witho
     );
 }
 
+#[test]
+fn restore_keeps_a_declaration_that_an_entry_contradicts() {
+    let mut fixture = Fixture::new(9);
+    fixture.run_command(fixture.make_declaration(0, "alice")).unwrap();
+    let directory = fixture.create_checkpoint_after(MINUTE).directory.clone();
+    let chain = crate::state::PublishedChain { directory, ..fixture.describe_chain() };
+    let sections = fixture.network.file.relays[..5].iter();
+    let entries = Vec::from_iter(sections.map(|it| wire::RelayEntry { owner: "alias".into(), ..it.to_wire().unwrap() }));
+    let (operator_keys, kind) = (&fixture.keys.operator_keys, wire::RestoreKind::Conditional);
+    let restored = fixture.registry.continue_chain(&chain, operator_keys, &entries, fixture.now, kind).unwrap();
+    let count_relays = |owner| restored.directory.relays().filter(|relay| relay.owner == owner).count();
+    assert_eq!(["alice", "alias"].map(count_relays), [1, 4]);
+}
+
 /// A successor that changed later would lack the messages, and the former one would hold them unknown to readers.
 #[test]
 fn no_command_or_restore_changes_the_seats_or_custodians_of_a_leased_or_retained_epoch() {
