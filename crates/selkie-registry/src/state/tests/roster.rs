@@ -111,6 +111,16 @@ fn relay_can_move_but_a_leased_removal_is_final_until_its_messages_expire() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a dropped relay needs a new key")]
+fn known_issue_dropped_relay_returns_with_its_key_two_days_later() {
+    let mut fixture = Fixture::new(9);
+    fixture.registry.drop_relay(fixture.keys.relay_keys[8].relay_id()).unwrap();
+    fixture.create_checkpoint_after(2 * 24 * 60 * MINUTE);
+    let result = fixture.run_command(fixture.make_admission(8, false));
+    assert!(result.is_ok(), "known issue: a dropped relay needs a new key");
+}
+
+#[test]
 fn handover_needs_the_operator_and_a_majority() {
     let mut fixture = Fixture::new(9);
     let public_keys: Vec<_> = [5, 1, 2, 3, 4].map(|index| encode_public_key(&fixture.keys.relay_keys[index])).into();
