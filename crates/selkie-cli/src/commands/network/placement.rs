@@ -69,9 +69,7 @@ impl PlacementReport {
 
 /// Lists the names of each set of replicas that share a domain of one of `kinds`, and exceed its limit.
 fn group_replicas(directory: &Directory, roster: &Roster, kinds: &[DomainKind]) -> Vec<Vec<String>> {
-    let is_shared = |first_id, second_id| {
-        kinds.iter().any(|&kind| roster.shares_domain(kind, first_id, second_id))
-    };
+    let is_shared = |first_id, second_id| kinds.iter().any(|&kind| roster.shares_domain(kind, first_id, second_id));
     let mut groups = Vec::<Vec<RelayId>>::new();
     for relay_id in directory.replicas().ids() {
         match groups.iter_mut().find(|group| group.iter().any(|&other_id| is_shared(relay_id, other_id))) {
@@ -142,7 +140,8 @@ mod tests {
             file.relays[3..13].iter_mut().for_each(|relay| relay.owner = "alice".into());
         });
         let directory = test.network.genesis.plan_seats(Epoch(5));
-        let [before, after] = [4, 5].map(|epoch| PlacementReport::new(&directory, Epoch(epoch), Epoch(epoch)).to_string());
+        let [before, after] =
+            [4, 5].map(|epoch| PlacementReport::new(&directory, Epoch(epoch), Epoch(epoch)).to_string());
         assert!(before.contains("alice has up to") && before.contains("(P4)"), "{before}");
         assert!(before.contains("From epoch 5") && before.ends_with("holds"), "{before}");
         assert!(after.starts_with("every limit") && after.contains("replicas relay-3, relay-4 have one"), "{after}");

@@ -85,7 +85,8 @@ fn restore_keeps_a_declaration_that_an_entry_contradicts() {
     let directory = fixture.create_checkpoint_after(MINUTE).directory.clone();
     let chain = crate::state::PublishedChain { directory, ..fixture.describe_chain() };
     let sections = fixture.network.file.relays[..5].iter();
-    let entries = Vec::from_iter(sections.map(|it| wire::RelayEntry { owner: "alias".into(), ..it.to_wire().unwrap() }));
+    let entries =
+        Vec::from_iter(sections.map(|it| wire::RelayEntry { owner: "alias".into(), ..it.to_wire().unwrap() }));
     let (operator_keys, kind) = (&fixture.keys.operator_keys, wire::RestoreKind::Conditional);
     let restored = fixture.registry.continue_chain(&chain, operator_keys, &entries, fixture.now, kind).unwrap();
     let count_relays = |owner| restored.directory.relays().filter(|relay| relay.owner == owner).count();
