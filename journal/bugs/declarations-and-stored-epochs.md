@@ -12,7 +12,8 @@ Letting the roster always win would ignore a volunteer who has moved to another 
 **Tests:** `restore_keeps_a_declaration_that_an_entry_contradicts`, `messages_flow_across_a_change_of_the_layout_and_of_owners`.
 
 **`placement` judged only the current seats.** A declaration and the start of the seat table move no stored message. The line said that every limit holds,
-while one owner kept up to seven seats of a group for the whole retention. It now applies today's domains to the groups of the retained epochs. It leaves out departed
+while one owner kept up to seven seats of a group for the whole retention. On an upgraded network of 20 relays, wiping that owner's seven then lost 3 of 72 messages of 0.3.0.
+It now applies today's domains to the groups of the retained epochs. It leaves out departed
 stores and their successors, which differ in each epoch.
 
 **It ignored the replicas' providers.** Three replicas at one provider stop the registry with that provider's outage, and messages a lease later.
