@@ -23,6 +23,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [A rate for reservations](reservation-floods.md)
 - [Getting a message from its stores to a fanout](push-and-announce.md)
 - [Hiding a channel's regions](fanout-regions.md)
+- [Shorter detours](detours.md)
 - [Checking a fanout](witness.md)
 - [What a proxy and a fanout take on trust](lying-targets.md)
 - [Service in a cut-off zone, and the backlog after it](zone-service.md)
@@ -75,6 +76,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Where a phone starts to read, and what it keeps](read-positions.md)
 - [Idle traffic and catch-up](client-idle-and-catch-up.md)
 - [Failover on the phone](client-failover.md)
+- [Failover with reservations](faster-failover.md)
 - [Slow links and sleeping phones](slow-links.md)
 - [Sleep, name servers, tunnels and firewalls](ordinary-networks.md)
 - [Wrappers around the generated bindings](bindings.md)
@@ -95,6 +97,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Load generator and checker](simulator.md)
 - [One in-memory harness](harness.md)
 - [Deterministic simulation](deterministic-simulation.md)
+- [Tests that survive a change of timing](test-seeds.md)
 - [A liar that nobody scripted](general-liar.md)
 - [Auditing unlinkability](privacy-audit.md)
 - [Fuzzing](fuzzing.md)
