@@ -203,6 +203,11 @@ impl Connections {
         })
     }
 
+    /// Keeps `connection_ids` open in place of the previous ones, because they have placeholders.
+    pub fn set_placeholder_connections(&mut self, connection_ids: &[ConnectionId]) {
+        self.proxies.iter_mut().for_each(|proxy| proxy.has_placeholder = connection_ids.contains(&proxy.connection_id));
+    }
+
     /// Checks that every proxy still answers.
     pub fn probe_all(&mut self, context: &mut Context) {
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()) {

@@ -54,6 +54,8 @@ pub struct Proxy {
     pub transfers: Transfers,
     /// The open requests that it has been asked to forward.
     pub forwards: BTreeMap<RequestId, RequestKind>,
+    /// Whether closing the connection would lose a message id.
+    pub has_placeholder: bool,
     /// A copy of the context's.
     pub busy_period: BusyPeriod,
     /// Before the first frame, when the dial started or its handshake ended.
@@ -116,6 +118,7 @@ impl Proxy {
             lookup_time: Timestamp(0),
             transfers: Transfers::default(),
             forwards: BTreeMap::new(),
+            has_placeholder: false,
             busy_period: context.busy_period,
             last_frame_time: context.now,
             flush_time: context.now,
@@ -236,7 +239,7 @@ impl Proxy {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.is_admitted() && self.forwards.is_empty()
+        self.is_admitted() && self.forwards.is_empty() && !self.has_placeholder
     }
 
     /// Returns since when the proxy has owed an answer.

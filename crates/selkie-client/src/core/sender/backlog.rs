@@ -91,10 +91,10 @@ impl Backlog {
         }
     }
 
-    /// Lets a message follow its granted reservation without a second delay, and releases another. The backlog then grows
-    /// by each round trip, although a message takes two.
+    /// Lets a message follow its granted reservation without a second delay, and releases two others. The rate then
+    /// doubles with each round trip, although a message takes two.
     pub fn record_reservation(&mut self, turn: Turn) {
-        self.permit_count = (self.permit_count + 2 * u32::from(turn == Turn::Paced)).min(MAX_PERMITS);
+        self.permit_count = (self.permit_count + 3 * u32::from(turn == Turn::Paced)).min(MAX_PERMITS);
     }
 
     /// Notes an acceptance, or an answer that leads to a better request.

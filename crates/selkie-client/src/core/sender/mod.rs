@@ -169,8 +169,18 @@ impl Sender {
             }
             current.release_slots();
         }
+        self.keep_placeholder_connections(context, requests);
         self.prefetch_root(context, requests, roots, &view);
         Ok(())
+    }
+
+    fn keep_placeholder_connections(&self, context: &Context, requests: &mut Requests) {
+        let tables = self.previous.iter().chain(&self.current).chain(&self.next);
+        let usable = tables.filter(|table| context.get_network_time() < table.epoch.end_time() + PREPARED_PROOF_GRACE);
+        let slot_ids = usable.flat_map(|table| &table.slots).filter_map(|slot| slot.state.get_placeholder_connection());
+        let attempt_ids =
+            self.queue.iter().filter_map(|sending| sending.attempt.as_ref()?.get_placeholder_connection());
+        requests.connections.set_placeholder_connections(&Vec::from_iter(slot_ids.chain(attempt_ids)));
     }
 
     /// Notes the grants and echoes that have arrived, and ends the attempts whose placeholders are lost.

@@ -13,6 +13,7 @@ use super::reservation_state::ReservationState;
 use super::sending::Pass;
 use super::slots::{SlotState, SlotTable};
 use crate::Result;
+use crate::core::ConnectionId;
 use crate::core::context::Context;
 use crate::core::requests::{Reply, Requests};
 
@@ -125,6 +126,16 @@ impl SlotTable {
 }
 
 impl SlotState {
+    pub fn get_placeholder_connection(&self) -> Option<ConnectionId> {
+        match self {
+            Self::PlaceholderRequested(attempt) => attempt.get_placeholder_connection(),
+            Self::PlaceholderHeld(placeholder, _) | Self::PlaceholderDeferred(placeholder, _) => {
+                Some(placeholder.connection_id)
+            }
+            _ => None,
+        }
+    }
+
     fn has_unspent_placeholder(&self) -> bool {
         matches!(
             self,

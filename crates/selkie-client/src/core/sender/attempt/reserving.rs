@@ -106,6 +106,11 @@ impl Attempt {
         matches!(self.reservation, ReservationState::Granted)
     }
 
+    /// Returns the connection without which the attempt would lose its id.
+    pub fn get_placeholder_connection(&self) -> Option<ConnectionId> {
+        self.reservation.get_connection_id()
+    }
+
     /// Whether ending the attempt would lose its id.
     pub fn has_placeholder(&self) -> bool {
         self.reservation.get_connection_id().is_some()
