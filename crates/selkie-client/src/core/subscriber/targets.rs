@@ -88,7 +88,9 @@ pub fn draw_fanout(
             exclusions.used_relays.rank_relay(relay.id),
         );
         let rank = (
-            requests.connections.is_avoided(now, relay.id) || !requests.connections.is_undisputed(relay.id),
+            // At the start of a cut, every reachable relay of a small roster may have failed once.
+            !requests.connections.is_undisputed(relay.id),
+            requests.connections.is_avoided(now, relay.id),
             is_excluded,
             exclusions.second_hop_ids.contains(&relay.id),
             requests.connections.is_proxy(relay.id),
