@@ -159,10 +159,11 @@ impl Requests {
         let spare_ids = roster.map(|roster| list_spare_relays(roster)).unwrap_or_default();
         let target = draw_relay(self.view().directory(), epoch, &mut context.rng, |relay| {
             let (is_avoided, distance) = self.connections.rank_relay(now, relay);
+            let health = (self.connections.is_unreachable(relay.id), is_avoided);
             let distance = (!spare_ids.contains(&relay.id)).then_some(distance);
             let shares_owner = self.view().shares_owner(relay.id, proxy.relay.id);
             (relay.id != proxy.relay.id)
-                .then(|| (is_avoided, shares_owner, rank(relay.id), distance, self.connections.is_proxy(relay.id)))
+                .then(|| (health, shares_owner, rank(relay.id), distance, self.connections.is_proxy(relay.id)))
         })?;
         Some(Route { connection_id: proxy.connection_id, target })
     }

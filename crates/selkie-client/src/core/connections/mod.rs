@@ -161,7 +161,12 @@ impl Connections {
 
     /// Whether `relay_id` is unreachable or has failed.
     pub fn is_avoided(&self, now: Timestamp, relay_id: RelayId) -> bool {
-        self.has_failed(now, relay_id) || self.view.merged().is_some_and(|view| !view.is_reachable(relay_id))
+        self.has_failed(now, relay_id) || self.is_unreachable(relay_id)
+    }
+
+    /// Draws rank this last, because every reachable relay of a small roster may have failed at the start of a cut.
+    pub fn is_unreachable(&self, relay_id: RelayId) -> bool {
+        self.view.merged().is_some_and(|view| !view.is_reachable(relay_id))
     }
 
     /// Whether `relay_id` has just failed this phone, or is a proxy that does not answer.

@@ -120,7 +120,8 @@ pub fn draw_witness(
             exclusions.second_hop_ids.contains(&relay.id),
             requests.connections.is_proxy(relay.id),
         );
-        let rank = (requests.connections.is_avoided(now, relay.id), is_exposed);
+        let rank =
+            (requests.connections.is_unreachable(relay.id), requests.connections.is_avoided(now, relay.id), is_exposed);
         (relay.id != proxy.relay.id && Some(relay.id) != exclusions.counterpart).then_some(rank)
     })?;
     Some(Route { connection_id: proxy.connection_id, target })
