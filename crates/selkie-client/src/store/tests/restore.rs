@@ -292,6 +292,18 @@ fn home_whose_pending_message_cannot_be_marked_opens_and_never_rejects_it() {
     assert_eq!(store.get_send_state(uid).unwrap(), SendState::Unconfirmed);
 }
 
+/// An opening, a resumption and a backup mark the pending messages, but nothing tells a running client of a plain copy.
+#[test]
+#[should_panic(expected = "known issue: a copy has delivered")]
+fn known_issue_running_home_rejects_a_message_that_its_plain_copy_has_delivered() {
+    let ((home, store), uid) = (create_home(), MessageUid([1; 16]));
+    let copy = copy_home(&home);
+    open_store(&copy).unwrap().accept_message(uid, TIME.epoch(), true).unwrap();
+    store.abandon_pending(&Rejection::new(RejectionCode::Unauthorized, "withdrawn"), false).unwrap();
+    let state = store.get_send_state(uid).unwrap();
+    assert_eq!(state, SendState::Unconfirmed, "known issue: a copy has delivered the rejected message");
+}
+
 /// Returns a copy of a home that release 0.3.0 wrote on a devnet. A reader delayed its checkpoints, and it was then
 /// killed, so only its log has the channel `logged` and the queued message. Its free space has a deleted text.
 fn copy_released_home() -> (TempDir, NetworkId) {
