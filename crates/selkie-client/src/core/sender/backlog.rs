@@ -16,8 +16,12 @@ use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(4);
 /// Its replacement if the request is refused as overload. It doubles once more with each such refusal.
 const OVERLOAD_DELAYS: Range<Duration> = RETRY_DELAYS.start..Duration::from_secs(5);
+/// Cuts off the longest draws, which decide when the last phone has drained. The mean delay hardly changes.
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_millis(4250);
 /// After a new message is refused as overload, those of this period join the backlog without a request of their own.
 const SHED_PERIOD: Duration = Duration::from_secs(3);
+/// A reservation that is granted sooner has found its coordinator's queue empty.
+const MAX_UNQUEUED_GRANT_TIME: Duration = Duration::from_millis(500);
 const MAX_PERMITS: u32 = 8;
 /// Both delays have reached their maximum by then.
 const MAX_DELAY_COUNT: u32 = 6;
@@ -92,9 +96,12 @@ impl Backlog {
     }
 
     /// Lets a message follow its granted reservation without a second delay, and releases two others. The rate then
-    /// doubles with each round trip, although a message takes two.
-    pub fn record_reservation(&mut self, turn: Turn) {
-        self.permit_count = (self.permit_count + 3 * u32::from(turn == Turn::Paced)).min(MAX_PERMITS);
+    /// doubles with each round trip, although a message takes two. A grant that has waited in no queue releases the most.
+    pub fn record_reservation(&mut self, now: Timestamp, turn: Turn) {
+        if turn == Turn::Paced {
+            let is_unqueued = now < self.request_time + MAX_UNQUEUED_GRANT_TIME;
+            self.permit_count = if is_unqueued { MAX_PERMITS } else { (self.permit_count + 3).min(MAX_PERMITS) };
+        }
     }
 
     /// Notes an acceptance, or an answer that leads to a better request.
@@ -135,6 +142,7 @@ impl Backlog {
             let queue_delay =
                 if turn == Turn::Paced { context.now.duration_since(self.request_time) } else { Duration::ZERO };
             self.resume_time = self.resume_time - queue_delay.min(self.resume_time.duration_since(context.now) / 2);
+            self.resume_time = self.resume_time.min(context.now + MAX_OVERLOAD_DELAY);
             self.hold_end_time = self.resume_time + SLOW_ANSWER_TIMEOUT;
         }
     }

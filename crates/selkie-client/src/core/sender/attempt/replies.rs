@@ -65,7 +65,7 @@ impl Attempt {
                 latencies.reservation.record_sample(latency);
                 self.restart_requests(context, requests, reply.target);
                 (self.reservation_connection_id, self.reservation_hop) = (Some(connection_id), second_hop);
-                backlog.record_reservation(turn);
+                backlog.record_reservation(context.now, turn);
                 if let ReservationState::PlaceholderRequested(placeholder) = self.reservation {
                     return Outcome::PlaceholderGranted(placeholder);
                 }
