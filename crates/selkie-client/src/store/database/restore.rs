@@ -17,6 +17,8 @@ use crate::home::{Home, KEY_FILE, restrict_permissions};
 use crate::{Error, Result};
 
 const STAGING_NAME: &str = "database";
+/// Earlier versions exist only as backups, which an import migrates.
+const FIRST_WORKING_VERSION: u32 = 7;
 
 /// Returns the path of the working database of `home` and a connection to it. A home without any content gets an empty
 /// database for `network_id`, and otherwise fails with [`Error::HomeReplaced`].
@@ -27,7 +29,7 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
     {
         home.prepare_files(&path);
         match open_working_file(&path).and_then(|connection| Ok((read_version(&connection)?, connection))) {
-            Ok((1.., connection)) => return Ok((path, connection)),
+            Ok((FIRST_WORKING_VERSION.., connection)) => return Ok((path, connection)),
             Err(error) if !is_corruption(&error) && path.exists() => return Err(error.into()),
             _ => {}
         }
@@ -41,7 +43,10 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
         home.prepare_files(&path);
         match find_defect(&path, open_working_file)? {
             Some(defect) => rebuild_database(home, &defect)?,
-            None => path,
+            None => match read_version(&open_working_file(&path)?)? {
+                FIRST_WORKING_VERSION.. => path,
+                version => rebuild_database(home, &format!("its version {version} is below {FIRST_WORKING_VERSION}"))?,
+            },
         }
     } else if home.join(KEY_FILE).exists() {
         rebuild_database(home, "the file was missing")?

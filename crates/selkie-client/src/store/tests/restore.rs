@@ -94,8 +94,11 @@ fn copy_that_overlaps_a_write_holds_the_stake_and_reports_a_rebuild() {
 
 #[test]
 fn missing_empty_or_overwritten_database_is_rebuilt_and_reported_until_dismissed() {
-    let damage_functions: [fn(PathBuf) -> std::io::Result<()>; 3] =
-        [fs::remove_file, |path| fs::write(path, ""), |path| fs::write(path, [7; 3 * PAGE_BYTES])];
+    let lower_version = |path| {
+        rusqlite::Connection::open(path).unwrap().pragma_update(None, "user_version", 3).map_err(std::io::Error::other)
+    };
+    let damage_functions: [fn(PathBuf) -> std::io::Result<()>; 4] =
+        [fs::remove_file, |path| fs::write(path, ""), |path| fs::write(path, [7; 3 * PAGE_BYTES]), lower_version];
     for damage_file in damage_functions {
         let (home, store) = create_home();
         let original = Store::load_snapshot(home.path(), &NETWORK_ID).unwrap();
