@@ -23,13 +23,15 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [A rate for reservations](reservation-floods.md)
 - [Getting a message from its stores to a fanout](push-and-announce.md)
 - [Hiding a channel's regions](fanout-regions.md)
-- [Shorter detours](detours.md)
 - [Checking a fanout](witness.md)
 - [What a proxy and a fanout take on trust](lying-targets.md)
 - [Service in a cut-off zone, and the backlog after it](zone-service.md)
+- [Shorter detours](detours.md)
+- [Failover with reservations](faster-failover.md)
 
 ## Storage and placement
 
+- [The seat table](seat-table.md)
 - [Segment logs and the epoch index](segment-logs.md)
 - [Damage in segments](segment-damage.md)
 - [Replication, completeness and custody](completeness.md)
@@ -76,7 +78,6 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Where a phone starts to read, and what it keeps](read-positions.md)
 - [Idle traffic and catch-up](client-idle-and-catch-up.md)
 - [Failover on the phone](client-failover.md)
-- [Failover with reservations](faster-failover.md)
 - [Slow links and sleeping phones](slow-links.md)
 - [Sleep, name servers, tunnels and firewalls](ordinary-networks.md)
 - [Wrappers around the generated bindings](bindings.md)
@@ -91,13 +92,13 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Runs of the store](storage-runs.md)
 - [Runs of floods, heavy users and overload](flood-runs.md)
 - [Attacks of members, and what the fault workloads found](member-attacks.md)
+- [The peak with every id reserved](peak-with-reservations.md)
 
 ## Testing
 
 - [Load generator and checker](simulator.md)
 - [One in-memory harness](harness.md)
 - [Deterministic simulation](deterministic-simulation.md)
-- [Tests that survive a change of timing](test-seeds.md)
 - [A liar that nobody scripted](general-liar.md)
 - [Auditing unlinkability](privacy-audit.md)
 - [Fuzzing](fuzzing.md)
@@ -106,3 +107,4 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Tests that had never been seen to fail](tests-without-their-fixes.md)
 - [A network that was not ready after its first start](first-start-hang.md)
 - [Two homes sent across a partition, and nobody was slashed](lead-missed-slashing.md)
+- [Tests that survive a change of timing](test-seeds.md)

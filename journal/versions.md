@@ -38,3 +38,21 @@ returns it from any TLS stream, and passing it on changes nothing on the wire, s
 **The test version is a switch in `selkie-sim`, not a Cargo feature.** A feature would need a second build of the workspace in CI. Version 5
 changes only the roster's hash. That is enough for a real test, because votes and receipts sign that hash: one program that used the wrong
 version for an epoch would get or give no valid certificate.
+
+## Runs
+
+`workloads/upgrade.toml` on real processes, on a busy machine. The relays restart one every 5 to 9 s, and the version starts one lease later.
+
+| Run | Result |
+|---|---|
+| `--scale 0.5`: 10 relays, 50 messages/s, debug build | All 15,026 accepted and delivered once. The seconds around the activation have a p99 of 0.4 to 0.9 s, like the others. |
+| Unscaled: 20 relays, of which two lag, release build | No violation. Both lagging relays stopped with the request for an upgrade, and rejoined after it. |
+
+**The restarts delay some messages, which is a miss.** Acceptance took 7 and 17 s at p99.9, and up to 61 s. The long waits end at an epoch's
+start. The likely cause is that a restarted proxy takes its phones' prepared ids with it, and the workload's busiest phones need all 20. That is not
+traced. A relay that stops could first let its phones finish or move.
+
+A unit test found one mistake after the first run. The answer `selkie-upgrade` had its own TLS configuration, which asked for no client key, so a
+relay that dialed got `handshake_failure` instead. It now reuses the protocol's configuration.
+
+**Not built: a late volunteer keeps its key.** The registry drops a silent relay after an hour, whatever the cause. That needs suspension.
