@@ -36,7 +36,7 @@ async fn run_network(directory: &Path) -> Result<()> {
     let (network_directory, program) = (directory.join("network"), std::env::current_exe()?);
     let devnet =
         logger.run_step("Starting the network", Devnet::start(&network_directory, None, None, &program)).await?;
-    logger.print_line(format_args!("{} relay processes are running; 5 hold the registry.", devnet.get_relay_count()));
+    logger.print_line(format_args!("{} relay processes are running.", devnet.get_relay_count()));
     let result = run_members(&logger, &devnet.get_layout().get_network_file()).await;
     result.and(devnet.stop().await)
 }
