@@ -22,3 +22,8 @@ Most seconds have a p99 of 570 to 650 ms. The slow ones are the last three of ea
   `prepared_share` was 1. It now chooses 2 s earlier. The epoch's last seconds are still at 1.1 to 1.6 s, so that was not their main cause.
 - A broadcast has 2,000 subscribers, so one message is 0.26% of a run's deliveries. A few slow ones decide the p99, which explains its spread.
 - Guesses, not traced: a busy phone has more messages in preparation than its four placeholders, and a phone that has just returned has none.
+
+## Against 0.3.0
+
+[The side-by-side runs](../docs/performance.md#reservations) of `4dc2728b` miss the goal in two of three. They also show two costs: 19% more relay CPU
+time, and a slowest delivery of 25 to 29 s instead of 2 s. Those messages probably wait for the next epoch after a lost id. That is not traced.
