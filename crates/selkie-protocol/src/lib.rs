@@ -14,6 +14,7 @@ mod ed25519;
 mod envelope;
 mod evidence;
 mod hash;
+mod inbox;
 mod kem;
 mod keys;
 mod limits;
@@ -69,6 +70,7 @@ pub use envelope::{
 };
 pub use evidence::Evidence;
 pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, take_prefix, to_array};
+pub use inbox::{InboxAddress, InboxKey};
 pub use keys::{PublicKey, RelayId, RelayKeys};
 pub use limits::{
     COMPLETE_STORE_QUORUM, DELAY_NOTICE_VALIDITY, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_ROLLBACK_RANGES,

@@ -1,0 +1,159 @@
+//! Inboxes, which everyone with the address can write to, and only the owner can read.
+//!
+//! An address is an Ed25519 public key `A`. As in Tor's onion services, the key of an epoch is `h A`, where `h` is a hash of
+//! `A` and the epoch. Without the address, the keys of two epochs are unrelated. Only the owner has their private keys.
+
+use std::fmt;
+
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use rand::{CryptoRng, RngExt};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::{Epoch, Rejection, Tag, hash_parts, take_prefix, to_array};
+
+/// What a contact needs to write to an inbox. It links all the inbox's tags, so `Debug` does not print it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct InboxAddress([u8; Self::BYTES]);
+
+impl InboxAddress {
+    /// The encoded length.
+    pub const BYTES: usize = 32;
+
+    /// Decodes an address. A small-order component would survive the blinding and link the epochs, so it is refused.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Rejection> {
+        let compressed = CompressedEdwardsY(to_array("inbox address", bytes)?);
+        let is_valid =
+            |point: EdwardsPoint| point.is_torsion_free() && !point.is_small_order() && point.compress() == compressed;
+        match compressed.decompress().is_some_and(is_valid) {
+            true => Ok(Self(compressed.0)),
+            false => Err(Rejection::malformed("inbox address is not a canonical Ed25519 point of prime order")),
+        }
+    }
+
+    /// The encoding.
+    pub fn as_bytes(&self) -> &[u8; Self::BYTES] {
+        &self.0
+    }
+
+    /// Returns the inbox's tag in `epoch`. [`InboxKey::derive_tag`] gives the same tag in less time.
+    pub fn derive_tag(&self, epoch: Epoch) -> Tag {
+        let point = CompressedEdwardsY(self.0).decompress().expect("the address was validated");
+        hash_epoch_key(epoch, &(point * self.derive_blinding_factor(epoch)).compress().0)
+    }
+
+    fn derive_blinding_factor(&self, epoch: Epoch) -> Scalar {
+        derive_scalar("selkie inbox blinding v1", &[&self.0, &epoch.0.to_le_bytes()])
+    }
+}
+
+impl fmt::Debug for InboxAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("InboxAddress(redacted)")
+    }
+}
+
+/// The secret of an inbox, which relays demand from its readers. `Debug` does not print it.
+#[derive(Clone, ZeroizeOnDrop)]
+pub struct InboxKey {
+    secret: [u8; 32],
+    scalar: Scalar,
+    #[zeroize(skip)]
+    address: InboxAddress,
+}
+
+impl InboxKey {
+    /// Draws the secret of a new inbox.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self::from_bytes(rng.random())
+    }
+
+    /// Derives the key from `secret`, which can be any 32 random bytes.
+    pub fn from_bytes(secret: [u8; 32]) -> Self {
+        let scalar = derive_scalar("selkie inbox key v1", &[&secret]);
+        Self { secret, scalar, address: InboxAddress(EdwardsPoint::mul_base(&scalar).compress().0) }
+    }
+
+    /// Returns the secret. Copies that the caller makes are not zeroized.
+    pub fn expose_secret(&self) -> &[u8; 32] {
+        &self.secret
+    }
+
+    /// The address at which others write to the inbox.
+    pub fn address(&self) -> InboxAddress {
+        self.address
+    }
+
+    /// Returns the inbox's tag in `epoch`.
+    pub fn derive_tag(&self, epoch: Epoch) -> Tag {
+        hash_epoch_key(epoch, &EdwardsPoint::mul_base(&self.derive_epoch_scalar(epoch)).compress().0)
+    }
+
+    fn derive_epoch_scalar(&self, epoch: Epoch) -> Zeroizing<Scalar> {
+        Zeroizing::new(self.scalar * self.address.derive_blinding_factor(epoch))
+    }
+}
+
+impl PartialEq for InboxKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.address == other.address
+    }
+}
+
+impl Eq for InboxKey {}
+
+impl fmt::Debug for InboxKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("InboxKey(redacted)")
+    }
+}
+
+fn derive_scalar(domain: &str, parts: &[&[u8]]) -> Scalar {
+    let mut bytes = Zeroizing::new([0; 64]);
+    blake3::Hasher::new_keyed(&hash_parts(domain, parts)).finalize_xof().fill(&mut *bytes);
+    Scalar::from_bytes_mod_order_wide(&bytes)
+}
+
+/// The hash covers the epoch, so a search for a key with another inbox's tag can aim at only one epoch.
+fn hash_epoch_key(epoch: Epoch, epoch_key: &[u8; 32]) -> Tag {
+    Tag::from(take_prefix(&hash_parts("selkie inbox tag v1", &[&epoch.0.to_le_bytes(), epoch_key])))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use curve25519_dalek::constants::EIGHT_TORSION;
+
+    use super::*;
+
+    #[test]
+    fn key_and_address_derive_the_same_tag_which_differs_by_inbox_and_epoch() {
+        let mut prefixes = BTreeSet::new();
+        for key in (0..8).map(|seed| InboxKey::from_bytes([seed; 32])) {
+            let address = InboxAddress::from_bytes(key.address().as_bytes()).unwrap();
+            for epoch in (0..8).map(Epoch) {
+                assert_eq!(address.derive_tag(epoch), key.derive_tag(epoch));
+                assert!(prefixes.insert(key.derive_tag(epoch).prefix()));
+            }
+        }
+    }
+
+    #[test]
+    fn address_with_a_small_order_component_or_a_noncanonical_encoding_is_refused() {
+        let point = EdwardsPoint::mul_base(&Scalar::from(7u8));
+        let mixed = EIGHT_TORSION[1..].iter().map(|torsion| point + torsion);
+        let mut encodings = Vec::from_iter(mixed.chain(EIGHT_TORSION).map(|point| point.compress().0));
+        // The values of y from the modulus on, with either sign.
+        for (low_byte, high_byte) in (0xed..=0xff).flat_map(|low_byte| [(low_byte, 0x7f), (low_byte, 0xff)]) {
+            let mut encoding = [0xff; 32];
+            (encoding[0], encoding[31]) = (low_byte, high_byte);
+            encodings.push(encoding);
+        }
+        for encoding in encodings {
+            assert!(InboxAddress::from_bytes(&encoding).is_err(), "{encoding:?}");
+        }
+        assert!(InboxAddress::from_bytes(&point.compress().0[1..]).is_err());
+        assert!(InboxAddress::from_bytes(&point.compress().0).is_ok());
+    }
+}
