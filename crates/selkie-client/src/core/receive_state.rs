@@ -156,7 +156,7 @@ impl ReceiveState {
         for channel in self.channels.values_mut().filter(|channel| channel.reopened_epochs.overlaps(&epochs)) {
             for epoch in epochs.clone().map(Epoch) {
                 if channel.reopened_epochs.contains(&epoch.0)
-                    && has_quorum_rollback(epoch, channel.invite.derive_tag(epoch).prefix())
+                    && has_quorum_rollback(epoch, channel.get_reader_key().derive_tag(epoch).prefix())
                 {
                     channel.reopened_epochs.remove(epoch.0..epoch.next().0);
                     self.unsaved_cursors.insert(channel.id);

@@ -10,7 +10,7 @@ use selkie_protocol::{Epoch, Timestamp};
 use super::Store;
 use crate::invite::InviteDate;
 use crate::rollback_counts::{FINAL_COUNT, RollbackCounts, create_range};
-use crate::{Error, Invite, Result};
+use crate::{Error, Invite, ReaderKey, Result};
 
 /// The most channels that one phone can join.
 pub const MAX_CHANNELS: usize = 4096;
@@ -52,6 +52,10 @@ struct StoredRollbackCounts {
 }
 
 impl Channel {
+    pub fn get_reader_key(&self) -> ReaderKey {
+        ReaderKey::Channel(self.invite.clone())
+    }
+
     /// Whether the phone still has to read `epoch`.
     pub fn needs_epoch(&self, epoch: Epoch) -> bool {
         epoch >= self.first_epoch && !self.complete_epochs.contains(&epoch.0)

@@ -81,7 +81,7 @@ pub struct Round {
 }
 
 fn create_gap(channel: &Channel, epoch: Epoch, quorum: Quorum) -> Gap {
-    let mut gap = Gap::new(channel.id, epoch, channel.invite.derive_tag(epoch).prefix(), quorum);
+    let mut gap = Gap::new(channel.id, epoch, channel.get_reader_key().derive_tag(epoch).prefix(), quorum);
     gap.was_lost = channel.lost_epochs.contains(&epoch.0);
     gap
 }

@@ -50,8 +50,8 @@ impl Subscriber {
 
     /// Whether a subscription is still responsible for `channel` in `epoch`.
     pub fn covers(&self, epoch: Epoch, channel: &Channel) -> bool {
-        (self.subscriptions.iter())
-            .any(|other| other.epoch == epoch && other.channels.contains_key(&channel.invite.derive_tag(epoch)))
+        let mut subscriptions = self.subscriptions.iter().filter(|other| other.epoch == epoch);
+        subscriptions.any(|other| other.channels.contains_key(&channel.get_reader_key().derive_tag(epoch)))
     }
 
     /// Returns the epochs and channels for which a subscription is still responsible.
@@ -200,7 +200,8 @@ impl Subscriber {
             .channels
             .values()
             .filter(|channel| channel.needs_epoch(epoch) && !covered_ids.contains(&channel.id));
-        let mut tags: Vec<_> = channels.map(|channel| (channel.invite.derive_tag(epoch), channel.id)).collect();
+        let mut tags: Vec<_> =
+            channels.map(|channel| (channel.get_reader_key().derive_tag(epoch), channel.id)).collect();
         while !tags.is_empty() {
             let max_count = (MERGE_RATIO * tags.len()).clamp(ALWAYS_MERGED_CHANNELS, MAX_SUBSCRIBE_TAGS - 1);
             let is_merged = |other: &Subscription| other.epoch == epoch && other.channels.len() <= max_count;
