@@ -36,7 +36,8 @@ pub enum SendState {
         /// The epoch in its proof.
         epoch: Epoch,
     },
-    /// No attempt was stored or can still be stored, and another would fail too.
+    /// No attempt was stored or can still be stored, and another would fail too. Only a client in memory can know that,
+    /// because a copy of a home on disk may send the message.
     Rejected {
         /// The cause.
         code: RejectionCode,

@@ -503,7 +503,7 @@ async fn backup_succeeds_while_writes_to_the_home_fail() {
 }
 
 #[tokio::test]
-async fn home_with_an_unmarked_message_opens_while_writes_fail_and_marks_it_in_an_existing_file() {
+async fn home_with_a_pending_message_opens_while_writes_fail() {
     let (home, [client, other]) = create_readers(0);
     drop(other);
     client.suspend();
@@ -511,10 +511,7 @@ async fn home_with_an_unmarked_message_opens_while_writes_fail_and_marks_it_in_a
     let sql = "CREATE TRIGGER fail_write BEFORE UPDATE ON outbox BEGIN SELECT RAISE(ABORT, 'disk is full'); END";
     rusqlite::Connection::open(get_database_path(home.path())).unwrap().execute_batch(sql).unwrap();
     drop(client);
-    let read_marked_sequence = || home.path().join("backup-sequence-v1").metadata().unwrap().len();
-    assert_eq!(read_marked_sequence(), 0);
     assert_eq!(open_client(home.path()).count_pending(None).unwrap(), 1);
-    assert_eq!(read_marked_sequence(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -47,15 +47,8 @@ struct DriverGuard {
 
 impl Drop for DriverGuard {
     fn drop(&mut self) {
-        let state = &mut *self.shared.lock_state();
-        // Another process may settle them, and nobody would be left to learn of a rejection.
-        if !state.is_driver_stopped
-            && let Err(error) = state.core.store().mark_pending_as_attempted()
-        {
-            tracing::debug!(%error, "cannot mark the pending messages as attempted");
-        }
         // The process may exit before the aborted task has closed the database.
-        self.shared.suspend(state);
+        self.shared.suspend(&mut self.shared.lock_state());
     }
 }
 

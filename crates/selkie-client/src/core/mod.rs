@@ -143,8 +143,6 @@ pub struct ClientCore {
     /// The channels of the calls to `prepare` that the sender has not taken yet.
     prepared_invites: Vec<Option<Invite>>,
     needs_reload: bool,
-    /// Whether the home's files may have been copied or replaced since the core last read them.
-    was_home_closed: bool,
     needs_pass: bool,
     /// The last failure of the store or the prover, and when to try again.
     failure: Option<(Error, Timestamp)>,
@@ -190,7 +188,6 @@ impl ClientCore {
             is_connection_requested: false,
             prepared_invites: Vec::new(),
             needs_reload: true,
-            was_home_closed: false,
             needs_pass: true,
             failure: None,
             prune_time: now + FIRST_PRUNE_DELAY,
@@ -341,7 +338,7 @@ impl ClientCore {
 
     /// Forgets what the core has read from the home, because the application was free to copy or restore its files.
     pub(crate) fn handle_closed_home(&mut self) {
-        (self.was_home_closed, self.needs_reload) = (true, true);
+        self.needs_reload = true;
         // A restored database can lack messages that the receive state counts as received.
         self.receive_state = ReceiveState::default();
     }
@@ -418,12 +415,6 @@ impl ClientCore {
     }
 
     fn load_state(&mut self) -> Result<()> {
-        if self.was_home_closed {
-            if self.context.store.is_persistent() {
-                self.context.store.mark_pending_as_attempted()?;
-            }
-            self.was_home_closed = false;
-        }
         self.context.clock_offset = self.context.store.load_clock_offset()?;
         let stored = self.context.store.load_member()?.filter(|member| member.state != DeviceState::Unregistered);
         match (&mut self.member, stored) {

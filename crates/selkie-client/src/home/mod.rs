@@ -6,7 +6,6 @@
 //! | `keys.sqlite` | The keys and channels again. Only a rename replaces it, so every copy of the home has it whole. |
 //! | `client.sqlite` | A backup, or the database of a release before 0.4.0. The next opening imports and deletes it. |
 //! | `verified-v1` | Names the working database once that has passed SQLite's integrity check. |
-//! | `backup-sequence-v1` | See [`Home::raise_backup_sequence`]. |
 //! | `owner.lock`, `claim-KEY.lock` | See [`ownership`] and [`claims`]. |
 
 pub(crate) mod claims;
@@ -30,7 +29,6 @@ const DATABASE_PREFIX: &str = "home-";
 const DATABASE_SUFFIX: &str = ".sqlite";
 const JOURNAL_SUFFIX: &str = "-journal";
 const VERIFIED_FILE: &str = "verified-v1";
-const BACKUP_SEQUENCE_FILE: &str = "backup-sequence-v1";
 
 /// Returns the path of the working database in `home`, for tools that inspect it with SQLite, or `None` if it has none.
 pub fn find_database(home: &Path) -> Result<Option<PathBuf>> {
@@ -107,7 +105,6 @@ impl Home {
         // After a crash from here on, the next opening starts again from the backup or the key file.
         self.remove_files(&self.list_databases()?)?;
         self.remove_files(&self.list_files(DATABASE_PREFIX, &format!("{DATABASE_SUFFIX}{JOURNAL_SUFFIX}"))?)?;
-        self.remove_files(&[self.join(BACKUP_SEQUENCE_FILE)])?;
         fs::rename(staging_path, &path).map_err(|error| Error::from_io(&path, error))?;
         self.sync_directory().map(|()| path)
     }
@@ -122,15 +119,14 @@ impl Home {
         self.sync_directory()
     }
 
-    /// Makes the files that belong to the working database at `path` exist and owner-only, as far as possible.
+    /// Creates the journal of the working database at `path`, and makes the files with secrets owner-only, as far as possible.
     ///
     /// Every copy of the home then has a journal, which overwrites that of a killed process in a restore.
     pub fn prepare_files(&self, path: &Path) {
         let mut journal_path = path.as_os_str().to_owned();
         journal_path.push(JOURNAL_SUFFIX);
-        let empty_paths = [journal_path.into(), self.join(BACKUP_SEQUENCE_FILE)];
-        empty_paths.iter().for_each(|path| _ = create_file(path));
-        empty_paths.iter().chain([&path.into(), &self.join(KEY_FILE)]).for_each(|path| restrict_permissions(path));
+        _ = create_file(journal_path.as_ref());
+        [journal_path.as_ref(), path, &self.join(KEY_FILE)].into_iter().for_each(restrict_permissions);
     }
 
     /// Whether the file at `path` has passed the integrity check, and is no copy of one that has.
@@ -148,27 +144,6 @@ impl Home {
     pub fn request_verification(&self) {
         (self.remove_files(&[self.join(VERIFIED_FILE)]))
             .unwrap_or_else(|error| tracing::warn!(%error, "cannot request a check of the database"));
-    }
-
-    /// Records that a backup has the outbox up to `sequence`, on a disk that is too full for the database to record it.
-    /// The value is the length of a sparse file, which needs no block. Call it under the database's write lock.
-    pub fn raise_backup_sequence(&self, sequence: i64) -> Result<()> {
-        let (path, length) = (self.join(BACKUP_SEQUENCE_FILE), self.read_backup_sequence()?.max(sequence));
-        let result = OpenOptions::new().write(true).open(&path).and_then(|file| {
-            file.set_len(length.cast_unsigned())?;
-            file.sync_all()
-        });
-        result.map_err(|error| Error::from_io(&path, error))
-    }
-
-    /// Returns the highest argument of [`Self::raise_backup_sequence`], or 0.
-    pub fn read_backup_sequence(&self) -> Result<i64> {
-        let path = self.join(BACKUP_SEQUENCE_FILE);
-        match path.metadata() {
-            Ok(metadata) => Ok(metadata.len().cast_signed()),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
-            Err(error) => Err(Error::from_io(&path, error)),
-        }
     }
 
     pub fn get_staging_path(&self, name: &str) -> PathBuf {

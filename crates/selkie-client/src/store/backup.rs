@@ -27,9 +27,8 @@ impl Store {
             return Err(to_error(io::Error::new(io::ErrorKind::InvalidInput, detail)));
         }
         let file = tempfile::NamedTempFile::new_in(directory.join(".")).map_err(to_error)?;
+        self.has_backup.set(true);
         self.database.run(|connection| Ok(copy_database(connection, file.path())?))?;
-        self.record_backup()?;
-        self.copy_rejections(file.path())?;
         file.as_file().sync_all().map_err(to_error)?;
         file.persist(path).map_err(|error| to_error(error.into()))?;
         directory.sync_directory()

@@ -9,8 +9,6 @@ pub(crate) enum DeviceNumber {
     NewestRootPeriod,
     /// The time of the last checkpoint that a proof has used and that is newer than the next epoch's root.
     LateRootTime,
-    /// The outbox's last `sequence` that a backup may hold as pending.
-    BackupSequence,
     /// The end of the unread epochs that a catch-up has skipped as expired.
     SkippedEndEpoch,
 }
@@ -20,7 +18,6 @@ impl DeviceNumber {
         match self {
             Self::NewestRootPeriod => "newest_root_period",
             Self::LateRootTime => "late_root_time_ms",
-            Self::BackupSequence => "backup_sequence",
             Self::SkippedEndEpoch => "skipped_end_epoch",
         }
     }

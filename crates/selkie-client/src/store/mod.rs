@@ -52,26 +52,19 @@ const DELETE_BATCH_ROWS: usize = 500;
 pub struct Store {
     database: Database,
     network_id: NetworkId,
-    /// The highest sequence number that was pending at an opening which could not mark it, or 0.
-    unmarked_sequence: Cell<i64>,
+    /// Whether this value has written a backup.
+    has_backup: Cell<bool>,
 }
 
 impl Store {
     fn new(database: Database, network_id: &NetworkId) -> Self {
-        Self { database, network_id: *network_id, unmarked_sequence: Cell::new(0) }
+        Self { database, network_id: *network_id, has_backup: Cell::new(false) }
     }
 
     /// Opens the database of the directory `home`, and creates both if they are missing. It first imports a backup
     /// named `client.sqlite`, and rebuilds a damaged database.
     pub fn open(home: &Path, network_id: &NetworkId) -> Result<Self> {
-        let store = Self::new(Database::open(Home::create(home)?, network_id)?, network_id);
-        // The closed home may have been copied. On a full disk, `record_backup` marks the messages without the database.
-        if let Err(error) = store.mark_pending_as_attempted().or_else(|_| store.record_backup()) {
-            // Every later opening repeats the attempt.
-            tracing::debug!(%error, "marking the pending messages only in memory");
-            store.unmarked_sequence.set(store.load_last_pending_sequence()?.unwrap_or(0));
-        }
-        Ok(store)
+        Ok(Self::new(Database::open(Home::create(home)?, network_id)?, network_id))
     }
 
     /// Creates a database that lasts as long as this value.

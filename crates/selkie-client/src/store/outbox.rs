@@ -1,21 +1,17 @@
 //! Sent messages, from the call to `send` until they are settled.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
 
-use rusqlite::{Connection, Row};
+use rusqlite::Row;
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
 use zeroize::Zeroizing;
 
-use super::{Delivery, DeviceNumber, Store};
-use crate::home::Home;
+use super::{Delivery, Store};
 use crate::identity::{derive_uid, derive_uid_key};
 use crate::{Error, Invite, MessageUid, Result, SendState};
 
 /// The most messages that can wait in the outbox: over three hours of quota.
 pub const MAX_PENDING_MESSAGES: usize = 4096;
-const REJECT_MESSAGE: &str =
-    "UPDATE outbox SET is_pending = FALSE, rejection_code = ?, rejection_detail = ? WHERE uid = ? AND is_pending";
 
 /// A pending message.
 pub(crate) struct Outgoing {
@@ -107,82 +103,27 @@ impl Store {
         })
     }
 
-    pub(crate) fn reject_message(&self, uid: MessageUid, rejection: &Rejection) -> Result<()> {
-        self.execute(REJECT_MESSAGE, (rejection.code as i32, &rejection.detail, uid.0))?;
-        Ok(())
+    /// Whether another database may hold the pending messages and send them. Nothing tells a home that its files were copied.
+    fn may_have_copy(&self) -> bool {
+        self.is_persistent() || self.has_backup.get()
     }
 
-    /// Records that another copy of the database may send the pending messages, so that none counts as rejected.
-    pub(crate) fn mark_pending_as_attempted(&self) -> Result<()> {
-        // Reading first spares an idle client the write lock.
-        if self.query_value("SELECT EXISTS (SELECT 1 FROM outbox WHERE is_pending AND epoch IS NULL)", [])? {
-            self.execute("UPDATE outbox SET epoch = 0 WHERE is_pending AND epoch IS NULL", [])?;
+    /// Rejects a message of which this database has no unresolved attempt, unless a copy may send it. Returns whether it did.
+    pub(crate) fn try_reject_message(&self, uid: MessageUid, rejection: &Rejection) -> Result<bool> {
+        let sql = "UPDATE outbox SET is_pending = FALSE, rejection_code = ?, rejection_detail = ? WHERE uid = ? AND is_pending";
+        if self.may_have_copy() {
+            return Ok(false);
         }
-        Ok(())
+        self.execute(sql, (rejection.code as i32, &rejection.detail, uid.0)).map(|_| true)
     }
 
-    /// Records that a backup may send the pending messages, including those whose first attempt is in progress.
-    pub(crate) fn record_backup(&self) -> Result<()> {
-        let Some(sequence) = self.load_last_pending_sequence()? else { return Ok(()) };
-        let result = self.run_transaction(|| {
-            self.mark_pending_as_attempted()?;
-            let is_recorded = sequence <= self.load_recorded_sequence()?;
-            if is_recorded { Ok(()) } else { self.save_number(DeviceNumber::BackupSequence, sequence) }
-        });
-        result.or_else(|error| self.run_transaction(|| self.home().ok_or(error)?.raise_backup_sequence(sequence)))
-    }
-
-    pub(super) fn load_last_pending_sequence(&self) -> Result<Option<i64>> {
-        self.query_value("SELECT max(sequence) FROM outbox WHERE is_pending", [])
-    }
-
-    /// Returns whether it has rejected the message.
-    pub(crate) fn reject_unless_in_backup(
-        &self,
-        uid: MessageUid,
-        sequence: i64,
-        rejection: &Rejection,
-    ) -> Result<bool> {
-        self.run_transaction(|| {
-            if self.is_in_backup(sequence)? { Ok(false) } else { self.reject_message(uid, rejection).map(|()| true) }
-        })
-    }
-
-    fn is_in_backup(&self, sequence: i64) -> Result<bool> {
-        Ok(sequence <= self.load_backup_sequence()?)
-    }
-
-    /// Returns the highest sequence number that was pending in a backup, or 0.
-    fn load_backup_sequence(&self) -> Result<i64> {
-        Ok(self.load_recorded_sequence()?.max(self.unmarked_sequence.get()))
-    }
-
-    /// The part of [`Self::load_backup_sequence`] that other processes see too.
-    fn load_recorded_sequence(&self) -> Result<i64> {
-        let marked_sequence = self.home().map(Home::read_backup_sequence).transpose()?;
-        Ok(marked_sequence.unwrap_or(0).max(self.load_number(DeviceNumber::BackupSequence)?))
-    }
-
-    /// Rejects each pending message of the backup at `path` that was rejected here between its copy and [`Self::record_backup`].
-    pub(crate) fn copy_rejections(&self, path: &Path) -> Result<()> {
-        let sql = "SELECT rejection_code, rejection_detail, uid FROM outbox WHERE rejection_code IS NOT NULL";
-        let backup = Connection::open(path)?;
-        for rejection in self.query_rows(sql, [], |row| <(i32, Option<String>, Vec<u8>)>::try_from(row))? {
-            backup.execute(REJECT_MESSAGE, rejection)?;
-        }
-        Ok(())
-    }
-
-    /// Ends every pending message, and returns their number. One that no home can have sent gets `rejection`. The
+    /// Ends every pending message, and returns their number. One that no database can have sent gets `rejection`. The
     /// others become [`SendState::Unconfirmed`], and are *held* if this home `can_return` to being active.
     pub(crate) fn abandon_pending(&self, rejection: &Rejection, can_return: bool) -> Result<usize> {
-        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = NULL, rejection_code = iif(epoch IS NULL, ?, NULL),
-                   rejection_detail = iif(epoch IS NULL, ?, NULL), is_held = ? AND epoch IS NOT NULL WHERE is_pending";
-        self.run_transaction(|| {
-            let mark_sql = "UPDATE outbox SET epoch = 0 WHERE is_pending AND epoch IS NULL AND sequence <= ?";
-            self.execute(mark_sql, [self.load_backup_sequence()?])?;
-            self.execute(sql, (rejection.code as i32, &rejection.detail, can_return))
-        })
+        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = NULL, is_held = ?2 AND (?1 OR epoch IS NOT NULL),
+                   rejection_code = iif(?1 OR epoch IS NOT NULL, NULL, ?3),
+                   rejection_detail = iif(?1 OR epoch IS NOT NULL, NULL, ?4) WHERE is_pending";
+        self.execute(sql, (self.may_have_copy(), can_return, rejection.code as i32, &rejection.detail))
     }
 
     pub(crate) fn count_held_messages(&self) -> Result<u64> {

@@ -8,9 +8,6 @@ use selkie_rln::Nullifier;
 
 use crate::world::World;
 
-const FAIL_BACKUP_MARK: &str =
-    "CREATE TRIGGER fail_write BEFORE UPDATE OF backup_sequence ON device BEGIN SELECT RAISE(ABORT, 'full'); END";
-
 fn get_membership(world: &World) -> Membership {
     world.core.get_status(world.time).unwrap().membership
 }
@@ -91,10 +88,7 @@ fn member_that_the_tree_lacks_has_the_state_that_the_registry_reports() {
         // Nobody signs that a member is unknown, so that answer needs a repetition after 2 s.
         world.run_for(Duration::from_secs(if membership == Membership::Unlisted { 4 } else { 2 }));
         assert_eq!(get_membership(&world), membership);
-        assert!(matches!(
-            world.core.get_send_state(id),
-            Ok(SendState::Rejected { code: RejectionCode::Unauthorized, .. })
-        ));
+        assert_eq!(world.core.get_send_state(id).unwrap(), SendState::Unconfirmed);
     }
 }
 
@@ -142,47 +136,12 @@ fn message_that_one_copy_has_delivered_is_not_rejected_in_the_other() {
     }
 }
 
-/// Returns the state of a message that is refused for good just after another process has written a backup.
-fn refuse_after_backup(is_disk_full: bool) -> SendState {
-    let (mut world, backup) = (World::connect(9, 4), tempfile::tempdir().unwrap());
+#[test]
+fn message_that_a_copy_can_send_is_not_rejected_at_its_first_refusal() {
+    let mut world = World::connect(9, 4);
     world.relays.default_verdict = crate::relays::Verdict::Refuse(RejectionCode::BadProof);
     let id = world.send("refused");
-    while world.relays.publishes.is_empty() {
-        world.run_for(Duration::from_millis(10));
-    }
-    if is_disk_full {
-        world.execute_sql(FAIL_BACKUP_MARK);
-    }
-    world.use_second_client(|client| client.write_backup(&backup.path().join("client.sqlite")).unwrap());
-    world.execute_sql("DROP TRIGGER IF EXISTS fail_write");
     world.run_for(Duration::from_secs(5));
-    world.core.get_send_state(id).unwrap()
-}
-
-#[test]
-fn message_that_a_backup_can_send_is_not_rejected_at_its_first_refusal() {
-    assert_eq!(refuse_after_backup(false), SendState::Pending);
-}
-
-#[test]
-fn message_is_not_rejected_after_a_backup_of_a_home_on_a_full_disk() {
-    assert_eq!(refuse_after_backup(true), SendState::Pending);
-}
-
-#[test]
-fn backup_fails_only_if_the_home_cannot_mark_a_pending_message() {
-    for has_pending_message in [false, true] {
-        let (mut world, backup) = (World::connect(9, 4), tempfile::tempdir().unwrap());
-        let backup_path = backup.path().join("client.sqlite");
-        if has_pending_message {
-            world.send("pending");
-        }
-        world.execute_sql(FAIL_BACKUP_MARK);
-        // The link's target cannot be created, so the marker file fails too.
-        let marker_path = world.home.path().join("backup-sequence-v1");
-        _ = std::fs::remove_file(&marker_path);
-        std::os::unix::fs::symlink("missing/marker", marker_path).unwrap();
-        world.use_second_client(|client| assert_eq!(client.write_backup(&backup_path).is_err(), has_pending_message));
-        assert_eq!(backup_path.exists(), !has_pending_message);
-    }
+    assert!(!world.relays.publishes.is_empty());
+    assert_eq!(world.core.get_send_state(id).unwrap(), SendState::Pending);
 }

@@ -70,7 +70,7 @@ fn one_lying_coordinator_neither_accepts_nor_rejects_a_message() {
 /// Pitfall test (delivery): A retry delivers once, and `Rejected` means never.
 #[test]
 fn final_rejection_is_reported_only_if_no_attempt_can_be_stored() {
-    let mut world = World::connect(9, 4);
+    let mut world = World::connect_in_memory(9, 4);
     world.relays.default_verdict = Verdict::Refuse(RejectionCode::BadProof);
     let refused_id = world.send("refused");
     world.run_for(Duration::from_secs(1));

@@ -11,7 +11,7 @@ use crate::world::World;
 #[test]
 fn forged_final_refusals_reject_no_message() {
     for (relay_count, seed) in [9, 30].into_iter().flat_map(|count| (0..6).map(move |seed| (count, seed))) {
-        let mut world = World::connect(relay_count, seed);
+        let mut world = World::connect_in_memory(relay_count, seed);
         // The first message fetches the root, and leaves the phone with the proxies that the tag needs.
         world.send("first");
         world.run_for(Duration::from_secs(1));
@@ -156,7 +156,7 @@ fn lying_second_hop_only_delays_an_acceptance() {
 #[test]
 fn forged_refusal_is_not_confirmed_by_a_later_one_for_another_cause() {
     for seed in 0..6 {
-        let mut world = World::connect(9, seed);
+        let mut world = World::connect_in_memory(9, seed);
         world.send("first");
         world.run_for(Duration::from_secs(1));
         world.relays.withholding_proxy = Some((world.relays.publishes[0].proxy, Some(RejectionCode::BadProof)));

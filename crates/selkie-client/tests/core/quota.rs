@@ -132,7 +132,7 @@ fn unexplained_refusals_leave_half_of_the_quota_alone() {
 
 #[test]
 fn removed_member_learns_its_state_and_its_messages_are_rejected() {
-    let mut world = World::connect(9, 8);
+    let mut world = World::connect_in_memory(9, 8);
     world.relays.chain.remove_member();
     world.run_for(EPOCH_DURATION);
     let id = world.send("too late");

@@ -106,6 +106,16 @@ impl World {
 
     /// The same, with the network file that `edit` leaves.
     pub fn with_edit(relay_count: usize, seed: u64, clock_skew_ms: i64, edit: impl FnOnce(&mut NetworkFile)) -> Self {
+        Self::create(relay_count, seed, clock_skew_ms, edit, open_store)
+    }
+
+    fn create(
+        relay_count: usize,
+        seed: u64,
+        clock_skew_ms: i64,
+        edit: impl FnOnce(&mut NetworkFile),
+        open_store: fn(&TempDir, &Environment) -> Store,
+    ) -> Self {
         let test = Arc::new(TestNetwork::with_edit(relay_count, |file| {
             file.first_epoch = START_TIME.epoch().0 - 1;
             edit(file);
@@ -119,7 +129,8 @@ impl World {
             ..Environment::new(test.network.clone())
         };
         let (home, now) = (tempfile::tempdir().unwrap(), Timestamp(START_TIME.0.strict_add_signed(clock_skew_ms)));
-        let mut core = open_core(&home, &environment, &mut rng, now);
+        let mut core =
+            ClientCore::new(open_store(&home, &environment), environment.clone(), rng.random(), now).unwrap();
         let chain = Chain::new(identity.secret.compute_commitment().into(), START_TIME - Duration::from_secs(120));
         let secret = identity.secret.clone();
         core.adopt_identity(now, identity, 0).unwrap();
@@ -153,10 +164,20 @@ impl World {
 
     /// Like [`Self::new`], ten seconds later, with a proxy and a standby.
     pub fn connect(relay_count: usize, seed: u64) -> Self {
-        let mut world = Self::new(relay_count, seed, 0);
-        world.run_for(Duration::from_secs(10));
-        assert!(world.core.get_connectivity().is_caught_up);
-        world
+        Self::new(relay_count, seed, 0).run_until_caught_up()
+    }
+
+    /// Like [`Self::connect`], with a database that can have no copy.
+    pub fn connect_in_memory(relay_count: usize, seed: u64) -> Self {
+        let open_store =
+            |_: &TempDir, environment: &Environment| Store::open_in_memory(&environment.network.id).unwrap();
+        Self::create(relay_count, seed, 0, |_| (), open_store).run_until_caught_up()
+    }
+
+    fn run_until_caught_up(mut self) -> Self {
+        self.run_for(Duration::from_secs(10));
+        assert!(self.core.get_connectivity().is_caught_up);
+        self
     }
 
     /// Suspends the phone, and skips `duration`. The relays then hold `messages`, as if they had run meanwhile.
@@ -272,16 +293,6 @@ impl World {
         new_home
     }
 
-    /// Calls `body` with another client on the phone's home, which uses no network.
-    pub fn use_second_client(&mut self, body: impl FnOnce(&Client)) {
-        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let environment = Environment { clock: Arc::new(FixedClock(self.time)), ..self.environment.clone() };
-        let (_guard, path) = (runtime.enter(), self.home.path());
-        let client = Client::open_with(Some(path), environment).unwrap();
-        body(&client);
-        self.core.reload(self.get_phone_time());
-    }
-
     /// Stops the phone and starts the one in `home`, which then holds the stopped one.
     pub fn swap_home(&mut self, home: &mut TempDir) {
         std::mem::swap(&mut self.home, home);
@@ -298,7 +309,13 @@ impl World {
         self.relays.proxies.clone().into_keys().for_each(|connection_id| self.relays.close_connection(connection_id));
         self.relays.output.clear();
         let now = self.get_phone_time();
-        self.core = open_core(&self.home, &self.environment, &mut self.rng, now);
+        self.core = ClientCore::new(
+            open_store(&self.home, &self.environment),
+            self.environment.clone(),
+            self.rng.random(),
+            now,
+        )
+        .unwrap();
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -419,7 +436,6 @@ impl World {
     }
 }
 
-fn open_core(home: &TempDir, environment: &Environment, rng: &mut StdRng, now: Timestamp) -> ClientCore {
-    let store = Store::open(home.path(), &environment.network.id).unwrap();
-    ClientCore::new(store, environment.clone(), rng.random(), now).unwrap()
+fn open_store(home: &TempDir, environment: &Environment) -> Store {
+    Store::open(home.path(), &environment.network.id).unwrap()
 }

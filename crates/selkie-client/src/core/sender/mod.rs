@@ -266,8 +266,8 @@ impl Sender {
                 // A new root shows whether the member was removed.
                 roots.discard_paths();
                 roots.require_admission_path(context);
-                let crate::store::Outgoing { uid, sequence, was_attempted, .. } = sending.outgoing;
-                if !was_attempted && context.store.reject_unless_in_backup(uid, sequence, &rejection)? {
+                let crate::store::Outgoing { uid, was_attempted, .. } = sending.outgoing;
+                if !was_attempted && context.store.try_reject_message(uid, &rejection)? {
                     self.remove_message(context, index);
                 } else {
                     sending.first_epoch = epoch.next();

@@ -163,7 +163,7 @@ fn files_are_owner_only() {
     let _store = Store::open(directory.path(), &NETWORK_ID).unwrap();
     let entries = fs::read_dir(directory.path()).unwrap();
     let modes: Vec<_> = entries.map(|entry| entry.unwrap().metadata().unwrap().permissions().mode() & 0o777).collect();
-    assert_eq!(modes, [0o600; 5], "the database, its journal, the key file and two markers");
+    assert_eq!(modes, [0o600; 4], "the database, its journal, the key file and the marker");
 }
 
 #[test]

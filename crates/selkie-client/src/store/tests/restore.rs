@@ -282,29 +282,28 @@ fn snapshot_is_consistent_while_a_suspended_client_writes() {
 }
 
 #[test]
-fn home_whose_pending_message_cannot_be_marked_opens_and_never_rejects_it() {
+fn running_home_does_not_reject_a_message_that_its_plain_copy_has_delivered() {
     let ((home, store), uid) = (create_home(), MessageUid([1; 16]));
-    let marker_path = home.path().join("backup-sequence-v1");
-    fs::remove_file(&marker_path).and_then(|()| std::os::unix::fs::symlink("missing/file", marker_path)).unwrap();
-    store.execute_batch("CREATE TRIGGER fail BEFORE UPDATE ON outbox BEGIN SELECT RAISE(ABORT, 'full'); END").unwrap();
-    let store = open_store(&home).unwrap();
-    store.execute_batch("DROP TRIGGER fail").unwrap();
-    let rejection = Rejection::new(RejectionCode::default(), "test");
-    assert!(!store.reject_unless_in_backup(uid, 1, &rejection).unwrap());
+    let copy = copy_home(&home);
+    open_store(&copy).unwrap().accept_message(uid, TIME.epoch(), true).unwrap();
+    let rejection = Rejection::new(RejectionCode::Unauthorized, "withdrawn");
+    assert!(!store.try_reject_message(uid, &rejection).unwrap());
     store.abandon_pending(&rejection, false).unwrap();
     assert_eq!(store.get_send_state(uid).unwrap(), SendState::Unconfirmed);
 }
 
-/// An opening, a resumption and a backup mark the pending messages, but nothing tells a running client of a plain copy.
 #[test]
-#[should_panic(expected = "known issue: a copy has delivered")]
-fn known_issue_running_home_rejects_a_message_that_its_plain_copy_has_delivered() {
-    let ((home, store), uid) = (create_home(), MessageUid([1; 16]));
-    let copy = copy_home(&home);
-    open_store(&copy).unwrap().accept_message(uid, TIME.epoch(), true).unwrap();
-    store.abandon_pending(&Rejection::new(RejectionCode::Unauthorized, "withdrawn"), false).unwrap();
-    let state = store.get_send_state(uid).unwrap();
-    assert_eq!(state, SendState::Unconfirmed, "known issue: a copy has delivered the rejected message");
+fn store_in_memory_rejects_a_message_unless_a_backup_has_it() {
+    for has_backup in [false, true] {
+        let (store, directory) = (Store::open_in_memory(&NETWORK_ID).unwrap(), tempdir().unwrap());
+        queue_message(&store, 1).unwrap();
+        if has_backup {
+            store.write_backup(&directory.path().join("backup")).unwrap();
+        }
+        store.abandon_pending(&Rejection::new(RejectionCode::Unauthorized, "withdrawn"), false).unwrap();
+        let state = store.get_send_state(MessageUid([1; 16])).unwrap();
+        assert_eq!(matches!(state, SendState::Rejected { .. }), !has_backup, "{state:?}");
+    }
 }
 
 /// Returns a copy of a home that release 0.3.0 wrote on a devnet. A reader delayed its checkpoints, and it was then

@@ -91,7 +91,6 @@ fn cached_state_moves_into_the_device_and_its_channels() {
     let numbers = [
         ("newest_root_period", DeviceNumber::NewestRootPeriod, 149_961_200_u64),
         ("late_root_time", DeviceNumber::LateRootTime, 1_799_534_403_217),
-        ("backup_sequence", DeviceNumber::BackupSequence, 3),
         ("skipped_end_epoch", DeviceNumber::SkippedEndEpoch, 29_992_240),
     ];
     let range =

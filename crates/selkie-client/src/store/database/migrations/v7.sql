@@ -28,7 +28,7 @@ ALTER TABLE member DROP COLUMN credential;
 CREATE TEMPORARY TABLE cached_integers AS
 WITH RECURSIVE digits (name, rest, value) AS (
     SELECT name, substr(hex(content), 3), 0 FROM cache
-    WHERE name IN ('restore_time', 'refund_restore_time', 'newest_root_period', 'late_root_time', 'backup_sequence', 'skipped_end_epoch')
+    WHERE name IN ('restore_time', 'refund_restore_time', 'newest_root_period', 'late_root_time', 'skipped_end_epoch')
     UNION ALL
     SELECT name, substr(rest, 1, length(rest) - 2), value * 128
         + (instr('0123456789ABCDEF', substr(rest, -2, 1)) - 1) % 8 * 16 + instr('0123456789ABCDEF', substr(rest, -1)) - 1
@@ -47,17 +47,15 @@ UPDATE member SET
     refund_voucher_signature = (SELECT substr(content, 4) FROM cache WHERE name = 'refund_voucher_signature'),
     restore_time_ms = ifnull((SELECT value FROM cached_integers WHERE name = 'restore_time'), 0),
     refund_restore_time_ms = ifnull((SELECT value FROM cached_integers WHERE name = 'refund_restore_time'), 0);
--- DeviceNumber describes these four.
+-- DeviceNumber describes these three.
 ALTER TABLE device ADD COLUMN newest_root_period INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE device ADD COLUMN late_root_time_ms INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE device ADD COLUMN backup_sequence INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE device ADD COLUMN skipped_end_epoch INTEGER NOT NULL DEFAULT 0;
 -- The rollbacks that the channels' cursors account for. NULL until a cursor is saved.
 ALTER TABLE device ADD COLUMN rollback_counts BLOB;
 UPDATE device SET
     newest_root_period = ifnull((SELECT value FROM cached_integers WHERE name = 'newest_root_period'), 0),
     late_root_time_ms = ifnull((SELECT value FROM cached_integers WHERE name = 'late_root_time'), 0),
-    backup_sequence = ifnull((SELECT value FROM cached_integers WHERE name = 'backup_sequence'), 0),
     skipped_end_epoch = ifnull((SELECT value FROM cached_integers WHERE name = 'skipped_end_epoch'), 0),
     rollback_counts = (SELECT content FROM cache WHERE name = 'rollback_counts_v1');
 -- The epochs that were complete and have to be read again, encoded like complete_epochs.
