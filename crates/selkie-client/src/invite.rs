@@ -3,26 +3,23 @@
 use std::fmt;
 use std::str::FromStr;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, XNonce};
 use data_encoding::HEXLOWER;
 use rand::{CryptoRng, RngExt};
-use selkie_protocol::{Epoch, PAYLOAD_OVERHEAD_BYTES, Tag, Timestamp, get_size_class, take_prefix};
+use selkie_protocol::{Epoch, Tag, Timestamp, take_prefix};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::Result;
 use crate::code::{CodeError, decode_code, encode_code};
+use crate::{Content, Result};
 
 /// Version 1 holds the secret alone.
 const UNDATED_LABEL: &str = "selkie-invite1-";
 const DATED_LABEL: &str = "selkie-invite2-";
-const PLAINTEXT_VERSION: u8 = 1;
 const NONCE_BYTES: usize = 24;
 const AUTHENTICATOR_BYTES: usize = 16;
-/// The version, the uid and the payload's length.
-const HEADER_BYTES: usize = 1 + size_of::<MessageUid>() + size_of::<u32>();
-const _: () = assert!(NONCE_BYTES + HEADER_BYTES + AUTHENTICATOR_BYTES <= PAYLOAD_OVERHEAD_BYTES);
+pub(crate) const ENCRYPTION_OVERHEAD_BYTES: usize = NONCE_BYTES + AUTHENTICATOR_BYTES;
 
 /// A message's id. The sender draws it, and it travels inside the ciphertext, so every retry has the same one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -128,19 +125,17 @@ impl Invite {
         Tag::from(take_prefix(hash.as_bytes()))
     }
 
-    /// Pads `payload` to its size class and encrypts it.
+    /// Like [`Self::encrypt_content`], for a text alone.
+    pub fn encrypt(&self, epoch: Epoch, uid: MessageUid, payload: &[u8]) -> Result<Bytes> {
+        self.encrypt_content(epoch, &Content::from_text(uid, payload))
+    }
+
+    /// Pads `content` to its size class and encrypts it.
     ///
     /// The nonce is a keyed hash of the epoch and the plaintext. A retry in the same epoch therefore has the same bytes
     /// and reveals no second share, and a retry in another epoch has no bytes in common with it.
-    pub fn encrypt(&self, epoch: Epoch, uid: MessageUid, payload: &[u8]) -> Result<Bytes> {
-        let plaintext_bytes = get_size_class(payload.len())? - NONCE_BYTES - AUTHENTICATOR_BYTES;
-        let mut plaintext = Vec::with_capacity(plaintext_bytes);
-        plaintext.put_u8(PLAINTEXT_VERSION);
-        plaintext.put_slice(&uid.0);
-        plaintext.put_u32_le(payload.len() as u32);
-        plaintext.put_slice(payload);
-        plaintext.resize(plaintext_bytes, 0);
-
+    pub fn encrypt_content(&self, epoch: Epoch, content: &Content) -> Result<Bytes> {
+        let plaintext = content.encode()?;
         let aad = epoch.0.to_le_bytes();
         let mut nonce = XNonce::default();
         let mut hasher = blake3::Hasher::new_derive_key("selkie channel nonce v1");
@@ -149,14 +144,17 @@ impl Invite {
         Ok([&nonce[..], &ciphertext.expect("a size class is far below the AEAD's limit")].concat().into())
     }
 
-    /// Returns the uid and payload, or `None` unless `ciphertext` was encrypted for this channel and `epoch`.
+    /// Returns the uid and payload of the text that [`Self::decrypt_content`] finds.
     pub fn decrypt(&self, epoch: Epoch, ciphertext: &[u8]) -> Option<(MessageUid, Vec<u8>)> {
+        self.decrypt_content(epoch, ciphertext)?.text
+    }
+
+    /// Returns `None` unless `ciphertext` was encrypted for this channel and `epoch`, and is well-formed.
+    pub fn decrypt_content(&self, epoch: Epoch, ciphertext: &[u8]) -> Option<Content> {
         let (nonce, msg) = ciphertext.split_first_chunk::<NONCE_BYTES>()?;
         let plaintext =
             self.create_cipher().decrypt(nonce.into(), Payload { msg, aad: &epoch.0.to_le_bytes() }).ok()?;
-        let (uid, rest) = plaintext.strip_prefix(&[PLAINTEXT_VERSION])?.split_first_chunk()?;
-        let (length, padded) = rest.split_first_chunk()?;
-        Some((MessageUid(*uid), padded.get(..u32::from_le_bytes(*length) as usize)?.to_vec()))
+        Content::decode(&plaintext)
     }
 
     fn create_cipher(&self) -> XChaCha20Poly1305 {
@@ -189,7 +187,7 @@ impl fmt::Debug for Invite {
 
 #[cfg(test)]
 mod tests {
-    use selkie_protocol::{MAX_PAYLOAD_BYTES, RejectionCode, SIZE_CLASSES};
+    use selkie_protocol::{MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES, RejectionCode, SIZE_CLASSES};
 
     use super::*;
     use crate::Error;

@@ -25,6 +25,7 @@
 
 mod client;
 mod code;
+mod content;
 mod core;
 mod device_link;
 mod device_state;
@@ -50,6 +51,7 @@ pub use selkie_transport::{BoxedStream, ByteStream};
 
 pub use self::client::{ClaimedMessage, Client};
 pub use self::code::CodeError;
+pub use self::content::{Content, Item, ItemKind, MAX_ITEMS};
 pub use self::core::{Action, CallId, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter};
 pub use self::device_link::DeviceLink;
 pub use self::environment::{Clock, DialFuture, Dialer, Environment, SharedCache, SystemClock, TcpDialer};

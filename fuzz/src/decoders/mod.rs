@@ -11,7 +11,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use data_encoding::BASE32_NOPAD;
 use prost::Message;
-use selkie_client::{Client, Environment, Invite, MessageUid};
+use selkie_client::{Client, Content, Environment, Invite, Item, ItemKind, MessageUid};
 use selkie_groth16::{Proof, Statement, Verifier, VerifyingKey, snarkjs};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, operator_command, registry_request};
@@ -74,6 +74,7 @@ define_decoders! {
     "invite-code": decode_invite, Invite::from_bytes([2; 32]).to_code();
     "identity-code": import_identity, read_identity_content();
     "ciphertext": |input| Invite::from_bytes([2; 32]).decrypt(FIRST_EPOCH, input).is_some(), Invite::from_bytes([2; 32]).encrypt(FIRST_EPOCH, MessageUid([3; 16]), b"text").unwrap();
+    "content": |input| Content::decode(input).map(|content| content.encode()).is_some(), Content { text: None, items: vec![Item { kind: ItemKind(2), uid: MessageUid([3; 16]), content: vec![4] }] }.encode().unwrap();
     "workload": decode_workload, include_str!("../../../workloads/crashes.toml");
     "attack-workload": decode_workload, include_str!("../../../workloads/botnet.toml");
     "key-file": decode_key_file, format!("selkie-key-v1:{}", "ab".repeat(32));

@@ -101,7 +101,11 @@ impl Online {
             self.requests.connections.advance(context)?;
             self.requests.fail_orphaned_requests();
             if !self.requests.has_replies() {
-                return receive_state.save(context);
+                if receive_state.save(context)? {
+                    (receive_state.is_stale, self.sender.is_outbox_changed) = (true, true);
+                    context.wake_at(context.now);
+                }
+                return Ok(());
             }
         }
     }

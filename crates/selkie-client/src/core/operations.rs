@@ -8,10 +8,10 @@ use super::catch_up::get_readable_epochs;
 use super::{CallId, ClientCore, Goal, Outcome};
 use crate::device_state::DeviceState;
 use crate::identity::{derive_uid, derive_uid_key};
-use crate::store::{Expiry, Member};
+use crate::store::{Expiry, Member, NewItem};
 use crate::{
-    CatchUpResult, Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, Result, SendState,
-    Status, Store,
+    CatchUpResult, Environment, Error, Identity, Invite, ItemKind, Membership, Message, MessageUid, Quota, Result,
+    SendState, Status, Store,
 };
 
 impl ClientCore {
@@ -124,7 +124,14 @@ impl ClientCore {
         self.enqueue_message(now, |store| Ok(store.find_channel(channel)?.invite), payload, true)
     }
 
-    /// Returns the state of a queued message.
+    /// Queues a silent item for a joined channel. It leaves with the channel's next text that has room for it, or with a spare id.
+    pub fn send_item(&mut self, now: Timestamp, channel: &str, kind: ItemKind, content: &[u8]) -> Result<MessageUid> {
+        let item = NewItem { kind, content, due_time: Timestamp(0), replacement_key: None };
+        let nonce = self.context.rng.random();
+        self.update_store(now, |store| store.enqueue_item(&store.find_channel(channel)?.invite, item, nonce))
+    }
+
+    /// Returns the state of a queued message or item.
     pub fn get_send_state(&self, id: MessageUid) -> Result<SendState> {
         self.store().get_send_state(id)
     }

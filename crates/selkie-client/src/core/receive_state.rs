@@ -11,7 +11,7 @@ use selkie_protocol::{CertifiedMessage, Epoch, MessageId, TagPrefix, Timestamp, 
 use super::context::Context;
 use crate::Result;
 use crate::rollback_counts::{RollbackCounts, create_range};
-use crate::store::{Channel, ChannelId, Delivery};
+use crate::store::{Channel, ChannelId, Delivery, ReceivedItem};
 
 /// Forgetting an id costs only a second download.
 const MAX_REMEMBERED_IDS: usize = 65_536;
@@ -36,6 +36,7 @@ pub struct ReceiveState {
     /// The complete epochs whose ids the store still has.
     unsaved_completions: Vec<(Epoch, ChannelId)>,
     unsaved_deliveries: Vec<Delivery>,
+    unsaved_items: Vec<ReceivedItem>,
     unsaved_cursors: BTreeSet<ChannelId>,
     unsaved_uncertain_epochs: BTreeMap<ChannelId, RangeSet<u64>>,
     /// The rollbacks that the cursors account for.
@@ -85,8 +86,14 @@ impl ReceiveState {
         if channel.is_some_and(|channel| channel.needs_epoch(epoch)) {
             self.unsaved_ids.push((epoch, channel_id, envelope.id()));
         }
-        if let Some((uid, payload)) = channel.and_then(|channel| channel.invite.decrypt(epoch, envelope.payload())) {
-            self.unsaved_deliveries.push(Delivery { channel_id, uid, epoch, payload });
+        if let Some(content) = channel.and_then(|channel| channel.invite.decrypt_content(epoch, envelope.payload())) {
+            self.unsaved_deliveries.extend(content.text.map(|(uid, payload)| Delivery {
+                channel_id,
+                uid,
+                epoch,
+                payload,
+            }));
+            self.unsaved_items.extend(content.items.into_iter().map(|item| ReceivedItem { channel_id, epoch, item }));
         }
         is_new
     }
@@ -179,16 +186,22 @@ impl ReceiveState {
         self.known_ids.contains(&(epoch, channel_id, id))
     }
 
-    /// Commits messages and cursors together, so that no cursor is ever ahead of its messages.
-    pub fn save(&mut self, context: &mut Context) -> Result<()> {
+    /// Commits messages and cursors together, so that no cursor is ever ahead of its messages. Returns whether an item
+    /// may have changed the channels or the outbox.
+    pub fn save(&mut self, context: &mut Context) -> Result<bool> {
         let is_time_saved = self.verified_time.epoch() == self.saved_verified_epoch;
-        let has_messages = !self.unsaved_deliveries.is_empty() || !self.unsaved_ids.is_empty();
+        let has_messages =
+            !self.unsaved_deliveries.is_empty() || !self.unsaved_items.is_empty() || !self.unsaved_ids.is_empty();
         if !has_messages && self.unsaved_cursors.is_empty() && is_time_saved {
-            return Ok(());
+            return Ok(false);
         }
         let (store, time) = (&context.store, context.get_network_time());
+        let mut has_changed = false;
         store.run_transaction(|| {
             store.record_verified_time(self.verified_time)?;
+            for item in std::mem::take(&mut self.unsaved_items) {
+                has_changed |= store.apply_item(&item)?;
+            }
             self.unsaved_deliveries.iter().try_for_each(|delivery| store.insert_delivery(delivery, time))?;
             store.insert_known_ids(&self.unsaved_ids, MAX_REMEMBERED_IDS)?;
             self.unsaved_completions.iter().try_for_each(|&(epoch, id)| store.delete_known_ids(epoch, id))?;
@@ -208,7 +221,7 @@ impl ReceiveState {
         self.unsaved_cursors.clear();
         self.saved_verified_epoch = self.verified_time.epoch();
         context.revision += 1;
-        Ok(())
+        Ok(has_changed)
     }
 }
 

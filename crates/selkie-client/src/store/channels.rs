@@ -116,7 +116,9 @@ impl Store {
     pub(crate) fn remove_channel(&self, name: &str) -> Result<()> {
         self.run_transaction(|| {
             let channel = self.find_channel(name)?;
-            self.delete_in_batches("outbox WHERE channel_secret = ?", [channel.invite.expose_secret()])?;
+            for table in ["outbox_items", "outbox"] {
+                self.delete_in_batches(&format!("{table} WHERE channel_secret = ?"), [channel.invite.expose_secret()])?;
+            }
             for table in ["received", "pruned_digests", "known_ids"] {
                 self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [channel.id.0])?;
             }

@@ -14,7 +14,7 @@ impl Store {
     /// Counts the pending messages that were queued before `end_uid`, or all, and those of them that are bound in `epoch`.
     pub(crate) fn count_earlier_pending(&self, end_uid: Option<MessageUid>, epoch: Epoch) -> Result<(u64, u64)> {
         let sql = "SELECT count(*), count(*) FILTER (WHERE epoch = ?2) FROM outbox
-                   WHERE is_pending AND (?1 IS NULL OR sequence < (SELECT sequence FROM outbox WHERE uid = ?1))";
+                   WHERE is_pending AND silent_length IS NULL AND (?1 IS NULL OR sequence < (SELECT sequence FROM outbox WHERE uid = ?1))";
         let counts = self.query_optional(sql, (end_uid.map(|uid| uid.0), epoch.0), |row| row.try_into())?;
         Ok(counts.unwrap_or_default())
     }
@@ -38,7 +38,7 @@ impl Store {
         let sql = "SELECT ifnull((SELECT time_ms FROM outbox WHERE sequence = ? AND channel_secret = ?), ?)";
         let end_time_ms: i64 = self.query_value(sql, (outbox_sequence, channel.invite.expose_secret(), end_time_ms))?;
         let mut entries = self.query_rows(
-            &build_page_query(columns, "outbox WHERE channel_secret = ?1"),
+            &build_page_query(columns, "outbox WHERE channel_secret = ?1 AND silent_length IS NULL"),
             (channel.invite.expose_secret(), 0, end_time_ms, outbox_sequence, row_limit),
             |row| {
                 let (send_state, is_deferred) = (Some(read_send_state(row)?), row.get("is_deferred")?);

@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 
 use super::{Delivery, Store};
 use crate::identity::{derive_uid, derive_uid_key};
-use crate::{Error, Invite, MessageUid, Result, SendState};
+use crate::{Content, Error, Invite, MessageUid, Result, SendState};
 
 /// The most messages that can wait in the outbox: over three hours of quota.
 pub const MAX_PENDING_MESSAGES: usize = 4096;
@@ -18,7 +18,8 @@ pub(crate) struct Outgoing {
     pub sequence: i64,
     pub uid: MessageUid,
     pub invite: Invite,
-    pub payload: Vec<u8>,
+    /// A *silent* message has no text.
+    pub content: Content,
     /// Whether an attempt may have left the phone.
     pub was_attempted: bool,
     /// Whether an overload has held it up.
@@ -27,12 +28,29 @@ pub(crate) struct Outgoing {
     pub has_receipt: bool,
 }
 
+impl Outgoing {
+    pub fn is_silent(&self) -> bool {
+        self.content.text.is_none()
+    }
+}
+
 impl Store {
     pub(crate) fn enqueue_message(
         &self,
         uid: MessageUid,
         invite: &Invite,
         payload: &[u8],
+        time: Timestamp,
+    ) -> Result<()> {
+        self.insert_outgoing(uid, invite, Some(payload), time)
+    }
+
+    /// Queues a message with the waiting items that it has room for. It is silent without `text`.
+    pub(super) fn insert_outgoing(
+        &self,
+        uid: MessageUid,
+        invite: &Invite,
+        text: Option<&[u8]>,
         time: Timestamp,
     ) -> Result<()> {
         self.run_transaction(|| {
@@ -45,7 +63,10 @@ impl Store {
             let min_time = Timestamp(self.query_value(sql, [invite.expose_secret()])?);
             let is_time_unknown = time < min_time || Some(time) <= self.load_verified_time()?;
             let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, is_time_unknown, payload) VALUES (?, ?, ?, ?, ?)";
-            self.execute(sql, (uid.0, invite.expose_secret(), time.max(min_time).0, is_time_unknown, payload)).map(drop)
+            let payload = text.unwrap_or_default();
+            self.execute(sql, (uid.0, invite.expose_secret(), time.max(min_time).0, is_time_unknown, payload))?;
+            let content = text.map(|payload| Content::from_text(uid, payload)).unwrap_or_default();
+            self.attach_items(self.query_value("SELECT last_insert_rowid()", [])?, invite, content)
         })
     }
 
@@ -57,19 +78,26 @@ impl Store {
         limit: usize,
     ) -> Result<Vec<Outgoing>> {
         let sql =
-            "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL, is_deferred, has_receipt FROM outbox
-                   WHERE is_pending AND sequence > ? AND length(payload) BETWEEN ? AND ? ORDER BY sequence LIMIT ?";
-        self.query_rows(sql, (sequence, payload_lengths.start(), payload_lengths.end(), limit), |row| {
-            Ok(Outgoing {
-                sequence: row.get(0)?,
-                uid: MessageUid(row.get(1)?),
-                invite: Invite::from_bytes(row.get(2)?),
-                payload: row.get(3)?,
-                was_attempted: row.get(4)?,
-                is_deferred: row.get(5)?,
-                has_receipt: row.get(6)?,
-            })
-        })
+            "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL, is_deferred, has_receipt,
+                   silent_length IS NULL FROM outbox
+                   WHERE is_pending AND sequence > ? AND ifnull(silent_length, length(payload)) BETWEEN ? AND ? ORDER BY sequence LIMIT ?";
+        let mut messages =
+            self.query_rows(sql, (sequence, payload_lengths.start(), payload_lengths.end(), limit), |row| {
+                let uid = MessageUid(row.get(1)?);
+                Ok(Outgoing {
+                    sequence: row.get(0)?,
+                    uid,
+                    invite: Invite::from_bytes(row.get(2)?),
+                    content: Content { text: row.get::<_, bool>(7)?.then_some((uid, row.get(3)?)), items: Vec::new() },
+                    was_attempted: row.get(4)?,
+                    is_deferred: row.get(5)?,
+                    has_receipt: row.get(6)?,
+                })
+            })?;
+        for message in &mut messages {
+            message.content.items = self.load_items(message.sequence)?;
+        }
+        Ok(messages)
     }
 
     pub(crate) fn count_pending(&self) -> Result<u64> {
@@ -99,6 +127,8 @@ impl Store {
         let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x'') WHERE uid = ?";
         self.run_transaction(|| {
             self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
+            let sql = "UPDATE outbox_items SET content = x'' WHERE message_sequence = (SELECT sequence FROM outbox WHERE uid = ?)";
+            self.execute(sql, [uid.0])?;
             self.limit_send_time(uid, Timestamp(epoch.end_time().0 - 1))
         })
     }
@@ -157,8 +187,11 @@ impl Store {
         }))
     }
 
+    /// Returns the state of a message or of an item.
     pub(crate) fn get_send_state(&self, uid: MessageUid) -> Result<SendState> {
-        let sql = "SELECT is_pending, epoch, rejection_code, rejection_detail FROM outbox WHERE uid = ?";
+        let sql = "SELECT is_pending, epoch, rejection_code, rejection_detail FROM outbox WHERE uid = ?1
+                   UNION ALL SELECT ifnull(is_pending, TRUE), epoch, rejection_code, rejection_detail
+                   FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence WHERE outbox_items.uid = ?1";
         self.query_optional(sql, [uid.0], read_send_state)?.ok_or(Error::UnknownMessage)
     }
 }

@@ -9,6 +9,7 @@ mod delivery;
 mod devices;
 mod failover;
 mod frames;
+mod items;
 mod lying_fanout;
 mod lying_proxy;
 mod many_channels;

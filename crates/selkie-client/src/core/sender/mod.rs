@@ -17,12 +17,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, SIZE_CLASSES, Timestamp};
+use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT, Rejection, RejectionCode, SIZE_CLASSES, Timestamp};
 use selkie_rln::IdentitySecret;
 
 use self::attempt::{Attempt, Latencies, Outcome};
 use self::backlog::Backlog;
-use self::sending::{BLOCKED_VIEW_INTERVAL, Pass, Sending};
+use self::sending::{BLOCKED_VIEW_INTERVAL, MAX_PROMPT_DELAY, Pass, Sending};
 use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
 use super::requests::{Reply, Requests};
@@ -32,6 +32,10 @@ use crate::{Invite, Membership, NetworkView, Result};
 /// How much of the outbox is in memory, for each size class. Several epochs' worth, so that blocked channels hold up
 /// no others. Messages with a receipt come on top, because a long partition holds up all of them.
 const MAX_QUEUED_MESSAGES: usize = 128;
+/// A silent message is queued only while texts are left more ids of the epoch than this.
+const TEXT_ID_COUNT: usize = MESSAGE_LIMIT as usize / 2;
+/// How many silent messages are under way at once, apart from those that an outage holds up. This leaves texts a prover.
+const MAX_SILENT_MESSAGES: usize = 2;
 /// How long a call to `prepare` keeps a proof ready.
 const PREPARE_LIFETIME: Duration = Duration::from_secs(120);
 const MAX_PREPARED_PROOFS: usize = 8;
@@ -49,13 +53,15 @@ struct Announcement {
 
 pub struct Sender {
     secret: IdentitySecret,
-    /// Oldest first.
+    /// Texts before silent messages, and otherwise oldest first.
     queue: Vec<Sending>,
     backlog: Backlog,
     /// For each size class, the last message that was loaded.
     last_sequences: [i64; SIZE_CLASSES.len()],
     /// Whether the outbox may have pending messages after `last_sequences`.
     pub is_outbox_changed: bool,
+    /// The network time from which a waiting item needs a silent message.
+    item_due_time: Option<Timestamp>,
     current: Option<SlotTable>,
     previous: Option<SlotTable>,
     /// It exists in the current epoch's last seconds, and only for its placeholders.
@@ -75,6 +81,7 @@ impl Sender {
             backlog: Backlog::default(),
             last_sequences: Default::default(),
             is_outbox_changed: true,
+            item_due_time: None,
             current: None,
             previous: None,
             next: None,
@@ -107,6 +114,7 @@ impl Sender {
         self.load_outbox(context)?;
         self.announcements.retain(|announcement| context.now < announcement.expiry_time);
         let Some(view) = requests.connections.get_view() else { return Ok(()) };
+        self.pack_due_items(context)?;
         if !self.queue.is_empty() || !self.announcements.is_empty() {
             self.rotate_tables(context)?;
             self.check_reservations(context, requests);
@@ -144,7 +152,11 @@ impl Sender {
             // In this order, a message that keeps failing does not take every turn of the backlog.
             let mut queue: Vec<_> = self.queue.iter_mut().collect();
             queue.sort_by_key(|sending| {
-                (sending.outgoing.has_receipt, sending.attempt.as_ref().map(|attempt| attempt.next_send_time))
+                (
+                    sending.outgoing.has_receipt,
+                    sending.outgoing.is_silent(),
+                    sending.attempt.as_ref().map(|attempt| attempt.next_send_time),
+                )
             });
             for sending in queue {
                 pass.advance_attempt(sending, &self.latencies)?;
@@ -309,7 +321,30 @@ impl Sender {
     fn load_outbox(&mut self, context: &mut Context) -> Result<()> {
         while std::mem::take(&mut self.is_outbox_changed) {
             (0..SIZE_CLASSES.len()).try_for_each(|class_index| self.load_class(context, class_index))?;
-            self.queue.sort_by_key(|sending| sending.outgoing.sequence);
+            self.queue.sort_by_key(|sending| (sending.outgoing.is_silent(), sending.outgoing.sequence));
+            self.item_due_time = context.store.find_item_due_time()?;
+        }
+        Ok(())
+    }
+
+    /// Queues silent messages for the items that are due, with the ids that texts can spare.
+    fn pack_due_items(&mut self, context: &mut Context) -> Result<()> {
+        while self.item_due_time.is_some_and(|time| context.is_network_time_due(time)) {
+            let silent = self.queue.iter().filter(|sending| sending.outgoing.is_silent());
+            let silent_count = silent.clone().count();
+            let prompt_count = silent.filter(|sending| !sending.is_in_backlog(context.now)).count();
+            if prompt_count >= MAX_SILENT_MESSAGES {
+                context.wake_at(context.now + MAX_PROMPT_DELAY);
+                break;
+            }
+            let network_time = context.get_network_time();
+            if usize::from(context.store.get_quota(network_time)?.remaining) <= TEXT_ID_COUNT + silent_count {
+                context.is_network_time_due(network_time.epoch().end_time());
+                break;
+            }
+            context.store.enqueue_silent_message(network_time)?;
+            self.is_outbox_changed = true;
+            self.load_outbox(context)?;
         }
         Ok(())
     }
@@ -323,6 +358,9 @@ impl Sender {
             let sending = self.queue.push_mut(Sending::new(outgoing, class_index, context.now));
             if self.backlog.is_shedding(context.now) {
                 sending.defer_message(context)?;
+            }
+            if sending.outgoing.is_silent() {
+                continue;
             }
             let is_own = |announcement: &Announcement| announcement.invite.as_ref() == Some(&sending.outgoing.invite);
             self.announcements.remove(self.announcements.iter().position(is_own).unwrap_or(0));

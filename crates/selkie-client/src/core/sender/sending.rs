@@ -29,7 +29,7 @@ const KEPT_ID_COUNT: usize = 8;
 /// After this many `NO_QUORUM` refusals that the view does not explain, a spare id is tried.
 const MAX_UNEXPLAINED_REFUSALS: u32 = 5;
 /// A message that has been queued for this long is part of the [`Backlog`].
-const MAX_PROMPT_DELAY: Duration = Duration::from_secs(3);
+pub const MAX_PROMPT_DELAY: Duration = Duration::from_secs(3);
 
 /// A pending message.
 pub struct Sending {
@@ -106,7 +106,7 @@ impl Sending {
         Some(attempt.get_groups()).filter(|groups| groups.is_strict).map(|groups| groups.validators)
     }
 
-    fn is_in_backlog(&self, now: Timestamp) -> bool {
+    pub fn is_in_backlog(&self, now: Timestamp) -> bool {
         self.outgoing.is_deferred || now >= self.queued_time + MAX_PROMPT_DELAY
     }
 
@@ -178,7 +178,7 @@ impl Sending {
         let is_in_backlog = self.is_in_backlog(pass.context.now);
         let rank = |slot: &Slot| {
             let rank = is_usable(slot).then(|| pass.rank_slot(roster, &draft, slot, self.abandoned))??;
-            Some((is_in_backlog && slot.is_announced, rank))
+            Some(((is_in_backlog || self.outgoing.is_silent()) && slot.is_announced, rank))
         };
         let Some(index) = table.choose_slot(rank) else {
             if table.choose_slot(|slot| is_usable(slot).then_some(())).is_some() {
@@ -216,8 +216,8 @@ impl Sending {
         if let Some(draft) = self.draft.as_ref().filter(|draft| draft.epoch == epoch) {
             return Ok(draft.clone());
         }
-        let Outgoing { invite, uid, payload, .. } = &self.outgoing;
-        let (tag, ciphertext) = (invite.derive_tag(epoch), invite.encrypt(epoch, *uid, payload)?);
+        let Outgoing { invite, content, .. } = &self.outgoing;
+        let (tag, ciphertext) = (invite.derive_tag(epoch), invite.encrypt_content(epoch, content)?);
         let x = Envelope::compute_signal(epoch, &tag, &ciphertext);
         Ok(self.draft.insert(Draft { epoch, tag, ciphertext, x }).clone())
     }

@@ -17,6 +17,22 @@ ALTER TABLE device ADD COLUMN rebuild_cause TEXT;
 
 -- Reservations and the outbox.
 
+-- Set for a silent message, which has items and no text: the length of a text of the same size class.
+ALTER TABLE outbox ADD COLUMN silent_length INTEGER;
+CREATE TABLE outbox_items (
+    sequence INTEGER PRIMARY KEY,
+    uid BLOB NOT NULL UNIQUE,
+    channel_secret BLOB NOT NULL,
+    kind INTEGER NOT NULL,
+    content BLOB NOT NULL,
+    due_time_ms INTEGER NOT NULL,
+    replacement_key BLOB,
+    -- The message that carries the item. It never changes once it is set, so that every retry has the same bytes.
+    message_sequence INTEGER REFERENCES outbox ON DELETE CASCADE
+) STRICT;
+CREATE INDEX message_items ON outbox_items (message_sequence, due_time_ms);
+CREATE INDEX channel_items ON outbox_items (channel_secret, message_sequence);
+
 -- The device and the member.
 
 -- A credential that a network's issuer may have spent on the member's keys, until the voucher is stored.

@@ -1,0 +1,131 @@
+//! Silent items. A queued item leaves with its chat's next text if that has room, or else in a *silent message* once it is due.
+
+use rusqlite::Row;
+use selkie_protocol::{Epoch, Timestamp, get_size_class};
+
+use super::{ChannelId, Store};
+use crate::content::{Content, Item, ItemKind, MAX_ITEMS};
+use crate::identity::{derive_uid, derive_uid_key};
+use crate::{Invite, MessageUid, Result};
+
+const SELECT_ITEMS: &str = "SELECT kind, uid, content FROM outbox_items";
+
+/// An item to send.
+pub(crate) struct NewItem<'a> {
+    pub kind: ItemKind,
+    pub content: &'a [u8],
+    /// The network time from which it takes an id of its own.
+    pub due_time: Timestamp,
+    /// It replaces the chat's item of the same kind and key, unless that is part of a message already.
+    pub replacement_key: Option<&'a [u8]>,
+}
+
+/// A certified and decrypted item.
+pub(crate) struct ReceivedItem {
+    pub channel_id: ChannelId,
+    pub epoch: Epoch,
+    pub item: Item,
+}
+
+impl Store {
+    /// Queues `item` for the chat of `invite`, and returns a uid for [`Self::get_send_state`]. The uid depends only on the
+    /// member, the chat, the content and `nonce`.
+    pub(crate) fn enqueue_item(&self, invite: &Invite, item: NewItem, nonce: [u8; 16]) -> Result<MessageUid> {
+        let NewItem { kind, content, due_time, replacement_key } = item;
+        get_size_class(content.len())?;
+        self.run_transaction(|| {
+            let key = derive_uid_key(self.load_registered_member()?.identity.owner_key.expose_seed());
+            let (uid, secret) = (derive_uid(&key, nonce, invite, content), invite.expose_secret());
+            let sql = "DELETE FROM outbox_items
+                       WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ? AND replacement_key = ?";
+            self.execute(sql, (secret, kind.0, replacement_key))?;
+            let sql =
+                "INSERT OR IGNORE INTO outbox_items (uid, channel_secret, kind, content, due_time_ms, replacement_key)
+                       VALUES (?, ?, ?, ?, ?, ?)";
+            self.execute(sql, (uid.0, secret, kind.0, content, due_time.0, replacement_key))?;
+            Ok(uid)
+        })
+    }
+
+    /// Returns the earliest due time among the items that are part of no message.
+    pub(crate) fn find_item_due_time(&self) -> Result<Option<Timestamp>> {
+        let sql = "SELECT min(due_time_ms) FROM outbox_items WHERE message_sequence IS NULL";
+        Ok(self.query_value::<Option<u64>>(sql, [])?.map(Timestamp))
+    }
+
+    /// Puts a silent message into the outbox for the chat whose item has been due the longest at `time`.
+    pub(crate) fn enqueue_silent_message(&self, time: Timestamp) -> Result<()> {
+        self.run_transaction(|| {
+            let sql = "SELECT channel_secret, uid FROM outbox_items WHERE message_sequence IS NULL AND due_time_ms <= ?
+                       ORDER BY due_time_ms, sequence LIMIT 1";
+            let Some((secret, uid)) =
+                self.query_optional(sql, [time.0], |row| <([u8; 32], [u8; 16])>::try_from(row))?
+            else {
+                return Ok(());
+            };
+            // No message has this uid, because the item is part of none.
+            self.insert_outgoing(MessageUid(uid), &Invite::from_bytes(secret), None, time)
+        })
+    }
+
+    /// Adds the waiting items of `invite` that fit into `content` to the outbox's message `sequence`.
+    pub(super) fn attach_items(&self, sequence: i64, invite: &Invite, mut content: Content) -> Result<()> {
+        let sql = format!(
+            "{SELECT_ITEMS} WHERE channel_secret = ? AND message_sequence IS NULL ORDER BY due_time_ms, sequence LIMIT {MAX_ITEMS}"
+        );
+        for item in self.query_rows(&sql, [invite.expose_secret()], read_item)? {
+            let uid = item.uid;
+            if content.try_add_item(item) {
+                self.execute("UPDATE outbox_items SET message_sequence = ? WHERE uid = ?", (sequence, uid.0))?;
+            }
+        }
+        if content.text.is_none() {
+            let sql = "UPDATE outbox SET silent_length = ? WHERE sequence = ?";
+            self.execute(sql, (content.compute_payload_length(), sequence))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the items of the outbox's message `sequence`.
+    pub(super) fn load_items(&self, sequence: i64) -> Result<Vec<Item>> {
+        self.query_rows(&format!("{SELECT_ITEMS} WHERE message_sequence = ? ORDER BY sequence"), [sequence], read_item)
+    }
+
+    /// Acts on a received item, in the transaction that saves its message.
+    ///
+    /// Items arrive in any order and any number of times, the sender's own too. Their content is untrusted: skip a malformed
+    /// one, because an error would make the core read it again. Returns whether the channels or the outbox may have changed.
+    pub(crate) fn apply_item(&self, received: &ReceivedItem) -> Result<bool> {
+        let ReceivedItem { channel_id, epoch, item } = received;
+        tracing::debug!(channel_id = channel_id.0, %epoch, kind = item.kind.0, "skipping an item of an unknown kind");
+        Ok(false)
+    }
+}
+
+fn read_item(row: &Row) -> rusqlite::Result<Item> {
+    Ok(Item { kind: ItemKind(row.get(0)?), uid: MessageUid(row.get(1)?), content: row.get(2)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::device_state::DeviceState;
+    use crate::store::Member;
+    use crate::store::tests::{TIME, create_store_with_channel};
+    use crate::{Identity, SendState};
+
+    #[test]
+    fn replaced_item_is_not_sent_and_silent_message_is_not_in_the_history() {
+        let (store, channel) = create_store_with_channel();
+        store.save_member(&Member::new(Identity::generate(&mut rand::rng()), DeviceState::Active, 0)).unwrap();
+        let [_, uid] = [b"old", b"new"].map(|content| {
+            let item = NewItem { kind: ItemKind(200), content, due_time: TIME, replacement_key: Some(b"key") };
+            store.enqueue_item(&channel.invite, item, [0; 16]).unwrap()
+        });
+        store.enqueue_silent_message(TIME).unwrap();
+        let pending = store.load_pending(0, 0..=256, 9).unwrap();
+        assert_eq!(pending[0].content.items, [Item { kind: ItemKind(200), uid, content: b"new".into() }]);
+        assert_eq!(store.get_send_state(uid).unwrap(), SendState::Pending);
+        assert_eq!(store.list_history("friends", None, 9).unwrap(), []);
+    }
+}
