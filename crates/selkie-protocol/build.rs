@@ -6,7 +6,9 @@ use protox::prost::Message;
 
 /// Messages that hold nothing private. Every other message has no `Debug`, so it cannot be printed.
 const PRINTABLE_MESSAGES: &[&str] = &[
+    "Capacity",
     "Continent",
+    "Credit",
     "FormerDomains",
     "SeatRevision",
     "SeatEdits",

@@ -29,6 +29,7 @@ mod content;
 mod core;
 mod device_link;
 mod device_state;
+mod draw;
 mod environment;
 mod error;
 mod home;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use prost::Message;
-use rand::{Rng, RngExt};
 use selkie_protocol::{
     CertifiedMessage, Checkpoint, Directory, Epoch, Group, MAX_ROLLBACK_RANGES, MAX_ROLLBACK_RELAY_IDS,
     MIN_ROLLBACK_RELAYS, Rejection, RejectionCode, RelayId, RelayInfo, Roster, TagPrefix, Timestamp, WRITE_QUORUM,
@@ -188,19 +187,6 @@ pub(crate) fn list_spare_relays(roster: &Roster) -> BTreeSet<RelayId> {
     let others = roster.relays().iter().filter(|relay| !hub_regions.contains(&relay.region));
     let spare_ids = BTreeSet::from_iter(others.map(|relay| relay.id));
     if roster.has_cells() && 3 * spare_ids.len() >= roster.relays().len() { spare_ids } else { BTreeSet::new() }
-}
-
-/// Draws one of the relays with the lowest `rank`, among those that have not left the roster by `epoch`.
-pub(crate) fn draw_relay<K: Ord>(
-    directory: &Directory,
-    epoch: Epoch,
-    rng: &mut impl Rng,
-    mut rank: impl FnMut(&RelayInfo) -> Option<K>,
-) -> Option<Arc<RelayInfo>> {
-    (directory.relays().filter(|relay| !relay.has_departed(epoch)))
-        .filter_map(|relay| Some(((relay.first_epoch > epoch, rank(relay)?, rng.random::<u32>()), relay)))
-        .min_by(|left, right| left.0.cmp(&right.0))
-        .map(|(_, relay)| relay.clone())
 }
 
 /// Network time minus the phone's clock.

@@ -40,6 +40,10 @@ pub struct RelayInfo {
     pub provider: String,
     /// The address, owner and provider that count for the seats of earlier epochs.
     pub former_domains: Vec<wire::FormerDomains>,
+    /// See [`Self::get_declared_capacity`].
+    pub capacity: Option<wire::Capacity>,
+    /// See [`Self::get_credited_capacity`].
+    pub credit: Option<wire::Credit>,
     /// The first epoch whose roster has the relay.
     pub first_epoch: Epoch,
     /// The first epoch whose roster no longer has it.
@@ -71,6 +75,7 @@ impl RelayInfo {
         if !entry.address.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok()) {
             return Err(Rejection::malformed(format!("relay address {:?} is not host:port", entry.address)));
         }
+        entry.capacity.iter().try_for_each(wire::Capacity::check_values)?;
         let public_key = PublicKey::from_bytes(&entry.public_key)?;
         Ok(Self {
             id: public_key.relay_id(),
@@ -82,6 +87,8 @@ impl RelayInfo {
             owner: entry.owner,
             provider: entry.provider,
             former_domains: entry.former_domains,
+            capacity: entry.capacity,
+            credit: entry.credit,
             first_epoch: Epoch(entry.first_epoch),
             end_epoch: entry.end_epoch.map(Epoch),
             coordination_toggle_epochs: entry.coordination_toggle_epochs.into_iter().map(Epoch).collect(),
@@ -99,6 +106,8 @@ impl RelayInfo {
             owner: self.owner.clone(),
             provider: self.provider.clone(),
             former_domains: self.former_domains.clone(),
+            capacity: self.capacity,
+            credit: self.credit,
             first_epoch: self.first_epoch.0,
             end_epoch: self.end_epoch.map(|epoch| epoch.0),
             coordination_toggle_epochs: self.coordination_toggle_epochs.iter().map(|epoch| epoch.0).collect(),

@@ -3,6 +3,7 @@
 
 mod batch_signature;
 mod batch_tree;
+mod capacity;
 mod cells;
 mod certificate;
 mod checkpoint;
@@ -55,6 +56,7 @@ pub mod wire {
 pub const WIRE_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
 pub use batch_signature::sign_batches;
+pub use capacity::{CapacitySection, Role, TRAFFIC_PERIOD_S, WeightScale};
 pub use cells::{COORDINATOR_SEATS, CellsSection, ZoneSection};
 pub use certificate::{CertifiedMessage, UncheckedMessage};
 pub use checkpoint::{

@@ -10,8 +10,8 @@ use selkie_rln::{PublicInputs, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CellsSection, Directory, Epoch, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, Timestamp,
-    hash_parts, parse_toml, to_array, wire,
+    CapacitySection, CellsSection, Directory, Epoch, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys,
+    ReplicaSet, Timestamp, hash_parts, parse_toml, to_array, wire,
 };
 
 /// The `version` of the network files that this release reads and writes.
@@ -150,6 +150,8 @@ pub struct RelaySection {
     /// Whether the relay declines a coordinator's seat in a cell.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub declines_coordination: bool,
+    /// What the relay may use. Its share of the load follows from that.
+    pub capacity: Option<CapacitySection>,
 }
 
 impl RelaySection {
@@ -165,6 +167,7 @@ impl RelaySection {
             sealing_key: HEXLOWER.encode(&keys.sealing_key().to_bytes()),
             is_replica,
             declines_coordination: false,
+            capacity: None,
         }
     }
 
@@ -179,6 +182,8 @@ impl RelaySection {
             owner: self.owner.clone(),
             provider: self.provider.clone(),
             former_domains: Vec::new(),
+            capacity: self.capacity.as_ref().map(CapacitySection::to_wire).transpose()?,
+            credit: None,
             first_epoch: 0,
             end_epoch: None,
             coordination_toggle_epochs: Vec::from_iter(self.declines_coordination.then_some(0)),

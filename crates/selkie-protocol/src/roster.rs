@@ -12,8 +12,8 @@ use crate::owners::Owners;
 use crate::placement::Placement;
 use crate::seats::SeatTable;
 use crate::{
-    DomainKind, Epoch, FIRST_VERSION, Group, GroupId, Hash, MIN_RELAY_COUNT, NetworkId, RelayId, RelayInfo, TagPrefix,
-    hash_parts, wire,
+    DomainKind, Epoch, FIRST_VERSION, Group, GroupId, Hash, MIN_RELAY_COUNT, NetworkId, RelayId, RelayInfo, Role,
+    TagPrefix, WeightScale, hash_parts, wire,
 };
 
 /// The relays of one epoch, with their seats in cells and store groups.
@@ -32,6 +32,8 @@ pub struct Roster {
     domains: OnceLock<Vec<Domains>>,
     hash_with_domains: OnceLock<Hash>,
     owners: OnceLock<Owners>,
+    /// By role.
+    weight_scales: OnceLock<[WeightScale; 3]>,
 }
 
 /// Orders `relays` on a ring on which each region's relays are evenly spaced.
@@ -81,6 +83,7 @@ impl Roster {
             domains: OnceLock::new(),
             hash_with_domains: OnceLock::new(),
             owners: OnceLock::new(),
+            weight_scales: OnceLock::new(),
         };
         let cells = roster.list_cells().filter(|_| roster.has_cells());
         roster.coordinator_ids = cells.flat_map(|cell| cell.ids().take(COORDINATOR_SEATS)).collect();
@@ -108,6 +111,12 @@ impl Roster {
     /// Whether `relay_id` is a member. A member can be without a seat.
     pub fn contains(&self, relay_id: RelayId) -> bool {
         self.indices.contains_key(&relay_id)
+    }
+
+    /// Gives the relays' weights for `role`.
+    pub fn get_weight_scale(&self, role: Role) -> &WeightScale {
+        let create_scale = |role| WeightScale::new(self.relays.iter().map(Arc::as_ref), role);
+        &self.weight_scales.get_or_init(|| Role::ALL.map(create_scale))[role as usize]
     }
 
     pub(crate) fn epoch(&self) -> Epoch {

@@ -14,6 +14,7 @@ use selkie_voucher::{IssuerPublicKey, OwnerPublicKey, Statement, Voucher, Vouche
 const MAX_COMMAND_BYTES: usize = 1536;
 
 /// A request that [`verify_request`] has authenticated.
+#[expect(clippy::large_enum_variant, reason = "a request is neither stored nor queued in bulk")]
 pub enum Request {
     /// Spends the voucher of `owner_key` on `commitment`.
     #[non_exhaustive]

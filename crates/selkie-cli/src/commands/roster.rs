@@ -492,6 +492,8 @@ fn describe_local_relay(keys: &RelayKeys, mut address: SocketAddr) -> RelayInfo 
         owner: String::new(),
         provider: String::new(),
         former_domains: Vec::new(),
+        capacity: None,
+        credit: None,
         first_epoch: Epoch(0),
         end_epoch: None,
         coordination_toggle_epochs: Vec::new(),

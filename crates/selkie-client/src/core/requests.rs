@@ -16,9 +16,10 @@ use super::upload_backoff::UploadBackoff;
 use super::view::ViewTracker;
 use super::{ConnectionId, RequestId};
 use crate::Result;
+use crate::draw::{draw_relay, draw_skipped_relays};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::timing::MAX_TIMEOUT_EXTENSION;
-use crate::view::{draw_relay, list_spare_relays};
+use crate::view::list_spare_relays;
 
 /// The top layer of the phone's network stack. It rests on [`Connections`], which rest on a [`ViewTracker`].
 pub struct Requests {
@@ -157,10 +158,11 @@ impl Requests {
         let (now, epoch) = (context.now, context.get_network_time().epoch());
         let roster = self.view().directory().get_roster(epoch).filter(|_| !is_urgent);
         let spare_ids = roster.map(|roster| list_spare_relays(roster)).unwrap_or_default();
+        let skipped_ids = draw_skipped_relays(self.view().directory(), epoch, &mut context.rng);
         let target = draw_relay(self.view().directory(), epoch, &mut context.rng, |relay| {
             let (is_avoided, distance) = self.connections.rank_relay(now, relay);
             let health = (self.connections.is_unreachable(relay.id), is_avoided);
-            let distance = (!spare_ids.contains(&relay.id)).then_some(distance);
+            let distance = (skipped_ids.contains(&relay.id), (!spare_ids.contains(&relay.id)).then_some(distance));
             let shares_owner = self.view().shares_owner(relay.id, proxy.relay.id);
             (relay.id != proxy.relay.id)
                 .then(|| (health, shares_owner, rank(relay.id), distance, self.connections.is_proxy(relay.id)))

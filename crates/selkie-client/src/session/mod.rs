@@ -23,7 +23,8 @@ use crate::progress::Downloads;
 use crate::proof::{Claim, build_admit, prepare_proof};
 use crate::redial::{RedialBudget, RedialPolicy};
 use crate::tree::BucketVersion;
-use crate::view::{ClockOffset, draw_relay};
+use crate::draw::draw_relay;
+use crate::view::{ClockOffset};
 use crate::{Environment, Error, MemberPath, NetworkView, Result};
 
 /// [`Session::connect_any`] tries another relay after this long for each attempt in progress. Overloaded relays are all

@@ -12,8 +12,8 @@ use super::{MAX_STORE_GROUP_COUNT, ROW_STRIDE, SeatTable, Seats};
 use crate::cells::{COORDINATOR_LOAD, FULL_LOAD};
 use crate::domains::{Domains, Excess};
 use crate::{
-    COORDINATOR_SEATS, Epoch, NetworkId, RelayId, RelayInfo, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM,
-    hash_parts, wire,
+    COORDINATOR_SEATS, Epoch, NetworkId, RelayId, RelayInfo, Role, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE,
+    WRITE_QUORUM, WeightScale, hash_parts, wire,
 };
 
 /// The load of one seat on a relay of the mean weight.
@@ -24,18 +24,6 @@ const MAX_LOAD_FACTOR: u64 = 3;
 const REBALANCE_THRESHOLD_PERCENT: u64 = 125;
 /// Bounds the time of one revision. The next one continues where this one has stopped.
 const MAX_PASS_COUNT: usize = 8;
-
-/// What the relays of a row do.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
-    Validator,
-    Store,
-}
-
-/// Returns the capacity of a relay for a role, to which its share of the seats is proportional. All relays count as equal.
-fn get_weight(_relay: &RelayInfo, _role: Role) -> u64 {
-    1
-}
 
 /// Plans the seats of `relays`, which are in ring order, from `first_epoch` on. Returns `None` if `previous` is as good.
 pub(crate) fn plan_revision(
@@ -85,7 +73,7 @@ struct Penalty {
     domains: Excess,
     is_overloaded: bool,
     region_excess: u32,
-    /// Cells leave their zone before a relay coordinates twice, or gets more than [`FULL_LOAD`].
+    /// Cells leave their zone before a relay of the mean weight coordinates twice, or gets more than [`FULL_LOAD`].
     excess_load: u64,
     /// The region's rank in a cell's zone, or 1 if the continent has its seats in a group of stores.
     location_rank: usize,
@@ -134,10 +122,11 @@ impl<'a> Planner<'a> {
     /// Starts from those of the `previous` holders that are still in the roster.
     fn new(input: &'a Input, role: Role, row_count: usize, previous: &Seats) -> Self {
         let relay_count = input.relays.len() as u64;
-        let total_weight: u64 = input.relays.iter().map(|relay| get_weight(relay, role)).sum();
+        let scale = WeightScale::new(input.relays.iter().map(Arc::as_ref), role);
+        let total_weight: u64 = input.relays.iter().map(|relay| scale.get_weight(relay)).sum();
         let create_candidate = |relay: &Arc<RelayInfo>| Candidate {
-            weight: get_weight(relay, role),
-            seat_load: LOAD_UNIT * total_weight / (get_weight(relay, role) * relay_count),
+            weight: scale.get_weight(relay),
+            seat_load: (LOAD_UNIT * total_weight / (scale.get_weight(relay) * relay_count)).max(1),
             declines_coordination: relay.declines_coordination(input.first_epoch),
             continent: input.layout.continents.iter().position(|continent| continent.regions.contains(&relay.region)),
             ..Candidate::default()
@@ -186,7 +175,7 @@ impl<'a> Planner<'a> {
         for candidate in &self.candidates {
             if let Some((weight, seat_count)) = candidate.continent.map(|continent| &mut totals[continent]) {
                 *weight += candidate.weight;
-                *seat_count += candidate.load / candidate.seat_load.max(1);
+                *seat_count += candidate.load / candidate.seat_load;
             }
         }
         // Two continents of nearly equal weight must not swap their seats with each arrival.
@@ -296,13 +285,13 @@ impl<'a> Planner<'a> {
             Role::Validator => {
                 penalty.declines_coordination = vacancy.is_coordinator && candidate.declines_coordination;
                 penalty.excess_load = match vacancy.is_coordinator {
-                    true => candidate.coordinator_seat_count * candidate.seat_load / LOAD_UNIT,
+                    true => (2 * candidate.coordinator_seat_count + 1) * candidate.seat_load / (2 * LOAD_UNIT),
                     false => candidate.load / (FULL_LOAD as u64 * LOAD_UNIT),
                 };
                 penalty.location_rank = self.zone_ranks[row][candidate_index].into();
                 candidate.order
             }
-            Role::Store => {
+            Role::Store | Role::Forwarder => {
                 let is_needed = candidate.continent.is_some_and(|continent| vacancy.needs_continent[continent]);
                 penalty.location_rank = usize::from(!is_needed && vacancy.needs_continent.contains(&true));
                 // Runs of the ring mix the regions evenly, and give a store few neighbors, so that its batches fill.

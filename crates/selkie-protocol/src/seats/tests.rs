@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::testing::TestNetwork;
 use crate::{
-    COORDINATOR_SEATS, CellsSection, Directory, DomainKind, Epoch, Group, RelayId, RelaySection, Roster, ZoneSection,
+    COORDINATOR_SEATS, CapacitySection, Role, CellsSection, Directory, DomainKind, Epoch, Group, RelayId, RelaySection, Roster, ZoneSection,
     wire,
 };
 
@@ -302,5 +302,34 @@ fn measure_a_week_of_churn_among_a_thousand_relays() {
         let rosters = (0..140).map(|epoch| directory.get_roster(Epoch(epoch)).unwrap());
         rosters.for_each(|roster| _ = (step == 1).then(|| roster.list_domains()));
         println!("{name}: {:?}", start.elapsed() / 140);
+    }
+}
+
+/// Gives each relay one of Tor's classes of capacity.
+fn create_unequal_network(relay_count: usize) -> TestNetwork {
+    let classes = [(10, [500, 5, 20]), (25, [1000, 20, 50]), (70, [1000, 85, 300]), (92, [2000, 200, 1000])];
+    create_network(relay_count, |index, relay| {
+        let class = classes.iter().find(|(end_percent, _)| 100 * index / relay_count < *end_percent);
+        let [millicores, mbit_s, disk_gb] = class.map_or([4000, 500, 4000], |class| class.1);
+        let capacity = wire::Capacity::from_resources([millicores, mbit_s * 1000, disk_gb * 1000]);
+        (relay.capacity, relay.region) = (Some(CapacitySection::from_wire(capacity)), format!("region-{}", index % 5));
+    })
+}
+
+#[test]
+fn seats_follow_the_weights() {
+    for relay_count in [30, 200] {
+        let test = create_unequal_network(relay_count);
+        let roster = test.roster();
+        let scale = roster.get_weight_scale(Role::Store);
+        let total_weight: u64 = roster.relays().iter().map(|relay| scale.get_weight(relay)).sum();
+        for relay in roster.relays() {
+            let share = (7 * relay_count as u64 * scale.get_weight(relay)) as f64 / total_weight as f64;
+            let seat_count = roster.list_store_groups_of(relay.id).count() as f64;
+            assert!((0.7 * share - 1.0..=1.3 * share).contains(&seat_count), "{seat_count} seats, share {share}");
+            let bandwidth_kbit_s = relay.get_declared_capacity().bandwidth_kbit_s;
+            assert!(bandwidth_kbit_s > 20_000 || !roster.is_coordinator(relay.id));
+            assert!(bandwidth_kbit_s > 5_000 || roster.list_cells_of(relay.id).count() == 0);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The replicated state machine. It has no clock or randomness: time comes in with each [`CheckpointOrder`].
 
 mod checkpoints;
+mod credit;
 mod leaves;
 mod members;
 mod observations;

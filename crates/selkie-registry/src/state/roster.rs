@@ -7,6 +7,8 @@ use selkie_protocol::{
     Directory, Epoch, MIN_RELAY_COUNT, Network, PublicKey, Rejection, RejectionCode, RelayId, RelayInfo, wire,
 };
 
+use super::credit::set_initial_credit;
+
 /// Leaves room for the largest tree delta in the frame that carries a checkpoint.
 const MAX_DIRECTORY_BYTES: usize = 256 * 1024;
 
@@ -23,7 +25,7 @@ pub struct DirectoryEditor<'a> {
 }
 
 impl DirectoryEditor<'_> {
-    /// Adds a relay. For a known one, updates its name, address, owner, provider and choice to coordinate, and cancels a
+    /// Adds a relay. For a known one, updates its name, address, owner, provider, capacity and choice to coordinate, and cancels a
     /// removal that is not yet leased.
     pub fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Arc<Directory>, Rejection> {
         let mut relay =
@@ -46,6 +48,7 @@ impl DirectoryEditor<'_> {
             relay.coordination_toggle_epochs.extend(leased_epochs);
             self.keep_known_domains(known, &mut relay);
         }
+        set_initial_credit(self.directory, self.directory.get_relay(relay.id).map(Arc::as_ref), &mut relay);
         if relay.declines_coordination(self.lease_end_epoch) != declines_coordination {
             relay.coordination_toggle_epochs.push(self.lease_end_epoch);
         }

@@ -9,7 +9,9 @@ use fs_err::File;
 use futures_util::future::join_all;
 use selkie_client::{Environment, Session};
 use selkie_protocol::wire::{RestoreKind, Statistics};
-use selkie_protocol::{Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection, check_replica_count};
+use selkie_protocol::{
+    CapacitySection, Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection, check_replica_count,
+};
 use selkie_registry::{PublishedChain, RestoreOrder, Restored};
 use selkie_relay::read_key_file;
 use selkie_storage::Storage;
@@ -151,6 +153,7 @@ fn make_next_network(network: &Network, restored: &Restored) -> Result<Network> 
         // The first replicas are part of the network's id.
         is_replica: false,
         declines_coordination: relay.declines_coordination(Epoch(u64::MAX)),
+        capacity: relay.capacity.map(CapacitySection::from_wire),
     }));
     Ok(Network::new(file)?)
 }

@@ -13,7 +13,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
     COMPLETE_STORE_QUORUM, Epoch, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix,
@@ -29,9 +28,10 @@ use crate::core::context::Context;
 use crate::core::receive_state::{MAX_IDS_PER_REQUEST, ReceiveState};
 use crate::core::requests::{Reply, Requests, Route, Schedule};
 use crate::core::subscriber::Subscriber;
+use crate::draw::{DrawKeys, draw_relay, draw_skipped_relays};
 use crate::error::reject_unexpected_reply;
 use crate::store::Channel;
-use crate::view::{draw_relay, verify_message};
+use crate::view::verify_message;
 use crate::{NetworkView, Result};
 
 /// Gaps per round: over a day of 50 channels. Further rounds take the older ones.
@@ -401,7 +401,8 @@ impl Round {
                             requests.connections.is_avoided(context.now, store.id),
                             requests.connections.is_proxy(store.id),
                             distance,
-                            context.rng.random::<u32>(),
+                            DrawKeys::new(&view.directory, context.get_network_time().epoch())
+                                .draw_key(store, &mut context.rng),
                         )
                     });
                     (rank, index)
@@ -479,12 +480,14 @@ impl Round {
         if batch.entries.iter().all(|entry| entry.epoch.0 < network_time.first_unfrozen_epoch()) {
             return Some(Schedule::Immediate);
         }
+        let skipped_ids = draw_skipped_relays(requests.view().directory(), network_time.epoch(), &mut context.rng);
         let second_hop = draw_relay(requests.view().directory(), network_time.epoch(), &mut context.rng, |relay| {
             let rank = (
                 requests.connections.is_avoided(now, relay.id),
                 self.open_epoch_stores.contains(&relay.id),
                 batch.second_hop_ids.contains(&relay.id) && batch.cursor.is_empty() && batch.id_listing.is_none(),
                 [proxy_id, store.id].map(|other_id| requests.view().shares_owner(relay.id, other_id)),
+                skipped_ids.contains(&relay.id),
                 relay.region != store.region,
             );
             (relay.id != proxy_id && relay.id != store.id).then_some(rank)

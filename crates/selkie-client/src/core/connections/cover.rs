@@ -17,6 +17,8 @@ pub struct Candidate {
     /// Whether the phone has no admission proof for it yet.
     pub needs_proof: bool,
     pub distance: Duration,
+    /// Whether it is too light to be chosen for its distance.
+    pub is_skipped: bool,
     /// Whether it is outside the region of the oldest proxy.
     pub is_in_other_region: bool,
 }
@@ -36,6 +38,7 @@ impl GroupPair<'_> {
 struct Cost {
     /// The blocked pairs beyond those that [`MAX_BLOCKED_SHARE`] allows, and one more for a missing second region.
     excess_count: usize,
+    skipped_count: usize,
     proxy_count: usize,
     proof_count: usize,
     total_distance: Duration,
@@ -127,6 +130,7 @@ impl<'a> BlockedPairs<'a> {
     fn compute_cost(&self, chosen: &[Candidate]) -> Cost {
         Cost {
             excess_count: self.count_excess(),
+            skipped_count: chosen.iter().filter(|candidate| candidate.is_skipped).count(),
             proxy_count: chosen.len(),
             proof_count: chosen.iter().filter(|candidate| candidate.needs_proof).count(),
             total_distance: chosen.iter().map(|candidate| candidate.distance).sum(),
@@ -153,7 +157,7 @@ mod tests {
     fn list_candidates(roster: &Roster) -> Vec<Candidate> {
         let create_candidate = |position: usize| {
             let (id, distance) = (roster.relays()[position].id, Duration::from_millis(position as u64));
-            Candidate { id, needs_proof: true, distance, is_in_other_region: position >= 50 }
+            Candidate { id, needs_proof: true, distance, is_skipped: false, is_in_other_region: position >= 50 }
         };
         (0..roster.relays().len()).map(create_candidate).collect()
     }

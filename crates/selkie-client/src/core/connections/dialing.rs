@@ -9,9 +9,9 @@ use selkie_protocol::{Group, RelayId, RelayInfo, Timestamp};
 use super::{Connections, Proxy};
 use crate::Result;
 use crate::core::context::Context;
+use crate::draw::{draw_relay, draw_skipped_relays, get_candidate_share};
 use crate::redial::RedialPolicy;
 use crate::timing::compute_backoff;
-use crate::view::draw_relay;
 
 /// One proxy in use and one on standby.
 pub(super) const TARGET_PROXY_COUNT: usize = 2;
@@ -77,6 +77,7 @@ impl Connections {
                 relay.is_active(epoch)
                     && self.rank_relay(now, relay) == (false, None)
                     && !self.refusals.is_refusal_likely(relay)
+                    && get_candidate_share(self.view.directory(), epoch, relay) == 1.0
             })
     }
 
@@ -180,6 +181,7 @@ impl Connections {
         let ignores_view = self.is_view_misleading(now);
         let is_evacuating = ignores_view && self.has_home_region_failed(now);
         let min_distance = if is_evacuating { EVACUATION_DISTANCE } else { Duration::ZERO };
+        let light_ids = draw_skipped_relays(self.view.directory(), network_time.epoch(), &mut context.rng);
         let rank = |relay: &RelayInfo| {
             (is_allowed(relay) && !self.is_proxy(relay.id)).then(|| {
                 let (is_avoided, distance) = self.rank_relay(now, relay);
@@ -187,6 +189,7 @@ impl Connections {
                     if ignores_view { self.has_failed(now, relay.id) } else { is_avoided },
                     self.refusals.rank_relay(relay),
                     skipped_regions.contains(&relay.region.as_str()),
+                    light_ids.contains(&relay.id) && !admitting_ids.contains(&relay.id),
                     distance.map(|distance| distance.max(min_distance)),
                     !admitting_ids.contains(&relay.id),
                     self.proxies.iter().any(|proxy| self.view.shares_owner(relay.id, proxy.relay.id)),

@@ -13,7 +13,7 @@ use super::{Connections, Proxy};
 use crate::NetworkView;
 use crate::core::context::Context;
 use crate::core::{Action, ConnectionId};
-use crate::view::draw_relay;
+use crate::draw::draw_relay;
 
 /// The first delay also outlasts the incomplete views of relays that have just restarted.
 const DIAL_DELAYS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(30);

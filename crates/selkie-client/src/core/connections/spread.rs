@@ -7,7 +7,6 @@
 
 use std::sync::Arc;
 
-use rand::seq::SliceRandom;
 pub use selkie_protocol::MIN_SEPARATING_ROSTER;
 use selkie_protocol::RelayInfo;
 
@@ -16,6 +15,7 @@ use super::dialing::{MAX_PROXIES, TARGET_PROXY_COUNT};
 use super::{Connections, Proxy};
 use crate::Result;
 use crate::core::context::Context;
+use crate::draw::{draw_skipped_relays, shuffle_relays};
 
 /// With a tenth of the relays down, 1% of the phones would lose both of two proxies, and get no alert.
 const MIN_ACTIVE_PROXIES: usize = 3;
@@ -74,16 +74,18 @@ impl Connections {
             return Ok(Some(Vec::new()));
         }
         let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
-        let mut candidates: Vec<_> = (roster.relays().iter())
-            .filter(is_usable)
+        let mut relays = Vec::from_iter(roster.relays().iter().filter(is_usable));
+        shuffle_relays(self.view.directory(), network_time.epoch(), &mut context.rng, &mut relays);
+        let skipped_ids = draw_skipped_relays(self.view.directory(), network_time.epoch(), &mut context.rng);
+        let mut candidates: Vec<_> = (relays.into_iter())
             .map(|relay| Candidate {
                 id: relay.id,
                 needs_proof: !self.is_proxy(relay.id) && !admitting_ids.contains(&relay.id),
                 distance: self.estimate_round_trip(relay),
+                is_skipped: !self.is_proxy(relay.id) && skipped_ids.contains(&relay.id),
                 is_in_other_region: is_in_other_region(relay),
             })
             .collect();
-        candidates.shuffle(&mut context.rng);
         // A proxy wins a tie, so that the next plan continues this one.
         candidates.sort_by_key(|candidate| !self.is_proxy(candidate.id));
         let mut blocked_pairs = BlockedPairs::new(roster, held_ids.take(TARGET_PROXY_COUNT));

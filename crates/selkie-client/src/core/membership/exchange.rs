@@ -14,8 +14,9 @@ use crate::core::RequestId;
 use crate::core::connections::Proxy;
 use crate::core::context::Context;
 use crate::core::requests::{Reply, Requests, Route, Schedule};
+use crate::draw::{draw_relay, draw_skipped_relays};
 use crate::error::make_retryable;
-use crate::view::{ClockOffset, draw_relay};
+use crate::view::ClockOffset;
 use crate::{Error, Identity, Result};
 
 /// No attempt starts this long after the first.
@@ -176,10 +177,11 @@ impl Exchange {
     /// joining one only if the proxy reaches no relay of the roster, as after a restore on new replicas.
     fn draw_route(&self, context: &mut Context, requests: &Requests, proxy: &Proxy) -> Option<Route> {
         let (view, epoch) = (proxy.view.as_ref()?, proxy.clock_offset?.to_network_time(context.now).epoch());
+        let skipped_ids = draw_skipped_relays(requests.view().directory(), epoch, &mut context.rng);
         let rank = |relay: &RelayInfo| {
             let has_refused = self.refusals.iter().any(|&(gateway_id, _)| gateway_id == relay.id);
             let is_recent = self.routes.iter().rev().take(2).any(|&[_, gateway_id]| gateway_id == relay.id);
-            let distance = view.get_distance(&proxy.relay.region, relay);
+            let distance = (skipped_ids.contains(&relay.id), view.get_distance(&proxy.relay.region, relay));
             let shares_owner = requests.view().shares_owner(relay.id, proxy.relay.id);
             (view.is_reachable(relay.id) && relay.id != proxy.relay.id)
                 .then(|| (has_refused, is_recent, shares_owner, distance, requests.connections.is_proxy(relay.id)))

@@ -14,7 +14,7 @@ use crate::core::connections::{MIN_SEPARATING_ROSTER, Proxy};
 use crate::core::context::Context;
 use crate::core::hubs::list_hubs;
 use crate::core::requests::{Requests, Route};
-use crate::view::draw_relay;
+use crate::draw::{draw_relay, draw_skipped_relays};
 
 /// The share of draws in which a coordinator is a candidate. Coordinators limit the network's capacity, and with this
 /// weight they serve fewer subscriptions than the average relay.
@@ -80,6 +80,7 @@ pub fn draw_fanout(
     });
     let is_small = roster.is_some_and(|roster| roster.relays().len() < MIN_SEPARATING_ROSTER);
     let skipped_ids = BTreeSet::from_iter(coordinator_ids.filter(|_| !context.rng.random_bool(COORDINATOR_WEIGHT)));
+    let light_ids = draw_skipped_relays(requests.view().directory(), epoch, &mut context.rng);
     let target = draw_relay(requests.view().directory(), epoch, &mut context.rng, |relay| {
         let is_excluded = (
             exclusions.counterpart == Some(relay.id),
@@ -94,6 +95,7 @@ pub fn draw_fanout(
             is_excluded,
             exclusions.second_hop_ids.contains(&relay.id),
             requests.connections.is_proxy(relay.id),
+            light_ids.contains(&relay.id),
             // The hubs of a small roster have only coordinators.
             is_small && skipped_ids.contains(&relay.id),
             !hubs.contains(relay.region.as_str()),

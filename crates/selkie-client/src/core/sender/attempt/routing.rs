@@ -10,7 +10,7 @@ use crate::core::context::Context;
 use crate::core::hubs::list_hubs;
 use crate::core::requests::Requests;
 use crate::core::second_hops::list_second_hops;
-use crate::view::draw_relay;
+use crate::draw::{draw_relay, draw_skipped_relays};
 use crate::{NetworkView, Result};
 
 /// After this many requests in a row through one proxy without a sealed answer, the next takes another, even a new one.
@@ -58,10 +58,12 @@ impl Attempt {
             (Some(self.get_groups()).filter(|groups| groups.is_strict)?, context.now);
         let hop_ids = list_second_hops(requests.view().directory(), self.epoch());
         let (hubs, is_retry) = (list_hubs(&self.roster), self.has_failed_request());
+        let skipped_ids = draw_skipped_relays(requests.view().directory(), self.epoch(), &mut context.rng);
         let second_hop = draw_relay(requests.view().directory(), self.epoch(), &mut context.rng, |relay| {
             let is_outside_cell_regions = validators.members().all(|member| member.region != relay.region);
             let is_outside_hubs = !hubs.contains(relay.region.as_str());
             let distance = (relay.region != coordinator.region, is_outside_hubs, is_outside_cell_regions);
+            let distance = (skipped_ids.contains(&relay.id), distance);
             let health = (requests.connections.is_avoided(now, relay.id), self.second_hop_counts.get(&relay.id));
             // A retry can follow a cut, which the cell's regions are the likeliest to share with the coordinator.
             let role = (is_retry && is_outside_cell_regions, !hop_ids.contains(&relay.id));

@@ -1,0 +1,235 @@
+//! What a relay can carry, and the weights that follow from it. Replicas compute them on their logs, so all are integers.
+//!
+//! A role's weight is the rate of messages, in thousandths per second, whose cost in that role exhausts the relay's scarcest
+//! resource. Only ratios between relays matter. `journal/weights.md` has the costs' sources.
+
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Rejection, RelayInfo, wire};
+
+/// The period of a traffic limit. It covers every calendar month.
+pub const TRAFFIC_PERIOD_S: u64 = 31 * 86_400;
+/// A day's peak has this multiple of its mean rate.
+const PEAK_FACTOR: u64 = 2;
+const MAX_CORE_COUNT: f64 = 1024.0;
+/// No relay has over one part in this many of a role's weight, unless half of the relays do. It is then in at most about half
+/// of the groups of stores, and so remains a possible proxy.
+const MIN_SHARE_DIVISOR: u64 = 14;
+
+/// A kind of work that is divided among the relays by weight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A seat in a cell.
+    Validator,
+    /// A seat in a group of stores.
+    Store,
+    /// What phones draw: proxies, second hops, fanouts and witnesses.
+    Forwarder,
+}
+
+impl Role {
+    /// Every role.
+    pub const ALL: [Self; 3] = [Self::Validator, Self::Store, Self::Forwarder];
+
+    /// What one message costs all relays in this role together: microseconds of CPU time, and kilobits sent.
+    const fn get_message_costs(self) -> (u64, u64) {
+        match self {
+            Self::Validator => (2150, 90),
+            Self::Store => (1075, 144),
+            Self::Forwarder => (1075, 126),
+        }
+    }
+}
+
+/// The disk space, in MB, that a week's retention takes for each message per second at the peak.
+const STORE_DISK_COST_MB: u64 = 4550;
+
+impl wire::Capacity {
+    /// That of a relay which has declared none.
+    pub const DEFAULT: Self =
+        Self { millicores: 1000, bandwidth_kbit_s: 100_000, disk_mb: 160_000, monthly_traffic_gb: 0 };
+
+    /// Refuses a capacity without cores, bandwidth or disk.
+    pub fn check_values(&self) -> Result<(), Rejection> {
+        match self.list_resources().contains(&0) {
+            true => Err(Rejection::malformed("a relay's cores, bandwidth and disk must be positive")),
+            false => Ok(()),
+        }
+    }
+
+    /// Replaces the traffic limit by the peak bandwidth that it sustains.
+    pub fn fold_traffic_limit(self) -> Self {
+        let sustained_kbit_s = u64::from(self.monthly_traffic_gb) * 8_000_000 * PEAK_FACTOR / TRAFFIC_PERIOD_S;
+        let limit = u32::try_from(sustained_kbit_s).ok().filter(|&limit| limit > 0).unwrap_or(u32::MAX);
+        Self { bandwidth_kbit_s: self.bandwidth_kbit_s.min(limit), monthly_traffic_gb: 0, ..self }
+    }
+
+    /// The cores, bandwidth and disk, in the units of their fields.
+    pub fn list_resources(&self) -> [u32; 3] {
+        [self.millicores, self.bandwidth_kbit_s, self.disk_mb]
+    }
+
+    /// The inverse of [`Self::list_resources`], without a traffic limit. Each resource is at least 1.
+    pub fn from_resources(resources: [u32; 3]) -> Self {
+        let [millicores, bandwidth_kbit_s, disk_mb] = resources.map(|amount| amount.max(1));
+        Self { millicores, bandwidth_kbit_s, disk_mb, monthly_traffic_gb: 0 }
+    }
+
+    /// Applies `combine` to each resource of the two capacities, after their traffic limits.
+    pub fn combine_resources(self, other: Self, combine: impl Fn(u32, u32) -> u32) -> Self {
+        let [left, right] = [self, other].map(|capacity| capacity.fold_traffic_limit().list_resources());
+        Self::from_resources(std::array::from_fn(|index| combine(left[index], right[index])))
+    }
+
+    /// The weight for `role`, before [`WeightScale`] limits it. It is positive.
+    pub fn compute_weight(self, role: Role) -> u64 {
+        let [millicores, bandwidth_kbit_s, disk_mb] = self.fold_traffic_limit().list_resources().map(u64::from);
+        let (cpu_cost_us, sent_kbit) = role.get_message_costs();
+        let disk_weight = if role == Role::Store { disk_mb * 1000 / STORE_DISK_COST_MB } else { u64::MAX };
+        (millicores * 1_000_000 / cpu_cost_us).min(bandwidth_kbit_s * 1000 / sent_kbit).min(disk_weight).max(1)
+    }
+}
+
+impl RelayInfo {
+    /// The capacity that the operator has signed.
+    pub fn get_declared_capacity(&self) -> wire::Capacity {
+        self.capacity.unwrap_or(wire::Capacity::DEFAULT)
+    }
+
+    /// The capacity from which the relay's weights follow.
+    pub fn get_credited_capacity(&self) -> wire::Capacity {
+        let credited = self.credit.and_then(|credit| credit.capacity);
+        credited.unwrap_or_else(|| self.get_declared_capacity().fold_traffic_limit())
+    }
+}
+
+/// How one role's weights are distributed over a roster.
+#[derive(Clone, Copy, Debug)]
+pub struct WeightScale {
+    role: Role,
+    median: u64,
+    limit: u64,
+}
+
+impl WeightScale {
+    /// `relays` must not be empty.
+    pub(crate) fn new<'a>(relays: impl Iterator<Item = &'a RelayInfo>, role: Role) -> Self {
+        let mut weights = Vec::from_iter(relays.map(|relay| relay.get_credited_capacity().compute_weight(role)));
+        weights.sort_unstable();
+        let median = weights[weights.len() / 2];
+        // The heaviest relays get the limit, one after another, until the next one is within it.
+        let (mut other_total, mut limited_count, mut limit) = (weights.iter().sum::<u64>(), 0, 0);
+        for &weight in weights.iter().rev().take(MIN_SHARE_DIVISOR as usize) {
+            limit = other_total / (MIN_SHARE_DIVISOR - limited_count);
+            if weight <= limit {
+                break;
+            }
+            (other_total, limited_count) = (other_total - weight, limited_count + 1);
+        }
+        Self { role, median, limit: limit.max(median) }
+    }
+
+    /// The weight of `relay`, which need not be in the roster.
+    pub fn get_weight(&self, relay: &RelayInfo) -> u64 {
+        relay.get_credited_capacity().compute_weight(self.role).min(self.limit)
+    }
+
+    /// The weight of the roster's median relay.
+    pub fn median(&self) -> u64 {
+        self.median
+    }
+}
+
+/// The `capacity` table of a relay's entry.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CapacitySection {
+    /// The cores that the relay may use. A shared core counts as a fraction.
+    pub cores: f64,
+    /// The rate at which it may send.
+    pub bandwidth_mbit_s: NonZeroU32,
+    /// The largest size of its data directory.
+    pub disk_mb: NonZeroU32,
+    /// The most that it may send in any 31 days.
+    pub monthly_traffic_gb: Option<NonZeroU32>,
+}
+
+impl CapacitySection {
+    /// Fails if `cores` is out of range.
+    pub fn to_wire(&self) -> Result<wire::Capacity, Rejection> {
+        if !(0.001..=MAX_CORE_COUNT).contains(&self.cores) {
+            return Err(Rejection::malformed(format!("cores is {}, expected 0.001 to {MAX_CORE_COUNT}", self.cores)));
+        }
+        Ok(wire::Capacity {
+            millicores: (self.cores * 1000.0).round() as u32,
+            bandwidth_kbit_s: self.bandwidth_mbit_s.get().saturating_mul(1000),
+            disk_mb: self.disk_mb.get(),
+            monthly_traffic_gb: self.monthly_traffic_gb.map_or(0, NonZeroU32::get),
+        })
+    }
+
+    /// Rounds the bandwidth up.
+    pub fn from_wire(capacity: wire::Capacity) -> Self {
+        let to_positive = |amount| NonZeroU32::new(amount).unwrap_or(NonZeroU32::MIN);
+        Self {
+            cores: f64::from(capacity.millicores) / 1000.0,
+            bandwidth_mbit_s: to_positive(capacity.bandwidth_kbit_s.div_ceil(1000)),
+            disk_mb: to_positive(capacity.disk_mb),
+            monthly_traffic_gb: NonZeroU32::new(capacity.monthly_traffic_gb),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestNetwork;
+
+    fn create_capacity(millicores: u32, bandwidth_mbit_s: u32, disk_gb: u32) -> wire::Capacity {
+        wire::Capacity::from_resources([millicores, bandwidth_mbit_s * 1000, disk_gb * 1000])
+    }
+
+    /// Returns the forwarders' weights of relays with these bandwidths, in Mbit/s again.
+    fn limit_bandwidths(bandwidths_mbit_s: &[u32]) -> Vec<u64> {
+        let template = TestNetwork::new(5).roster().relays()[0].clone();
+        let relays = Vec::from_iter(bandwidths_mbit_s.iter().map(|&bandwidth_mbit_s| RelayInfo {
+            capacity: Some(create_capacity(u32::MAX, bandwidth_mbit_s, 1)),
+            ..RelayInfo::clone(&template)
+        }));
+        let scale = WeightScale::new(relays.iter(), Role::Forwarder);
+        relays.iter().map(|relay| (scale.get_weight(relay) * 126 + 500_000) / 1_000_000).collect()
+    }
+
+    #[test]
+    fn weight_follows_the_scarcest_resource_of_the_role() {
+        let list_weights = |capacity: wire::Capacity| Role::ALL.map(|role| capacity.compute_weight(role) / 1000);
+        assert_eq!(list_weights(create_capacity(1000, 85, 300)), [465, 65, 674]);
+        assert_eq!(list_weights(create_capacity(1000, 9, 30_000)), [100, 62, 71]);
+        assert_eq!(list_weights(create_capacity(100, 1000, 30_000)), [46, 93, 93]);
+        assert_eq!(Role::ALL.map(|role| wire::Capacity::from_resources([0; 3]).compute_weight(role).min(1)), [1; 3]);
+    }
+
+    #[test]
+    fn traffic_limit_lowers_the_bandwidth_to_twice_its_mean_rate() {
+        let fold =
+            |monthly_traffic_gb| wire::Capacity { monthly_traffic_gb, ..wire::Capacity::DEFAULT }.fold_traffic_limit();
+        assert_eq!([0, 1, 1000, u32::MAX].map(|limit| fold(limit).bandwidth_kbit_s), [100_000, 5, 5973, 100_000]);
+    }
+
+    #[test]
+    fn no_relay_gets_over_a_fourteenth_unless_the_median_does() {
+        assert_eq!(limit_bandwidths(&[5, 100, 100, 100, 9000]), [5, 100, 100, 100, 100]);
+        assert_eq!(limit_bandwidths(&[&[100; 24][..], &[9000, 500]].concat())[23..], [100, 200, 200]);
+        assert_eq!(limit_bandwidths(&[&[100; 125][..], &[9000, 500]].concat())[124..], [100, 1000, 500]);
+    }
+
+    #[test]
+    fn section_with_invalid_cores_names_the_key() {
+        for cores in [0.0, -1.0, f64::NAN, 2000.0] {
+            let section = CapacitySection { cores, ..CapacitySection::from_wire(wire::Capacity::DEFAULT) };
+            assert!(section.to_wire().unwrap_err().detail.starts_with("cores is"));
+        }
+    }
+}
