@@ -18,13 +18,13 @@ use tokio::time::Instant;
 
 pub use self::link::Replies;
 use self::link::{Link, REQUEST_TIMEOUT};
+use crate::draw::draw_relay;
 use crate::error::reject_unexpected_reply;
 use crate::progress::Downloads;
 use crate::proof::{Claim, build_admit, prepare_proof};
 use crate::redial::{RedialBudget, RedialPolicy};
 use crate::tree::BucketVersion;
-use crate::draw::draw_relay;
-use crate::view::{ClockOffset};
+use crate::view::ClockOffset;
 use crate::{Environment, Error, MemberPath, NetworkView, Result};
 
 /// [`Session::connect_any`] tries another relay after this long for each attempt in progress. Overloaded relays are all

@@ -6,8 +6,8 @@ use rand::{RngExt, SeedableRng};
 
 use crate::testing::TestNetwork;
 use crate::{
-    COORDINATOR_SEATS, CapacitySection, Role, CellsSection, Directory, DomainKind, Epoch, Group, RelayId, RelaySection, Roster, ZoneSection,
-    wire,
+    COORDINATOR_SEATS, CapacitySection, CellsSection, Directory, DomainKind, Epoch, Group, RelayId, RelaySection, Role,
+    Roster, ZoneSection, wire,
 };
 
 fn create_network(relay_count: usize, edit: impl Fn(usize, &mut RelaySection)) -> TestNetwork {
