@@ -13,7 +13,7 @@ use selkie_protocol::{Rejection, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::state::{AttestedOrder, CheckpointOrder, Outcome};
+use crate::state::{AttestedOrder, CheckpointOrder, Outcome, with_findings};
 
 openraft::declare_raft_types!(
     /// A node id is a `RelayId`. The relay's links find the address.
@@ -52,8 +52,8 @@ pub enum Command {
     OrderV2(AttestedOrder),
     /// The same after an earlier version. Later relocations take no leaf that can have been in use before it.
     UpgradeOrder(AttestedOrder),
-    /// As `OrderV2`. It first activates the seat table, unless the directory has one.
-    OrderV3(AttestedOrder),
+    /// As `OrderV2`, with the replicas' findings. It first activates the seat table, unless the directory has one.
+    OrderV3(#[serde(with = "with_findings")] AttestedOrder),
 }
 
 impl Command {

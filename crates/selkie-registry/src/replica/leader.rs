@@ -49,8 +49,11 @@ impl Node {
             if (is_slashing_due || self.is_checkpoint_due(elapsed, start_time < takeover_end_time))
                 && let Some(attested) = self.plan_order()
                 && let needs_upgrade = self.read_registry(|registry| registry.needs_upgrade())
-                && let command =
-                    if needs_upgrade { Command::UpgradeOrder(attested) } else { Command::OrderV3(attested) }
+                && let command = if needs_upgrade {
+                    Command::UpgradeOrder(attested.remove_findings())
+                } else {
+                    Command::OrderV3(attested)
+                }
                 && raft.client_write(command).await.is_ok()
             {
                 last_order_time = Some(start_time);

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use prost::Message as _;
 use selkie_protocol::{Directory, Rejection, RejectionCode, RelayId, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -32,8 +33,7 @@ use crate::raft::log_store::LogStore;
 use crate::raft::state_machine::StateMachine;
 use crate::raft::{self, Membership, Raft};
 use crate::state::{
-    CommittedCheckpoint, MAX_DEAD_RELAY_COUNT, Observation, Outcome, Registry, SignedObservation,
-    compute_majority_floor,
+    CommittedCheckpoint, MAX_FINDINGS_BYTES, Observation, Outcome, Registry, SignedObservation, compute_majority_floor,
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -321,11 +321,13 @@ impl Node {
 
     fn sign_observation(&self) -> SignedObservation {
         let (now, signed_height) = (self.host.get_time(), self.get_signed_height());
-        let partition_timeout = self.machine.network.parameters().evidence_retention();
         self.read_registry(|registry| {
             let (directory, mut confirmations) = (registry.get_directory(), self.confirmations.lock());
             confirmations.track_relays(directory, Instant::now());
-            let dead_ids = confirmations.list_dead_relays(directory, Instant::now(), partition_timeout);
+            // An `UpgradeOrder` cannot store findings.
+            let findings = (!registry.needs_upgrade()).then(|| self.collect_findings(registry, &confirmations));
+            let findings = findings.unwrap_or_default().encode_to_vec();
+            debug_assert!(findings.len() <= MAX_FINDINGS_BYTES, "the other replicas would ignore the heartbeat");
             let observation = Observation {
                 time_ms: now.0,
                 confirmed_height: confirmations.compute_confirmed_height(
@@ -334,7 +336,8 @@ impl Node {
                     registry.get_lease_end_epoch(),
                 ),
                 signed_height,
-                dead_relay_ids: dead_ids.iter().take(MAX_DEAD_RELAY_COUNT).map(|id| id.0).collect(),
+                dead_relay_ids: Vec::new(),
+                findings: findings.into(),
             };
             registry.sign_observation(&self.host.config.keys, observation)
         })

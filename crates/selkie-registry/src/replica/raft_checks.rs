@@ -19,7 +19,7 @@ use crate::state::decode_directory;
 
 /// How far a term may exceed what two other replicas have. Exhausting the terms then takes 2^44 elections.
 const MAX_TERM_STEP: u64 = 1 << 20;
-/// The longest valid command is a checkpoint order in which each replica names the most dead relays.
+/// The longest valid command is a checkpoint order in which each replica has the longest findings.
 pub const MAX_ENTRY_BYTES: usize = 3072;
 /// Learners that no known replica set has: a successor, and the one before it if its handover is still to be applied.
 const MAX_UNLISTED_LEARNER_COUNT: usize = 2;

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod credit;
+mod findings;
 mod leaves;
 mod members;
 mod observations;
@@ -31,7 +32,9 @@ pub use checkpoints::{CheckpointOrder, CommittedCheckpoint, URGENT_CHECKPOINT_IN
 use leaves::LeafAllocator;
 pub use members::MemberBlocks;
 use members::{Member, Members, MembersBuilder, Registration};
-pub use observations::{AttestedOrder, MAX_DEAD_RELAY_COUNT, Observation, SignedObservation, compute_majority_floor};
+pub use observations::{
+    AttestedOrder, MAX_FINDINGS_BYTES, Observation, SignedObservation, compute_majority_floor, with_findings,
+};
 pub use requests::{Outcome, Preview};
 pub use restore::PublishedChain;
 use roster::DirectoryEditor;

@@ -1,4 +1,4 @@
-//! The facts that are not in the log: the time, the relays' confirmations and which relays are dead.
+//! The facts that are not in the log: the time, the relays' confirmations and its findings about them.
 //!
 //! Each replica signs what it observes, and the leader attaches the signed observations to its checkpoint order. The state
 //! machine believes the order only as far as a majority of them support it.
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use selkie_protocol::{EPOCH_DURATION, Hash, RelayId, RelayKeys, Timestamp, hash_parts};
 use serde::{Deserialize, Serialize};
 
+use super::findings::Reports;
 use super::{CheckpointOrder, Registry};
 use crate::SIGNATURE_BYTES;
 
@@ -20,8 +21,8 @@ const MAX_OBSERVATION_AGE_MS: u64 = 2000;
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(180);
 /// How long relays have after an outage to reconnect and submit their evidence.
 const OUTAGE_REFUND_DELAY: Duration = Duration::from_secs(3600);
-/// One relay is dropped in each epoch, so an observation need not name many.
-pub const MAX_DEAD_RELAY_COUNT: usize = 64;
+/// A log entry has the findings of up to seven replicas, and a page of the log must fit into a frame.
+pub const MAX_FINDINGS_BYTES: usize = 304;
 
 /// What one replica sees.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -32,8 +33,11 @@ pub struct Observation {
     pub confirmed_height: u64,
     /// It holds a majority's signatures up to this height.
     pub signed_height: u64,
-    /// The relays that it would drop.
+    /// The relays that it would drop. Only releases up to 0.3.0 name any.
     pub dead_relay_ids: Vec<u32>,
+    /// An encoded [`selkie_protocol::wire::Findings`]. Only [`with_findings`] stores it.
+    #[serde(skip)]
+    pub findings: Bytes,
 }
 
 /// An observation, and its replica's signature on it and on the state that the replica started from.
@@ -48,7 +52,8 @@ impl SignedObservation {
     /// Returns whether it names `sender` as its replica and has a size that a valid one can have.
     pub fn is_well_formed(&self, sender: RelayId) -> bool {
         self.replica_id == sender.0
-            && self.observation.dead_relay_ids.len() <= MAX_DEAD_RELAY_COUNT
+            && self.observation.dead_relay_ids.is_empty()
+            && self.observation.findings.len() <= MAX_FINDINGS_BYTES
             && self.signature.len() <= SIGNATURE_BYTES
     }
 }
@@ -58,6 +63,34 @@ impl SignedObservation {
 pub struct AttestedOrder {
     pub order: CheckpointOrder,
     pub observations: Vec<SignedObservation>,
+}
+
+impl AttestedOrder {
+    /// Returns the order as the log stores it in a command without findings. That voids the observations which had any.
+    pub fn remove_findings(mut self) -> Self {
+        self.observations.iter_mut().for_each(|signed| signed.observation.findings.clear());
+        self
+    }
+}
+
+/// Serializes an [`AttestedOrder`] with its findings, as in `#[serde(with = "with_findings")]`.
+pub mod with_findings {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{AttestedOrder, Bytes};
+
+    pub fn serialize<S: Serializer>(attested: &AttestedOrder, serializer: S) -> Result<S::Ok, S::Error> {
+        let findings = Vec::from_iter(attested.observations.iter().map(|signed| &signed.observation.findings));
+        (attested, findings).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<AttestedOrder, D::Error> {
+        let (mut attested, findings) = <(AttestedOrder, Vec<Bytes>)>::deserialize(deserializer)?;
+        for (signed, findings) in attested.observations.iter_mut().zip(findings) {
+            signed.observation.findings = findings;
+        }
+        Ok(attested)
+    }
 }
 
 /// The verified observations of at least a majority of the replicas, one for each.
@@ -70,6 +103,12 @@ impl Quorum<'_> {
     fn compute_floor(&self, get_value: impl Fn(&Observation) -> u64) -> u64 {
         let values = self.observations.iter().map(|signed| get_value(&signed.observation));
         compute_majority_floor(values.collect(), self.majority).unwrap_or(0)
+    }
+
+    /// Lists the observations that are at most an epoch older than `time`. A leader could repeat older ones.
+    fn list_recent(&self, time: Timestamp) -> impl Iterator<Item = &Observation> + Clone {
+        let observations = self.observations.iter().map(|signed| &signed.observation);
+        observations.filter(move |observation| Timestamp(observation.time_ms) >= time - EPOCH_DURATION)
     }
 }
 
@@ -117,6 +156,10 @@ impl Registry {
             genesis_digest: order.genesis_digest,
         };
         self.drop_dead_relay(&quorum, Timestamp(order.time_ms));
+        // A leader can give an order any earlier time, so the last checkpoint's also counts.
+        let last_time = self.checkpoints.back().map_or(Timestamp(0), |committed| committed.checkpoint.time);
+        let recent = quorum.list_recent(last_time.max(Timestamp(order.time_ms)));
+        self.apply_findings(&Reports::decode(recent.map(|observation| &observation.findings), quorum.majority));
         if version >= 2 {
             self.postpone_refunds_after_outage(Timestamp(max_time_ms));
         }
@@ -135,13 +178,12 @@ impl Registry {
         }
     }
 
-    /// Drops one relay with the first checkpoint of an epoch, so that stores can repair between changes.
+    /// Drops one relay with the first checkpoint of an epoch, as the logs of releases up to 0.3.0 require.
     fn drop_dead_relay(&mut self, quorum: &Quorum<'_>, time: Timestamp) {
         if self.checkpoints.back().is_none_or(|committed| committed.checkpoint.time.epoch() >= time.epoch()) {
             return;
         }
-        let observations = quorum.observations.iter().map(|signed| &signed.observation);
-        let recent = observations.filter(|observation| Timestamp(observation.time_ms) >= time - EPOCH_DURATION);
+        let recent = quorum.list_recent(time);
         for &relay_id in recent.clone().flat_map(|observation| &observation.dead_relay_ids) {
             let reports = recent.clone().filter(|observation| observation.dead_relay_ids.contains(&relay_id));
             if reports.count() >= quorum.majority && self.drop_relay(RelayId(relay_id)).is_ok() {
@@ -167,9 +209,11 @@ impl Registry {
     }
 
     fn hash_observation(&self, genesis_digest: &Hash, observation: &Observation) -> Hash {
-        let Observation { time_ms, confirmed_height, signed_height, dead_relay_ids } = observation;
+        let Observation { time_ms, confirmed_height, signed_height, dead_relay_ids, findings } = observation;
         let numbers = [time_ms, confirmed_height, signed_height].map(|number| number.to_le_bytes());
         let ids: Vec<u8> = dead_relay_ids.iter().flat_map(|id| id.to_le_bytes()).collect();
-        hash_parts("selkie replica observation v1", &[&self.network.id.0, genesis_digest, numbers.as_flattened(), &ids])
+        let parts = [&self.network.id.0, genesis_digest, numbers.as_flattened(), &ids];
+        let hash = hash_parts("selkie replica observation v1", &parts);
+        if findings.is_empty() { hash } else { hash_parts("selkie replica findings v1", &[&hash, findings]) }
     }
 }

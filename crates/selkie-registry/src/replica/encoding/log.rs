@@ -77,9 +77,9 @@ fn decode_payload(payload: Payload) -> Result<EntryPayload<Command, Membership>,
         Payload::Handover(handover) => Command::Handover(handover),
         Payload::UnattestedOrder(order) => Command::UnattestedOrder(WireForm::from_wire(order)?),
         Payload::DropRelayId(relay_id) => Command::DropRelay { relay_id },
-        Payload::OrderV1(order) => Command::OrderV1(WireForm::from_wire(order)?),
-        Payload::OrderV2(order) => Command::OrderV2(WireForm::from_wire(order)?),
-        Payload::UpgradeOrder(order) => Command::UpgradeOrder(WireForm::from_wire(order)?),
+        Payload::OrderV1(order) => Command::OrderV1(AttestedOrder::from_wire(order)?.remove_findings()),
+        Payload::OrderV2(order) => Command::OrderV2(AttestedOrder::from_wire(order)?.remove_findings()),
+        Payload::UpgradeOrder(order) => Command::UpgradeOrder(AttestedOrder::from_wire(order)?.remove_findings()),
         Payload::OrderV3(order) => Command::OrderV3(WireForm::from_wire(order)?),
     }))
 }
@@ -157,8 +157,16 @@ impl WireForm for SignedObservation {
 
     fn to_wire(&self) -> Self::Wire {
         let Self { observation, replica_id, signature } = self.clone();
-        let Observation { time_ms, confirmed_height, signed_height, dead_relay_ids } = observation;
-        wire::ReplicaObservation { time_ms, confirmed_height, signed_height, dead_relay_ids, replica_id, signature }
+        let Observation { time_ms, confirmed_height, signed_height, dead_relay_ids, findings } = observation;
+        wire::ReplicaObservation {
+            time_ms,
+            confirmed_height,
+            signed_height,
+            dead_relay_ids,
+            replica_id,
+            signature,
+            findings,
+        }
     }
 
     fn from_wire(wire: Self::Wire) -> Result<Self, Rejection> {
@@ -169,8 +177,9 @@ impl WireForm for SignedObservation {
             dead_relay_ids,
             replica_id,
             signature,
+            findings,
         } = wire;
-        let observation = Observation { time_ms, confirmed_height, signed_height, dead_relay_ids };
+        let observation = Observation { time_ms, confirmed_height, signed_height, dead_relay_ids, findings };
         Ok(Self { observation, replica_id, signature })
     }
 }

@@ -10,7 +10,7 @@ use crate::raft::log_store::LogStore;
 use crate::raft::{Command, Entry, LogId, Vote};
 use crate::replica::messages::{CheckpointId, Message};
 use crate::replica::raft_checks::MAX_ENTRY_BYTES;
-use crate::state::{AttestedOrder, CheckpointOrder, MAX_DEAD_RELAY_COUNT, Observation, SignedObservation};
+use crate::state::{AttestedOrder, CheckpointOrder, MAX_FINDINGS_BYTES, Observation, SignedObservation};
 use crate::testing::{UNKNOWN_FIELD, load_disk};
 
 #[test]
@@ -53,11 +53,26 @@ fn later_message_version_and_unknown_entries_need_an_upgrade() {
 #[test]
 fn largest_order_of_seven_replicas_fits_into_an_entry() {
     let [time_ms, confirmed_height, signed_height] = [u64::MAX; 3];
-    let dead_relay_ids = vec![u32::MAX; MAX_DEAD_RELAY_COUNT];
-    let observation = Observation { time_ms, confirmed_height, signed_height, dead_relay_ids };
+    let findings = vec![1; MAX_FINDINGS_BYTES].into();
+    let observation = Observation { time_ms, confirmed_height, signed_height, dead_relay_ids: Vec::new(), findings };
     let signed = SignedObservation { observation, replica_id: u32::MAX, signature: vec![1; 64].into() };
     let order = CheckpointOrder { time_ms, confirmed_height, signed_height, genesis_digest: [1; 32] };
-    let command = Command::OrderV2(AttestedOrder { order, observations: vec![signed; MAX_REPLICA_COUNT] });
+    let command = Command::OrderV3(AttestedOrder { order, observations: vec![signed; MAX_REPLICA_COUNT] });
     let log_id = LogId::new(Vote::new(u64::MAX, u32::MAX).leader_id, u64::MAX);
     assert!(encode_entry(&Entry { log_id, payload: EntryPayload::Normal(command) }).len() <= MAX_ENTRY_BYTES);
+}
+
+#[test]
+fn findings_are_stored_with_the_current_order_and_refused_in_an_earlier_one() {
+    let observation = Observation { findings: vec![1, 2].into(), ..Observation::default() };
+    let observations = vec![SignedObservation { observation, ..SignedObservation::default() }];
+    let order = CheckpointOrder { time_ms: 1, confirmed_height: 2, signed_height: 3, genesis_digest: [1; 32] };
+    let attested = AttestedOrder { order, observations };
+    let make_entry =
+        |command| Entry { log_id: LogId::new(Vote::new(1, 1).leader_id, 1), payload: EntryPayload::Normal(command) };
+    let entry = make_entry(Command::OrderV3(attested.clone()));
+    assert_eq!(encode_entry(&codec::decode(&codec::encode(&entry)).unwrap()), encode_entry(&entry));
+    for make_command in [Command::OrderV1, Command::OrderV2, Command::UpgradeOrder] {
+        assert!(decode_entries(&encode_entries(&[make_entry(make_command(attested.clone()))])).is_err());
+    }
 }

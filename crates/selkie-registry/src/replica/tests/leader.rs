@@ -28,6 +28,7 @@ fn list_false_commands(cluster: &Cluster, leader: usize) -> Vec<Command> {
         confirmed_height: u64::MAX,
         signed_height: u64::MAX,
         dead_relay_ids: vec![relay_id; 3],
+        ..Observation::default()
     };
     let own = node.read_registry(|registry| registry.sign_observation(&cluster.get_keys(leader), observation));
     let others = node.peers.list_reachable().into_iter().filter(|(id, _)| *id != node.host.id);
