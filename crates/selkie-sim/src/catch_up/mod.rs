@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+pub(crate) use past::write_past;
 pub use phone::PhoneReturn;
 use selkie_protocol::{EPOCH_DURATION, Timestamp};
 

@@ -16,7 +16,7 @@ use crate::plan::PlannedMessage;
 use crate::testbed::Testbed;
 
 /// Certifies `schedule`, which starts at `start_time`, and stores every epoch before `end_epoch` as complete.
-pub(super) fn write_past(
+pub(crate) fn write_past(
     testbed: &Testbed,
     schedule: &[PlannedMessage],
     start_time: Timestamp,

@@ -7,11 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::TryFutureExt;
-use selkie_client::{Client, Clock, DialFuture, Dialer, SystemClock};
-use selkie_protocol::{Epoch, RelayId, Timestamp};
-use selkie_transport::BoxedStream;
+use selkie_client::{Client, Clock, SystemClock};
+use selkie_protocol::{Epoch, Timestamp};
 use serde::Serialize;
-use tokio_util::io::{InspectReader, InspectWriter};
 
 use crate::history::{KeySpace, MemberIndex, MessageKey, TimeMs};
 use crate::payload::decode_payload;
@@ -45,25 +43,6 @@ impl Clock for LaggingClock {
     }
 }
 
-struct CountingDialer {
-    dialer: Arc<dyn Dialer>,
-    sent_bytes: Arc<AtomicU64>,
-    received_bytes: Arc<AtomicU64>,
-}
-
-impl Dialer for CountingDialer {
-    fn dial(&self, relay_id: RelayId, address: &str) -> DialFuture {
-        let count_into =
-            |total: Arc<AtomicU64>| move |bytes: &[u8]| _ = total.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        let (count_sent, count_received) =
-            (count_into(self.sent_bytes.clone()), count_into(self.received_bytes.clone()));
-        let dial = self.dialer.dial(relay_id, address);
-        Box::pin(async move {
-            Ok(Box::new(InspectReader::new(InspectWriter::new(dial.await?, count_sent), count_received)) as BoxedStream)
-        })
-    }
-}
-
 /// Has `member` join its channels at `start_time`, stay offline until now, and read the epochs before `end_epoch`.
 /// Fails unless it gets exactly its messages of `schedule`.
 pub(super) async fn measure_return(
@@ -74,10 +53,9 @@ pub(super) async fn measure_return(
     end_epoch: Epoch,
 ) -> Result<PhoneReturn> {
     let (mut environment, dialer) = testbed.build_environment(member);
-    let dialer = Arc::new(CountingDialer { dialer, sent_bytes: Arc::default(), received_bytes: Arc::default() });
     let clock = Arc::new(LaggingClock(AtomicU64::new(SystemClock.get_time().0 - start_time.0)));
     // A phone of its own verifies every signature itself, and keeps its database on a disk.
-    (environment.dialer, environment.clock, environment.cache) = (dialer.clone(), clock.clone(), Arc::default());
+    (environment.clock, environment.cache) = (clock.clone(), Arc::default());
     let home = tempfile::tempdir_in(testbed.layout.get_directory())?;
     let client = Client::open_with(Some(home.path()), environment)?;
     client.suspend();
@@ -101,6 +79,7 @@ pub(super) async fn measure_return(
         receive_messages(&client, expected).map_ok(get_elapsed_ms),
         wait_until_complete(&client, end_epoch).map_ok(get_elapsed_ms),
     )?;
+    let [sent_bytes, received_bytes] = dialer.get_byte_counts();
     Ok(PhoneReturn {
         region: world::get_regions()[plan.members.get_region(member)].name,
         channel_count: channels.len(),
@@ -108,8 +87,8 @@ pub(super) async fn measure_return(
         connect_ms,
         receive_ms,
         complete_ms,
-        sent_bytes: dialer.sent_bytes.load(Ordering::Relaxed),
-        received_bytes: dialer.received_bytes.load(Ordering::Relaxed),
+        sent_bytes,
+        received_bytes,
     })
 }
 

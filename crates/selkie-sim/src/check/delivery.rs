@@ -71,11 +71,11 @@ fn check_completeness(context: &Context, accepted: &[(&SentMessage, u32)], verdi
         _ => None,
     });
     let cursors: HashMap<_, _> = cursors.collect();
-    for &(&SentMessage { key, channel, origin, scheduled_ms, ref outcome, .. }, replica_count) in accepted {
+    for &(send @ &SentMessage { key, origin, scheduled_ms, ref outcome, .. }, replica_count) in accepted {
         let Outcome::Accepted { time_ms: accepted_ms } = *outcome else { unreachable!("{key} is accepted") };
         let deadline_ms = context.history.end_ms.max(accepted_ms + MAX_TRANSIT_MS);
         let deliveries = context.history.get_deliveries(key);
-        for &member in &context.topology.subscribers[channel as usize] {
+        for member in context.topology.list_recipients(send) {
             let copies = &deliveries[deliveries.partition_point(|delivery| delivery.member < member)..];
             let first_copy = copies.first().filter(|delivery| delivery.member == member);
             let is_delivered = first_copy.is_some_and(|delivery| delivery.time_ms <= deadline_ms);

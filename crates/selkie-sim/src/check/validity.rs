@@ -13,8 +13,8 @@ pub(super) fn check_validity(context: &Context, verdict: &mut Verdict) {
     delivered.add_cases(attempt_count);
     for deliveries in history.deliveries.chunk_by(|left, right| left.key == right.key) {
         let send = find_valid_send(context, deliveries[0].key);
-        let subscribers = send.map_or(&[][..], |send| &topology.subscribers[send.channel as usize]);
-        for delivery in deliveries.iter().filter(|delivery| subscribers.binary_search(&delivery.member).is_err()) {
+        let is_due = |phone| send.is_some_and(|send| topology.is_recipient(send, phone));
+        for delivery in deliveries.iter().filter(|delivery| !is_due(delivery.member)) {
             let cause = if send.is_some() { "is for another channel" } else { "had no valid proof" };
             delivered.add_violation(|| format!("member {} got {}, which {cause}", delivery.member, delivery.key));
         }

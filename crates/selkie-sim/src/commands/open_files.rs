@@ -25,7 +25,9 @@ pub(super) fn raise_file_limit() -> Result<u64> {
 
 /// Returns how many processes the shard needs if each may have `max_file_count` open files.
 pub(super) fn count_processes(plan: &Plan, shard: &Shard, max_file_count: u64) -> u32 {
-    let phone_count = plan.members.list_all().filter(|member| shard.has_phone(*member)).count();
+    let phone_count = (plan.members.list_all().filter(|member| !plan.members.suspended.contains(member)))
+        .filter(|member| shard.has_phone(*member))
+        .count();
     let relay_count = (0..plan.relay_regions.len() as u32).filter(|relay| shard.has_relay(*relay)).count();
     let subscriber_count = plan.members.online.clone().filter(|member| shard.has_phone(*member)).count();
     let extra_count = EXTRA_PROXY_COUNTS.iter().find(|(max_size, _)| plan.topology.relay_count <= *max_size);

@@ -67,6 +67,12 @@ pub enum Event {
     RetentionShortened { retention_ms: TimeMs },
     /// The size of a relay's data directory, and its resident memory.
     FootprintSampled { relay: RelayIndex, time_ms: TimeMs, disk_bytes: u64, rss_bytes: u64 },
+    /// The bytes on a subscriber's connections, both ways, from a return until it had read what it missed.
+    ReturnMeasured { byte_count: u32 },
+    /// The gateway sent a push for a suspended phone.
+    PushEmitted { member: MemberIndex, time_ms: TimeMs },
+    /// The bytes on a suspended phone's connections, both ways, while it handled one push.
+    WakeUpMeasured { byte_count: u32 },
 }
 
 /// What an attack did. Floods count here instead of recording each message.

@@ -87,13 +87,43 @@ pub struct Topology {
     pub relay_count: u32,
     /// The registry replicas are the relays `0..replica_count`.
     pub replica_count: u32,
-    /// Each channel's subscribers, in ascending order.
+    /// Each channel's subscribers, in ascending order. Those of a contact chat are all phones of its members.
     pub subscribers: Vec<Vec<MemberIndex>>,
+    /// The channels that are chats between contacts.
+    pub contact_chats: Vec<Range<ChannelIndex>>,
+    /// The phones that run only after a push.
+    pub suspended_phones: Range<MemberIndex>,
     pub device_pairs: DevicePairs,
     /// For each of the first relays: its index into `provider_shares`, or `None` if it has a provider of its own.
     pub providers: Vec<Option<u32>>,
     /// The same for `owner_shares`.
     pub owners: Vec<Option<u32>>,
+}
+
+impl Topology {
+    /// Returns whether the messages of `channel` go to inboxes.
+    pub fn is_contact_chat(&self, channel: ChannelIndex) -> bool {
+        self.contact_chats.iter().any(|chats| chats.contains(&channel))
+    }
+
+    /// Returns whether `phone` is due to receive `send`. A channel returns a message to its sender, and an inbox does not.
+    pub fn is_recipient(&self, send: &SentMessage, phone: MemberIndex) -> bool {
+        self.subscribers[send.channel as usize].binary_search(&phone).is_ok()
+            && (phone != send.member || !self.is_contact_chat(send.channel))
+    }
+
+    /// Returns the phones that are due to receive `send`.
+    pub fn list_recipients(&self, send: &SentMessage) -> impl Iterator<Item = MemberIndex> {
+        self.subscribers[send.channel as usize].iter().copied().filter(move |phone| self.is_recipient(send, *phone))
+    }
+
+    /// Returns whether `phone` is a connected recipient that `send` travels to directly. The sender's other device
+    /// gets only a later copy of a text to a contact.
+    pub fn is_live_recipient(&self, send: &SentMessage, phone: MemberIndex) -> bool {
+        let is_copy = self.is_contact_chat(send.channel)
+            && self.device_pairs.get_member(phone) == self.device_pairs.get_member(send.member);
+        phone != send.member && !is_copy && !self.suspended_phones.contains(&phone)
+    }
 }
 
 /// Consecutive phones, of which each two are the devices of one member.
@@ -104,6 +134,12 @@ impl DevicePairs {
     /// Returns the member whose identity and quota `phone` uses. A member has the index of its first phone.
     pub fn get_member(&self, phone: MemberIndex) -> MemberIndex {
         if self.0.contains(&phone) { phone - (phone - self.0.start) % 2 } else { phone }
+    }
+
+    /// Returns all phones of the member of `phone`.
+    pub fn list_phones(&self, phone: MemberIndex) -> Range<MemberIndex> {
+        let member = self.get_member(phone);
+        member..member + 1 + u32::from(self.0.contains(&phone))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Honest members, on the real client library: subscribers and their traffic, new members, and withdrawing ones.
 
+mod chats;
 mod joiner;
 mod raw;
 mod subscribers;

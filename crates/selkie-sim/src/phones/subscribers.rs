@@ -8,8 +8,10 @@ use std::time::Instant;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use selkie_client::Client;
+use selkie_protocol::Timestamp;
 
-use crate::history::{ChannelIndex, Delivery, Event, MemberIndex, RelayIndex, TimeMs};
+use super::chats::Chats;
+use crate::history::{Delivery, Event, MemberIndex, RelayIndex, TimeMs};
 use crate::payload::decode_payload;
 use crate::plan::Absence;
 use crate::run::Run;
@@ -22,6 +24,8 @@ const CONNECT_CONCURRENCY: usize = 1024;
 pub(super) struct Phone {
     pub client: Client,
     dialer: Arc<PhoneDialer>,
+    chats: Chats,
+    join_time: Timestamp,
     pub is_online: AtomicBool,
     /// The messages that its user is typing.
     pub typing_count: AtomicU16,
@@ -36,17 +40,12 @@ impl Subscribers {
     /// Opens each phone, and waits until all have subscribed to their channels.
     pub async fn connect(testbed: &Arc<Testbed>) -> Result<Self> {
         let members = testbed.plan.members.online.clone().filter(|member| testbed.shard.has_phone(*member));
-        let mut channels: BTreeMap<_, _> = members.map(|member| (member, Vec::new())).collect();
-        for (channel, subscribers) in (0..).zip(&testbed.plan.topology.subscribers) {
-            for member in subscribers {
-                channels.entry(*member).and_modify(|channels| channels.push(channel));
-            }
-        }
-        eprintln!("connecting {} phones", channels.len());
+        let chats = Chats::collect(testbed, members);
+        eprintln!("connecting {} phones", chats.len());
         let start = Instant::now();
-        let connections = stream::iter(channels).map(|(member, channels)| {
+        let connections = stream::iter(chats).map(|(member, chats)| {
             let testbed = testbed.clone();
-            async move { anyhow::Ok((member, tokio::spawn(connect_phone(testbed, member, channels)).await??)) }
+            async move { anyhow::Ok((member, tokio::spawn(connect_phone(testbed, member, chats)).await??)) }
         });
         let phones = connections.buffer_unordered(CONNECT_CONCURRENCY).try_collect().await?;
         eprintln!("connected in {:.1} s", start.elapsed().as_secs_f64());
@@ -64,14 +63,12 @@ impl Subscribers {
     }
 }
 
-async fn connect_phone(testbed: Arc<Testbed>, member: MemberIndex, channels: Vec<ChannelIndex>) -> Result<Phone> {
+async fn connect_phone(testbed: Arc<Testbed>, member: MemberIndex, chats: Chats) -> Result<Phone> {
     let (client, dialer) = testbed.open_client(member)?;
-    for channel in channels {
-        let invite = testbed.keys.derive_invite(channel).with_start_time(client.environment().clock.get_time());
-        client.join_channel(&channel.to_string(), &invite)?;
-    }
+    let join_time = client.environment().clock.get_time();
+    chats.read_from(&testbed, &client, join_time)?;
     client.wait_until_caught_up().await?;
-    Ok(Phone { client, dialer, is_online: AtomicBool::new(true), typing_count: AtomicU16::new(0) })
+    Ok(Phone { client, dialer, chats, join_time, is_online: AtomicBool::new(true), typing_count: AtomicU16::new(0) })
 }
 
 pub(super) fn start_subscribers(run: &Arc<Run>) {
@@ -128,16 +125,21 @@ async fn receive_messages(run: Arc<Run>, member: MemberIndex) -> Result<()> {
 }
 
 async fn follow_absences(run: Arc<Run>, member: MemberIndex, absences: Vec<Absence>) -> Result<()> {
-    let Phone { client, is_online, .. } = &run.subscribers.phones[&member];
+    let Phone { client, dialer, chats, join_time, is_online, .. } = &run.subscribers.phones[&member];
     for (index, absence) in absences.iter().enumerate() {
         run.clock.sleep_until(absence.start_ms).await;
         is_online.store(false, Ordering::Relaxed);
         client.suspend();
         run.record_now(|time_ms| Event::WentOffline { member, time_ms });
 
+        if !absence.past_duration.is_zero() {
+            chats.read_from(&run.testbed, client, *join_time - absence.past_duration)?;
+        }
+
         let returned_ms = run.get_plan().get_return_ms(absence);
         run.clock.sleep_until(returned_ms).await;
         is_online.store(true, Ordering::Relaxed);
+        let start_byte_count = dialer.count_bytes();
         client.resume();
         let reconnection = async {
             client.wait_until_connected().await?;
@@ -148,6 +150,8 @@ async fn follow_absences(run: Arc<Run>, member: MemberIndex, absences: Vec<Absen
             // A request before the admission shares the first catch-up round.
             tokio::try_join!(reconnection, client.wait_until_caught_up())?;
             run.record_now(|time_ms| Event::CaughtUp { member, returned_ms, time_ms });
+            let byte_count = (dialer.count_bytes() - start_byte_count) as u32;
+            run.recorder.record_event(Event::ReturnMeasured { byte_count });
             anyhow::Ok(())
         };
         let Some(next) = absences.get(index + 1) else { return catch_up.await };

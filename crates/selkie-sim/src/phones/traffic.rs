@@ -83,7 +83,7 @@ async fn send_message(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex
 }
 
 /// Retries and lost reservations can use up quota that the plan counted on. If `preferred_sender` fails `has_quota`, this
-/// returns another local subscriber, or else any local phone.
+/// returns another local subscriber, or else any local phone that can write to `channel`.
 fn select_sender(
     run: &Run,
     preferred_sender: MemberIndex,
@@ -95,10 +95,10 @@ fn select_sender(
     if has_quota(preferred, preferred.client.get_quota()?) {
         return Ok(Some(preferred_sender));
     }
-    let subscribers =
-        plan.topology.subscribers[channel as usize].iter().filter_map(|member| phones.get_key_value(member));
+    let subscribers = plan.list_online_subscribers(channel).iter().filter_map(|member| phones.get_key_value(member));
     let others = phones.range(rand::random_range(plan.members.online.clone())..).chain(phones);
-    for (member, phone) in subscribers.take(MAX_SUBSTITUTE_COUNT).chain(others.take(MAX_SUBSTITUTE_COUNT)) {
+    let other_count = if plan.topology.is_contact_chat(channel) { 0 } else { MAX_SUBSTITUTE_COUNT };
+    for (member, phone) in subscribers.take(MAX_SUBSTITUTE_COUNT).chain(others.take(other_count)) {
         if phone.is_online.load(Ordering::Relaxed) && has_quota(phone, phone.client.get_quota()?) {
             return Ok(Some(*member));
         }

@@ -2,14 +2,19 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::RngExt;
+use rand::distr::weighted::WeightedIndex;
 use rand::seq::SliceRandom;
 
 use super::{derive_rng, draw_arrivals};
 use crate::history::{DevicePairs, MemberIndex, TimeMs, convert_seconds};
-use crate::workload::Workload;
+use crate::workload::{MemberSpec, Workload};
 use crate::world::{self, RegionIndex};
+
+/// The default retention, less an hour for the run.
+const MAX_PAST_DURATION: Duration = Duration::from_hours(7 * 24 - 1);
 
 /// A subscriber's time offline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +22,8 @@ pub struct Absence {
     pub member: MemberIndex,
     pub start_ms: TimeMs,
     pub end_ms: TimeMs,
+    /// The return reads the epochs of this time before the run, of which earlier returns have read a part.
+    pub past_duration: Duration,
 }
 
 /// The members that act during a run. The roles are consecutive ranges, in the order of the fields.
@@ -32,6 +39,8 @@ pub struct Members {
     pub withdrawals: Vec<(MemberIndex, TimeMs)>,
     /// The members of each attack: its sources, then any accomplices. Empty for the kinds without stake.
     pub attackers: Vec<Range<MemberIndex>>,
+    /// The phones that run only after a push.
+    pub suspended: Range<MemberIndex>,
     /// The last member that is bulk-loaded. The probes wait for its leaf.
     pub probe: MemberIndex,
     /// Each new member, and when it registers.
@@ -57,6 +66,8 @@ impl Members {
             attackers.push(next_member..next_member + count);
             next_member += count;
         }
+        let suspended = next_member..next_member + members.suspended;
+        next_member = suspended.end;
         let pair_count = (f64::from(members.online) * members.second_device_share / 2.0) as u32;
         Self {
             device_pairs: DevicePairs(members.online - 2 * pair_count..members.online),
@@ -65,6 +76,7 @@ impl Members {
             online: 0..members.online,
             withdrawals,
             attackers,
+            suspended,
             probe: next_member,
             joins: (next_member + 1..).zip(draw_times("joins", members.joins_per_s)).collect(),
             loaded_count: members.registered.max(next_member + 1),
@@ -75,6 +87,11 @@ impl Members {
     /// Returns the indices of all members that act.
     pub fn list_all(&self) -> Range<MemberIndex> {
         0..self.probe + 1 + self.joins.len() as u32
+    }
+
+    /// Returns how long before the run the earliest epoch that a return reads begins.
+    pub fn get_past_duration(&self) -> Duration {
+        self.absences.iter().map(|absence| absence.past_duration).max().unwrap_or_default()
     }
 
     /// Returns the leaf of a bulk-loaded member. Acting members are spread evenly over the loaded leaves.
@@ -96,13 +113,22 @@ fn draw_absences(workload: &Workload, times: impl Iterator<Item = TimeMs>) -> Ve
     let mut online: Vec<_> = (0..workload.members.online).collect();
     let mut offline = VecDeque::<Absence>::new();
     let mut absences = Vec::new();
+    let MemberSpec { absences: lengths, offline_s, .. } = &workload.members;
+    let (length_index, mut length_rng) =
+        (WeightedIndex::new(lengths.iter().map(|entry| entry.1)).ok(), derive_rng(workload.seed, "absence lengths", 0));
+    let mut past_durations = vec![Duration::ZERO; online.len()];
     for start_ms in times {
         while let Some(absence) = offline.pop_front_if(|absence| absence.end_ms < start_ms) {
             online.push(absence.member);
         }
         if !online.is_empty() {
             let member = online.swap_remove(rng.random_range(0..online.len() as u32) as usize);
-            let absence = Absence { member, start_ms, end_ms: start_ms + convert_seconds(workload.members.offline_s) };
+            let absence_s = length_index.as_ref().map_or(0.0, |index| lengths[length_rng.sample(index)].0);
+            let past_duration = &mut past_durations[member as usize];
+            *past_duration =
+                MAX_PAST_DURATION.min(*past_duration + Duration::from_secs_f64((absence_s - offline_s).max(0.0)));
+            let end_ms = start_ms + convert_seconds(*offline_s);
+            let absence = Absence { member, start_ms, end_ms, past_duration: *past_duration };
             offline.push_back(absence);
             absences.push(absence);
         }

@@ -19,7 +19,7 @@ pub use random::{derive_rng, draw_arrivals};
 pub use schedule::PlannedMessage;
 
 use crate::history::{MemberIndex, RelayIndex, TimeMs, Topology, convert_seconds};
-use crate::workload::Workload;
+use crate::workload::{ChannelKind, Workload};
 use crate::world::{self, RegionIndex};
 
 /// A phone that is offline when the measured time ends returns within this time.
@@ -33,7 +33,10 @@ pub struct Plan {
     /// The region of each relay, those that join later included.
     pub relay_regions: Vec<RegionIndex>,
     pub members: Members,
+    /// The channels in which any member can send.
     pub channels: ChannelSampler,
+    /// Those and the contact chats.
+    chats: ChannelSampler,
 }
 
 impl Plan {
@@ -42,22 +45,26 @@ impl Plan {
         let network = &workload.network;
         let joining_count: u32 = workload.faults.iter().filter_map(|fault| fault.count).sum();
         let members = Members::new(&workload);
+        let topology = Topology {
+            relay_count: network.relays,
+            replica_count: network.registry_replicas,
+            subscribers: channels::draw_subscribers(&workload, &members),
+            contact_chats: channels::list_contact_chats(&workload),
+            suspended_phones: members.suspended.clone(),
+            device_pairs: members.device_pairs.clone(),
+            providers: draw_domains(workload.seed, "providers", &network.provider_shares, network.relays),
+            owners: draw_domains(workload.seed, "owners", &network.owner_shares, network.relays),
+        };
         Self {
-            topology: Topology {
-                relay_count: network.relays,
-                replica_count: network.registry_replicas,
-                subscribers: channels::draw_subscribers(&workload),
-                device_pairs: members.device_pairs.clone(),
-                providers: draw_domains(workload.seed, "providers", &network.provider_shares, network.relays),
-                owners: draw_domains(workload.seed, "owners", &network.owner_shares, network.relays),
-            },
             relay_regions: (world::apportion_regions((network.relays + joining_count) as usize)
                 .into_iter()
                 .enumerate())
             .map(|(index, region)| world::find_listed_region(&network.relay_regions, index).unwrap_or(region))
             .collect(),
             members,
-            channels: ChannelSampler::new(&workload),
+            channels: ChannelSampler::new(&workload, &topology, &[ChannelKind::Channel]),
+            chats: ChannelSampler::new(&workload, &topology, &[ChannelKind::Channel, ChannelKind::Contact]),
+            topology,
             workload,
         }
     }

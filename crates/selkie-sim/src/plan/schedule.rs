@@ -36,14 +36,21 @@ impl Plan {
             let end_s = traffic.phases.get(index + 1).map_or(f64::MAX, |next| next.at_s).min(workload.duration_s);
             let arrival_rng = derive_rng(workload.seed, "arrivals", index as u64);
             for time_ms in draw_arrivals(arrival_rng, phase.messages_per_s, phase.at_s..end_s) {
-                let channel = self.channels.draw_channel(&mut message_rng);
+                let channel = self.chats.draw_channel(&mut message_rng);
                 let size = traffic.payload_bytes[message_rng.sample(&sizes)].0;
-                let sender =
-                    senders.take_sender(time_ms, &self.topology.subscribers[channel as usize], &mut sender_rng);
+                let (subscribers, is_private) =
+                    (self.list_online_subscribers(channel), self.topology.is_contact_chat(channel));
+                let sender = senders.take_sender(time_ms, subscribers, is_private, &mut sender_rng);
                 schedule.push(PlannedMessage { time_ms, channel, sender, size });
             }
         }
         schedule
+    }
+
+    /// Returns the subscribers of `channel` that are not suspended.
+    pub fn list_online_subscribers(&self, channel: ChannelIndex) -> &[MemberIndex] {
+        let subscribers = &self.topology.subscribers[channel as usize];
+        &subscribers[..subscribers.partition_point(|phone| self.members.online.contains(phone))]
     }
 }
 
@@ -74,12 +81,18 @@ impl SenderPool {
         Self { epoch_offset_ms, epoch: -1, device_pairs, used_counts, absence_counts, changes, candidates: Vec::new() }
     }
 
-    /// Spends the quota of one of `subscribers`, or else of any phone.
-    fn take_sender(&mut self, time_ms: TimeMs, subscribers: &[MemberIndex], rng: &mut impl Rng) -> Option<MemberIndex> {
+    /// Spends the quota of one of `subscribers`, or else of any phone unless the chat `is_private`.
+    fn take_sender(
+        &mut self,
+        time_ms: TimeMs,
+        subscribers: &[MemberIndex],
+        is_private: bool,
+        rng: &mut impl Rng,
+    ) -> Option<MemberIndex> {
         self.advance_time(time_ms);
         let (before, after) = subscribers.split_at(rng.random_range(0..subscribers.len().max(1) as u32) as usize);
         let subscriber = after.iter().chain(before).copied().find(|member| self.is_available(*member));
-        let sender = subscriber.or_else(|| self.draw_candidate(rng))?;
+        let sender = if is_private { subscriber } else { subscriber.or_else(|| self.draw_candidate(rng)) }?;
         self.used_counts[self.device_pairs.get_member(sender) as usize] += 1;
         Some(sender)
     }

@@ -121,3 +121,53 @@ fn prepared_share_selects_that_share_of_the_messages() {
         assert_eq!((0..1000).filter(|&index| traffic.is_prepared(index)).count(), expected_count);
     }
 }
+
+const EVENING: &str = "
+name = 'test'
+duration_s = 120
+network = { relays = 20 }
+[members]
+registered = 100
+online = 50
+suspended = 30
+second_device_share = 0.4
+reconnects_per_s = 1
+absences = [[10, 0.5], [930, 0.5]]
+[traffic]
+phases = [{ messages_per_s = 30 }]
+channel_classes = [
+    { name = 'direct', kind = 'contact', channels = 20, subscribers = 2, share = 0.8, zipf = 2.0 },
+    { name = 'group', channels = 5, subscribers = 3, suspended_subscribers = 2, share = 0.1 },
+    { name = 'sleeping', kind = 'contact', channels = 20, subscribers = 1, suspended_subscribers = 1, share = 0.1 },
+]";
+
+#[test]
+fn only_online_members_of_a_contact_chat_send_in_it() {
+    let plan = Plan::new(Workload::parse(EVENING).unwrap());
+    let Topology { subscribers, device_pairs, .. } = &plan.topology;
+    assert_eq!(plan.topology.contact_chats, [0..20, 25..45]);
+    for phones in subscribers[..20].iter().chain(&subscribers[25..]) {
+        assert!(phones.iter().flat_map(|phone| device_pairs.list_phones(*phone)).all(|phone| phones.contains(&phone)));
+    }
+    assert!(
+        subscribers[20..25].iter().all(|phones| phones[3..].iter().all(|phone| plan.members.suspended.contains(phone)))
+    );
+    let mut texts = plan.build_schedule(0);
+    texts.retain(|message| plan.topology.is_contact_chat(message.channel));
+    assert!(texts.iter().any(|text| text.sender.is_none()), "the busiest chat exceeds its members' quota");
+    for PlannedMessage { channel, sender, .. } in texts {
+        assert!(sender.is_none_or(|sender| sender < 50 && subscribers[channel as usize].contains(&sender)));
+    }
+    assert!(plan.channels.list_busiest(9).into_iter().eq(20..25));
+}
+
+#[test]
+fn each_return_reads_the_rest_of_its_absence_before_the_run() {
+    let members = Plan::new(Workload::parse(EVENING).unwrap()).members;
+    let mut totals = HashMap::new();
+    let measure_absence = |absence: &Absence| {
+        (absence.past_duration - totals.insert(absence.member, absence.past_duration).unwrap_or_default()).as_secs()
+    };
+    let lengths = std::collections::BTreeSet::from_iter(members.absences.iter().map(measure_absence));
+    assert_eq!(lengths, [0, 900].into());
+}

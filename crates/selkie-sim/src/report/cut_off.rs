@@ -40,7 +40,7 @@ impl CutOffDeliveries {
             }
             let (deliveries, deadline_ms) = (history.get_deliveries(send.key), send.scheduled_ms + DELIVERY_LIMIT_MS);
             let receivers = topology.subscribers[send.channel as usize].iter().filter(|member| {
-                **member != send.member
+                topology.is_live_recipient(send, **member)
                     && sender_sides.iter().any(|side| side.phones.contains(member))
                     && absences.is_online(**member, send.scheduled_ms..=deadline_ms)
             });

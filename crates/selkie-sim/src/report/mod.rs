@@ -13,6 +13,7 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod wake_ups;
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -24,6 +25,7 @@ pub use plot::{plot_load, plot_timeline};
 pub use resources::{RelayLoad, ResourceFigures};
 use serde::{Deserialize, Serialize};
 pub use traffic::{PhaseFigures, TimelineEntry, TrafficFigures};
+pub use wake_ups::WakeUpFigures;
 
 use crate::audit::PrivacyFigures;
 use crate::check::{self, Check, CheckCounts, Violation};
@@ -57,6 +59,11 @@ pub struct Report {
     pub connect_ms: Percentiles,
     /// From a phone's return until it has read what it missed.
     pub catch_up_ms: Percentiles,
+    /// On a phone's connections, both ways, in that time.
+    #[serde(default)]
+    pub return_bytes: Percentiles,
+    #[serde(flatten)]
+    pub wake_ups: WakeUpFigures,
     /// The tree answers that a subscriber received in an epoch, if any, without its first download during the setup.
     #[serde(default)]
     pub tree_bytes_per_epoch: Percentiles,
@@ -101,6 +108,8 @@ impl Report {
             ("answer", traffic.answer_ms),
             ("connect", self.connect_ms),
             ("catch-up", self.catch_up_ms),
+            ("wake request", self.wake_ups.wake_request_ms),
+            ("wake delivery", self.wake_ups.wake_delivery_ms),
             ("registration", self.registration_visible_ms),
             ("removal", self.removal_ms),
             ("generator lag", resources.generator_lag_percentiles_ms),
@@ -133,6 +142,11 @@ impl Report {
                 Event::CaughtUp { returned_ms, time_ms, .. } => Some(time_ms - returned_ms),
                 _ => None,
             }),
+            return_bytes: measure_events(|event| match *event {
+                Event::ReturnMeasured { byte_count } => Some(byte_count.into()),
+                _ => None,
+            }),
+            wake_ups: WakeUpFigures::new(history, topology),
             tree_bytes_per_epoch: measure_tree_data(history),
             faults: collect_faults(history),
             privacy: verdict.privacy,

@@ -10,6 +10,8 @@ use crate::history::TimeMs;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 pub struct Percentiles {
     pub p50: TimeMs,
+    #[serde(default)]
+    pub p95: TimeMs,
     pub p99: TimeMs,
     pub p999: TimeMs,
     pub max: TimeMs,
@@ -43,7 +45,14 @@ impl Histogram {
             });
             entry.map_or(0, |(value, _)| *value)
         };
-        Percentiles { p50: find_value(500), p99: find_value(990), p999: find_value(999), max: find_value(1_000), count }
+        Percentiles {
+            p50: find_value(500),
+            p95: find_value(950),
+            p99: find_value(990),
+            p999: find_value(999),
+            max: find_value(1_000),
+            count,
+        }
     }
 }
 
@@ -61,9 +70,9 @@ mod tests {
 
     #[test]
     fn percentiles_use_the_nearest_rank() {
-        let expected = Percentiles { p50: 1_000, p99: 1_980, p999: 1_998, max: 2_000, count: 2_000 };
+        let expected = Percentiles { p50: 1_000, p95: 1_900, p99: 1_980, p999: 1_998, max: 2_000, count: 2_000 };
         assert_eq!(Percentiles::from_iter((1..=2_000).rev()), expected);
-        assert_eq!(Percentiles::from_iter([7]), Percentiles { p50: 7, p99: 7, p999: 7, max: 7, count: 1 });
+        assert_eq!(Percentiles::from_iter([7]), Percentiles { p50: 7, p95: 7, p99: 7, p999: 7, max: 7, count: 1 });
         assert_eq!(Percentiles::from_iter([]), Percentiles::default());
     }
 }

@@ -7,7 +7,7 @@ use crate::check::{CheckCounts, CheckStatus};
 
 impl fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { p50, p99, p999, max, count } = self;
+        let Self { p50, p99, p999, max, count, .. } = self;
         write!(formatter, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms ({count} samples)")
     }
 }
@@ -88,8 +88,14 @@ impl fmt::Display for Report {
             "{:<24}{} real, {} simulated",
             "proofs", resources.real_proofs, resources.simulated_proofs
         )?;
-        if let Some(Percentiles { p50, p99, max, .. }) = self.tree_bytes_per_epoch.get_measured() {
-            writeln!(formatter, "{:<24}p50 {p50}, p99 {p99}, max {max} bytes per phone and epoch", "tree data")?;
+        for (name, byte_counts, unit) in [
+            ("tree data", self.tree_bytes_per_epoch, "phone and epoch"),
+            ("returns", self.return_bytes, "return"),
+            ("wake-ups", self.wake_ups.wake_bytes, "push"),
+        ] {
+            if let Some(Percentiles { p50, p99, max, .. }) = byte_counts.get_measured() {
+                writeln!(formatter, "{name:<24}p50 {p50}, p99 {p99}, max {max} bytes per {unit}")?;
+            }
         }
         let CheckCounts { missing_deliveries, lost_deliveries, .. } = self.counts;
         if missing_deliveries > 0 {

@@ -29,7 +29,8 @@ pub struct TrafficFigures {
     pub accepted_within_2_s: u64,
     /// A sender that subscribes receives its own message too.
     pub deliveries: u64,
-    /// To subscribers other than the sender that were online from the scheduled time until the delivery.
+    /// To subscribers other than the sender that were online from the scheduled time until the delivery. The copies
+    /// of a text to a contact that reach the sender's other device do not count.
     pub delivery_ms: Percentiles,
     /// The same for the messages whose app did not call `prepare`.
     #[serde(default)]
@@ -187,7 +188,7 @@ impl TrafficFigures {
             let deliveries = history.get_deliveries(send.key);
             figures.deliveries += deliveries.len() as u64;
             let live = deliveries.iter().filter(|delivery| {
-                delivery.member != send.member
+                topology.is_live_recipient(send, delivery.member)
                     && absences.is_online(delivery.member, send.scheduled_ms..=delivery.time_ms)
             });
             let delivery_times: Vec<_> = live.map(|delivery| delivery.time_ms).collect();

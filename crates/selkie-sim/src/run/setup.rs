@@ -31,6 +31,10 @@ impl Setup {
     }
 
     async fn run_stages(testbed: &Arc<Testbed>, options: &RunOptions, stage: &mut &str) -> Result<Self> {
+        if !options.is_resuming() && !testbed.plan.members.get_past_duration().is_zero() {
+            let now = get_wall_time();
+            crate::catch_up::write_past(testbed, &[], now, now.first_unfrozen_epoch())?;
+        }
         let fleet = Fleet::start(testbed, &options.program).await?;
         eprintln!("starting {} relays", fleet.list_relays().count());
         if !options.is_resuming() {

@@ -2,12 +2,14 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use selkie_client::{DialFuture, Dialer};
 use selkie_protocol::RelayId;
 use selkie_transport::{BoxedStream, create_socket};
 use tokio::net::TcpStream;
+use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::Testbed;
 use crate::history::{MemberIndex, RelayIndex};
@@ -23,11 +25,29 @@ pub struct PhoneDialer {
     region: RegionIndex,
     /// The relays of its connections, oldest first. An entry dies with its connection.
     connections: Mutex<Vec<Weak<RelayIndex>>>,
+    /// The bytes that it has sent and received, with TLS.
+    byte_counts: [Arc<AtomicU64>; 2],
 }
 
 impl PhoneDialer {
     pub(super) fn new(testbed: Arc<Testbed>, member: MemberIndex) -> Self {
-        Self { region: testbed.plan.members.get_region(member), testbed, member, connections: Mutex::default() }
+        Self {
+            region: testbed.plan.members.get_region(member),
+            testbed,
+            member,
+            connections: Mutex::default(),
+            byte_counts: Default::default(),
+        }
+    }
+
+    /// Returns the bytes that the phone has sent and received on all its connections, with TLS.
+    pub fn get_byte_counts(&self) -> [u64; 2] {
+        self.byte_counts.each_ref().map(|count| count.load(Ordering::Relaxed))
+    }
+
+    /// Returns the sum of [`Self::get_byte_counts`].
+    pub fn count_bytes(&self) -> u64 {
+        self.get_byte_counts().iter().sum()
     }
 
     /// Returns the relay of the phone's oldest connection, or its home relay if it has none.
@@ -63,6 +83,8 @@ impl Dialer for PhoneDialer {
         let is_upstream_cut = self.build_cut_test(Node::Phone(self.member), Node::Relay(relay));
         let is_downstream_cut = self.build_cut_test(Node::Relay(relay), Node::Phone(self.member));
         let source = Self::get_source_address(self.member);
+        let [count_sent, count_received] = (self.byte_counts.clone())
+            .map(|count| move |bytes: &[u8]| _ = count.fetch_add(bytes.len() as u64, Ordering::Relaxed));
         let registration = Arc::new(relay);
         let mut connections = self.connections.lock().expect("no task panics while it holds the connections");
         connections.retain(|connection| connection.strong_count() > 0);
@@ -85,7 +107,7 @@ impl Dialer for PhoneDialer {
                 join_streams(far_end, socket).await;
                 drop(registration);
             });
-            Ok(Box::new(near_end) as BoxedStream)
+            Ok(Box::new(InspectReader::new(InspectWriter::new(near_end, count_sent), count_received)) as BoxedStream)
         })
     }
 }

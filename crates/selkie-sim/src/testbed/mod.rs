@@ -62,7 +62,8 @@ impl Testbed {
     /// Derives the network and writes this machine's files into `directory`.
     pub fn create(plan: Plan, split: Option<&Split>, directory: &Path) -> Result<Self> {
         let creation_time = split.map_or(SystemTime::now().into(), |split| split.start_time - MAX_SETUP_DURATION);
-        Self::create_at(plan, split, directory, creation_time)
+        let past_duration = plan.members.get_past_duration();
+        Self::create_at(plan, split, directory, creation_time - past_duration)
     }
 
     /// The same for a network that has existed since `creation_time`.

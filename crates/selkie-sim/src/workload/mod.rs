@@ -107,9 +107,26 @@ pub struct MemberSpec {
     pub reconnects_per_s: f64,
     #[serde(default = "get_default_offline_s")]
     pub offline_s: f64,
-    /// The share of the online phones that belong to the same member as one other phone. Each has its own channels.
+    /// Pairs of seconds and a share of the returns. Such a return reads as many epochs as one after that absence. The
+    /// further epochs lie before the run, and are complete and empty.
+    #[serde(default)]
+    pub absences: Vec<(f64, f64)>,
+    /// The share of the online phones that belong to the same member as one other phone. Each has its own channels,
+    /// and both have the member's contacts.
     #[serde(default)]
     pub second_device_share: f64,
+    /// Further phones, which hold no connection until a push wakes them.
+    #[serde(default)]
+    pub suspended: u32,
+    /// How long a woken phone runs at most. The default is 10.
+    #[serde(default = "get_default_awake_s")]
+    pub awake_s: f64,
+    /// From the gateway to the phone.
+    #[serde(default)]
+    pub push_delay_ms: u32,
+    /// A phone whose last push was lost returns by itself during the drain.
+    #[serde(default)]
+    pub push_loss_percent: f64,
 }
 
 /// The `[traffic]` table.
@@ -161,14 +178,29 @@ pub struct Phase {
 #[serde(deny_unknown_fields)]
 pub struct ChannelClass {
     pub name: String,
+    #[serde(default)]
+    pub kind: ChannelKind,
     pub channels: u32,
-    /// Of each channel.
+    /// The online phones of each channel.
     pub subscribers: u32,
+    /// Its suspended phones.
+    #[serde(default)]
+    pub suspended_subscribers: u32,
     /// The class's part of all messages.
     pub share: f64,
     /// The skew of the traffic among the class's channels.
     #[serde(default)]
     pub zipf: f64,
+}
+
+/// How the messages of a [`ChannelClass`] travel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChannelKind {
+    #[default]
+    Channel,
+    /// Through the inboxes of at most two members, and only those send. A single one writes to an absent member.
+    Contact,
 }
 
 /// One `[[attacks]]` entry.
@@ -313,6 +345,10 @@ fn get_default_replica_count() -> u32 {
 
 fn get_default_offline_s() -> f64 {
     30.0
+}
+
+fn get_default_awake_s() -> f64 {
+    10.0
 }
 
 impl Workload {

@@ -21,6 +21,9 @@ impl Workload {
         let members = &mut self.members;
         scale_count(&mut members.registered);
         scale_count(&mut members.online);
+        if members.suspended > 0 {
+            scale_count(&mut members.suspended);
+        }
         members.joins_per_s *= factor;
         members.withdrawals_per_s *= factor;
         members.reconnects_per_s *= factor;

@@ -6,11 +6,12 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result, ensure};
 use selkie_protocol::{MAX_REPLICA_COUNT, MIN_REPLICA_COUNT};
 
-use super::{Attack, Fault, FaultAction, Target, Workload};
+use super::{Attack, ChannelKind, Fault, FaultAction, Target, Workload};
 
 const RELAY_COUNTS: RangeInclusive<u32> = 5..=4_000;
 const POPULATIONS: RangeInclusive<u32> = 1..=1 << 24;
 const SECONDS: RangeInclusive<f64> = 0.0..=86_400.0;
+const ABSENCE_SECONDS: RangeInclusive<f64> = 0.0..=7.0 * 86_400.0;
 const RATES: RangeInclusive<f64> = 0.0..=1e7;
 const SHARES: RangeInclusive<f64> = 0.0..=1.0;
 const MAX_PAYLOAD_BYTES: u32 = 65_536;
@@ -73,6 +74,16 @@ impl Workload {
         check_range("members.withdrawals_per_s", members.withdrawals_per_s, RATES)?;
         check_range("members.reconnects_per_s", members.reconnects_per_s, RATES)?;
         check_range("members.second_device_share", members.second_device_share, SHARES)?;
+        check_range("members.suspended", members.suspended, 0..=*POPULATIONS.end())?;
+        check_range("members.awake_s", members.awake_s, 1.0..=*SECONDS.end())?;
+        check_range("members.push_delay_ms", members.push_delay_ms, 0..=60_000)?;
+        check_range("members.push_loss_percent", members.push_loss_percent, 0.0..=100.0)?;
+        for &(absence_s, share) in &members.absences {
+            check_range("a duration in members.absences", absence_s, ABSENCE_SECONDS)?;
+            check_range("a share in members.absences", share, SHARES)?;
+        }
+        let has_share = members.absences.iter().any(|entry| entry.1 > 0.0);
+        ensure!(has_share || members.absences.is_empty(), "members.absences has no positive share");
         check_range("members.offline_s", members.offline_s, SECONDS)
     }
 
@@ -95,6 +106,10 @@ impl Workload {
             check_range(&get_key("channels"), class.channels, POPULATIONS)?;
             check_range(&get_key("share"), class.share, SHARES)?;
             check_range(&get_key("zipf"), class.zipf, 0.0..=10.0)?;
+            if class.kind == ChannelKind::Contact {
+                check_range(&get_key("subscribers"), class.subscribers, 1..=2)?;
+                check_range(&get_key("suspended_subscribers"), class.suspended_subscribers, 0..=2 - class.subscribers)?;
+            }
         }
         let has_messages = traffic.phases.iter().any(|phase| phase.messages_per_s > 0.0);
         let has_channels = traffic.channel_classes.iter().any(|class| class.share > 0.0);
