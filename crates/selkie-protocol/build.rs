@@ -17,6 +17,7 @@ const PRINTABLE_MESSAGES: &[&str] = &[
     "Zone",
     "Refusal",
     "RelayEntry",
+    "GatewayEntry",
     "Heartbeat",
     "SeatPressure",
     "EpochOpening",

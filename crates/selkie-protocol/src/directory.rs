@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use prost::Message;
 
+use crate::push::{GatewayId, GatewayInfo};
 use crate::roster::order_ring;
 use crate::seats::{SeatTable, check_revisions, plan_revision};
 use crate::{
@@ -15,7 +16,7 @@ use crate::{
 };
 
 /// The longest name, address or region of a relay.
-const MAX_LABEL_BYTES: usize = 255;
+pub(crate) const MAX_LABEL_BYTES: usize = 255;
 /// The longest owner or provider.
 const MAX_DECLARATION_BYTES: usize = 64;
 
@@ -52,29 +53,35 @@ pub struct RelayInfo {
     pub coordination_toggle_epochs: Vec<Epoch>,
 }
 
-fn check_label(key: &str, label: &str, max_bytes: usize) -> Result<(), Rejection> {
+pub(crate) fn check_label(key: &str, label: &str, max_bytes: usize) -> Result<(), Rejection> {
     if (1..=max_bytes).contains(&label.len()) && label.bytes().all(|byte| byte.is_ascii_graphic()) {
         return Ok(());
     }
     let expected = format!("1 to {max_bytes} ASCII characters without spaces");
-    Err(Rejection::malformed(format!("relay {key} {label:.80?} is not {expected}")))
+    Err(Rejection::malformed(format!("{key} {label:.80?} is not {expected}")))
+}
+
+pub(crate) fn check_address(key: &str, address: &str) -> Result<(), Rejection> {
+    check_label(key, address, MAX_LABEL_BYTES)?;
+    let is_host = |host: &str| !host.is_empty() && !host.contains('/');
+    if !address.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok()) {
+        return Err(Rejection::malformed(format!("{key} {address:?} is not host:port")));
+    }
+    Ok(())
 }
 
 impl RelayInfo {
     /// Validates an entry. Its labels must be printable ASCII without spaces, so that they are safe to print.
     pub fn from_wire(entry: wire::RelayEntry) -> Result<Self, Rejection> {
-        for (key, label) in [("name", &entry.name), ("address", &entry.address), ("region", &entry.region)] {
+        for (key, label) in [("relay name", &entry.name), ("relay region", &entry.region)] {
             check_label(key, label, MAX_LABEL_BYTES)?;
         }
-        for (key, label) in [("owner", &entry.owner), ("provider", &entry.provider)] {
+        for (key, label) in [("relay owner", &entry.owner), ("relay provider", &entry.provider)] {
             if !label.is_empty() {
                 check_label(key, label, MAX_DECLARATION_BYTES)?;
             }
         }
-        let is_host = |host: &str| !host.is_empty() && !host.contains('/');
-        if !entry.address.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok()) {
-            return Err(Rejection::malformed(format!("relay address {:?} is not host:port", entry.address)));
-        }
+        check_address("relay address", &entry.address)?;
         entry.capacity.iter().try_for_each(wire::Capacity::check_values)?;
         let public_key = PublicKey::from_bytes(&entry.public_key)?;
         Ok(Self {
@@ -138,6 +145,7 @@ pub struct Directory {
     encoded: Bytes,
     hash: Hash,
     relays: BTreeMap<RelayId, Arc<RelayInfo>>,
+    gateways: Vec<GatewayInfo>,
     /// The relays' `end_epoch`s.
     departure_epochs: BTreeSet<Epoch>,
     /// By version; never empty.
@@ -198,6 +206,7 @@ impl Directory {
             hash,
             encoded,
             relays,
+            gateways: directory.gateways.into_iter().map(GatewayInfo::from_wire).collect::<Result<_, _>>()?,
             departure_epochs,
             replica_sets,
             cell_layouts,
@@ -226,6 +235,16 @@ impl Directory {
     /// The relay with `relay_id`.
     pub fn get_relay(&self, relay_id: RelayId) -> Option<&Arc<RelayInfo>> {
         self.relays.get(&relay_id)
+    }
+
+    /// The push gateways.
+    pub fn gateways(&self) -> &[GatewayInfo] {
+        &self.gateways
+    }
+
+    /// The gateway with `gateway_id`.
+    pub fn get_gateway(&self, gateway_id: GatewayId) -> Option<&GatewayInfo> {
+        self.gateways.iter().find(|gateway| gateway.id == gateway_id)
     }
 
     /// The address of the relay with `relay_id`.

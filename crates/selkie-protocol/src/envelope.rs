@@ -8,6 +8,7 @@ use bytes::Bytes;
 use selkie_rln::{Nullifier, Signal};
 
 use crate::hash::take_prefix;
+use crate::push::Tokens;
 use crate::{Epoch, Rejection, RejectionCode, hash_parts, to_array, wire};
 
 /// The largest message that a member can send.
@@ -111,7 +112,7 @@ pub struct Ballot {
     pub epoch: Epoch,
     /// One of the sender's nullifiers for the epoch.
     pub nullifier: Nullifier,
-    /// The hash of the envelope's tag, epoch and payload.
+    /// The hash of the envelope's tag, epoch, payload and tokens.
     pub x: Signal,
 }
 
@@ -142,6 +143,25 @@ pub struct Envelope {
     id: MessageId,
     tag: Tag,
     payload: Bytes,
+    token_hash: Option<TokenHash>,
+    tokens: Tokens,
+}
+
+type TokenHash = [u8; 16];
+
+fn derive_signal(epoch: Epoch, tag: &Tag, payload: &[u8], token_hash: Option<TokenHash>) -> Signal {
+    let epoch = epoch.0.to_le_bytes();
+    match token_hash {
+        None => Signal::derive("selkie signal v1", &[tag.as_bytes(), &epoch, payload]),
+        Some(hash) => Signal::derive("selkie signal with tokens v1", &[tag.as_bytes(), &epoch, payload, &hash]),
+    }
+}
+
+impl wire::Envelope {
+    /// Leaves only the tokens' hash, which is all that a subscriber needs to check the certificate.
+    pub fn remove_tokens(&mut self) {
+        self.tokens = Bytes::new();
+    }
 }
 
 impl Envelope {
@@ -151,25 +171,59 @@ impl Envelope {
         Duration::from_micros(32 * self.payload.len() as u64)
     }
 
-    /// Refuses a `payload` whose length is not a size class.
+    /// Returns an envelope without tokens. Refuses a `payload` whose length is not a size class.
     pub fn new(epoch: Epoch, tag: Tag, payload: Bytes, nullifier: Nullifier) -> Result<Self, Rejection> {
+        Self::with_tokens(epoch, tag, payload, Tokens::default(), nullifier)
+    }
+
+    /// Refuses a `payload` whose length is not a size class.
+    pub fn with_tokens(
+        epoch: Epoch,
+        tag: Tag,
+        payload: Bytes,
+        tokens: Tokens,
+        nullifier: Nullifier,
+    ) -> Result<Self, Rejection> {
+        Self::from_parts(epoch, tag, payload, tokens.compute_hash(), tokens, nullifier)
+    }
+
+    fn from_parts(
+        epoch: Epoch,
+        tag: Tag,
+        payload: Bytes,
+        token_hash: Option<TokenHash>,
+        tokens: Tokens,
+        nullifier: Nullifier,
+    ) -> Result<Self, Rejection> {
         let size_class = get_size_class(payload.len().saturating_sub(PAYLOAD_OVERHEAD_BYTES))?;
         if payload.len() != size_class {
             return Err(Rejection::malformed(format!("payload has {} bytes, expected {size_class}", payload.len())));
         }
-        let ballot = Ballot { epoch, nullifier, x: Self::compute_signal(epoch, &tag, &payload) };
-        Ok(Self { ballot, id: ballot.compute_message_id(), tag, payload })
+        let ballot = Ballot { epoch, nullifier, x: derive_signal(epoch, &tag, &payload, token_hash) };
+        Ok(Self { ballot, id: ballot.compute_message_id(), tag, payload, token_hash, tokens })
     }
 
-    /// The signal `x`. It omits the root, so a retry on a newer root reveals the same share.
+    /// The signal `x` of an envelope without tokens. It omits the root, so a retry on a newer root reveals the same share.
     pub fn compute_signal(epoch: Epoch, tag: &Tag, payload: &[u8]) -> Signal {
-        Signal::derive("selkie signal v1", &[tag.as_bytes(), &epoch.0.to_le_bytes(), payload])
+        derive_signal(epoch, tag, payload, None)
     }
 
-    /// Validates a required wire field.
+    /// The signal `x` of an envelope with `tokens`. A retry needs the same tokens, or it reveals a second share.
+    pub fn compute_signal_with_tokens(epoch: Epoch, tag: &Tag, payload: &[u8], tokens: &Tokens) -> Signal {
+        derive_signal(epoch, tag, payload, tokens.compute_hash())
+    }
+
+    /// Validates a required wire field, whose tokens may have been removed.
     pub fn from_wire(envelope: Option<wire::Envelope>) -> Result<Self, Rejection> {
-        let wire::Envelope { epoch, tag, payload, nullifier } = crate::require_field("envelope", envelope)?;
-        Self::new(Epoch(epoch), Tag::from_bytes(&tag)?, payload, Nullifier::from_bytes(&nullifier)?)
+        let wire::Envelope { epoch, tag, payload, nullifier, token_hash, tokens } =
+            crate::require_field("envelope", envelope)?;
+        let token_hash = (!token_hash.is_empty()).then(|| to_array("token_hash", &token_hash)).transpose()?;
+        let tokens = Tokens::from_bytes(tokens)?;
+        if tokens.compute_hash().is_some_and(|hash| Some(hash) != token_hash) {
+            return Err(Rejection::malformed("tokens do not match token_hash"));
+        }
+        let (tag, nullifier) = (Tag::from_bytes(&tag)?, Nullifier::from_bytes(&nullifier)?);
+        Self::from_parts(Epoch(epoch), tag, payload, token_hash, tokens, nullifier)
     }
 
     /// Encodes the envelope.
@@ -179,7 +233,22 @@ impl Envelope {
             tag: Bytes::copy_from_slice(self.tag.as_bytes()),
             payload: self.payload.clone(),
             nullifier: Bytes::copy_from_slice(self.ballot.nullifier.as_bytes()),
+            token_hash: self.token_hash.map(|hash| Bytes::copy_from_slice(&hash)).unwrap_or_default(),
+            tokens: self.tokens.as_bytes().clone(),
         }
+    }
+
+    /// The push tokens, or none if they have been removed.
+    pub fn tokens(&self) -> &Tokens {
+        &self.tokens
+    }
+
+    /// Refuses an envelope whose tokens have been removed.
+    pub fn require_tokens(&self) -> Result<(), Rejection> {
+        if self.token_hash.is_some() && self.tokens.as_slice().is_empty() {
+            return Err(Rejection::malformed("the envelope has a token_hash but no tokens"));
+        }
+        Ok(())
     }
 
     /// The epoch, nullifier and signal.

@@ -25,6 +25,7 @@ mod network;
 mod nodes;
 mod owners;
 mod placement;
+pub mod push;
 mod rate_limit;
 mod reassembler;
 mod receipt;

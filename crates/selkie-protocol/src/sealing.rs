@@ -9,11 +9,11 @@ use zeroize::Zeroizing;
 
 use crate::{Rejection, RelayKeys, RequestKind, hash_parts, wire};
 
-type Kem = crate::kem::X25519Kem;
-type Kdf = hpke::kdf::HkdfSha256;
-type RequestAead = hpke::aead::ChaCha20Poly1305;
+pub(crate) type Kem = crate::kem::X25519Kem;
+pub(crate) type Kdf = hpke::kdf::HkdfSha256;
+pub(crate) type RequestAead = hpke::aead::ChaCha20Poly1305;
 
-const ENCAPSULATED_KEY_BYTES: usize = 32;
+pub(crate) const ENCAPSULATED_KEY_BYTES: usize = 32;
 const REQUEST_INFO: &[u8] = b"selkie request v1";
 const REPLY_EXPORT_CONTEXT: &[u8] = b"selkie reply v1";
 /// The first reply starts with a random salt, so that a replayed request never reuses a key and nonce.
@@ -21,7 +21,7 @@ const SALT_BYTES: usize = 16;
 
 /// A relay's X25519 public key.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SealingKey(<Kem as hpke::Kem>::PublicKey);
+pub struct SealingKey(pub(crate) <Kem as hpke::Kem>::PublicKey);
 
 impl SealingKey {
     /// Decodes a key.
@@ -38,7 +38,7 @@ impl SealingKey {
 }
 
 #[derive(Clone)]
-pub(crate) struct OpeningKey(<Kem as hpke::Kem>::PrivateKey);
+pub(crate) struct OpeningKey(pub(crate) <Kem as hpke::Kem>::PrivateKey);
 
 impl OpeningKey {
     pub(crate) fn derive(seed: &[u8]) -> Self {

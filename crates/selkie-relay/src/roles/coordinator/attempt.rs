@@ -15,6 +15,7 @@ use crate::network::flow::{MAX_TRANSFER_TIME, MIN_LARGE_BYTES};
 use crate::roles::shared::forwarding::Priority;
 use crate::roles::shared::stores::{ATTEMPT_TIMEOUT, compute_attempt_timeout, reject_timeout};
 
+#[allow(clippy::large_enum_variant)]
 pub enum Phase {
     /// This relay's validator has the proof. Nothing leaves the relay before its verdict.
     Verifying,

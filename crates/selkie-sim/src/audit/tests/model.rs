@@ -156,7 +156,7 @@ impl Model {
             y: draw_bytes(32),
         };
         let (tag, payload) = (send.tag.to_vec().into(), draw_bytes(send.payload_bytes));
-        let envelope = wire::Envelope { epoch: send.epoch.0, tag, payload, nullifier };
+        let envelope = wire::Envelope { epoch: send.epoch.0, tag, payload, nullifier, ..Default::default() };
         let stored_record = [envelope.encode_to_vec(), send.stored_suffix].concat();
         self.relays[(send.first_store % RELAY_COUNT) as usize].files[0].1.extend(stored_record);
 
