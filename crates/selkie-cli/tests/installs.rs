@@ -51,7 +51,7 @@ fn relay_init_says_when_the_disk_falls_short() {
         run_command(command.current_dir(&directory).args(arguments.split(' ')).arg(budget_mb))
     };
     let text = create_relay("200");
-    assert!(text.contains("200 MB store 0.2 messages/s") && text.contains("needs 160000 MB"), "{text}");
+    assert!(text.contains("200 MB store 0.2 messages/s") && text.contains("Mbit/s, 0.2 GB."), "{text}");
     assert!(!text.contains("file system"), "{text}");
     assert!(create_relay("4000000000").contains("less than the disk budget of 4000000000 MB"));
 }

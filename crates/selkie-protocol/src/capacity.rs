@@ -3,6 +3,7 @@
 //! A role's weight is the rate of messages, in thousandths per second, whose cost in that role exhausts the relay's scarcest
 //! resource. Only ratios between relays matter. `journal/weights.md` has the costs' sources.
 
+use std::fmt;
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,17 @@ impl wire::Capacity {
         let (cpu_cost_us, sent_kbit) = role.get_message_costs();
         let disk_weight = if role == Role::Store { disk_mb * 1000 / STORE_DISK_COST_MB } else { u64::MAX };
         (millicores * 1_000_000 / cpu_cost_us).min(bandwidth_kbit_s * 1000 / sent_kbit).min(disk_weight).max(1)
+    }
+}
+
+impl fmt::Display for wire::Capacity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [cores, bandwidth_mbit_s, disk_gb] = self.list_resources().map(|amount| f64::from(amount) / 1000.0);
+        write!(formatter, "{cores} core(s), {bandwidth_mbit_s} Mbit/s, {disk_gb} GB")?;
+        match self.monthly_traffic_gb {
+            0 => Ok(()),
+            traffic_gb => write!(formatter, ", {traffic_gb} GB a month"),
+        }
     }
 }
 

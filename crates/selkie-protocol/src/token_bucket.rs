@@ -25,7 +25,8 @@ impl TokenBucket {
         Self { rate, balance: rate.burst, updated_at: Duration::ZERO }
     }
 
-    fn get_balance(&self, now: Duration) -> f64 {
+    /// Returns the tokens at `now`, which are negative after [`Self::charge`] has taken too many.
+    pub fn get_balance(&self, now: Duration) -> f64 {
         let refill = now.saturating_sub(self.updated_at).as_secs_f64() * self.rate.per_second;
         (self.balance + refill).min(self.rate.burst)
     }
@@ -48,11 +49,6 @@ impl TokenBucket {
     pub fn charge(&mut self, now: Duration, cost: f64) {
         self.balance = self.get_balance(now) - cost;
         self.updated_at = now;
-    }
-
-    /// Raises a negative balance, so that it reaches zero within `max_delay` of the last charge.
-    pub fn limit_refill_delay(&mut self, max_delay: Duration) {
-        self.balance = self.balance.max(-self.rate.per_second * max_delay.as_secs_f64());
     }
 
     /// Returns how long a negative balance takes to reach zero.

@@ -7,17 +7,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use selkie_protocol::{parse_toml, read_text_file};
+use selkie_protocol::{CapacitySection, Rejection, parse_toml, read_text_file};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_METRICS_PORT: u16 = 9740;
 /// Holds a week of one relay's share, among 400, of a third of 20,000 messages/s.
-pub const DEFAULT_DISK_BUDGET_MB: NonZeroU32 = NonZeroU32::new(160_000).unwrap();
+pub(crate) const DEFAULT_DISK_BUDGET_MB: NonZeroU32 = NonZeroU32::new(160_000).unwrap();
 const DEFAULT_BANDWIDTH_BUDGET_MBIT_S: NonZeroU32 = NonZeroU32::new(100).unwrap();
 const DEFAULT_MAX_MEMBER_CONNECTIONS: usize = 4096;
 
 /// An operator's settings for one relay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub network_file: PathBuf,
@@ -40,9 +40,13 @@ pub struct Config {
     /// The largest size of the data directory. The store spreads it over the retention.
     #[serde(default = "get_default_disk_budget_mb")]
     pub disk_budget_mb: NonZeroU32,
-    /// While it sends faster than this, the relay refuses phones' requests for history and tree data.
+    /// The relay sends no faster than this.
     #[serde(default = "get_default_bandwidth_budget_mbit_s")]
     pub bandwidth_budget_mbit_s: NonZeroU32,
+    /// It sends no more than this in any 31 days.
+    pub monthly_traffic_gb: Option<NonZeroU32>,
+    /// The cores for which it takes load. Unset: all that are available to it.
+    pub cores: Option<f64>,
     #[serde(default = "get_default_max_member_connections")]
     pub max_member_connections: usize,
     /// Threads that verify members' proofs. Unset: one less than the available cores, from 1 to 4.
@@ -57,6 +61,8 @@ pub enum ConfigError {
     /// `cause` quotes the offending line, with its number.
     #[error("invalid configuration file {path}: {cause}")]
     Parse { path: PathBuf, cause: Box<toml::de::Error> },
+    #[error("invalid configuration file {path}: {}", cause.detail)]
+    Invalid { path: PathBuf, cause: Rejection },
 }
 
 impl Config {
@@ -78,6 +84,8 @@ impl Config {
             bulk_load_file: None,
             disk_budget_mb: DEFAULT_DISK_BUDGET_MB,
             bandwidth_budget_mbit_s: DEFAULT_BANDWIDTH_BUDGET_MBIT_S,
+            monthly_traffic_gb: None,
+            cores: None,
             max_member_connections: DEFAULT_MAX_MEMBER_CONNECTIONS,
             verifier_threads: None,
         }
@@ -88,12 +96,24 @@ impl Config {
         let text = read_text_file(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self =
             parse_toml(&text).map_err(|cause| ConfigError::Parse { path: path.into(), cause: Box::new(cause) })?;
+        config.get_capacity().to_wire().map_err(|cause| ConfigError::Invalid { path: path.into(), cause })?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
         let required_paths = [&mut config.network_file, &mut config.key_file, &mut config.data_directory];
         for configured_path in required_paths.into_iter().chain(&mut config.bulk_load_file) {
             *configured_path = base_directory.join(&configured_path);
         }
         Ok(config)
+    }
+
+    /// Returns what the relay may use on this machine.
+    pub fn get_capacity(&self) -> CapacitySection {
+        let count_cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get) as f64;
+        CapacitySection {
+            cores: self.cores.unwrap_or_else(count_cores),
+            bandwidth_mbit_s: self.bandwidth_budget_mbit_s,
+            disk_mb: self.disk_budget_mb,
+            monthly_traffic_gb: self.monthly_traffic_gb,
+        }
     }
 
     /// Returns the text of the configuration file.
@@ -152,6 +172,7 @@ mod tests {
             let message = load_text(&format!("{REQUIRED_KEYS}{key} = {value}\n")).1.unwrap_err().to_string();
             assert!(message.contains(key) && message.contains("line 5") && message.contains("relay.toml"), "{message}");
         }
+        assert!(load_text(&format!("{REQUIRED_KEYS}cores = 0")).1.unwrap_err().to_string().contains("cores is 0"));
         assert!(load_text("").1.unwrap_err().to_string().contains("missing field `network_file`"));
     }
 }

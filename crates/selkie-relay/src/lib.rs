@@ -18,11 +18,14 @@ pub use common::context::Counters;
 pub use common::event::{Action, ClientAction, ClientEvent, ConnectionId, Event};
 pub use common::task::{Completion, Lane, ProofVerifier, Services, Task};
 pub use common::timers::TIMER_RESOLUTION;
-pub use config::{Config, ConfigError, DEFAULT_DISK_BUDGET_MB};
+pub use config::{Config, ConfigError};
 pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_file};
 pub use network::clock::Now;
 pub use relay::{Relay, RelaySetup};
 #[cfg(any(test, feature = "testing"))]
 pub use roles::store::import_complete_epoch;
 pub use roles::store::{compute_sustained_rate, scan_stored_messages};
-pub use runtime::{Environment, RelayStatus, RunError, SystemEnvironment, build_runtime, create_first_start_file, run};
+pub use runtime::{
+    Environment, RelayStatus, RunError, SystemEnvironment, build_runtime, create_first_start_file, create_link_rate,
+    run,
+};

@@ -1,6 +1,7 @@
 //! `selkie relay`: setting up and running one relay.
 
 mod disk_report;
+mod measurement;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
@@ -65,12 +66,19 @@ struct InitArguments {
     /// Serves /metrics, /health and /ready without authentication [default: 127.0.0.1:9740]
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
-    /// The most disk space to use. It limits the average rate of messages [default: 160000]
+    /// The most disk space to use. Stores get messages in proportion to it [default: half of the free space]
     #[arg(long, value_name = "MB")]
     disk_budget_mb: Option<NonZeroU32>,
-    /// The sending rate above which the relay refuses requests for history [default: 100]
+    /// The highest rate at which to send. Give your uplink's if that is slower [default: half of the network interface's
+    /// speed, or 100 if that is unknown]
     #[arg(long, value_name = "MBIT_S")]
     bandwidth_budget_mbit_s: Option<NonZeroU32>,
+    /// The most to send in any 31 days [default: no limit]
+    #[arg(long, value_name = "GB")]
+    monthly_traffic_gb: Option<NonZeroU32>,
+    /// The cores to take load for, such as 0.5 for a shared one [default: all]
+    #[arg(long, value_name = "COUNT")]
+    cores: Option<f64>,
     /// Decline a coordinator's seat, which takes about twice the CPU time of another
     #[arg(long)]
     no_coordinator: bool,
@@ -96,8 +104,9 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
     let mut entry = RelaySection::new(&keys, &arguments.name, &arguments.address, &arguments.region, false);
     entry.declines_coordination = arguments.no_coordinator;
     arguments.declarations.apply_to(&mut entry.owner, &mut entry.provider);
+    let mut config = build_config(arguments)?;
+    config.get_capacity().to_wire()?;
     RelayInfo::from_wire(entry.to_wire()?)?;
-    let config = build_config(arguments)?;
     let network = arguments.network.as_deref().map(Network::load).transpose()?;
     let has_test_key = network.as_ref().is_some_and(|network| network.file.proof.is_test_key);
     ensure!(config.allow_test_key || !has_test_key, "the network has a test key: pass --allow-test-key to serve it");
@@ -114,6 +123,9 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
         ensure!(is_same, "{} already exists, and differs from --network", network_file.display());
     }
     fs_err::create_dir_all(&arguments.dir)?;
+    config.disk_budget_mb =
+        arguments.disk_budget_mb.map_or_else(|| measurement::measure_disk_mb(&arguments.dir), Ok)?;
+    let capacity = *entry.capacity.insert(config.get_capacity());
     write_key_file(&key_file, &keys)?;
     if network.is_none() {
         create_first_start_file(&key_file)?;
@@ -128,12 +140,13 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
         None => format!("Save the network file as {}, then", network_file.display()),
     };
     let text = format!(
-        "Created relay {}. Send {} to the network's operator.\n{disk}{next_step} run: selkie relay --config {}",
+        "Created relay {}. Send {} to the network's operator.\nIt declares {}.\n{disk}{next_step} run: selkie relay --config {}",
         keys.relay_id(),
         entry_file.display(),
+        capacity.to_wire()?,
         config_file.display()
     );
-    let json = json!({ "id": keys.relay_id().to_string(), "entry_file": entry_file, "config_file": config_file, "disk": disk });
+    let json = json!({ "id": keys.relay_id().to_string(), "entry_file": entry_file, "config_file": config_file, "capacity": capacity, "disk": disk });
     Ok(output.print_result(text, json)?)
 }
 
@@ -143,8 +156,10 @@ fn build_config(arguments: &InitArguments) -> Result<Config> {
     let defaults = Config::new(NETWORK_FILE, KEY_FILE, DATA_DIRECTORY, listen_address);
     Ok(Config {
         metrics_address: arguments.metrics.unwrap_or(defaults.metrics_address),
-        disk_budget_mb: arguments.disk_budget_mb.unwrap_or(defaults.disk_budget_mb),
-        bandwidth_budget_mbit_s: arguments.bandwidth_budget_mbit_s.unwrap_or(defaults.bandwidth_budget_mbit_s),
+        bandwidth_budget_mbit_s: (arguments.bandwidth_budget_mbit_s.or_else(measurement::measure_bandwidth_mbit_s))
+            .unwrap_or(defaults.bandwidth_budget_mbit_s),
+        monthly_traffic_gb: arguments.monthly_traffic_gb,
+        cores: arguments.cores,
         allow_test_key: arguments.allow_test_key,
         ..defaults
     })

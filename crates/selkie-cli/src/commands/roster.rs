@@ -242,7 +242,9 @@ impl CommandSigner {
         };
         let first_epoch =
             self.wait_for_directory(|directory| Some(directory.get_relay(id).filter(is_current)?.first_epoch)).await?;
-        let text = format!("Relay {name} ({id}) is in the roster from {}.", describe_epoch(first_epoch));
+        let (start, capacity) = (describe_epoch(first_epoch), expected.capacity);
+        let declaration = capacity.map(|capacity| format!(" It declares {capacity}.")).unwrap_or_default();
+        let text = format!("Relay {name} ({id}) is in the roster from {start}.{declaration}");
         Ok((text, json!({ "id": id.to_string(), "first_epoch": first_epoch.0 })))
     }
 
@@ -500,10 +502,11 @@ fn describe_local_relay(keys: &RelayKeys, mut address: SocketAddr) -> RelayInfo 
     }
 }
 
-/// Returns whether `relay` has the owner and the provider of `expected`, as far as that declares them.
+/// Returns whether `relay` has the owner, the provider and the capacity of `expected`, as far as that declares them.
 fn has_declarations(relay: &RelayInfo, expected: &RelayInfo) -> bool {
     let labels = [(&relay.owner, &expected.owner), (&relay.provider, &expected.provider)];
     labels.iter().all(|(label, expected)| expected.is_empty() || label == expected)
+        && (expected.capacity.is_none() || relay.capacity == expected.capacity)
 }
 
 /// Returns the relay whose name or id is `label`.

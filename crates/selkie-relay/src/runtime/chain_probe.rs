@@ -74,23 +74,20 @@ pub(super) async fn answer_probe(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
 
     use futures_util::future::join_all;
-    use selkie_protocol::Rate;
     use selkie_protocol::testing::TestNetwork;
     use tokio::io::{AsyncReadExt, duplex};
 
-    use super::super::SystemEnvironment;
     use super::*;
     use crate::runtime::input_queue::create_input_queues;
     use crate::runtime::shared::MAX_CONCURRENT_PROBES;
 
     #[tokio::test(start_paused = true)]
     async fn dialer_is_probed_although_silent_ones_hold_every_permit() {
-        let (keys, bandwidth) = (&TestNetwork::new(5).relay_keys[0], Rate { per_second: 1e6, burst: 1e6 });
+        let keys = &TestNetwork::new(5).relay_keys[0];
         let (input_queues, mut receivers) = create_input_queues();
-        let shared = Shared::new(keys, Arc::new(SystemEnvironment), input_queues, bandwidth);
+        let shared = Shared::with_defaults(keys, input_queues);
         let run_core = async {
             let mut buffer = Vec::new();
             loop {

@@ -12,16 +12,17 @@ use std::time::Duration;
 use selkie_transport::{BoxedStream, TlsStream};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::Instant;
+
+use super::send_limiter::Socket;
 
 const RESTART_INTERVAL: Duration = Duration::from_secs(5);
 /// Keeps a backlog out of the kernel's buffer and in the send queue, where control frames overtake it.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 64 * 1024;
 
 /// Sets up the socket of a link to another relay. Without BBR it keeps the system's algorithm.
-pub(super) fn configure_link(stream: TlsStream<TcpStream>) -> io::Result<BoxedStream> {
-    let socket = SockRef::from(stream.get_ref().0);
+pub(super) fn configure_link(stream: TlsStream<Socket>) -> io::Result<BoxedStream> {
+    let socket = SockRef::from(&stream.get_ref().0.stream);
     socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
     Ok(match select_bbr(&socket) {
         Ok(()) => Box::new(RestartingStream { stream, timer: RestartTimer { start_time: Instant::now() } }),
@@ -58,14 +59,14 @@ impl RestartTimer {
 
 /// A link's stream, which restarts BBR while its writes do not block.
 struct RestartingStream {
-    stream: TlsStream<TcpStream>,
+    stream: TlsStream<Socket>,
     timer: RestartTimer,
 }
 
 impl RestartingStream {
     fn observe_write<T>(&mut self, poll: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
         if self.timer.record_write(Instant::now(), poll.is_pending()) {
-            restart_bbr(&self.stream.get_ref().0.into())?;
+            restart_bbr(&SockRef::from(&self.stream.get_ref().0.stream))?;
         }
         poll
     }

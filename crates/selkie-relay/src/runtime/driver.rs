@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{ClientFrame, DialBack, PeerFrame, client_frame, peer_frame, registry_message};
-use selkie_protocol::{Rate, RejectionCode, RelayId};
+use selkie_protocol::{RejectionCode, RelayId, RequestKind};
 use selkie_storage::Storage;
 use tokio::time::sleep;
 
-use super::bandwidth_budget::BandwidthBudget;
 use super::dial_back::{DialBackCheck, Dialability};
 use super::event_loop::run_ready_tasks;
 use super::input_queue::{Input, Receivers};
@@ -37,7 +36,6 @@ pub(super) struct Driver {
     mesh: Mesh,
     dial_back: DialBackCheck,
     phones: PhoneTable,
-    bandwidth_budget: BandwidthBudget,
     status: RelayStatus,
     maintenance_count: u128,
 }
@@ -49,13 +47,11 @@ impl Driver {
         storage: Storage,
         lanes: Lanes,
         registry: RegistryHandle,
-        bandwidth: Rate,
     ) -> Self {
         Self {
             mesh: Mesh::new(shared.clone(), relay.get_network().genesis.clone()),
             dial_back: DialBackCheck::default(),
             phones: PhoneTable::default(),
-            bandwidth_budget: BandwidthBudget::new(bandwidth),
             status: RelayStatus::default(),
             maintenance_count: 0,
             shared,
@@ -164,10 +160,11 @@ impl Driver {
         }
     }
 
-    /// Over the bandwidth budget, reads are refused. Messages, votes and repairs are never held back.
+    /// While writes wait for the relay's limits, reads are refused, because phones can take them to another proxy.
     fn handle_phone_frame(&mut self, id: ConnectionId, frame: ClientFrame) {
         if let Some(client_frame::Body::Forward(forward)) = &frame.body
-            && self.bandwidth_budget.is_refused(self.shared.get_uptime(), forward.kind())
+            && forward.kind() == RequestKind::Read
+            && self.shared.send_limiter.get_saturation_duration().is_some()
         {
             self.shared.metrics.shed_requests.inc();
             self.relay.count_rejection(RejectionCode::Overloaded);
@@ -222,7 +219,6 @@ impl Driver {
             Action::Spawn(lane, task) => return self.lanes.submit_task(lane, task),
         };
         self.status.sent_bytes += sent_bytes as u64;
-        self.bandwidth_budget.charge_bytes(self.shared.get_uptime(), sent_bytes);
     }
 
     fn run_maintenance(&mut self) {
@@ -284,6 +280,7 @@ impl Driver {
             self.shared.first_checkpoint.notify_one();
         }
         self.status.is_ready = is_ready;
+        self.status.link_bytes = self.shared.send_limiter.get_sent_bytes();
         self.status.chain_height = heartbeat.chain_height;
         self.status.verified_proofs = self.relay.get_counters().verified_proofs;
         self.status.is_registry_leader = self.registry.is_leader();
@@ -295,6 +292,7 @@ impl Driver {
         let (metrics, now) = (&self.shared.metrics, self.relay.get_time());
         let (member_count, unauthenticated_count) = self.phones.count_phones();
         let clock_offset_ms = self.shared.environment.get_wall_time().0 as f64 - now.0 as f64;
+        metrics.over_budget.set(self.shared.send_limiter.is_overloaded().into());
         metrics.record_counters(self.relay.get_counters());
         metrics.member_connections.set(member_count as u64);
         metrics.unauthenticated_connections.set(unauthenticated_count as u64);

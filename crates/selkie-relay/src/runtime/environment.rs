@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use selkie_protocol::{RelayId, Timestamp};
+use selkie_protocol::{Rate, RelayId, Timestamp};
 use selkie_storage::Disk;
 use selkie_transport::BoxedStream;
 
@@ -21,6 +21,8 @@ pub struct RelayStatus {
     pub linked_peer_count: usize,
     /// Bytes of frames to relays and phones since the start.
     pub sent_bytes: u64,
+    /// The same for all that it has written to sockets, with the packets' headers.
+    pub link_bytes: u64,
     /// Message and admission proofs verified since the start.
     pub verified_proofs: u64,
     /// The relay is the registry's leader.
@@ -37,6 +39,11 @@ pub trait Environment: Send + Sync + 'static {
     /// Wraps the data directory.
     fn wrap_disk(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
         disk
+    }
+
+    /// Holds the relay's sockets to a rate in bytes that it does not know, as a slower link than its budget would.
+    fn get_link_rate(&self) -> Option<Rate> {
+        None
     }
 
     /// Wraps this relay's end of a link, above TLS.

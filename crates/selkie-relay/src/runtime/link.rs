@@ -13,10 +13,11 @@ use selkie_transport::{
     BoxedStream, Connection, FrameLimits, FrameSender, PublicKey, ServerStream, TlsStream, TransportError,
     apply_dial_timeout, connect_as_phone, connect_tcp, connect_with_fallback,
 };
-use tokio::{net::TcpStream, time::timeout};
+use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use super::chain_probe::{answer_probe, probe_chain};
+use super::send_limiter::Socket;
 use super::{Input, Shared};
 
 /// Applies to the TCP and TLS handshakes together, and again to the hello.
@@ -30,7 +31,7 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_d
     let connect = |address| async move {
         let stream = connect_tcp(address).await?;
         let address = stream.peer_addr()?;
-        let stream = shared.endpoint.connect(stream, public_key).await?;
+        let stream = shared.endpoint.connect(shared.send_limiter.wrap_stream(stream), public_key).await?;
         shared.known_relays.write().record_address(public_key, address.ip());
         Ok(prepare_stream(stream.into())?)
     };
@@ -58,8 +59,10 @@ pub(super) async fn dial_relay<'a, T, F: Future<Output = Result<T, TransportErro
 }
 
 /// Starts no link unless `public_key` is in the directory.
-pub(super) async fn serve_accepted_link(shared: &Shared, stream: ServerStream<TcpStream>, public_key: PublicKey) {
-    let (Ok(address), Ok(stream)) = (stream.get_ref().0.peer_addr(), prepare_stream(stream.into())) else { return };
+pub(super) async fn serve_accepted_link(shared: &Shared, stream: ServerStream<Socket>, public_key: PublicKey) {
+    let (Ok(address), Ok(stream)) = (stream.get_ref().0.stream.peer_addr(), prepare_stream(stream.into())) else {
+        return;
+    };
     let relay_id = shared.known_relays.write().record_address(&public_key, address.ip());
     match relay_id {
         Some(relay_id) => serve_link(shared, relay_id, stream).await,
@@ -114,7 +117,7 @@ async fn forward_frames(
     Ok(())
 }
 
-fn prepare_stream(stream: TlsStream<TcpStream>) -> io::Result<BoxedStream> {
+fn prepare_stream(stream: TlsStream<Socket>) -> io::Result<BoxedStream> {
     #[cfg(target_os = "linux")]
     return super::congestion::configure_link(stream);
     #[cfg(not(target_os = "linux"))]

@@ -170,6 +170,7 @@ fn register_socket(stream: std::net::TcpStream) -> io::Result<TcpStream> {
 }
 
 async fn serve_connection(shared: Arc<Shared>, stream: TcpStream, slot: Slot, mut eviction: Eviction) {
+    let stream = shared.send_limiter.wrap_stream(stream);
     let result = tokio::select! {
         result = meter_future(timeout(HANDSHAKE_TIMEOUT, shared.endpoint.accept(stream)), |cost| slot.tier.cpu_gate.charge(cost)) => result,
         _ = &mut eviction => return,
@@ -189,7 +190,6 @@ mod tests {
     use futures_util::FutureExt;
     use selkie_protocol::testing::TestNetwork;
 
-    use super::super::SystemEnvironment;
     use super::*;
     use crate::runtime::input_queue::create_input_queues;
     use crate::runtime::tier::MAX_CORE_BACKLOG;
@@ -216,8 +216,8 @@ mod tests {
 
     #[test]
     fn admitted_host_bypasses_the_public_tier_until_its_credits_are_spent() {
-        let (keys, bandwidth) = (&TestNetwork::new(5).relay_keys[0], Rate { per_second: 1e6, burst: 1e6 });
-        let shared = Shared::new(keys, Arc::new(SystemEnvironment), create_input_queues().0, bandwidth);
+        let keys = &TestNetwork::new(5).relay_keys[0];
+        let shared = Shared::with_defaults(keys, create_input_queues().0);
         let derive_source = |address| shared.usage.lock().derive_source(address);
         let is_member =
             |address| std::ptr::eq(assign_tier(&shared, address, derive_source(address)), &*shared.member_tier);

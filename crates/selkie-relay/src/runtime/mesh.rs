@@ -202,18 +202,16 @@ impl Mesh {
 
 #[cfg(test)]
 mod tests {
-    use selkie_protocol::Rate;
     use selkie_protocol::testing::TestNetwork;
     use selkie_transport::{Connection, FrameLimits};
 
-    use super::super::SystemEnvironment;
     use super::*;
     use crate::runtime::input_queue::create_input_queues;
     use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
 
     async fn create_mesh(network: &TestNetwork, relay_id: RelayId) -> Mesh {
-        let (keys, bandwidth) = (network.get_keys(relay_id), Rate { per_second: 1e6, burst: 1e6 });
-        let shared = Shared::new(keys, Arc::new(SystemEnvironment), create_input_queues().0, bandwidth);
+        let keys = network.get_keys(relay_id);
+        let shared = Shared::with_defaults(keys, create_input_queues().0);
         // The mesh then dials nothing.
         shared.stop_tasks().await;
         Mesh::new(Arc::new(shared), network.network.genesis.clone())

@@ -3,7 +3,6 @@
 //! The core and all sockets share one thread, so a frame is read, handled and answered without a thread
 //! switch. Proofs, disk access and the registry replica run on threads of their own.
 
-mod bandwidth_budget;
 mod chain_probe;
 #[cfg(target_os = "linux")]
 mod congestion;
@@ -30,10 +29,12 @@ mod phone;
 mod phone_table;
 mod registry;
 mod score_queue;
+mod send_limiter;
 mod shared;
 #[cfg(target_os = "linux")]
 mod syn_filter;
 mod tier;
+mod traffic_record;
 mod usage;
 
 use std::num::NonZeroUsize;
@@ -41,7 +42,7 @@ use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use selkie_protocol::{Network, Rate};
+use selkie_protocol::Network;
 use selkie_storage::{FileDisk, Storage, StorageError};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
@@ -63,10 +64,9 @@ pub use self::environment::{Environment, RelayStatus, SystemEnvironment};
 pub use self::error::RunError;
 pub use self::event_loop::build_runtime;
 pub use self::first_start::create_first_start_file;
+pub use self::send_limiter::create_link_rate;
 
 const MAX_DEFAULT_VERIFIER_THREADS: usize = 4;
-/// The relay may exceed its bandwidth budget by this many seconds' worth.
-const BANDWIDTH_BURST_SECONDS: f64 = 10.0;
 /// File descriptors for links and segments.
 const RESERVED_FILE_DESCRIPTORS: usize = 2048;
 
@@ -109,10 +109,10 @@ async fn run_event_loop(
         .map_err(|cause| RunError::RestoreFile { path: config.data_directory.clone(), cause })?;
     raise_file_limit(&config);
 
-    let per_second = f64::from(config.bandwidth_budget_mbit_s.get()) * 1e6 / 8.0;
-    let bandwidth = Rate { per_second, burst: per_second * BANDWIDTH_BURST_SECONDS };
     let (input_queues, receivers) = create_input_queues();
-    let shared = Arc::new(Shared::new(&setup.keys, environment, input_queues, bandwidth));
+    let shared = Arc::new(Shared::new(&setup.keys, environment, input_queues, &config));
+    let bandwidth = create_link_rate(config.bandwidth_budget_mbit_s.get().into());
+    traffic_record::restore_traffic(&shared.send_limiter, &storage, bandwidth, shared.environment.get_wall_time());
     let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
     let mut relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
     let replica_network = registry::check_network_file(&config, &network, &storage)?;
@@ -136,9 +136,14 @@ async fn run_event_loop(
         .map_err(RunError::Thread)?;
     start_listeners(&shared, listeners);
     shared.spawn(data_owner::scrub_owner(storage.clone(), owner));
+    shared.spawn(traffic_record::record_traffic(
+        shared.send_limiter.clone(),
+        storage.clone(),
+        shared.environment.clone(),
+    ));
 
     // As a task, the driver is woken without a system call; the future that a runtime blocks on is not.
-    let driver = Driver::new(shared.clone(), relay, storage, lanes, registry.handle.clone(), bandwidth);
+    let driver = Driver::new(shared.clone(), relay, storage, lanes, registry.handle.clone());
     let mut driver = tokio::spawn(driver.drive_relay(receivers));
     let outcome = tokio::select! {
         outcome = &mut driver => outcome,

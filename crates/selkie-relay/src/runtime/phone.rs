@@ -8,13 +8,13 @@ use selkie_protocol::{
 };
 use selkie_transport::{ByteStream, Connection, FrameLimits, ServerStream};
 use tokio::{
-    net::TcpStream,
     sync::{mpsc, oneshot},
     time::timeout,
 };
 
 use super::cpu_meter::meter_future;
 use super::input_queue::Answer;
+use super::send_limiter::Socket;
 use super::tier::{Eviction, Slot};
 use super::{Input, Shared};
 use crate::ConnectionId;
@@ -25,9 +25,9 @@ const RESERVED_BYTES: f64 = 40_000.0;
 /// Established connections go on while their tier is over its budget, but not beyond this.
 const MAX_CPU_REFILL_DELAY: Duration = Duration::from_secs(2);
 
-type PhoneConnection = Connection<ServerStream<TcpStream>>;
+type PhoneConnection = Connection<ServerStream<Socket>>;
 
-pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<TcpStream>, slot: Slot, eviction: Eviction) {
+pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<Socket>, slot: Slot, eviction: Eviction) {
     let id = ConnectionId(slot.id);
     let mut connection = Connection::new(stream, FrameLimits::UNAUTHENTICATED);
     let (answer_sender, answers) = mpsc::unbounded_channel();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustix::time::{ClockId, clock_gettime};
-use selkie_protocol::{Rate, RelayId, RelayKeys};
+use selkie_protocol::{Rate, RelayId, RelayKeys, wire};
 use selkie_transport::Endpoint;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -20,9 +20,10 @@ use super::known_relays::KnownRelays;
 use super::member_credits::MemberCredits;
 use super::metrics::Metrics;
 use super::score_queue::ScoreQueue;
+use super::send_limiter::SendLimiter;
 use super::tier::Tier;
 use super::usage::UsageTable;
-use crate::Now;
+use crate::{Config, Now};
 
 /// The part of the bandwidth budget that unauthenticated connections may use.
 const UNAUTHENTICATED_BANDWIDTH_SHARE: f64 = 0.25;
@@ -46,6 +47,7 @@ pub(super) struct Shared {
     pub(super) relay_id: RelayId,
     pub(super) endpoint: Endpoint,
     pub(super) environment: Arc<dyn Environment>,
+    pub(super) send_limiter: Arc<SendLimiter>,
     pub(super) input_queues: InputQueues,
     pub(super) metrics: Metrics,
     pub(super) known_relays: RwLock<KnownRelays>,
@@ -74,12 +76,15 @@ impl Shared {
         keys: &RelayKeys,
         environment: Arc<dyn Environment>,
         input_queues: InputQueues,
-        bandwidth: Rate,
+        config: &Config,
     ) -> Self {
-        let per_second = bandwidth.per_second * UNAUTHENTICATED_BANDWIDTH_SHARE;
+        let capacity = config.get_capacity().to_wire().unwrap_or(wire::Capacity::DEFAULT);
+        let bandwidth_kbit_s = capacity.fold_traffic_limit().bandwidth_kbit_s;
+        let per_second = f64::from(bandwidth_kbit_s) * 1e3 / 8.0 * UNAUTHENTICATED_BANDWIDTH_SHARE;
         Self {
             relay_id: keys.relay_id(),
             endpoint: Endpoint::new(keys.expose_seed()),
+            send_limiter: Arc::new(SendLimiter::new(config, environment.get_link_rate())),
             environment,
             input_queues,
             metrics: Metrics::new(),
@@ -99,6 +104,11 @@ impl Shared {
             next_id: AtomicU64::new(0),
             started_at: read_boot_time(),
         }
+    }
+
+    #[cfg(test)]
+    pub(super) fn with_defaults(keys: &RelayKeys, input_queues: InputQueues) -> Self {
+        Self::new(keys, Arc::new(super::SystemEnvironment), input_queues, &Config::new("", "", "", ([0; 4], 0).into()))
     }
 
     pub(super) fn get_uptime(&self) -> Duration {

@@ -167,9 +167,9 @@ async fn relay_refuses_the_data_directory_of_another_relay() {
 }
 
 #[tokio::test]
-async fn read_over_the_bandwidth_budget_counts_as_a_rejection() {
+async fn bandwidth_budget_holds_and_a_read_over_it_counts_as_a_rejection() {
     const BATCH_PING_COUNT: usize = 500;
-    const BURST_BYTES: u64 = 1_250_000;
+    const BUDGET_BYTES_PER_SECOND: u64 = 125_000;
     let mut cluster = Cluster::create(Ipv4Addr::new(127, 77, 7, 2));
     cluster.configs[0].bandwidth_budget_mbit_s = NonZeroU32::MIN;
     let mut relay = RunningRelay::start(&cluster.configs[0]);
@@ -182,10 +182,10 @@ async fn read_over_the_bandwidth_budget_counts_as_a_rejection() {
     let read = Forward { kind: RequestKind::Read.into(), ..Forward::default() };
     let read = ClientFrame { request_id: 1, body: Some(client_frame::Body::Forward(read)) };
     // Pongs use up the budget. Until then, the core refuses the read for lack of an admission.
-    let mut refusal_count = 0;
+    let (mut refusal_count, start_time) = (0, Instant::now());
     finish_in_time(async {
         loop {
-            let end_bytes = link.received_bytes() + BURST_BYTES / 2;
+            let end_bytes = link.received_bytes() + 2 * BUDGET_BYTES_PER_SECOND;
             while link.received_bytes() < end_bytes {
                 (0..BATCH_PING_COUNT).for_each(|_| _ = link.sender().send_frame(&ping).unwrap());
                 for _ in 0..BATCH_PING_COUNT {
@@ -206,6 +206,8 @@ async fn read_over_the_bandwidth_budget_counts_as_a_rejection() {
         }
     })
     .await;
+    let allowed_bytes = BUDGET_BYTES_PER_SECOND as f64 * (start_time.elapsed().as_secs_f64() + 0.6);
+    assert!((link.received_bytes() as f64) < allowed_bytes, "{} of {allowed_bytes}", link.received_bytes());
     let count_rejections = async || {
         let metrics = fetch_path(cluster.configs[0].metrics_address, "/metrics").await;
         let lines = metrics.lines().filter(|line| line.starts_with("selkie_rejections_total"));

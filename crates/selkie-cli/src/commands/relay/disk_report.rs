@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use selkie_relay::{Config, DEFAULT_DISK_BUDGET_MB, compute_sustained_rate};
+use selkie_relay::{Config, compute_sustained_rate};
 use selkie_storage::{Disk, FileDisk};
 use serde::Serialize;
 
@@ -38,9 +38,6 @@ impl fmt::Display for DiskReport {
                 formatter,
                 "Warning: the file system's free space is less than the disk budget of {budget_mb} MB."
             )?;
-        }
-        if capacity_mb < DEFAULT_DISK_BUDGET_MB.get().into() {
-            writeln!(formatter, "Warning: a relay needs {DEFAULT_DISK_BUDGET_MB} MB in a network at its full load.")?;
         }
         Ok(())
     }

@@ -1,0 +1,245 @@
+//! Holds all that a relay writes to its sockets to the bandwidth and the monthly traffic of its configuration.
+//!
+//! A write that exceeds a limit waits, as it would on a slow link, so the roles need no other way to fail. Waiting
+//! connections take turns.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use selkie_protocol::{Rate, TRAFFIC_PERIOD_S, TokenBucket};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::Config;
+
+const SEGMENT_BYTES: usize = 1220;
+/// Of Ethernet, IPv4 and TCP with timestamps.
+const HEADER_BYTES: usize = 66;
+/// What a connection sends in one turn.
+const TURN_BYTES: usize = 2 * SEGMENT_BYTES;
+/// The relay may run ahead of its bandwidth by this many seconds' worth.
+const BANDWIDTH_BURST_S: f64 = 0.5;
+/// The part of the monthly traffic that can be sent at once. The rest accrues evenly, so no period exceeds the limit.
+const TRAFFIC_BURST_SHARE: f64 = 0.125;
+/// With less than this part of that burst left, the relay sheds load before its writes have to wait.
+const LOW_TRAFFIC_SHARE: f64 = 0.1;
+/// Waits that are less than this apart are one saturation.
+const SATURATION_GAP: Duration = Duration::from_secs(1);
+/// A shorter saturation is one burst, and no reason for phones to avoid the relay.
+const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(3);
+
+/// A relay's socket, below TLS.
+pub(super) type Socket = LimitedStream<TcpStream>;
+
+/// Returns the rate of a link with `mbit_s`, in bytes.
+pub fn create_link_rate(mbit_s: f64) -> Rate {
+    let per_second = mbit_s * 1e6 / 8.0;
+    Rate { per_second, burst: per_second * BANDWIDTH_BURST_S }
+}
+
+/// Returns the rate, in bytes, at which a relay sends at most `monthly_gb` in any [`TRAFFIC_PERIOD_S`].
+pub(super) fn create_traffic_rate(monthly_gb: u32) -> Rate {
+    let limit_bytes = f64::from(monthly_gb) * 1e9;
+    let burst = limit_bytes * TRAFFIC_BURST_SHARE;
+    Rate { per_second: (limit_bytes - burst) / TRAFFIC_PERIOD_S as f64, burst }
+}
+
+struct State {
+    bandwidth: TokenBucket,
+    traffic: Option<TokenBucket>,
+    /// A simulated link, whose waits the relay does not learn of.
+    link: Option<TokenBucket>,
+    sent_bytes: u64,
+    /// The start and the end of the last saturation.
+    saturation: Option<(Duration, Duration)>,
+}
+
+/// The limits that all sockets of a relay share.
+pub(super) struct SendLimiter {
+    start_time: Instant,
+    traffic_rate: Option<Rate>,
+    state: Mutex<State>,
+}
+
+impl SendLimiter {
+    pub fn new(config: &Config, link_rate: Option<Rate>) -> Self {
+        let traffic_rate = config.monthly_traffic_gb.map(|limit| create_traffic_rate(limit.get()));
+        let state = State {
+            bandwidth: TokenBucket::new(create_link_rate(config.bandwidth_budget_mbit_s.get().into())),
+            traffic: traffic_rate.map(TokenBucket::new),
+            link: link_rate.map(TokenBucket::new),
+            sent_bytes: 0,
+            saturation: None,
+        };
+        Self { start_time: Instant::now(), traffic_rate, state: Mutex::new(state) }
+    }
+
+    pub fn wrap_stream<S>(self: &Arc<Self>, stream: S) -> LimitedStream<S> {
+        LimitedStream { stream, limiter: self.clone(), reserved_bytes: 0, timer: None }
+    }
+
+    /// Reserves up to `byte_count` bytes. Returns their number, and the delay before they may be written.
+    fn reserve_bytes(&self, byte_count: usize) -> (usize, Option<Duration>) {
+        let (now, mut state) = (self.start_time.elapsed(), self.state.lock());
+        let State { bandwidth, traffic, link, sent_bytes, saturation } = &mut *state;
+        let get_cost = |byte_count: usize| byte_count + byte_count.div_ceil(SEGMENT_BYTES) * HEADER_BYTES;
+        let mut buckets = [Some(bandwidth), traffic.as_mut(), link.as_mut()];
+        let is_affordable =
+            buckets.iter().flatten().all(|bucket| bucket.get_balance(now) >= get_cost(byte_count) as f64);
+        let byte_count = if is_affordable { byte_count } else { byte_count.min(TURN_BYTES) };
+        *sent_bytes += get_cost(byte_count) as u64;
+        let [bandwidth_delay, traffic_delay, link_delay] = buckets.each_mut().map(|bucket| {
+            let bucket = bucket.as_mut()?;
+            bucket.charge(now, get_cost(byte_count) as f64);
+            bucket.get_refill_delay(now)
+        });
+        let own_delay = bandwidth_delay.max(traffic_delay);
+        if let Some(delay) = own_delay {
+            let ongoing = saturation.filter(|&(_, end_time)| now < end_time + SATURATION_GAP);
+            *saturation = Some((ongoing.map_or(now, |(start_time, _)| start_time), now + delay));
+        }
+        (byte_count, own_delay.max(link_delay))
+    }
+
+    /// The bytes since the start, with their packets' headers.
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.state.lock().sent_bytes
+    }
+
+    /// Returns for how long writes have been waiting, or `None` if none has just now.
+    pub fn get_saturation_duration(&self) -> Option<Duration> {
+        let (now, (start_time, end_time)) = (self.start_time.elapsed(), self.state.lock().saturation?);
+        (now < end_time + SATURATION_GAP).then(|| end_time - start_time)
+    }
+
+    /// Whether the relay has more load than its limits sustain.
+    pub fn is_overloaded(&self) -> bool {
+        let is_traffic_low = |(rate, balance): (Rate, f64)| balance < LOW_TRAFFIC_SHARE * rate.burst;
+        self.get_saturation_duration() >= Some(MIN_OVERLOAD_DURATION) || self.get_traffic().is_some_and(is_traffic_low)
+    }
+
+    /// The rate of the monthly traffic and the bytes that it allows now, if there is a limit.
+    pub fn get_traffic(&self) -> Option<(Rate, f64)> {
+        Some((self.traffic_rate?, self.state.lock().traffic.as_ref()?.get_balance(self.start_time.elapsed())))
+    }
+
+    /// Counts bytes from before the start against the monthly traffic.
+    pub fn charge_traffic(&self, byte_count: f64) {
+        self.state.lock().traffic.iter_mut().for_each(|bucket| bucket.charge(self.start_time.elapsed(), byte_count));
+    }
+}
+
+/// A stream whose writes wait for a [`SendLimiter`].
+pub(super) struct LimitedStream<S> {
+    pub stream: S,
+    limiter: Arc<SendLimiter>,
+    /// They may be written once `timer` has expired.
+    reserved_bytes: usize,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for LimitedStream<S> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for LimitedStream<S> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let (this, total_bytes) = (self.get_mut(), slices.iter().map(|slice| slice.len()).sum());
+        if this.reserved_bytes == 0 {
+            let (reserved_bytes, delay) = this.limiter.reserve_bytes(total_bytes);
+            (this.reserved_bytes, this.timer) = (reserved_bytes, delay.map(|delay| Box::pin(sleep(delay))));
+        }
+        if let Some(timer) = &mut this.timer {
+            ready!(timer.as_mut().poll(context));
+            this.timer = None;
+        }
+        let stream = Pin::new(&mut this.stream);
+        let written_bytes = ready!(match slices.iter().find(|slice| !slice.is_empty()) {
+            Some(first) if this.reserved_bytes < total_bytes =>
+                stream.poll_write(context, &first[..first.len().min(this.reserved_bytes)]),
+            _ => stream.poll_write_vectored(context, slices),
+        })?;
+        this.reserved_bytes -= written_bytes;
+        Poll::Ready(Ok(written_bytes))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use std::num::NonZeroU32;
+
+    use tokio::io::{AsyncWriteExt, sink};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    pub fn create_limiter(bandwidth_mbit_s: u32, monthly_traffic_gb: u32) -> Arc<SendLimiter> {
+        let config = Config {
+            bandwidth_budget_mbit_s: NonZeroU32::new(bandwidth_mbit_s).unwrap(),
+            monthly_traffic_gb: NonZeroU32::new(monthly_traffic_gb),
+            ..Config::new("", "", "", ([127, 0, 0, 1], 0).into())
+        };
+        Arc::new(SendLimiter::new(&config, None))
+    }
+
+    /// Writes as fast as possible for `duration`, and returns the number of bytes.
+    pub async fn flood_stream(limiter: &Arc<SendLimiter>, duration: Duration) -> usize {
+        let (mut stream, mut total_bytes) = (limiter.wrap_stream(sink()), 0);
+        let flood = async {
+            loop {
+                total_bytes += stream.write(&[0; 65_536]).await.unwrap();
+            }
+        };
+        _ = timeout(duration, flood).await;
+        total_bytes
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_share_the_bandwidth_and_a_short_write_waits_for_one_turn_of_each() {
+        let (limiter, duration) = (create_limiter(1, 0), Duration::from_secs(20));
+        let write_ping = async {
+            sleep(duration / 2).await;
+            let start_time = Instant::now();
+            limiter.wrap_stream(sink()).write_all(b"ping").await.unwrap();
+            start_time.elapsed()
+        };
+        let (first_bytes, second_bytes, ping_delay) =
+            tokio::join!(flood_stream(&limiter, duration), flood_stream(&limiter, duration), write_ping);
+        assert!((2_400_000..2_500_000).contains(&(first_bytes + second_bytes)), "{first_bytes} + {second_bytes}");
+        assert!(first_bytes.abs_diff(second_bytes) < 100_000 && ping_delay < Duration::from_millis(50));
+        assert!(limiter.is_overloaded());
+        sleep(2 * SATURATION_GAP).await;
+        assert!(!limiter.is_overloaded() && limiter.get_saturation_duration().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn month_of_flooding_sends_the_monthly_traffic() {
+        let limiter = create_limiter(100, 1);
+        flood_stream(&limiter, Duration::from_secs(TRAFFIC_PERIOD_S)).await;
+        let sent_bytes = limiter.get_sent_bytes() - (TURN_BYTES + 2 * HEADER_BYTES) as u64;
+        assert!((999_000_000..=1_000_000_000).contains(&sent_bytes), "{sent_bytes}");
+    }
+}
