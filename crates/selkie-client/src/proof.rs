@@ -140,6 +140,6 @@ pub(crate) fn build_admit(hour: u64, (nullifier, proof): (Nullifier, wire::Membe
         hour,
         nullifier: Bytes::copy_from_slice(nullifier.as_bytes()),
         proof: Some(proof),
-        keeps_other_devices: false,
+        ..wire::Admit::default()
     }
 }

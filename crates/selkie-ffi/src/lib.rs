@@ -269,6 +269,11 @@ impl Client {
         Ok(deadline.map(|time| types::convert_time(time.0)))
     }
 
+    /// Waits until the phone can connect during the next 24 hours without computing a proof. Call it before `suspend`.
+    pub async fn prepare_admissions(&self) -> Result<()> {
+        Ok(self.0.prepare_admissions().await?)
+    }
+
     /// Reconnects at once. Call it when the device changes its network.
     pub fn handle_network_change(&self) {
         self.0.handle_network_change();

@@ -76,8 +76,8 @@ pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, take_prefix, to_array
 pub use inbox::{InboxAddress, InboxKey};
 pub use keys::{PublicKey, RelayId, RelayKeys};
 pub use limits::{
-    COMPLETE_STORE_QUORUM, DELAY_NOTICE_VALIDITY, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_ROLLBACK_RANGES,
-    MAX_ROLLBACK_RELAY_IDS, MAX_SUBSCRIBE_TAGS, MIN_ROLLBACK_RELAYS, UPLOAD_REPORT_BYTES,
+    COMPLETE_STORE_QUORUM, DELAY_NOTICE_VALIDITY, MAX_KNOWN_IDS, MAX_OPEN_READS, MAX_READ_PREFIXES,
+    MAX_ROLLBACK_RANGES, MAX_ROLLBACK_RELAY_IDS, MAX_SUBSCRIBE_TAGS, MIN_ROLLBACK_RELAYS, UPLOAD_REPORT_BYTES,
 };
 pub use listing::{compute_epoch_digest, hash_message_ids, is_prefix_complete, mark_prefix_complete};
 pub use member_status::StatusStatement;
@@ -88,7 +88,9 @@ pub use network::{
 pub use nodes::{decode_nodes, encode_nodes};
 pub use owners::MIN_SEPARATING_ROSTER;
 pub use placement::{Group, GroupId, MIN_RELAY_COUNT, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
-pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAGE_LIMIT, MembershipProof};
+pub use rate_limit::{
+    ADMISSION_LIMIT, ADMISSION_ROOT_AGE, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAGE_LIMIT, MembershipProof,
+};
 pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};
 pub use rejection::{Rejection, RetryClass, require_field};

@@ -4,6 +4,8 @@
 pub const MAX_SUBSCRIBE_TAGS: usize = 1024;
 /// Prefixes in one Read, over all its epochs.
 pub const MAX_READ_PREFIXES: usize = 32_768;
+/// Reads that are open at once on a member's connection.
+pub const MAX_OPEN_READS: usize = 512;
 /// Entries of `known_ids` in one Subscribe or Read.
 pub const MAX_KNOWN_IDS: usize = 16_384;
 /// Entries of `rollback_ranges` in one View.

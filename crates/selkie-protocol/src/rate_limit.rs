@@ -1,5 +1,7 @@
 //! The two statements that members prove: the right to send a message, and the right to connect.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use selkie_rln::{ExternalNullifier, MerkleRoot, Nullifier, Proof, PublicInputs, ShareValue, Signal};
 
@@ -9,6 +11,8 @@ use crate::{Ballot, Epoch, Hash, NetworkId, Rejection, RelayId, hash_parts, requ
 pub const MESSAGE_LIMIT: u16 = 20;
 /// Live connections per member and relay.
 pub const ADMISSION_LIMIT: u16 = 2;
+/// An admission proof may use any root that was current this recently.
+pub const ADMISSION_ROOT_AGE: Duration = Duration::from_secs(24 * 3600);
 /// The most leaves of its other homes that a member can exclude from a relocation.
 pub const MAX_AVOIDED_LEAVES: usize = 16;
 

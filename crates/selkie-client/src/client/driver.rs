@@ -128,6 +128,7 @@ impl Driver {
                 Request::Connect => state.core.request_connection(now),
                 Request::NetworkChange => state.core.handle_network_change(now),
                 Request::Prepare => state.core.prepare(now),
+                Request::PrepareAdmissions => state.core.prepare_admissions(now),
                 Request::CatchUp => state.core.request_catch_up(now),
             }
         }

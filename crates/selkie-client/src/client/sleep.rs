@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use selkie_protocol::Timestamp;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Client, Role};
+use crate::home::ownership::Request;
 use crate::{Clock, Result};
 
 /// If the wall clock and the monotonic clock drift apart by more between two wake-ups, the device has slept or its
@@ -15,6 +16,7 @@ const MAX_CLOCK_STEP: Duration = Duration::from_secs(2);
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// A deadline that is nearer is not worth an alarm. [`Client::handle_alarm`] also waits no longer than this.
 const MIN_SLEEP_TIME: Duration = Duration::from_secs(10);
+const PREPARATION_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 const ALARM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -53,6 +55,20 @@ impl ClockReading {
 }
 
 impl Client {
+    /// Computes the proofs with which the phone connects during the next 24 hours, and waits until they are stored. With
+    /// push enabled the library keeps 23 hours covered by itself, and this adds the last one. Call it before a suspension.
+    pub async fn prepare_admissions(&self) -> Result<()> {
+        let request_time = self.shared.get_time();
+        loop {
+            // The request is repeated, because the home's owner can change.
+            self.update_core(Request::PrepareAdmissions, |core, _| core.prepare_admissions(request_time));
+            let wait = self.wait_for(|state| Ok(state.core.has_prepared_admissions(request_time)?.then_some(())));
+            if let Ok(result) = timeout(PREPARATION_REQUEST_INTERVAL, wait).await {
+                return result;
+            }
+        }
+    }
+
     /// Returns when a sleeping device should wake and call [`Self::handle_alarm`], by the phone's clock. It is `None` while
     /// the client is suspended or has nothing to do, or another process does the network work.
     pub fn get_next_deadline(&self) -> Result<Option<Timestamp>> {

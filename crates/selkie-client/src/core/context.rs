@@ -10,6 +10,7 @@ use selkie_protocol::{Directory, Timestamp};
 use selkie_rln::IdentitySecret;
 
 use super::failover::FailoverBudget;
+use super::preparation::PreparationGoal;
 use super::{Action, ProofId};
 use crate::proof::Claim;
 use crate::timing::{MAX_TIMEOUT_EXTENSION, compute_backoff};
@@ -56,6 +57,7 @@ pub struct Context {
     pub is_catch_up_requested: bool,
     /// Drawn once, so that a relay rarely sees two devices of a member present one admission nullifier.
     pub first_admission_slot: u16,
+    pub preparation_goal: PreparationGoal,
     pub running_proof_count: usize,
     pub last_id: u64,
 }

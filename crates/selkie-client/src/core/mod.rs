@@ -20,6 +20,7 @@ mod hubs;
 mod membership;
 mod online;
 mod operations;
+mod preparation;
 mod receive_state;
 mod requests;
 mod roots;
@@ -49,7 +50,7 @@ use self::roots::Roots;
 use self::sender::reject_removed_member;
 use crate::device_state::DeviceState;
 use crate::redial::RedialPolicy;
-use crate::store::{CacheKey, Member};
+use crate::store::{CacheKey, DeviceNumber, Member};
 use crate::{Environment, Error, Invite, Membership, NetworkView, PreparedProof, Result, Store};
 
 /// How long the core stays offline after its store or prover has failed.
@@ -172,6 +173,7 @@ impl ClientCore {
             revision: 0,
             is_catch_up_requested: false,
             first_admission_slot: u16::from(seed[0]) % ADMISSION_LIMIT,
+            preparation_goal: Default::default(),
             running_proof_count: 0,
             last_id: 0,
         };
@@ -416,6 +418,8 @@ impl ClientCore {
 
     fn load_state(&mut self) -> Result<()> {
         self.context.clock_offset = self.context.store.load_clock_offset()?;
+        self.context.preparation_goal.is_continuous =
+            self.context.store.load_number(DeviceNumber::PreparesAdmissions)?;
         let stored = self.context.store.load_member()?.filter(|member| member.state != DeviceState::Unregistered);
         match (&mut self.member, stored) {
             (Some((member, roots)), Some(stored))

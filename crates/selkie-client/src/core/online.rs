@@ -9,6 +9,7 @@ use selkie_rln::IdentitySecret;
 use super::catch_up::CatchUp;
 use super::connections::Connections;
 use super::context::Context;
+use super::preparation::Preparation;
 use super::receive_state::ReceiveState;
 use super::requests::Requests;
 use super::roots::Roots;
@@ -27,6 +28,7 @@ pub struct Online {
     pub sender: Sender,
     pub subscriber: Subscriber,
     pub catch_up: CatchUp,
+    pub preparation: Preparation,
     channel_change_quota: TokenBucket,
     secret: IdentitySecret,
 }
@@ -38,6 +40,7 @@ impl Online {
             sender: Sender::new(secret.clone()),
             subscriber: Subscriber::default(),
             catch_up: CatchUp::default(),
+            preparation: Preparation::default(),
             channel_change_quota: TokenBucket::new(CHANNEL_CHANGE_RATE),
             secret: secret.clone(),
         })
@@ -61,8 +64,8 @@ impl Online {
             }
             Event::Disconnected(connection_id) => self.requests.connections.fail_proxy(context, connection_id),
             Event::ProofPrepared(proof_id, result) => {
-                let mut jobs = self.sender.list_proof_jobs().chain(self.requests.connections.list_proof_jobs());
-                if let Some(job) = jobs.find(|job| job.id == proof_id) {
+                let jobs = self.sender.list_proof_jobs().chain(self.requests.connections.list_proof_jobs());
+                if let Some(job) = jobs.chain(self.preparation.get_proof_job()).find(|job| job.id == proof_id) {
                     job.prepared = Some(result?);
                 }
             }
@@ -95,6 +98,7 @@ impl Online {
             self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
             self.sender.advance(context, &mut self.requests, roots)?;
+            self.preparation.advance(context, &self.requests.connections, roots, &self.secret)?;
             roots.advance(context, &mut self.requests);
             self.subscriber.advance(context, &mut self.requests, receive_state);
             self.catch_up.advance(context, &mut self.requests, receive_state, &self.subscriber)?;

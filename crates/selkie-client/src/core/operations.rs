@@ -1,10 +1,13 @@
 //! What the application asks of the core. [`Client`](crate::Client) documents each operation.
 
+use std::time::Duration;
+
 use rand::RngExt;
-use selkie_protocol::{Epoch, Shortfall, Timestamp, get_size_class};
+use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, Shortfall, Timestamp, get_size_class};
 use selkie_voucher::{IssuerError, Voucher};
 
 use super::catch_up::get_readable_epochs;
+use super::preparation::RELAYS_PER_HOUR;
 use super::{CallId, ClientCore, Goal, Outcome};
 use crate::device_state::DeviceState;
 use crate::identity::{derive_uid, derive_uid_key};
@@ -83,6 +86,23 @@ impl ClientCore {
     pub fn request_connection(&mut self, now: Timestamp) {
         self.set_time(now);
         self.is_connection_requested = true;
+    }
+
+    /// Sets whether the phone proves its admissions for the next 23 to 24 hours whenever it is online. The home keeps this.
+    pub fn set_admission_preparation(&mut self, now: Timestamp, is_enabled: bool) -> Result<()> {
+        self.update_store(now, |store| store.set_admission_preparation(is_enabled))
+    }
+
+    /// Proves the missing admissions for the 24 hours from `now`.
+    pub fn prepare_admissions(&mut self, now: Timestamp) {
+        self.request_connection(now);
+        self.context.preparation_goal.request_time = Some(now);
+    }
+
+    /// Whether the call to [`Self::prepare_admissions`] at `request_time` has finished, in any process.
+    pub fn has_prepared_admissions(&self, request_time: Timestamp) -> Result<bool> {
+        let horizon = self.store().load_clock_offset()?.to_network_time(request_time) + ADMISSION_ROOT_AGE;
+        Ok(self.store().list_admitting_relays(horizon - Duration::from_millis(1))?.len() >= RELAYS_PER_HOUR)
     }
 
     /// Prepares the proof and reserves the id of one upcoming message.

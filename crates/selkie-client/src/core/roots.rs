@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Checkpoint, Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Rejection, RequestKind, Timestamp,
+    ADMISSION_ROOT_AGE, Checkpoint, Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Rejection, RequestKind, Timestamp,
 };
 use selkie_rln::TreeNode;
 
@@ -28,8 +28,6 @@ use crate::{MemberPath, Result};
 /// A fetched root counts as the newest until the next multiple of this in network time. That limits a phone to five
 /// such requests in an epoch, and it takes none of these roots into the next epoch.
 const NEWEST_ROOT_PERIOD_MS: u64 = EPOCH_DURATION.as_millis() as u64 / 5;
-/// Proxies accept the roots of the last 24 hours, and a proof must last its whole hour.
-const ADMISSION_ROOT_LIFETIME: Duration = Duration::from_secs(22 * 3600);
 /// Added to the round trips before a second relay is asked. The first may have to fetch the bucket.
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
 const MAX_HEDGED_REQUESTS: usize = 3;
@@ -142,6 +140,7 @@ impl Roots {
         (self.version, self.newest_period) = (None, None);
         self.discard_paths();
         self.handle_offline();
+        context.store.remove_admissions_after(context.get_network_time().hour())?;
         // Two restores onto the same replicas have the same signers, so the next start could verify the saved bucket.
         context.store.remove_cached(CacheKey::Tree)
     }
@@ -229,11 +228,11 @@ impl Roots {
         }
     }
 
-    /// Returns a path for an admission proof, or has one fetched.
-    pub fn require_admission_path(&mut self, context: &Context) -> Option<Arc<MemberPath>> {
-        let recent =
-            self.latest.as_ref().filter(|(_, time)| context.get_network_time() < *time + ADMISSION_ROOT_LIFETIME);
-        self.require(None, recent.map(|(path, _)| path.clone()))
+    /// Returns a path whose root admits until `last_time` and that root's expiry, or has one fetched.
+    pub fn require_admission_path(&mut self, last_time: Timestamp) -> Option<(Arc<MemberPath>, Timestamp)> {
+        let end_time = self.latest.as_ref().map_or(Timestamp(0), |(_, time)| *time + ADMISSION_ROOT_AGE);
+        let recent = self.latest.as_ref().filter(|_| last_time < end_time);
+        Some((self.require(None, recent.map(|(path, _)| path.clone()))?, end_time))
     }
 
     fn require(&mut self, target: Target, path: Option<Arc<MemberPath>>) -> Option<Arc<MemberPath>> {

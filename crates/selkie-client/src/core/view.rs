@@ -50,7 +50,7 @@ impl ViewTracker {
     /// Like [`Self::new`], in the environment's region or else that of the last proxies.
     pub fn open(context: &Context, directory: Arc<Directory>) -> Result<Self> {
         // The relays that admitted the phone within this hour were the nearest then.
-        let admitting_ids = context.store.list_admitting_relays(context.get_network_time().hour())?;
+        let admitting_ids = context.store.list_admitting_relays(context.get_network_time())?;
         let last_region =
             admitting_ids.iter().find_map(|&relay_id| directory.get_relay(relay_id)).map(|relay| &relay.region);
         let home_region = context.environment.region.as_ref().or(last_region).cloned();

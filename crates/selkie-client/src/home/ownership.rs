@@ -57,6 +57,7 @@ pub enum Request {
     CatchUp,
     Ping,
     NetworkChange,
+    PrepareAdmissions,
 }
 
 /// The owner's socket.
@@ -84,9 +85,15 @@ impl RequestReceiver {
             {
                 continue;
             }
-            let mut requests =
-                [Request::Connect, Request::Prepare, Request::CatchUp, Request::Ping, Request::NetworkChange]
-                    .into_iter();
+            let mut requests = [
+                Request::Connect,
+                Request::Prepare,
+                Request::CatchUp,
+                Request::Ping,
+                Request::NetworkChange,
+                Request::PrepareAdmissions,
+            ]
+            .into_iter();
             let request = requests.find(|&request| request as u8 == datagram[self.address.len()]);
             if let Some(Request::CatchUp) = request {
                 self.catch_up_waiters.push_front((source, datagram));

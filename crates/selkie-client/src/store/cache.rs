@@ -1,7 +1,6 @@
-//! Protocol messages that save the next start a download or a proof.
+//! Protocol messages that save the next start a download.
 
 use prost::Message;
-use selkie_protocol::{RelayId, wire};
 
 use super::Store;
 use crate::Result;
@@ -43,25 +42,6 @@ impl Store {
 
     pub(crate) fn remove_cached(&self, key: CacheKey) -> Result<()> {
         self.execute("DELETE FROM cache WHERE name = ?", [key.name()])?;
-        Ok(())
-    }
-
-    pub(crate) fn load_admission(&self, relay_id: RelayId, hour: u64) -> Result<Option<wire::Admit>> {
-        self.load_message("SELECT admit FROM admissions WHERE relay_id = ? AND hour = ?", (relay_id.0, hour))
-    }
-
-    /// Returns the relays for which the phone has an admission proof of `hour`.
-    pub(crate) fn list_admitting_relays(&self, hour: u64) -> Result<Vec<RelayId>> {
-        self.query_rows("SELECT relay_id FROM admissions WHERE hour = ?", [hour], |row| row.get(0).map(RelayId))
-    }
-
-    pub(crate) fn save_admission(&self, relay_id: RelayId, admit: &wire::Admit) -> Result<()> {
-        self.execute("REPLACE INTO admissions VALUES (?, ?, ?)", (relay_id.0, admit.hour, admit.encode_to_vec()))?;
-        Ok(())
-    }
-
-    pub(crate) fn remove_admission(&self, relay_id: RelayId) -> Result<()> {
-        self.execute("DELETE FROM admissions WHERE relay_id = ?", [relay_id.0])?;
         Ok(())
     }
 

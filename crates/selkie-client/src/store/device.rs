@@ -11,6 +11,8 @@ pub(crate) enum DeviceNumber {
     LateRootTime,
     /// The end of the unread epochs that a catch-up has skipped as expired.
     SkippedEndEpoch,
+    /// 1 if the admissions of later hours are proved ahead.
+    PreparesAdmissions,
 }
 
 impl DeviceNumber {
@@ -19,6 +21,7 @@ impl DeviceNumber {
             Self::NewestRootPeriod => "newest_root_period",
             Self::LateRootTime => "late_root_time_ms",
             Self::SkippedEndEpoch => "skipped_end_epoch",
+            Self::PreparesAdmissions => "prepares_admissions",
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Everything that a phone keeps, in one SQLite database that several processes may open.
 
+mod admissions;
 mod backup;
 mod bindings;
 mod cache;

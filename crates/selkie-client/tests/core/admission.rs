@@ -95,3 +95,65 @@ fn phone_that_finds_every_relay_full_is_told_so() {
     world.run_for(SETTLING_TIME);
     assert_eq!((world.core.get_admission_refusal(), world.list_accepted(&[id]).len()), (None, 1));
 }
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Restarts the phone after `duration`, and returns how many proofs and tree requests preceded its admission.
+fn count_work_of_return(world: &mut World, duration: Duration, dead_id: Option<RelayId>) -> (usize, usize) {
+    world.skip_offline_time(duration, &[]);
+    world.relays.dead.extend(dead_id);
+    world.restart_phone();
+    let (proof_count, tree_count) = (world.costs.proof_count, world.relays.tree_requests.len());
+    while !world.core.get_connectivity().is_connected {
+        world.run_for(Duration::from_millis(10));
+    }
+    (world.costs.proof_count - proof_count, world.relays.tree_requests.len() - tree_count)
+}
+
+fn create_prepared_world() -> World {
+    let mut world = World::connect(30, 1);
+    world.use_coarse_timers();
+    world.core.prepare_admissions(world.time);
+    let request_time = world.time;
+    assert!(!world.core.has_prepared_admissions(request_time).unwrap());
+    world.run_for(SETTLING_TIME);
+    assert!(world.core.has_prepared_admissions(request_time).unwrap());
+    world
+}
+
+#[test]
+fn prepared_phone_needs_no_proof_for_a_day_and_changes_its_relays() {
+    let (mut world, mut relay_ids) = (create_prepared_world(), BTreeSet::new());
+    for duration in [HOUR, 7 * HOUR, HOUR, 10 * HOUR, 5 * HOUR - 2 * SETTLING_TIME] {
+        assert_eq!(count_work_of_return(&mut world, duration, None), (0, 0));
+        relay_ids.insert(world.relays.admits.last().unwrap().0);
+    }
+    assert!(relay_ids.len() >= 3, "{relay_ids:?}");
+    for duration in [HOUR, 7 * 24 * HOUR] {
+        assert_eq!(count_work_of_return(&mut world, duration, None), (1, 1));
+    }
+}
+
+#[test]
+fn prepared_phone_needs_no_proof_if_one_of_its_relays_is_gone() {
+    let mut world = create_prepared_world();
+    count_work_of_return(&mut world, 3 * HOUR, None);
+    let dead_id = world.relays.admits.last().unwrap().0;
+    for _ in 0..4 {
+        assert_eq!(count_work_of_return(&mut world, Duration::from_secs(60), Some(dead_id)), (0, 0));
+    }
+}
+
+#[test]
+fn continuous_preparation_proves_only_the_hours_that_have_passed() {
+    let mut world = World::connect(9, 1);
+    world.use_coarse_timers();
+    world.core.set_admission_preparation(world.time, true).unwrap();
+    for (duration, expected_count) in [(Duration::ZERO, 2 * 23), (Duration::from_secs(60), 0), (8 * HOUR, 2 * 8)] {
+        let proof_count = world.costs.proof_count;
+        world.skip_offline_time(duration, &[]);
+        world.restart_phone();
+        world.run_for(SETTLING_TIME);
+        assert_eq!(world.costs.proof_count - proof_count, expected_count, "after {duration:?}");
+    }
+}

@@ -8,11 +8,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::{
-    ADMISSION_LIMIT, EPOCH_ROOT_AGE, Epoch, MESSAGE_LIMIT, NetworkId, RelayId, Timestamp, hash_parts, take_prefix,
+    ADMISSION_LIMIT, ADMISSION_ROOT_AGE, EPOCH_ROOT_AGE, Epoch, MESSAGE_LIMIT, NetworkId, RelayId, Timestamp,
+    hash_parts, take_prefix,
 };
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier};
-
-use super::history::ADMISSION_ROOT_AGE;
 
 /// Above this, the oldest slashed secrets are dropped. They can then hold connections, but still send nothing.
 const MAX_SLASHED_COUNT: usize = 65_536;

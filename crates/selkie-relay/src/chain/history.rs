@@ -4,11 +4,11 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use selkie_protocol::{Checkpoint, EPOCH_ROOT_AGE, Epoch, Hash, Rejection, RejectionCode, Timestamp};
+use selkie_protocol::{
+    ADMISSION_ROOT_AGE, Checkpoint, EPOCH_ROOT_AGE, Epoch, Hash, Rejection, RejectionCode, Timestamp,
+};
 use selkie_rln::MerkleRoot;
 
-/// An admission proof may use any root that was current this recently.
-pub const ADMISSION_ROOT_AGE: Duration = Duration::from_secs(24 * 3600);
 /// A day of one checkpoint per second takes about 35 MiB. Beyond the limit, admissions need a younger root.
 const MAX_HISTORY_BYTES: usize = 48 << 20;
 

@@ -26,7 +26,7 @@ use crate::roles::shared::forwarding::{
 /// Of the open streams of one kind. Those of a target can have as much as remains free, and those of a proxy half of that.
 const MAX_OPEN_WEIGHT: usize = 4096;
 /// The small reads that one proxy gets through all second hops together.
-const NETWORK_READ_RATE: Rate = Rate { per_second: 1000.0, burst: 16_000.0 };
+const NETWORK_READ_RATE: Rate = Rate { per_second: 5000.0, burst: 64_000.0 };
 /// The small messages of a throttled [`FlowKey`] through all second hops together.
 const NETWORK_THROTTLED_RATE: Rate = Rate { per_second: 200.0, burst: 400.0 };
 /// The unanswered messages of a [`FlowKey`] through all second hops together: the length of a coordinator's queue.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{ADMISSION_LIMIT, Rejection, RejectionCode, RetryClass, Timestamp};
+use selkie_protocol::{ADMISSION_LIMIT, Rejection, RejectionCode, RelayId, RetryClass, Timestamp};
 use selkie_rln::IdentitySecret;
 
 use super::proxy::Proxy;
@@ -32,11 +32,11 @@ pub struct Admission {
     pub is_waived: bool,
     /// Whether a message waits for the proxy, so that the proof is prepared during the dial.
     pub is_urgent: bool,
+    /// See `Admit::is_wakeup`. Any refusal then makes the phone try its other relay.
+    pub is_wakeup: bool,
     /// The hour of the last proof that was sent.
     pub hour: u64,
-    pub job: Option<ProofJob>,
-    /// The hour that `job` proves.
-    job_hour: u64,
+    pub job: Option<AdmissionJob>,
     request: Option<AdmitRequest>,
     refusal_count: u32,
     retry_time: Timestamp,
@@ -48,6 +48,51 @@ struct AdmitRequest {
     id: RequestId,
     sent_time: Timestamp,
     nullifier: Bytes,
+}
+
+/// An admission proof that is being computed.
+pub struct AdmissionJob {
+    pub proof: Option<ProofJob>,
+    relay_id: RelayId,
+    hour: u64,
+    /// When its root expires.
+    end_time: Timestamp,
+}
+
+impl AdmissionJob {
+    /// Starts a proof that `relay_id` accepts in the hour of `last_time`, at least until then, and whose nullifier is not
+    /// among `used_nullifiers`. Returns `None` while the prover is busy or the root is being fetched.
+    pub fn start(
+        context: &mut Context,
+        roots: &mut Roots,
+        secret: &IdentitySecret,
+        (relay_id, last_time): (RelayId, Timestamp),
+        used_nullifiers: &[Bytes],
+    ) -> Result<Option<Self>> {
+        let Some((path, end_time)) = roots.require_admission_path(last_time) else { return Ok(None) };
+        let (hour, first_slot) = (last_time.hour(), context.first_admission_slot);
+        let scope = context.environment.network.id.derive_admission_scope(relay_id, hour);
+        let is_free = |&slot: &u16| {
+            let nullifier = || secret.compute_nullifier(&scope.external_nullifier, slot);
+            used_nullifiers.iter().all(|used| used[..] != nullifier().as_bytes()[..])
+        };
+        let slot = (first_slot..ADMISSION_LIMIT).chain(0..first_slot).find(is_free).unwrap_or(first_slot);
+        let proof = context.start_proof(Claim::for_admission(&path, &scope, slot), secret, &path)?;
+        Ok(proof.is_some().then_some(Self { proof, relay_id, hour, end_time }))
+    }
+
+    /// Removes the job in `slot` if its proof is prepared, and stores and returns the result.
+    pub fn finish(slot: &mut Option<Self>, context: &Context, secret: &IdentitySecret) -> Result<Option<wire::Admit>> {
+        let prepared = slot.as_mut().and_then(|job| ProofJob::take_prepared(&mut job.proof));
+        let Some(((claim, prepared), job)) = prepared.and_then(|prepared| Some((prepared, slot.take()?))) else {
+            return Ok(None);
+        };
+        let scope = context.environment.network.id.derive_admission_scope(job.relay_id, job.hour);
+        let admit = build_admit(job.hour, claim.finish_proof(secret, prepared, scope.x));
+        let admit = wire::Admit { keeps_other_devices: true, ..admit };
+        context.store.save_admission(job.relay_id, &admit, job.end_time)?;
+        Ok(Some(admit))
+    }
 }
 
 impl Admission {
@@ -83,7 +128,7 @@ impl Proxy {
 
     /// Sends this hour's stored proof, and returns whether there is one.
     pub fn send_stored_admission(&mut self, context: &mut Context) -> Result<bool> {
-        let admit = context.store.load_admission(self.relay.id, context.get_network_time().hour())?;
+        let admit = context.store.load_admission(self.relay.id, context.get_network_time())?;
         let admit = admit.filter(|admit| !self.admission.used_nullifiers.contains(&admit.nullifier));
         Ok(admit.map(|admit| self.send_admit(context, admit)).is_some())
     }
@@ -95,7 +140,7 @@ impl Proxy {
         roots: &mut Roots,
         secret: &IdentitySecret,
     ) -> Result<()> {
-        let hour = context.get_network_time().hour();
+        let network_time = context.get_network_time();
         let admission = &self.admission;
         if admission.is_granted
             || admission.request.is_some()
@@ -107,28 +152,15 @@ impl Proxy {
         let needs_proof = self.admission.job.is_none()
             && match self.view {
                 Some(_) => !self.send_stored_admission(context)?,
-                None => context.store.load_admission(self.relay.id, hour)?.is_none(),
+                None => context.store.load_admission(self.relay.id, network_time)?.is_none(),
             };
         if needs_proof {
-            let Some(path) = roots.require_admission_path(context) else { return Ok(()) };
-            let scope = context.environment.network.id.derive_admission_scope(self.relay.id, hour);
-            let first_slot = context.first_admission_slot;
-            let is_free = |&slot: &u16| {
-                let nullifier = || secret.compute_nullifier(&scope.external_nullifier, slot);
-                self.admission.used_nullifiers.iter().all(|used| used[..] != nullifier().as_bytes()[..])
-            };
-            let slot = (first_slot..ADMISSION_LIMIT).chain(0..first_slot).find(is_free).unwrap_or(first_slot);
-            self.admission.job = context.start_proof(Claim::for_admission(&path, &scope, slot), secret, &path)?;
-            self.admission.job_hour = hour;
+            let target = (self.relay.id, Timestamp::from_hour(network_time.hour() + 1) - Duration::from_millis(1));
+            self.admission.job = AdmissionJob::start(context, roots, secret, target, &self.admission.used_nullifiers)?;
         }
         if self.view.is_some()
-            && let Some((claim, prepared)) = ProofJob::take_prepared(&mut self.admission.job)
+            && let Some(admit) = AdmissionJob::finish(&mut self.admission.job, context, secret)?
         {
-            let hour = self.admission.job_hour;
-            let scope = context.environment.network.id.derive_admission_scope(self.relay.id, hour);
-            let admit = build_admit(hour, claim.finish_proof(secret, prepared, scope.x));
-            let admit = wire::Admit { keeps_other_devices: true, ..admit };
-            context.store.save_admission(self.relay.id, &admit)?;
             self.send_admit(context, admit);
         }
         Ok(())
@@ -156,7 +188,7 @@ impl Proxy {
         admission.refusal_count += 1;
         admission.retry_time = context.get_retry_time(admission.refusal_count + 1, RETRY_DELAYS);
         let is_final = rejection.code.retry_class() == RetryClass::Never;
-        if is_final || rejection.code == RejectionCode::Overloaded {
+        if is_final || admission.is_wakeup || rejection.code == RejectionCode::Overloaded {
             admission.refusal_count = MAX_REFUSALS;
         }
         // A relay that has pruned a root cannot tell it from one that it has not seen yet.
@@ -164,7 +196,7 @@ impl Proxy {
             || (rejection.code == RejectionCode::UnknownRoot && admission.refusal_count > 1);
         if is_final || is_root_refused {
             roots.into_iter().for_each(Roots::discard_paths);
-            context.store.remove_admission(self.relay.id)?;
+            context.store.remove_admission(self.relay.id, admission.hour)?;
         }
         Ok(())
     }
@@ -172,6 +204,7 @@ impl Proxy {
     fn send_admit(&mut self, context: &mut Context, admit: wire::Admit) {
         self.admission.hour = admit.hour;
         let nullifier = admit.nullifier.clone();
+        let admit = wire::Admit { is_wakeup: self.admission.is_wakeup, ..admit };
         let id = self.start_request(context, client_frame::Body::Admit(admit));
         self.admission.request = Some(AdmitRequest { id, sent_time: context.now, nullifier });
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use selkie_protocol::{Group, RelayId, RelayInfo, Timestamp};
 
-use super::{Connections, Proxy};
+use super::{Connections, Proxy, Purpose};
 use crate::Result;
 use crate::core::context::Context;
 use crate::draw::{draw_relay, draw_skipped_relays, get_candidate_share};
@@ -170,7 +170,7 @@ impl Connections {
 
     pub(super) fn dial_relay(&mut self, context: &mut Context, is_allowed: impl Fn(&RelayInfo) -> bool) -> Result<()> {
         let (now, network_time) = (context.now, context.get_network_time());
-        let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
+        let admitting_ids = context.store.list_admitting_relays(network_time)?;
         let roster = self.view.directory().get_roster(network_time.epoch());
         // Two proxies in one store group would both be unusable for that group's tags.
         let shares_stores = |relay_id: RelayId| {
@@ -183,7 +183,8 @@ impl Connections {
         let min_distance = if is_evacuating { EVACUATION_DISTANCE } else { Duration::ZERO };
         let light_ids = draw_skipped_relays(self.view.directory(), network_time.epoch(), &mut context.rng);
         let rank = |relay: &RelayInfo| {
-            (is_allowed(relay) && !self.is_proxy(relay.id)).then(|| {
+            let can_admit = self.purpose != Purpose::Wakeup || admitting_ids.contains(&relay.id);
+            (can_admit && is_allowed(relay) && !self.is_proxy(relay.id)).then(|| {
                 let (is_avoided, distance) = self.rank_relay(now, relay);
                 (
                     if ignores_view { self.has_failed(now, relay.id) } else { is_avoided },

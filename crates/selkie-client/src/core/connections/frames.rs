@@ -6,7 +6,7 @@ use selkie_protocol::{RejectionCode, Timestamp};
 use super::admission::Admission;
 use super::proxy::Probe;
 use super::views::list_recent_views;
-use super::{Connections, Proxy};
+use super::{Connections, Proxy, Purpose};
 use crate::core::context::Context;
 use crate::core::roots::Roots;
 use crate::core::{ConnectionId, RequestId, TlsExporter};
@@ -30,15 +30,20 @@ impl Connections {
         exporter: TlsExporter,
     ) -> Result<()> {
         self.adopt_majority_dial(context, connection_id);
-        let (directory, needs_admission) = (self.view.directory().clone(), self.needs_admission);
+        let (directory, purpose) = (self.view.directory().clone(), self.purpose);
         let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
         proxy.handle_connected(context.now, exporter);
         proxy.send_probe(context, Some(directory));
-        if !needs_admission {
+        if purpose == Purpose::Registry {
             proxy.admission = Admission::waive();
             return Ok(());
         }
-        proxy.send_stored_admission(context).map(drop)
+        proxy.admission.is_wakeup = purpose == Purpose::Wakeup;
+        if !proxy.send_stored_admission(context)? && purpose == Purpose::Wakeup {
+            // The hour has ended during the dial.
+            self.close_proxy(context, connection_id);
+        }
+        Ok(())
     }
 
     /// Returns the body of `frame` if it belongs to a forwarded request. Only admissions need `roots`.
@@ -93,7 +98,7 @@ impl Connections {
             }
             // A copy of this home has the same stored proof. With one of its own, this device is not replaced again.
             proxy_frame::Body::Refusal(refusal) if refusal.code() == RejectionCode::AdmissionInUse => {
-                context.store.remove_admission(proxy.relay.id)?;
+                context.store.remove_admission(proxy.relay.id, proxy.admission.hour)?;
                 self.fail_proxy(context, connection_id)
             }
             proxy_frame::Body::Refusal(refusal) if refusal.code() == RejectionCode::NotAdmitted => {
@@ -159,7 +164,7 @@ impl Connections {
         }
         let best_id = self.choose_proxy(now, |_| Some(())).map(|best| best.connection_id);
         let source = (best_id == Some(connection_id)).then_some((connection_id, offset));
-        if self.needs_admission {
+        if self.purpose != Purpose::Registry {
             self.view.adopt_time(context, &self.list_offsets(), source, probe.sent_time)?;
         }
         self.view.adopt_view(context, view, answer, list_recent_views(&self.proxies))

@@ -21,6 +21,7 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, Rejection, RelayId, RelayInfo, Timestamp};
 use selkie_rln::IdentitySecret;
 
+pub use self::admission::AdmissionJob;
 use self::minority::MajoritySearch;
 use self::outage::Outage;
 pub use self::proxy::Proxy;
@@ -48,10 +49,19 @@ const CONVERSATION_TIMEOUT: Duration = Duration::from_secs(4);
 /// Proxies close a connection after 15 minutes of silence.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(600);
 
+/// What a set of connections is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Member,
+    /// Reads after a push, through one relay for which a proof is stored.
+    Wakeup,
+    /// Calls to the registry, which need no admission and do not set the network time.
+    Registry,
+}
+
 pub struct Connections {
     pub view: ViewTracker,
-    /// False for the connections of calls to the registry. Those set neither watches nor the network time.
-    needs_admission: bool,
+    purpose: Purpose,
     /// Oldest first.
     proxies: Vec<Proxy>,
     /// The forwarded requests of the connections that have been closed.
@@ -80,7 +90,7 @@ impl Connections {
     pub fn new(now: Timestamp, view: ViewTracker) -> Self {
         Self {
             view,
-            needs_admission: true,
+            purpose: Purpose::Member,
             proxies: Vec::new(),
             orphaned_ids: Vec::new(),
             epoch_orders: BTreeMap::new(),
@@ -100,7 +110,14 @@ impl Connections {
 
     /// Creates connections for calls to the registry: one, and another after [`Self::request_standby`].
     pub fn without_admission(now: Timestamp, view: ViewTracker) -> Self {
-        Self { needs_admission: false, standby_time: now + KEEPALIVE_INTERVAL, ..Self::new(now, view) }
+        Self { purpose: Purpose::Registry, standby_time: now + KEEPALIVE_INTERVAL, ..Self::new(now, view) }
+    }
+
+    /// Creates connections that only read, and only for a minute: one, and another if that is late or fails. They use the
+    /// stored proofs and compute none, so nothing is dialed unless [`Store::has_admission`](crate::Store::has_admission).
+    #[expect(dead_code, reason = "the handler of a push is the caller")]
+    pub fn for_wakeup(now: Timestamp, view: ViewTracker) -> Self {
+        Self { purpose: Purpose::Wakeup, ..Self::without_admission(now, view) }
     }
 
     pub fn request_standby(&mut self, context: &Context) {
@@ -221,7 +238,7 @@ impl Connections {
     }
 
     pub fn list_proof_jobs(&mut self) -> impl Iterator<Item = &mut ProofJob> {
-        self.proxies.iter_mut().filter_map(|proxy| proxy.admission.job.as_mut())
+        self.proxies.iter_mut().filter_map(|proxy| proxy.admission.job.as_mut()?.proof.as_mut())
     }
 
     /// Closes every connection and forgets what was learned about the old network path.
@@ -256,7 +273,7 @@ impl Connections {
             self.view.invalidate();
         }
         self.refusals.remove_expired(context.now);
-        if self.needs_admission {
+        if self.purpose == Purpose::Member {
             self.advance_watches(context);
         }
         self.request_view(context);
@@ -286,10 +303,12 @@ impl Connections {
         }) {
             self.fail_proxy(context, failed.connection_id);
         }
-        self.advance_majority_search(context);
+        if self.purpose != Purpose::Wakeup {
+            self.advance_majority_search(context);
+        }
         let proxy_count = self.proxies.len();
         self.advance_dialing(context)?;
-        if self.needs_admission {
+        if self.purpose == Purpose::Member {
             self.advance_spread(context)?;
         }
         // A new dial has deadlines of its own.

@@ -73,7 +73,7 @@ impl Connections {
         if BlockedPairs::new(roster, held_ids.clone()).is_acceptable() && !needs_other_region(&self.proxies) {
             return Ok(Some(Vec::new()));
         }
-        let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
+        let admitting_ids = context.store.list_admitting_relays(network_time)?;
         let mut relays = Vec::from_iter(roster.relays().iter().filter(is_usable));
         shuffle_relays(self.view.directory(), network_time.epoch(), &mut context.rng, &mut relays);
         let skipped_ids = draw_skipped_relays(self.view.directory(), network_time.epoch(), &mut context.rng);

@@ -277,7 +277,7 @@ impl Sender {
             Outcome::Refused(rejection) => {
                 // A new root shows whether the member was removed.
                 roots.discard_paths();
-                roots.require_admission_path(context);
+                roots.require_admission_path(context.get_network_time());
                 let crate::store::Outgoing { uid, was_attempted, .. } = sending.outgoing;
                 if !was_attempted && context.store.try_reject_message(uid, &rejection)? {
                     self.remove_message(context, index);

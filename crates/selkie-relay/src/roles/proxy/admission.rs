@@ -11,7 +11,8 @@ use selkie_rln::{Nullifier, Proof, PublicInputs};
 use super::forwarding::Path;
 use super::limits::{
     ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, BAN_ACCUSER_COUNT, MAX_ADMISSION_BATCH, MAX_ADMISSION_BATCH_DELAY,
-    MAX_MEMBER_RECORDS, MAX_QUEUED_ADMISSIONS, MIN_FORGED_ADMISSION_BATCH, Quotas, create_quota_rejection,
+    MAX_MEMBER_RECORDS, MAX_QUEUED_ADMISSIONS, MAX_WAKEUP_CONNECTIONS, MIN_FORGED_ADMISSION_BATCH, Quotas,
+    WAKEUP_DURATION, create_quota_rejection,
 };
 use super::{ConnectionId, Proxy};
 use crate::Lane;
@@ -21,7 +22,9 @@ use crate::common::context::Context;
 /// What the proxy remembers about one admission nullifier.
 pub(super) struct Member {
     pub(super) quotas: Quotas,
-    pub(super) connection: Option<ConnectionId>,
+    connection: Option<ConnectionId>,
+    /// Oldest first.
+    wakeup_connections: Vec<ConnectionId>,
     is_banned: bool,
     /// The path of each report of an invalid proof. They are disjoint, and get no further message of this admission.
     accusers: Vec<Path>,
@@ -37,7 +40,24 @@ impl Member {
     }
 
     pub(super) fn is_expired(&self, now: Timestamp) -> bool {
-        self.connection.is_none() && self.hour < (now - ADMISSION_HOUR_SLACK).hour()
+        self.list_connections().next().is_none() && self.hour < (now - ADMISSION_HOUR_SLACK).hour()
+    }
+
+    pub(super) fn remove_connection(&mut self, id: ConnectionId) {
+        self.connection.take_if(|other_id| *other_id == id);
+        self.wakeup_connections.retain(|&other_id| other_id != id);
+    }
+
+    fn list_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.connection.iter().chain(&self.wakeup_connections).copied()
+    }
+
+    /// Returns the connection that the admission of `claim` would close.
+    fn find_replaced_connection(&self, claim: &Claim) -> Option<ConnectionId> {
+        match claim.is_wakeup {
+            true => self.wakeup_connections.iter().rev().nth(MAX_WAKEUP_CONNECTIONS - 1).copied(),
+            false => self.connection,
+        }
     }
 }
 
@@ -49,6 +69,7 @@ struct Claim {
     hour: u64,
     admit_hash: Hash,
     keeps_other_devices: bool,
+    is_wakeup: bool,
 }
 
 pub(super) struct PendingAdmission {
@@ -80,8 +101,9 @@ impl Proxy {
             request_id,
             nullifier,
             hour: admit.hour,
-            admit_hash: hash_bytes(&admit.encode_to_vec()),
+            admit_hash: hash_bytes(&wire::Admit { is_wakeup: false, ..admit.clone() }.encode_to_vec()),
             keeps_other_devices: admit.keeps_other_devices,
+            is_wakeup: admit.is_wakeup,
         };
         self.check_eligibility(chain, &claim)?;
         if self.members.get(&nullifier).is_some_and(|member| member.admit_hash == claim.admit_hash) {
@@ -162,11 +184,11 @@ impl Proxy {
         }
     }
 
-    /// Closes the nullifier's connection, and refuses the nullifier for as long as its hour is accepted.
+    /// Closes the nullifier's connections, and refuses the nullifier for as long as its hour is accepted.
     fn ban_member(&mut self, context: &mut Context, nullifier: Nullifier) {
         let Some(member) = self.members.get_mut(&nullifier) else { return };
         member.is_banned = true;
-        if let Some(id) = member.connection {
+        for id in Vec::from_iter(member.list_connections()) {
             self.close_connection(context, id);
         }
     }
@@ -186,10 +208,10 @@ impl Proxy {
         if member.is_none() && self.members.len() >= MAX_MEMBER_RECORDS {
             return Err(create_overload(MAX_MEMBER_RECORDS, "admissions in one hour"));
         }
-        let replaces_connection = member.is_some_and(|member| member.connection.is_some());
+        let replaces_connection = member.is_some_and(|member| member.find_replaced_connection(claim).is_some());
         // A device keeps its proof for the hour, so only its own reconnection has the same bytes.
         let is_other_device = member.is_some_and(|member| member.admit_hash != claim.admit_hash);
-        if replaces_connection && is_other_device && claim.keeps_other_devices {
+        if replaces_connection && is_other_device && claim.keeps_other_devices && !claim.is_wakeup {
             return Err(create_in_use_rejection());
         }
         if !replaces_connection && self.member_connection_count >= self.max_member_connections {
@@ -200,10 +222,11 @@ impl Proxy {
 
     /// Binds the verified claim's nullifier to its connection, and closes the connection that had it.
     fn admit_member(&mut self, context: &mut Context, claim: &Claim) -> Result<(), Rejection> {
-        let &Claim { id, request_id, nullifier, hour, admit_hash, .. } = claim;
+        let &Claim { id, request_id, nullifier, hour, admit_hash, is_wakeup, .. } = claim;
         let create_member = || Member {
             quotas: Quotas::new(),
             connection: None,
+            wakeup_connections: Vec::new(),
             is_banned: false,
             accusers: Vec::new(),
             hour,
@@ -213,16 +236,28 @@ impl Proxy {
         if !member.quotas.admissions.try_take(context.uptime, 1.0) {
             return Err(create_quota_rejection("the member reconnects too often".into()));
         }
-        member.admit_hash = admit_hash;
-        if let Some(previous_id) = member.connection {
-            self.send_frame(context, previous_id, 0, Body::Refusal(create_in_use_rejection().into()));
-            self.close_connection(context, previous_id);
+        // The hash also identifies the device that has the regular connection.
+        if !is_wakeup || member.connection.is_none() {
+            member.admit_hash = admit_hash;
         }
-        self.members.entry(nullifier).and_modify(|member| member.connection = Some(id));
+        let replaced_id = member.find_replaced_connection(claim);
+        if is_wakeup {
+            member.wakeup_connections.push(id);
+        } else {
+            member.connection = Some(id);
+        }
+        if let Some(replaced_id) = replaced_id {
+            if !is_wakeup {
+                self.send_frame(context, replaced_id, 0, Body::Refusal(create_in_use_rejection().into()));
+            }
+            self.close_connection(context, replaced_id);
+        }
         self.connections.entry(id).and_modify(|connection| {
-            connection.member = Some(nullifier);
-            connection.admission_end_time =
-                Timestamp::from_hour(hour + 2) - ADMISSION_EXPIRY_SPREAD.mul_f64(context.rng.random());
+            (connection.member, connection.is_wakeup) = (Some(nullifier), is_wakeup);
+            connection.admission_end_time = match is_wakeup {
+                true => context.now + WAKEUP_DURATION,
+                false => Timestamp::from_hour(hour + 2) - ADMISSION_EXPIRY_SPREAD.mul_f64(context.rng.random()),
+            };
         });
         self.member_connection_count += 1;
         self.send_frame(context, id, request_id, Body::Admitted(wire::Admitted {}));

@@ -29,6 +29,8 @@ pub(super) struct Connection {
     id: ConnectionId,
     /// The admission nullifier, once it is verified.
     pub(super) member: Option<Nullifier>,
+    /// Whether its `Admit` had `is_wakeup`.
+    pub(super) is_wakeup: bool,
     /// When a member's connection ends.
     pub(super) admission_end_time: Timestamp,
     /// While an admission proof is being verified, the frames that arrived behind it.
@@ -52,6 +54,7 @@ impl Connection {
         Self {
             id,
             member: None,
+            is_wakeup: false,
             admission_end_time: Timestamp(0),
             backlog: None,
             requests: BTreeMap::new(),

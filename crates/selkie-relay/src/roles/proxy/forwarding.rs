@@ -300,6 +300,9 @@ impl Proxy {
         let limits = get_request_limits(kind);
         let max_open = match connection.member {
             _ if kind == RequestKind::Unspecified => return Err(Rejection::malformed("request kind is unknown")),
+            Some(_) if connection.is_wakeup && matches!(kind, RequestKind::Publish | RequestKind::Subscribe) => {
+                return Err(Rejection::malformed(format!("a connection with is_wakeup carries no {kind:?} request")));
+            }
             Some(_) => limits.max_open,
             None if limits.needs_admission => {
                 return Err(Rejection::new(

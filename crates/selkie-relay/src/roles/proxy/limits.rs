@@ -31,6 +31,10 @@ pub(super) const MEMBER_IDLE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// A member's connection ends before the end of the hour after its admission's, beyond which a slashing would miss it.
 /// It ends up to this long before, at random, so that the phones do not all reconnect at once.
 pub(super) const ADMISSION_EXPIRY_SPREAD: Duration = Duration::from_secs(30 * 60);
+/// How long a connection with `is_wakeup` lasts.
+pub(super) const WAKEUP_DURATION: Duration = Duration::from_secs(60);
+/// Such connections of one admission nullifier. One push can wake several devices, and a further one closes the oldest.
+pub(super) const MAX_WAKEUP_CONNECTIONS: usize = 4;
 
 /// An admission proof is accepted from this long before its hour until this long after it.
 pub(super) const ADMISSION_HOUR_SLACK: Duration = Duration::from_secs(5 * 60);
@@ -60,8 +64,8 @@ pub(super) const MAX_WATCHED_RELAYS: usize = 128;
 /// One coordinator gets at most this many times its even share of a member's publish quota at normal priority.
 const MAX_COORDINATOR_SKEW: f64 = 8.0;
 
-const FRAME_RATE: Rate = Rate { per_second: 200.0, burst: 4000.0 };
-const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 30.0 };
+const FRAME_RATE: Rate = Rate { per_second: 200.0, burst: 28_000.0 };
+const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 60.0 };
 /// Requests, and the replies to everything but subscriptions.
 const BYTE_RATE: Rate = Rate { per_second: MIB as f64, burst: 128.0 * MIB as f64 };
 

@@ -168,7 +168,7 @@ impl Proxy {
     fn remove_connection(&mut self, context: &mut Context, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
         if let Some(member) = connection.member.and_then(|nullifier| self.members.get_mut(&nullifier)) {
-            member.connection = None;
+            member.remove_connection(id);
             self.member_connection_count -= 1;
         }
         for (request_id, request) in connection.requests {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame;
-use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, RequestKind, wire};
+use selkie_protocol::{MAX_OPEN_READS, Rate, Rejection, RejectionCode, RelayId, RequestKind, wire};
 
 use crate::common::context::Context;
 use crate::network::flow::{MIN_LARGE_BYTES, Subject};
@@ -48,7 +48,7 @@ pub(crate) fn get_request_limits(kind: RequestKind) -> RequestLimits {
     let (max_open, timeout_s, per_second, burst, needs_admission) = match kind {
         RequestKind::Publish => (64, 30, 4.0, 200.0, true),
         RequestKind::Subscribe => (64, 600, 1.0, 128.0, true),
-        RequestKind::Read => (64, 60, 20.0, 2000.0, true),
+        RequestKind::Read => (MAX_OPEN_READS, 60, 20.0, 24_000.0, true),
         RequestKind::Tree => (32, 30, 2.0, 120.0, false),
         RequestKind::Registry => (8, 60, 2.0, 60.0, false),
         RequestKind::Unspecified => (0, 0, 0.0, 0.0, true),

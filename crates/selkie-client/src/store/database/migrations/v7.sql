@@ -35,6 +35,19 @@ CREATE INDEX channel_items ON outbox_items (channel_secret, message_sequence);
 
 -- The device and the member.
 
+-- Admission proofs, also for later hours. Relays refuse one's root from end_time_ms on.
+ALTER TABLE admissions RENAME TO hourly_admissions;
+CREATE TABLE admissions (
+    hour INTEGER NOT NULL,
+    relay_id INTEGER NOT NULL,
+    end_time_ms INTEGER NOT NULL,
+    admit BLOB NOT NULL,
+    PRIMARY KEY (hour, relay_id)
+) STRICT;
+INSERT INTO admissions SELECT hour, relay_id, (hour + 1) * 3600000, admit FROM hourly_admissions;
+DROP TABLE hourly_admissions;
+ALTER TABLE device ADD COLUMN prepares_admissions INTEGER NOT NULL DEFAULT FALSE;
+
 -- A credential that a network's issuer may have spent on the member's keys, until the voucher is stored.
 CREATE TABLE credentials (network_id BLOB PRIMARY KEY, credential TEXT NOT NULL) STRICT;
 INSERT INTO credentials SELECT network_id, credential FROM device, member WHERE credential IS NOT NULL;

@@ -5,6 +5,7 @@ use super::Output::{Admitted, Closed, Keepalive, Refusal};
 use super::*;
 use crate::roles::proxy::limits::{
     MAX_ADMISSION_BATCH_DELAY, MAX_QUEUED_ADMISSIONS, MAX_UNAUTHENTICATED_FRAMES, MIN_FORGED_ADMISSION_BATCH,
+    WAKEUP_DURATION,
 };
 
 const KEEPALIVE: client_frame::Body = client_frame::Body::Keepalive(wire::Keepalive {});
@@ -99,6 +100,42 @@ fn other_device_gets_a_slot_only_once_it_is_free() {
     assert_eq!(harness.send_request(reconnected, make_device_admit(1)), [Admitted]);
     harness.disconnect_phone(reconnected);
     assert_eq!(harness.send_request(second, make_device_admit(2)), [Admitted]);
+}
+
+fn make_wakeup_admit(device_index: u8) -> client_frame::Body {
+    make_admit(1, |admit| {
+        (admit.keeps_other_devices, admit.is_wakeup) = (true, true);
+        admit.proof.as_mut().unwrap().y = vec![device_index; 32].into();
+    })
+}
+
+#[test]
+fn wakeups_of_two_devices_only_read_and_leave_the_regular_connection_open() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    let wakeups = [1, 2].map(|device_index| {
+        let phone = harness.connect_phone();
+        assert_eq!(harness.send_request(phone, make_wakeup_admit(device_index)), [Admitted]);
+        assert_eq!(harness.forward_request(phone, RequestKind::Read), []);
+        for kind in [RequestKind::Publish, RequestKind::Subscribe] {
+            assert_eq!(harness.forward_request(phone, kind), [Refusal(RejectionCode::Malformed)]);
+        }
+        phone
+    });
+    harness.run_for(WAKEUP_DURATION + Duration::from_secs(2));
+    assert!(wakeups.iter().all(|&phone| harness.take_outputs(phone).contains(&Closed)));
+    assert_eq!(harness.send_request(member, KEEPALIVE), [Keepalive]);
+}
+
+#[test]
+fn fifty_wakeups_in_a_row_cost_one_verification() {
+    let mut harness = Harness::new();
+    for _ in 0..50 {
+        let phone = harness.connect_phone();
+        assert_eq!(harness.send_request(phone, make_wakeup_admit(1)), [Admitted]);
+        harness.disconnect_phone(phone);
+    }
+    assert_eq!(harness.get_relay().get_counters().verified_proofs, 1);
 }
 
 #[test]
@@ -198,6 +235,25 @@ fn slashing_closes_the_connection_and_refuses_the_next() {
     harness.run_for(Duration::from_secs(1));
     assert_eq!(harness.take_outputs(member), [Closed]);
     assert_eq!(harness.send_request(phone, admit), [Refusal(RejectionCode::Slashed)]);
+}
+
+#[test]
+fn slashing_closes_a_wakeup_and_refuses_a_prepared_proof() {
+    let mut harness = Harness::new();
+    let secret = IdentitySecret::generate(&mut ChaCha12Rng::seed_from_u64(1));
+    let [current, prepared] = [HOUR, HOUR + 2].map(|hour| {
+        let scope = harness.network.network.id.derive_admission_scope(harness.get_relay_id(0), hour);
+        let nullifier = secret.compute_nullifier(&scope.external_nullifier, 0).as_bytes().to_vec().into();
+        make_admit(0, |admit| (admit.hour, admit.nullifier, admit.is_wakeup) = (hour, nullifier, true))
+    });
+    let wakeup = harness.connect_phone();
+    assert_eq!(harness.send_request(wakeup, current), [Admitted]);
+    harness.install_checkpoint(2, &[secret]);
+    harness.run_for(Duration::from_secs(1));
+    assert_eq!(harness.take_outputs(wakeup), [Closed]);
+    (0..24).for_each(|_| harness.run_for(Duration::from_secs(300)));
+    let wakeup = harness.connect_phone();
+    assert_eq!(harness.send_request(wakeup, prepared), [Refusal(RejectionCode::Slashed)]);
 }
 
 #[test]

@@ -1,0 +1,106 @@
+//! Proves the admissions of the next 24 hours ahead, so that a woken phone needs neither the prover nor tree data.
+//!
+//! Each hour gets relays of its own, as it would if the phone connected then. A fixed proxy would see the phone all day.
+
+use std::time::Duration;
+
+use selkie_protocol::{ADMISSION_ROOT_AGE, DomainKind, Hash, RelayId, Timestamp};
+use selkie_rln::IdentitySecret;
+
+use super::connections::{AdmissionJob, Connections};
+use super::context::{Context, ProofJob};
+use super::roots::Roots;
+use crate::Result;
+use crate::draw::draw_relay;
+
+/// The second one serves if the first is down.
+pub const RELAYS_PER_HOUR: usize = 2;
+
+/// What the application has asked for.
+#[derive(Clone, Copy, Default)]
+pub struct PreparationGoal {
+    /// Keeps the whole hours covered that a current root can cover.
+    pub is_continuous: bool,
+    /// Covers [`ADMISSION_ROOT_AGE`] from this local time, once.
+    pub request_time: Option<Timestamp>,
+}
+
+impl PreparationGoal {
+    /// Returns the network time until which the phone needs proofs.
+    pub fn get_horizon(self, context: &Context) -> Option<Timestamp> {
+        let now = context.get_network_time();
+        let requested = self.request_time.map(|time| context.clock_offset.to_network_time(time).min(now));
+        Some(requested.max(self.is_continuous.then(|| Timestamp::from_hour(now.hour())))? + ADMISSION_ROOT_AGE)
+    }
+}
+
+#[derive(Default)]
+pub struct Preparation {
+    job: Option<AdmissionJob>,
+    /// The horizon and the directory for which no proof is missing.
+    covered: Option<(Timestamp, Hash)>,
+}
+
+impl Preparation {
+    pub fn get_proof_job(&mut self) -> Option<&mut ProofJob> {
+        self.job.as_mut()?.proof.as_mut()
+    }
+
+    /// Computes one proof at a time, and starts none while another runs. It sets no timer, so that it wakes no radio.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        connections: &Connections,
+        roots: &mut Roots,
+        secret: &IdentitySecret,
+    ) -> Result<()> {
+        let Some(horizon) = context.preparation_goal.get_horizon(context) else { return Ok(()) };
+        let goal = Some((horizon, *connections.view.directory().hash()));
+        loop {
+            AdmissionJob::finish(&mut self.job, context, secret)?;
+            if self.covered == goal || context.running_proof_count > 0 || !connections.is_admitted() {
+                return Ok(());
+            }
+            let Some(target) = draw_missing_admission(context, connections, horizon)? else {
+                self.covered = goal;
+                context.revision += 1;
+                return Ok(());
+            };
+            self.job = AdmissionJob::start(context, roots, secret, target, &[])?;
+            if self.job.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Returns a further relay for the first hour before `horizon` that has too few, and the last instant to cover in it.
+fn draw_missing_admission(
+    context: &mut Context,
+    connections: &Connections,
+    horizon: Timestamp,
+) -> Result<Option<(RelayId, Timestamp)>> {
+    let (now, directory) = (context.now, connections.view.directory());
+    let last_time = horizon - Duration::from_millis(1);
+    for hour in context.get_network_time().hour()..=last_time.hour() {
+        let time = last_time.min(Timestamp::from_hour(hour + 1) - Duration::from_millis(1));
+        let held_ids = context.store.list_admitting_relays(time)?;
+        let held = held_ids.iter().filter_map(|&relay_id| directory.get_relay(relay_id));
+        let held = Vec::from_iter(held.filter(|relay| !relay.has_departed(time.epoch())));
+        if held.len() >= RELAYS_PER_HOUR {
+            continue;
+        }
+        let roster = directory.get_roster(time.epoch());
+        let relay = draw_relay(directory, time.epoch(), &mut context.rng, |relay| {
+            let shares_domain = |kind| {
+                roster.is_some_and(|roster| held.iter().any(|other| roster.shares_domain(kind, relay.id, other.id)))
+            };
+            let overlap = [DomainKind::Owner, DomainKind::Provider].map(shares_domain);
+            (!held_ids.contains(&relay.id)).then(|| (connections.rank_relay(now, relay), overlap))
+        });
+        if let Some(relay) = relay {
+            return Ok(Some((relay.id, time)));
+        }
+    }
+    Ok(None)
+}

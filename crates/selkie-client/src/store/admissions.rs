@@ -1,0 +1,45 @@
+//! The admission proofs of the current and later hours.
+
+use prost::Message;
+use selkie_protocol::{RelayId, Timestamp, wire};
+
+use super::{DeviceNumber, Store};
+use crate::Result;
+
+impl Store {
+    /// Returns the proof that `relay_id` accepts at the network `time`.
+    pub(crate) fn load_admission(&self, relay_id: RelayId, time: Timestamp) -> Result<Option<wire::Admit>> {
+        let sql = "SELECT admit FROM admissions WHERE hour = ? AND relay_id = ? AND end_time_ms > ?";
+        self.load_message(sql, (time.hour(), relay_id.0, time.0))
+    }
+
+    /// Returns the relays for which [`Self::load_admission`] has a proof.
+    pub(crate) fn list_admitting_relays(&self, time: Timestamp) -> Result<Vec<RelayId>> {
+        let sql = "SELECT relay_id FROM admissions WHERE hour = ? AND end_time_ms > ?";
+        self.query_rows(sql, [time.hour(), time.0], |row| row.get(0).map(RelayId))
+    }
+
+    /// Whether the phone can connect at the network `time` without computing a proof.
+    pub fn has_admission(&self, time: Timestamp) -> Result<bool> {
+        Ok(!self.list_admitting_relays(time)?.is_empty())
+    }
+
+    /// Stores `admit`, whose root expires at `end_time`.
+    pub(crate) fn save_admission(&self, relay_id: RelayId, admit: &wire::Admit, end_time: Timestamp) -> Result<()> {
+        let sql = "REPLACE INTO admissions VALUES (?, ?, ?, ?)";
+        self.execute(sql, (admit.hour, relay_id.0, end_time.0, admit.encode_to_vec())).map(drop)
+    }
+
+    pub(crate) fn remove_admission(&self, relay_id: RelayId, hour: u64) -> Result<()> {
+        self.execute("DELETE FROM admissions WHERE hour = ? AND relay_id = ?", (hour, relay_id.0)).map(drop)
+    }
+
+    pub(crate) fn remove_admissions_after(&self, hour: u64) -> Result<()> {
+        self.execute("DELETE FROM admissions WHERE hour > ?", [hour]).map(drop)
+    }
+
+    /// Sets whether the core proves the admissions of the next 24 hours while it is online.
+    pub(crate) fn set_admission_preparation(&self, is_enabled: bool) -> Result<()> {
+        self.save_number(DeviceNumber::PreparesAdmissions, is_enabled)
+    }
+}
