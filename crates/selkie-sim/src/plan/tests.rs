@@ -158,7 +158,7 @@ fn only_online_members_of_a_contact_chat_send_in_it() {
     for PlannedMessage { channel, sender, .. } in texts {
         assert!(sender.is_none_or(|sender| sender < 50 && subscribers[channel as usize].contains(&sender)));
     }
-    assert!(plan.channels.list_busiest(9).into_iter().eq(20..25));
+    assert!(std::collections::BTreeSet::from_iter(plan.channels.list_busiest(9)).into_iter().eq(20..25));
 }
 
 #[test]
