@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use selkie_harness::{Harness, Model, PhoneEvent};
 use selkie_protocol::wire::{self, client_frame, peer_frame::Body};
-use selkie_protocol::{Envelope, Epoch, RequestKind, Tag, TagPrefix, seal_request};
+use selkie_protocol::{Envelope, Epoch, InboxKey, InboxSignature, RequestKind, Tag, seal_request};
 use selkie_relay::{Action, ClientEvent, ConnectionId, Event};
 use selkie_rln::PROOF_BYTES;
 use selkie_sim::mutator::Mutator;
@@ -109,17 +109,26 @@ impl Script<'_> {
                 self.send_request(target, RequestKind::Publish, &publish)?;
             }
             2 => {
-                let subscribe = wire::Subscribe { epoch: epoch.0, tags: TAG.to_vec().into(), ..Default::default() };
+                let inbox_signature = InboxSignature::encode_list([
+                    &InboxKey::from_bytes([1; 32]).sign_request(epoch, get_relay_id(target))
+                ]);
+                let subscribe = wire::Subscribe {
+                    epoch: epoch.0,
+                    tags: TAG.to_vec().into(),
+                    inbox_signature,
+                    ..Default::default()
+                };
                 self.send_request(target, RequestKind::Subscribe, &subscribe)?;
             }
             3 => {
-                let query =
-                    wire::EpochQuery { epoch: epoch.0, prefixes: TagPrefix::encode_list([Tag::from(TAG).prefix()]) };
-                self.send_request(
-                    target,
-                    RequestKind::Read,
-                    &wire::Read { queries: vec![query], ..Default::default() },
-                )?;
+                let read = match self.mutator.input.arbitrary()? {
+                    true => wire::Read::for_inbox(
+                        epoch,
+                        &InboxKey::from_bytes([1; 32]).sign_request(epoch, get_relay_id(target)),
+                    ),
+                    false => wire::Read::for_channels([(epoch, Tag::from(TAG).prefix())]),
+                };
+                self.send_request(target, RequestKind::Read, &read)?;
             }
             4 => self.send_request(target, RequestKind::Tree, &wire::GetTree::default())?,
             5 => self.send_request(target, RequestKind::Registry, &wire::RegistryRequest::default())?,

@@ -1,6 +1,6 @@
 //! The secret with which a phone subscribes to and reads one stream of tags.
 
-use selkie_protocol::{Epoch, InboxKey, Tag};
+use selkie_protocol::{Epoch, InboxKey, RelayId, Tag, wire};
 
 use crate::Invite;
 
@@ -21,6 +21,16 @@ impl ReaderKey {
         match self {
             Self::Channel(invite) => invite.derive_tag(epoch),
             Self::Inbox(key) | Self::PublishedInbox(key) => key.derive_tag(epoch),
+        }
+    }
+
+    /// Creates a read of only the tag of `epoch`, for the store `store_id`.
+    pub fn create_read(&self, epoch: Epoch, store_id: RelayId) -> wire::Read {
+        match self {
+            Self::Channel(invite) => wire::Read::for_channels([(epoch, invite.derive_tag(epoch).prefix())]),
+            Self::Inbox(key) | Self::PublishedInbox(key) => {
+                wire::Read::for_inbox(epoch, &key.sign_request(epoch, store_id))
+            }
         }
     }
 }

@@ -86,23 +86,12 @@ macro_rules! define_private_bytes {
 }
 
 define_private_bytes! {
-    /// A channel's address for one epoch.
+    /// The address of a channel or an inbox for one epoch.
     Tag, "tag", 16, u128
-}
-define_private_bytes! {
-    /// The start of a tag, which alone decides the tag's stores.
-    TagPrefix, "tag prefix", 8, u64
 }
 define_private_bytes! {
     /// A hash of `(nullifier, x)`. It does not depend on the proof, which anyone can re-randomize.
     MessageId, "message id", 16, u128
-}
-
-impl Tag {
-    /// The tag's first eight bytes.
-    pub fn prefix(&self) -> TagPrefix {
-        TagPrefix(take_prefix(&self.0))
-    }
 }
 
 /// What validators vote on: that `x` is the signal of `nullifier`.

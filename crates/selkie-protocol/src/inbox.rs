@@ -5,12 +5,14 @@
 
 use std::fmt;
 
+use aws_lc_rs::digest::{SHA512, digest};
+use bytes::Bytes;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand::{CryptoRng, RngExt};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::{Epoch, Rejection, Tag, hash_parts, take_prefix, to_array};
+use crate::{Epoch, Hash, PublicKey, Rejection, RelayId, Tag, hash_parts, split_chunks, take_prefix, to_array};
 
 /// What a contact needs to write to an inbox. It links all the inbox's tags, so `Debug` does not print it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -89,6 +91,19 @@ impl InboxKey {
         hash_epoch_key(epoch, &EdwardsPoint::mul_base(&self.derive_epoch_scalar(epoch)).compress().0)
     }
 
+    /// Lets `relay_id` serve the inbox's tag of `epoch`, as a store, fanout or witness.
+    pub fn sign_request(&self, epoch: Epoch, relay_id: RelayId) -> InboxSignature {
+        let (scalar, message) = (self.derive_epoch_scalar(epoch), hash_request(epoch, relay_id));
+        // RFC 8032, section 5.1.6, from step 2 on. Its step 1 derives the scalar from a seed, which a blinded key lacks.
+        let nonce = Zeroizing::new(derive_scalar("selkie inbox nonce v1", &[&self.secret, &message]));
+        let points = EdwardsPoint::compress_batch(&[EdwardsPoint::mul_base(&scalar), EdwardsPoint::mul_base(&nonce)]);
+        let [epoch_key, commitment] = points.map(|point| point.0);
+        let hash = digest(&SHA512, [commitment, epoch_key, message].as_flattened());
+        let challenge = Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().expect("SHA-512 has 64 bytes"));
+        let parts = [epoch_key, commitment, (*nonce + challenge * *scalar).to_bytes()];
+        InboxSignature(parts.as_flattened().try_into().expect("each part has 32 bytes"))
+    }
+
     fn derive_epoch_scalar(&self, epoch: Epoch) -> Zeroizing<Scalar> {
         Zeroizing::new(self.scalar * self.address.derive_blinding_factor(epoch))
     }
@@ -108,6 +123,57 @@ impl fmt::Debug for InboxKey {
     }
 }
 
+/// An inbox's public key of one epoch, and its unverified Ed25519 signature on that epoch and one relay.
+#[derive(Clone, PartialEq, Eq)]
+pub struct InboxSignature([u8; Self::BYTES]);
+
+impl InboxSignature {
+    /// The encoded length.
+    pub const BYTES: usize = 96;
+
+    /// Decodes a wire field that is empty if the request names no inbox.
+    pub fn decode_optional(bytes: &[u8]) -> Result<Option<Self>, Rejection> {
+        (!bytes.is_empty()).then(|| to_array("inbox_signature", bytes).map(Self)).transpose()
+    }
+
+    /// Decodes a wire field that concatenates several signatures.
+    pub fn decode_list(bytes: &[u8]) -> Result<Vec<Self>, Rejection> {
+        Ok(split_chunks("inbox_signatures", bytes)?.iter().copied().map(Self).collect())
+    }
+
+    /// Concatenates `signatures` into one wire field.
+    pub fn encode_list<'a>(signatures: impl IntoIterator<Item = &'a Self>) -> Bytes {
+        signatures.into_iter().flat_map(|signature| signature.0).collect()
+    }
+
+    /// Returns the tag that the signature claims, without verifying it.
+    pub fn compute_claimed_tag(&self, epoch: Epoch) -> Tag {
+        hash_epoch_key(epoch, &take_prefix(&self.0))
+    }
+
+    /// Returns the tag that the inbox's owner has let `relay_id` serve in `epoch`.
+    pub fn verify(&self, epoch: Epoch, relay_id: RelayId) -> Result<Tag, Rejection> {
+        let (epoch_key, signature) = self.0.split_at(32);
+        if PublicKey::from_bytes(epoch_key).is_ok_and(|key| key.has_signed(&hash_request(epoch, relay_id), signature)) {
+            Ok(self.compute_claimed_tag(epoch))
+        } else {
+            Err(Rejection::malformed(format!(
+                "the inbox's signature is not valid for epoch {epoch} and relay {relay_id}"
+            )))
+        }
+    }
+}
+
+impl fmt::Debug for InboxSignature {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("InboxSignature(redacted)")
+    }
+}
+
+fn hash_request(epoch: Epoch, relay_id: RelayId) -> Hash {
+    hash_parts("selkie inbox request v1", &[&epoch.0.to_le_bytes(), &u64::from(relay_id.0).to_le_bytes()])
+}
+
 fn derive_scalar(domain: &str, parts: &[&[u8]]) -> Scalar {
     let mut bytes = Zeroizing::new([0; 64]);
     blake3::Hasher::new_keyed(&hash_parts(domain, parts)).finalize_xof().fill(&mut *bytes);
@@ -116,7 +182,7 @@ fn derive_scalar(domain: &str, parts: &[&[u8]]) -> Scalar {
 
 /// The hash covers the epoch, so a search for a key with another inbox's tag can aim at only one epoch.
 fn hash_epoch_key(epoch: Epoch, epoch_key: &[u8; 32]) -> Tag {
-    Tag::from(take_prefix(&hash_parts("selkie inbox tag v1", &[&epoch.0.to_le_bytes(), epoch_key])))
+    Tag::for_inbox(take_prefix(&hash_parts("selkie inbox tag v1", &[&epoch.0.to_le_bytes(), epoch_key])))
 }
 
 #[cfg(test)]
@@ -137,6 +203,28 @@ mod tests {
                 assert!(prefixes.insert(key.derive_tag(epoch).prefix()));
             }
         }
+    }
+
+    #[test]
+    fn signature_holds_only_for_its_epoch_relay_and_bytes() {
+        let (key, epoch, relay_id) = (InboxKey::from_bytes([1; 32]), Epoch(912), RelayId(7));
+        let signature = key.sign_request(epoch, relay_id);
+        assert_eq!(signature.verify(epoch, relay_id), Ok(key.address().derive_tag(epoch)));
+        assert!(signature.verify(epoch.next(), relay_id).is_err() && signature.verify(epoch, RelayId(8)).is_err());
+        for bit_index in 0..8 * InboxSignature::BYTES {
+            let mut changed = signature.clone();
+            changed.0[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(changed.verify(epoch, relay_id).is_err(), "{bit_index}");
+        }
+        let next = key.sign_request(epoch.next(), relay_id);
+        assert!(signature.0.windows(4).all(|window| next.0.windows(4).all(|other| window != other)));
+    }
+
+    #[test]
+    fn list_of_prefixes_cannot_name_an_inbox() {
+        let prefix = InboxKey::from_bytes([1; 32]).derive_tag(Epoch(912)).prefix();
+        let decoded = crate::TagPrefix::decode_list(&crate::TagPrefix::encode_list([prefix])).unwrap()[0];
+        assert!(prefix.is_inbox() && !decoded.is_inbox() && decoded != prefix);
     }
 
     #[test]

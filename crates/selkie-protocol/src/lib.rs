@@ -27,6 +27,7 @@ mod owners;
 mod placement;
 pub mod push;
 mod rate_limit;
+mod read_queries;
 mod reassembler;
 mod receipt;
 mod rejection;
@@ -36,6 +37,7 @@ mod roster;
 mod sealing;
 mod seats;
 mod signature_checker;
+mod tag_prefix;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod text_file;
@@ -68,12 +70,11 @@ pub use delays::{DelayEstimator, compute_backoff};
 pub use directory::{Directory, RelayInfo};
 pub use domains::DomainKind;
 pub use envelope::{
-    Ballot, Envelope, MAX_PAYLOAD_BYTES, MessageId, PAYLOAD_OVERHEAD_BYTES, SIZE_CLASSES, Tag, TagPrefix,
-    get_size_class,
+    Ballot, Envelope, MAX_PAYLOAD_BYTES, MessageId, PAYLOAD_OVERHEAD_BYTES, SIZE_CLASSES, Tag, get_size_class,
 };
 pub use evidence::Evidence;
 pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, take_prefix, to_array};
-pub use inbox::{InboxAddress, InboxKey};
+pub use inbox::{InboxAddress, InboxKey, InboxSignature};
 pub use keys::{PublicKey, RelayId, RelayKeys};
 pub use limits::{
     COMPLETE_STORE_QUORUM, DELAY_NOTICE_VALIDITY, MAX_KNOWN_IDS, MAX_OPEN_READS, MAX_READ_PREFIXES,
@@ -100,6 +101,7 @@ pub use roster::Roster;
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use seats::{Shortfall, StoredQuorum};
 pub use signature_checker::SignatureChecker;
+pub use tag_prefix::TagPrefix;
 pub use text_file::{decode_text, read_text_file};
 pub use ticket::{TICKET_HASH_BYTES, Ticket};
 pub use time::{EPOCH_DURATION, Epoch, Timestamp};

@@ -171,8 +171,7 @@ fn only_a_request_reads_the_open_epoch_and_later_messages_still_arrive() {
     world.run_for(SECOND);
     world.core.resume(world.time);
     world.run_for(10 * SECOND);
-    let queries = world.relays.reads.iter().flat_map(|seen| &seen.content.queries);
-    let query_count = queries.filter(|query| query.epoch == world.time.epoch().0).count();
+    let query_count = world.relays.reads.iter().filter(|seen| seen.list_epochs().contains(&world.time.epoch())).count();
     assert_eq!((query_count, world.take_texts()), (5, vec!["later".into(), "missed".into()]));
 }
 
@@ -279,7 +278,7 @@ fn report_rollbacks(world: &mut World, proxies: Option<&[RelayId]>, epoch: Epoch
 }
 
 fn count_reads(world: &World, epoch: Epoch) -> usize {
-    world.relays.reads.iter().filter(|read| read.content.queries.iter().any(|query| query.epoch == epoch.0)).count()
+    world.relays.reads.iter().filter(|read| read.list_epochs().contains(&epoch)).count()
 }
 
 #[test]

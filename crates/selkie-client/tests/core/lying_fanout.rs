@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use selkie_protocol::{EPOCH_DURATION, Epoch, Tag, TagPrefix};
+use selkie_protocol::{EPOCH_DURATION, Tag, TagPrefix};
 
 use crate::world::World;
 
@@ -39,7 +39,7 @@ fn idle_phone_reads_each_withheld_epoch_in_requests_of_its_own() {
     }
     world.run_for(6 * EPOCH_DURATION);
     assert_eq!(world.take_texts(), expected);
-    assert!(world.relays.reads.iter().all(|seen| seen.content.queries.len() == 1));
+    assert!(world.relays.reads.iter().all(|seen| seen.list_epochs().len() == 1));
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn invalid_certificates_displace_no_message_and_cause_few_requests() {
     world.relays.hiding.clear();
     world.run_until(epoch.freeze_time() + COMPLETION_TIME);
     let late_reads = world.relays.reads.iter().filter(|seen| seen.time > epoch.freeze_time());
-    assert_eq!(Vec::from_iter(late_reads.map(|seen| Epoch(seen.content.queries[0].epoch))), [epoch; 2]);
+    assert_eq!(Vec::from_iter(late_reads.map(|seen| seen.list_epochs()[0])), [epoch; 2]);
     assert_eq!((world.take_texts().len(), world.core.get_status(world.time).unwrap().missing_epoch_count), (0, 0));
 }
 
@@ -123,7 +123,7 @@ fn dispute_of_one_epoch_does_not_delay_the_read_of_another() {
             world.relays.push_everywhere(&forged);
             world.run_for(SECOND / 10);
         }
-        let read_epochs = world.relays.reads.iter().map(|seen| Epoch(seen.content.queries[0].epoch));
+        let read_epochs = world.relays.reads.iter().map(|seen| seen.list_epochs()[0]);
         assert_eq!(BTreeSet::from_iter(read_epochs), BTreeSet::from([epoch]));
     }
 }

@@ -49,6 +49,17 @@ pub struct Seen<T> {
     pub content: T,
 }
 
+impl Seen<wire::Read> {
+    pub fn list_queries(&self) -> Vec<(Epoch, TagPrefix)> {
+        self.content.decode_queries(self.target).unwrap()
+    }
+
+    /// Returns the distinct epochs, in the order of the request.
+    pub fn list_epochs(&self) -> Vec<Epoch> {
+        self.list_queries().chunk_by(|left, right| left.0 == right.0).map(|queries| queries[0].0).collect()
+    }
+}
+
 struct Stream {
     sender: RelayId,
     target: RelayId,
@@ -362,19 +373,18 @@ impl Relays {
                 let stream = self.reseal_request(open, &seen.content);
                 stream.witness_prefix_count = seen.content.witness_prefixes.len() / TagPrefix::BYTES;
                 stream.is_fanout = stream.witness_prefix_count == 0;
+                stream.witness_prefix_count += usize::from(!seen.content.inbox_signature.is_empty());
                 if stream.is_fanout { self.subscribes.push(seen) } else { self.witness_requests.push(seen) }
             }
             RequestKind::Read => {
                 let seen: Seen<wire::Read> = self.open_stream(route, open);
-                for prefix in
-                    seen.content.queries.iter().flat_map(|query| TagPrefix::decode_list(&query.prefixes).unwrap())
-                {
+                for (_, prefix) in seen.list_queries() {
                     assert!(
                         self.test.roster().get_stores(prefix).contains(seen.target),
                         "the prefix is another store's"
                     );
                 }
-                let is_read = |epoch: &mut Epoch| seen.content.queries.iter().any(|query| query.epoch == epoch.0);
+                let is_read = |epoch: &mut Epoch| seen.list_epochs().contains(epoch);
                 self.reseal_request(open, &seen.content).is_muted = self.unanswered_read.take_if(is_read).is_some();
                 self.reads.push(seen);
             }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{
-    CertifiedMessage, Epoch, MessageId, Rejection, Roster, SignatureChecker, TagPrefix, split_chunks, wire,
+    CertifiedMessage, Epoch, MessageId, Rejection, Roster, SignatureChecker, TagPrefix, split_chunks, take_prefix, wire,
 };
 use selkie_storage::Location;
 
@@ -13,6 +13,9 @@ pub(crate) const MAX_PAGE_ENTRIES: usize = 8192;
 pub(crate) const MAX_PAGE_BYTES: usize = 256 * 1024;
 /// The most entries in one `FetchMessages`.
 pub(crate) const MAX_FETCH_ENTRIES: usize = 256;
+
+/// The bit of an encoded location that completes the prefix.
+const INBOX_BIT: u64 = 1 << 63;
 
 /// Entries sort by prefix and then in the order of the log, and so do their encodings.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,15 +41,17 @@ impl Entry {
     pub fn encode(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
         bytes[..8].copy_from_slice(self.prefix.as_bytes());
-        bytes[8..16].copy_from_slice(&self.location.0.to_be_bytes());
+        let inbox_bit = if self.prefix.is_inbox() { INBOX_BIT } else { 0 };
+        bytes[8..16].copy_from_slice(&(inbox_bit | self.location.0.min(INBOX_BIT - 1)).to_be_bytes());
         bytes[16..].copy_from_slice(self.id.as_bytes());
         bytes
     }
 
     pub fn decode(bytes: &[u8; Self::BYTES]) -> Self {
+        let location = u64::from_be_bytes(std::array::from_fn(|index| bytes[8 + index]));
         Self {
-            prefix: std::array::from_fn(|index| bytes[index]).into(),
-            location: Location(u64::from_be_bytes(std::array::from_fn(|index| bytes[8 + index]))),
+            prefix: TagPrefix::from(take_prefix(bytes)).with_inbox_bit(location & INBOX_BIT != 0),
+            location: Location(location & !INBOX_BIT),
             id: std::array::from_fn(|index| bytes[16 + index]).into(),
         }
     }
@@ -75,7 +80,9 @@ pub(crate) fn verify_messages(
         let message = wire::CertifiedEnvelope::decode(message).ok()?;
         let message = CertifiedMessage::from_wire(message, roster, checker).ok()?;
         let envelope = message.envelope();
-        let is_match = (envelope.epoch(), envelope.tag().prefix(), envelope.id()) == (epoch, entry.prefix, entry.id);
+        // Release 0.3.0 has indexed every tag as a channel's.
+        let prefix = envelope.tag().prefix().with_inbox_bit(entry.prefix.is_inbox());
+        let is_match = (envelope.epoch(), prefix, envelope.id()) == (epoch, entry.prefix, entry.id);
         is_match.then_some(message)
     })
 }

@@ -231,8 +231,8 @@ impl Inspection<'_> {
             }
             RequestKind::Read => {
                 let read: wire::Read = open_plaintext(keys, &request)?;
-                let prefixes = read.queries.iter().flat_map(|query| query.prefixes.as_chunks().0);
-                let tags = prefixes.filter_map(|prefix| subjects.tags.get(prefix));
+                let queries = read.decode_queries(keys.relay_id()).ok()?;
+                let tags = queries.iter().filter_map(|(_, prefix)| subjects.tags.get(prefix.as_bytes()));
                 self.sample.reads.push(tags.map(|(channel, epoch)| (*channel, epoch.0)).collect());
                 read.encode_to_vec()
             }

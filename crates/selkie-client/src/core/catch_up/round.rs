@@ -15,8 +15,7 @@ use std::time::Duration;
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    COMPLETE_STORE_QUORUM, Epoch, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix,
-    Timestamp,
+    COMPLETE_STORE_QUORUM, Epoch, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, Timestamp,
 };
 
 use super::batch::{Batch, BatchState, Batches, Entry, WAVE_MARGIN};
@@ -442,20 +441,17 @@ impl Round {
         {
             batch.second_hop_ids.push(relay_id);
         }
-        let queries = batch.entries.chunk_by(|left, right| left.epoch == right.epoch).map(|entries| wire::EpochQuery {
-            epoch: entries[0].epoch.0.0,
-            prefixes: TagPrefix::encode_list(entries.iter().map(|entry| entry.prefix)),
-        });
+        let queries = wire::Read::for_channels(batch.entries.iter().map(|entry| (entry.epoch.0, entry.prefix)));
         let known_ids = self.select_known_ids(receive_state, &batch);
         (batch.is_ids_only, batch.listing_duration, batch.request_time) = (known_ids.is_none(), None, context.now);
         if batch.id_listing.is_some() {
             batch.first_id_listing_read_time.get_or_insert(context.now);
         }
         let request = wire::Read {
-            queries: queries.collect(),
             ids_only: batch.is_ids_only,
             known_ids: MessageId::encode_list(known_ids.unwrap_or_default()),
             cursor: batch.cursor.clone(),
+            ..queries
         };
         let route = Route { connection_id: proxy.connection_id, target: batch.store.clone() };
         if batch.cursor.is_empty() && batch.id_listing.is_none() {

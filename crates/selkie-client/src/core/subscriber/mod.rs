@@ -15,8 +15,8 @@ use self::targets::UsedRelays;
 use super::context::Context;
 use super::receive_state::ReceiveState;
 use super::requests::{Reply, Requests};
-use crate::NetworkView;
 use crate::store::{Channel, ChannelId};
+use crate::{NetworkView, ReaderKey};
 
 /// How long before an epoch the phone hands its subscription to the proxy.
 const PLAN_LEAD: Range<Duration> = Duration::from_secs(32)..Duration::from_secs(58);
@@ -45,7 +45,8 @@ impl Subscriber {
     /// Whether every epoch that has started and is not frozen has a working fanout.
     pub fn is_subscribed(&self, network_time: Timestamp) -> bool {
         let mut started = self.subscriptions.iter().filter(|subscription| subscription.epoch <= network_time.epoch());
-        self.next_plan.is_some_and(|(epoch, _)| epoch > network_time.epoch()) && started.all(Subscription::has_fanout)
+        self.next_plan.is_some_and(|(epoch, _)| epoch > network_time.epoch())
+            && started.all(|other| other.has_fanout() || other.awaits_own_proxy())
     }
 
     /// Whether a subscription is still responsible for `channel` in `epoch`.
@@ -95,7 +96,10 @@ impl Subscriber {
         });
         for index in 0..self.subscriptions.len() {
             while let Some(role) = self.subscriptions[index].find_due_role(context) {
-                let used_relays = self.list_used_relays(self.subscriptions[index].epoch);
+                let used_relays = UsedRelays {
+                    separated_proxy_ids: self.list_separated_proxies(requests, &self.subscriptions[index]),
+                    ..self.list_used_relays(self.subscriptions[index].epoch)
+                };
                 let subscription = &mut self.subscriptions[index];
                 if subscription.send_request(role, context, requests, receive_state, &view, &used_relays).is_none() {
                     break;
@@ -121,7 +125,17 @@ impl Subscriber {
         UsedRelays {
             latest_ids: latest.map(|(_, relay_id)| relay_id).collect(),
             neighboring_ids: neighboring.map(|&(_, relay_id)| relay_id).collect(),
+            separated_proxy_ids: Vec::new(),
         }
+    }
+
+    /// An inbox that is subscribed alone has another proxy than the epoch's channels.
+    fn list_separated_proxies(&self, requests: &Requests, subscription: &Subscription) -> Vec<RelayId> {
+        let others = self.subscriptions.iter();
+        let others =
+            others.filter(|other| other.epoch == subscription.epoch && other.is_alone != subscription.is_alone);
+        let proxies = others.flat_map(Subscription::list_request_ids).filter_map(|id| requests.find_request_proxy(id));
+        proxies.map(|proxy| proxy.relay.id).collect()
     }
 
     pub fn handle_reply(
@@ -200,18 +214,25 @@ impl Subscriber {
             .channels
             .values()
             .filter(|channel| channel.needs_epoch(epoch) && !covered_ids.contains(&channel.id));
-        let mut tags: Vec<_> =
-            channels.map(|channel| (channel.get_reader_key().derive_tag(epoch), channel.id)).collect();
-        while !tags.is_empty() {
-            let max_count = (MERGE_RATIO * tags.len()).clamp(ALWAYS_MERGED_CHANNELS, MAX_SUBSCRIBE_TAGS - 1);
-            let is_merged = |other: &Subscription| other.epoch == epoch && other.channels.len() <= max_count;
+        let mut channels = Vec::from_iter(channels);
+        let is_inbox = |channel: &&Channel| matches!(channel.get_reader_key(), ReaderKey::Inbox(_));
+        let shared_inbox_id = receive_state.channels.values().rfind(is_inbox).map(|channel| channel.id);
+        // A fanout could recognize a phone by its number of inboxes, and anyone could by its published one.
+        let is_alone = |channel: &Channel| {
+            Some(channel.id) != shared_inbox_id && !matches!(channel.get_reader_key(), ReaderKey::Channel(_))
+        };
+        while !channels.iter().copied().all(is_alone) {
+            let max_count = (MERGE_RATIO * channels.len()).clamp(ALWAYS_MERGED_CHANNELS, MAX_SUBSCRIBE_TAGS - 1);
+            let is_merged =
+                |other: &Subscription| other.epoch == epoch && !other.is_alone && other.channels.len() <= max_count;
             let Some(index) = self.subscriptions.iter().position(is_merged) else { break };
             let merged = self.subscriptions.remove(index);
             merged.cancel_requests(context, requests);
-            tags.extend(merged.channels);
+            channels.extend(merged.channels.values().filter_map(|channel_id| receive_state.channels.get(channel_id)));
         }
-        let chunks = tags.chunks(MAX_SUBSCRIBE_TAGS);
-        self.subscriptions
-            .extend(chunks.map(|chunk| Subscription::new(context, epoch, chunk.iter().copied().collect())));
+        let (alone, shared): (Vec<_>, Vec<_>) = channels.into_iter().partition(|channel| is_alone(channel));
+        let chunks = shared.chunks(MAX_SUBSCRIBE_TAGS).map(|chunk| (chunk, false));
+        let chunks = chunks.chain(alone.chunks(1).map(|chunk| (chunk, true)));
+        self.subscriptions.extend(chunks.map(|(chunk, is_alone)| Subscription::new(context, epoch, chunk, is_alone)));
     }
 }

@@ -9,12 +9,11 @@ use std::time::Duration;
 use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Epoch, Group, Rejection, RejectionCode, RelayId, RequestKind, Tag, TagPrefix, Timestamp, compute_epoch_digest,
-    hash_message_ids,
+    Epoch, Group, InboxKey, InboxSignature, Rejection, RejectionCode, RelayId, RequestKind, Tag, TagPrefix, Timestamp,
+    compute_epoch_digest, hash_message_ids,
 };
 
 use super::targets::{Exclusions, UsedRelays, draw_fanout, draw_witness, has_spare_fanout};
-use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::connections::Proxy;
 use crate::core::context::Context;
@@ -22,9 +21,10 @@ use crate::core::receive_state::ReceiveState;
 use crate::core::requests::{Reply, Requests, Schedule};
 use crate::core::second_hops::list_second_hops;
 use crate::error::reject_unexpected_reply;
-use crate::store::ChannelId;
+use crate::store::{Channel, ChannelId};
 use crate::timing::compute_backoff;
 use crate::view::verify_message;
+use crate::{NetworkView, ReaderKey};
 
 /// How long before an epoch the proxy releases the fanout's request. A fixed moment would link a phone's epochs.
 const FANOUT_RELEASE_LEAD: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(30);
@@ -59,7 +59,11 @@ pub enum Role {
 pub struct Subscription {
     pub epoch: Epoch,
     pub channels: BTreeMap<Tag, ChannelId>,
-    /// Sorted. Both relays get the same padding, or a store could tell the real tags by their two listings.
+    /// Whether it serves one inbox that must not be seen beside the phone's other tags.
+    pub is_alone: bool,
+    /// Requests name it after `padded_tags`, by a signature.
+    inbox: Option<(Tag, InboxKey)>,
+    /// Of the channels. Sorted. Both relays get the same padding, or a store could tell the real tags by their two listings.
     padded_tags: Vec<Tag>,
     fanout: Request,
     witness: Request,
@@ -104,9 +108,19 @@ impl Request {
 }
 
 impl Subscription {
-    pub fn new(context: &mut Context, epoch: Epoch, channels: BTreeMap<Tag, ChannelId>) -> Self {
-        let mut padded_tags: Vec<Tag> = channels.keys().copied().collect();
-        padded_tags.resize_with(channels.len().next_power_of_two().max(MIN_TAG_COUNT), || {
+    /// At most one of `members` can be an inbox.
+    pub fn new(context: &mut Context, epoch: Epoch, members: &[&Channel], is_alone: bool) -> Self {
+        let (mut channels, mut padded_tags, mut inbox) = (BTreeMap::new(), Vec::new(), None);
+        for channel in members {
+            let key = channel.get_reader_key();
+            let tag = key.derive_tag(epoch);
+            channels.insert(tag, channel.id);
+            match key {
+                ReaderKey::Channel(_) => padded_tags.push(tag),
+                ReaderKey::Inbox(key) | ReaderKey::PublishedInbox(key) => inbox = Some((tag, key)),
+            }
+        }
+        padded_tags.resize_with(padded_tags.len().next_power_of_two().max(MIN_TAG_COUNT), || {
             context.rng.random::<[u8; Tag::BYTES]>().into()
         });
         padded_tags.sort_unstable();
@@ -117,6 +131,8 @@ impl Subscription {
         Self {
             epoch,
             channels,
+            is_alone,
+            inbox,
             padded_tags,
             fanout,
             witness,
@@ -134,6 +150,20 @@ impl Subscription {
     /// Whether the fanout has confirmed, or the proxy holds its request.
     pub fn has_fanout(&self) -> bool {
         !self.fanout.is_unsent() && self.confirmation_deadline.is_none()
+    }
+
+    /// Whether it is unsent because the phone has only one proxy. The epoch's messages are then read after the freeze.
+    pub fn awaits_own_proxy(&self) -> bool {
+        self.is_alone && self.fanout.is_unsent()
+    }
+
+    pub fn list_request_ids(&self) -> impl Iterator<Item = RequestId> + use<> {
+        self.fanout.id.into_iter().chain(self.witness.id)
+    }
+
+    /// Returns the tags in the order of a witness's digest.
+    fn list_requested_tags(&self) -> impl Iterator<Item = &Tag> {
+        self.padded_tags.iter().chain(self.inbox.as_ref().map(|(tag, _)| tag))
     }
 
     /// Whether both relays have completed the epoch.
@@ -160,7 +190,7 @@ impl Subscription {
     }
 
     pub fn cancel_requests(&self, context: &mut Context, requests: &mut Requests) {
-        self.fanout.id.into_iter().chain(self.witness.id).for_each(|id| requests.cancel_request(context, id));
+        self.list_request_ids().for_each(|id| requests.cancel_request(context, id));
     }
 
     /// Leaves a proxy that does not answer, or a fanout that does not confirm. Returns false once the epoch is left to catch-up.
@@ -217,9 +247,9 @@ impl Subscription {
         }
     }
 
-    fn list_store_groups<'a>(&self, view: &'a NetworkView) -> impl Iterator<Item = Group<'a>> {
+    fn list_store_groups<'a>(&'a self, view: &'a NetworkView) -> impl Iterator<Item = Group<'a>> {
         let roster = view.directory.get_roster(self.epoch);
-        self.padded_tags.iter().filter_map(move |tag| Some(roster?.get_stores(tag.prefix())))
+        self.list_requested_tags().filter_map(move |tag| Some(roster?.get_stores(tag.prefix())))
     }
 
     /// Whether too few stores of a tag are reachable to complete the epoch.
@@ -261,9 +291,10 @@ impl Subscription {
         // An idle phone's requests last for minutes, so they take the connection that expires last.
         let (now, is_idle) = (context.now, context.is_idle());
         let rank = |proxy: &Proxy| is_idle.then(|| (proxy.get_recent_failure(now), Reverse(proxy.admission.hour)));
-        let connection_id = requests
-            .connections
-            .choose_epoch_proxy(context, self.epoch, |proxy| proxy.is_admitted().then(|| rank(proxy)))?;
+        let connection_id = requests.connections.choose_epoch_proxy(context, self.epoch, |proxy| {
+            let is_taken = used_relays.separated_proxy_ids.contains(&proxy.relay.id);
+            (proxy.is_admitted() && !(is_taken && self.is_alone)).then(|| (is_taken, rank(proxy)))
+        })?;
         let proxy = requests.connections.find_proxy(connection_id)?;
         // The proxy holds back the routine replies only of a request with a release time, so an idle phone always sets one.
         let (network_time, release_time) = (context.get_network_time(), self.get_request(role).release_time);
@@ -293,6 +324,8 @@ impl Subscription {
                 draw_witness(context, requests, proxy, self.epoch, exclusions)?
             }
         };
+        let signature = self.inbox.as_ref().map(|(_, key)| key.sign_request(self.epoch, route.target.id));
+        plaintext.inbox_signature = InboxSignature::encode_list(&signature);
         let (request, schedule) = (self.get_request(role), release_time.map_or(Schedule::Immediate, Schedule::Held));
         request.id = Some(requests.send_request(context, &route, RequestKind::Subscribe, &plaintext, schedule));
         request.target = Some(route.target.id);
@@ -387,7 +420,7 @@ impl Subscription {
 
     /// Marks the epoch complete if the witness confirms exactly the messages that arrived, and disputes it otherwise.
     pub fn finish(self, receive_state: &mut ReceiveState) {
-        let digest = compute_epoch_digest(self.padded_tags.iter().map(|tag| {
+        let digest = compute_epoch_digest(self.list_requested_tags().map(|tag| {
             let key = self.channels.get(tag).map(|&channel_id| (self.epoch, channel_id));
             hash_message_ids(receive_state.list_known_ids(key.into_iter()))
         }));

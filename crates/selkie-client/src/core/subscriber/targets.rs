@@ -38,6 +38,8 @@ pub struct UsedRelays {
     pub latest_ids: Vec<RelayId>,
     /// All of the neighboring epochs, including replaced ones.
     pub neighboring_ids: Vec<RelayId>,
+    /// The proxies that the request itself avoids.
+    pub separated_proxy_ids: Vec<RelayId>,
 }
 
 impl UsedRelays {

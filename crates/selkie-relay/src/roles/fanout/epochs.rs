@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_protocol::{COMPLETE_STORE_QUORUM, Epoch, Rejection, RejectionCode, RelayId, TagPrefix};
+use selkie_protocol::{COMPLETE_STORE_QUORUM, Epoch, InboxSignature, Rejection, RejectionCode, RelayId, TagPrefix};
 
 use super::subscriptions::Subscriptions;
 use super::witness::Witness;
@@ -49,6 +49,12 @@ impl Epochs {
         self.0.values_mut().map(|state| &mut state.witness)
     }
 
+    /// Returns `None` for a channel, and for an inbox that no open request names.
+    pub fn find_inbox_signature(&self, epoch: Epoch, prefix: TagPrefix) -> Option<&InboxSignature> {
+        let state = self.0.get(&epoch).filter(|_| prefix.is_inbox())?;
+        state.subscriptions.get_inbox_signature(prefix).or_else(|| state.witness.get_inbox_signature(prefix))
+    }
+
     /// Whether some subscriber lacks the message of `entry`.
     pub fn is_needed(&self, epoch: Epoch, entry: &Entry) -> bool {
         self.0.get(&epoch).is_some_and(|state| state.subscriptions.is_needed(entry.prefix, entry.id))
@@ -84,7 +90,7 @@ impl Epochs {
         }
     }
 
-    /// Starts the rounds that are due, and returns the prefixes to list at each store.
+    /// Starts the rounds that are due, and returns the prefixes to list at each store, with the inboxes last.
     ///
     /// The first round asks the two nearest stores of each prefix. Later rounds ask every store that has not confirmed.
     pub fn start_rounds(&mut self, context: &mut Context, chain: &Chain) -> BTreeMap<(Epoch, RelayId), Vec<TagPrefix>> {
@@ -110,7 +116,7 @@ impl Epochs {
             }
         }
         for prefixes in listings.values_mut() {
-            prefixes.sort_unstable();
+            prefixes.sort_unstable_by_key(|&prefix| (prefix.is_inbox(), prefix));
             prefixes.dedup();
         }
         listings

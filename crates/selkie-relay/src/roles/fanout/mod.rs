@@ -25,8 +25,8 @@ use prost::Message;
 use rand::RngExt;
 use selkie_protocol::wire::{self, fanout_message, reply, store_response};
 use selkie_protocol::{
-    Epoch, MAX_KNOWN_IDS, MAX_SUBSCRIBE_TAGS, MessageId, Rejection, RejectionCode, RelayId, Tag, TagPrefix,
-    UncheckedMessage,
+    Epoch, InboxSignature, MAX_KNOWN_IDS, MAX_SUBSCRIBE_TAGS, MessageId, Rejection, RejectionCode, RelayId, Tag,
+    TagPrefix, UncheckedMessage,
 };
 
 use self::epochs::Epochs;
@@ -47,6 +47,12 @@ const MAX_QUEUED_REQUESTS: usize = 512;
 const MAX_REQUESTS_PER_FLUSH: usize = 16;
 /// The listings of one round start at random times within this period.
 const LISTING_SPREAD: Duration = Duration::from_secs(3);
+
+/// An inbox that its owner has let this relay serve. The stores demand the same signature.
+struct SignedInbox {
+    tag: Tag,
+    signature: Box<InboxSignature>,
+}
 
 pub(crate) struct Fanout {
     requests: FairQueue<RelayId, SealedRequest>,
@@ -81,17 +87,18 @@ impl Fanout {
         if !request.witness_prefixes.is_empty() {
             let validated = decode_witness_request(&request).and_then(|prefixes| {
                 chain.get_roster(epoch)?;
-                Ok((self.epochs.open_epoch(context, epoch)?, prefixes))
+                Ok((self.epochs.open_epoch(context, epoch)?, prefixes, verify_inbox(context, &request)?))
             });
             return match validated {
-                Ok((state, prefixes)) => state.witness.insert(context, responder, prefixes),
+                Ok((state, prefixes, inbox)) => state.witness.insert(context, responder, prefixes, inbox),
                 Err(rejection) => responder.refuse(context, rejection),
             };
         }
         let validated = decode_subscribe(&request).and_then(|(tags, known_ids)| {
             let subscriptions = &mut self.epochs.open_epoch(context, epoch)?.subscriptions;
             let roster = chain.get_roster(epoch)?;
-            let reservation = subscriptions.reserve_capacity(context, roster, responder.key.proxy, tags)?;
+            let inbox = verify_inbox(context, &request)?;
+            let reservation = subscriptions.reserve_capacity(context, roster, responder.key.proxy, tags, inbox)?;
             Ok((subscriptions, roster, reservation, known_ids))
         });
         let (subscriptions, roster, reservation, known_ids) = match validated {
@@ -228,7 +235,16 @@ fn decode_subscribe(request: &wire::Subscribe) -> Result<(Vec<Tag>, Vec<MessageI
     if request.tags.is_empty() {
         return Err(Rejection::malformed("tags is empty"));
     }
-    Ok((Tag::decode_list(&request.tags)?, MessageId::decode_list(&request.known_ids)?))
+    let tags = Tag::decode_list(&request.tags)?;
+    if tags.iter().any(|tag| tag.prefix().is_inbox()) {
+        return Err(Rejection::malformed("tags has an inbox's tag, which needs an inbox_signature"));
+    }
+    Ok((tags, MessageId::decode_list(&request.known_ids)?))
+}
+
+fn verify_inbox(context: &Context, request: &wire::Subscribe) -> Result<Option<SignedInbox>, Rejection> {
+    let Some(signature) = InboxSignature::decode_optional(&request.inbox_signature)? else { return Ok(None) };
+    Ok(Some(SignedInbox { tag: signature.verify(Epoch(request.epoch), context.id)?, signature: signature.into() }))
 }
 
 fn decode_witness_request(request: &wire::Subscribe) -> Result<Vec<TagPrefix>, Rejection> {

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp};
+use selkie_protocol::{Epoch, InboxSignature, RelayId, TagPrefix, Timestamp};
 
 use super::epochs::Epochs;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::timers::Timer;
-use crate::roles::shared::stores::send_to_store;
+use crate::roles::shared::stores::{MAX_INBOX_SIGNATURES, send_to_store};
 
 /// A registration for a future epoch waits up to this long for others to the same store.
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(10);
@@ -123,13 +123,27 @@ impl Registrar {
             let surplus = epochs.get_subscriptions(epoch).map(|state| state.take_surplus(store)).unwrap_or_default();
             batch.prefixes.retain(|prefix| !surplus.contains(prefix));
             for frame in Vec::from_iter(surplus).chunks(MAX_FRAME_PREFIXES) {
-                let released_prefixes = TagPrefix::encode_list(frame.iter().copied());
-                let request = wire::RegisterPrefixes { epoch: epoch.0, released_prefixes, ..Default::default() };
+                let [released_prefixes, released_inbox_prefixes] = [false, true].map(|is_inbox| {
+                    TagPrefix::encode_list(frame.iter().copied().filter(|prefix| prefix.is_inbox() == is_inbox))
+                });
+                let request = wire::RegisterPrefixes {
+                    epoch: epoch.0,
+                    released_prefixes,
+                    released_inbox_prefixes,
+                    ..Default::default()
+                };
                 send_to_store(context, store, store_message::Body::Register(request));
             }
-            for frame in Vec::from_iter(batch.prefixes).chunks(MAX_FRAME_PREFIXES) {
-                let prefixes = TagPrefix::encode_list(frame.iter().copied());
-                let request = wire::RegisterPrefixes { epoch: epoch.0, prefixes, ..Default::default() };
+            let mut channels = batch.prefixes.iter().copied().filter(|prefix| !prefix.is_inbox());
+            let mut signatures = batch.prefixes.iter().filter_map(|&prefix| epochs.find_inbox_signature(epoch, prefix));
+            loop {
+                let prefixes = TagPrefix::encode_list(channels.by_ref().take(MAX_FRAME_PREFIXES));
+                let inbox_signatures = InboxSignature::encode_list(signatures.by_ref().take(MAX_INBOX_SIGNATURES));
+                if prefixes.is_empty() && inbox_signatures.is_empty() {
+                    break;
+                }
+                let request =
+                    wire::RegisterPrefixes { epoch: epoch.0, prefixes, inbox_signatures, ..Default::default() };
                 send_to_store(context, store, store_message::Body::Register(request));
             }
         }

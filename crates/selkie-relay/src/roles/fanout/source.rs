@@ -3,14 +3,14 @@
 //! Each store has its own queue and one request in flight, so a slow or lying store holds up only itself. A request
 //! needs no timeout: it is answered or its link is lost, and meanwhile other stores offer the same messages.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::iter;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, store_message, store_request};
-use selkie_protocol::{Epoch, MessageId, RelayId, TagPrefix, TokenBucket, is_prefix_complete};
+use selkie_protocol::{Epoch, InboxSignature, MessageId, RelayId, TagPrefix, TokenBucket, is_prefix_complete};
 
 use super::epochs::Epochs;
 use super::replay_queue::{FETCH_RATE, ReplayQueue};
@@ -18,7 +18,7 @@ use crate::common::context::Context;
 use crate::common::entry::{Entry, MAX_PAGE_ENTRIES};
 use crate::common::timers::Timer;
 use crate::network::flow::Subject;
-use crate::roles::shared::stores::{MAX_LIST_PREFIXES, ShortDigest, send_to_store};
+use crate::roles::shared::stores::{MAX_INBOX_SIGNATURES, MAX_LIST_PREFIXES, ShortDigest, send_to_store};
 
 /// How long an announced message may take to arrive by push.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
@@ -28,6 +28,7 @@ const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_OFFERS: usize = 1 << 16;
 /// Bounds the certificate checks that one response causes.
 const FETCH_ENTRIES: usize = 64;
+const _: () = assert!(FETCH_ENTRIES <= MAX_INBOX_SIGNATURES);
 /// Smaller, because several stores' backlogs start their fetches together when the budget has recovered.
 const REPLAY_FETCH_ENTRIES: usize = 32;
 /// While links are slow a response ends after this size, so that its messages are passed on while the next one arrives.
@@ -93,9 +94,26 @@ impl Offer {
 }
 
 struct Listing {
+    /// The inboxes are last.
     prefixes: Vec<TagPrefix>,
     cursor: Bytes,
     start_time: Duration,
+}
+
+impl Listing {
+    /// Returns the `prefixes` field of the next request, and how many prefixes that covers together with its inboxes.
+    fn select_prefixes(&mut self, epochs: &Epochs, epoch: Epoch) -> (Bytes, usize) {
+        let first_prefix = self.prefixes.first().copied();
+        self.prefixes.retain(|&prefix| !prefix.is_inbox() || epochs.find_inbox_signature(epoch, prefix).is_some());
+        if self.prefixes.first().copied() != first_prefix {
+            self.cursor.clear();
+        }
+        let channel_count = self.prefixes.partition_point(|prefix| !prefix.is_inbox());
+        let max_count =
+            if channel_count > MAX_LIST_PREFIXES { MAX_LIST_PREFIXES } else { channel_count + MAX_INBOX_SIGNATURES };
+        let channels = self.prefixes[..channel_count].iter().copied().take(MAX_LIST_PREFIXES);
+        (TagPrefix::encode_list(channels), self.prefixes.len().min(max_count))
+    }
 }
 
 /// A page of a listing. Once `entries` are delivered, the store counts as complete for `prefixes`.
@@ -107,7 +125,8 @@ struct Confirmation {
 
 enum Request {
     Fetch(Vec<Offer>),
-    List(Epoch),
+    /// This many of the first prefixes of the epoch's listing.
+    List(Epoch, usize),
 }
 
 type NextRequest = (Epoch, store_request::Body, Request);
@@ -214,10 +233,23 @@ impl Source {
             };
             fetches.claims.extend(offers.iter().map(|offer| (offer.entry.id, claim)));
         }
+        let signatures =
+            self.list_prefixes(&request).into_iter().filter_map(|prefix| epochs.find_inbox_signature(epoch, prefix));
+        let inbox_signatures = InboxSignature::encode_list(signatures);
         self.request = Some((request_id, request));
         let max_bytes = context.peers.are_links_slow().then_some(SLOW_RESPONSE_BYTES);
-        let request = wire::StoreRequest { request_id, epoch: epoch.0, max_bytes, body: Some(body) };
+        let request = wire::StoreRequest { request_id, epoch: epoch.0, max_bytes, inbox_signatures, body: Some(body) };
         send_to_store(context, self.store, store_message::Body::FanoutRequest(request));
+    }
+
+    /// Returns the distinct prefixes of `request`. Those of a listing keep their order.
+    fn list_prefixes(&self, request: &Request) -> Vec<TagPrefix> {
+        match request {
+            Request::Fetch(offers) => {
+                Vec::from_iter(BTreeSet::from_iter(offers.iter().map(|offer| offer.entry.prefix)))
+            }
+            Request::List(epoch, prefix_count) => self.listings[epoch].prefixes[..*prefix_count].to_vec(),
+        }
     }
 
     fn confirm_delivered(&mut self, context: &mut Context, epochs: &mut Epochs) {
@@ -272,14 +304,14 @@ impl Source {
         if self.confirmation.is_some() {
             return None;
         }
-        let due_listing = self.listings.iter().rev().find(|(_, listing)| context.uptime >= listing.start_time);
+        let due_listing = self.listings.iter_mut().rev().find(|(_, listing)| context.uptime >= listing.start_time);
         let Some((&epoch, listing)) = due_listing else {
             context.set_timer(Timer::Fanout, self.listings.values().map(|listing| listing.start_time).min()?);
             return None;
         };
-        let prefixes = TagPrefix::encode_list(listing.prefixes.iter().copied().take(MAX_LIST_PREFIXES));
+        let (prefixes, prefix_count) = listing.select_prefixes(epochs, epoch);
         let list = wire::ListPrefixes { prefixes, cursor: listing.cursor.clone() };
-        Some((epoch, store_request::Body::ListPrefixes(list), Request::List(epoch)))
+        Some((epoch, store_request::Body::ListPrefixes(list), Request::List(epoch, prefix_count)))
     }
 
     /// Ends the request in flight. The caller has delivered any messages in the response; `page` is any listing in it.
@@ -296,9 +328,9 @@ impl Source {
                 fetches.claims.retain(|_, claim| claim.request_id != request_id);
                 self.finish_fetch(epochs, offers);
             }
-            Some((_, Request::List(epoch))) => {
+            Some((_, Request::List(epoch, requested_count))) => {
                 if let Some((listing, page)) = self.listings.remove(&epoch).zip(page) {
-                    self.handle_page(epochs, epoch, listing, page);
+                    self.handle_page(epochs, epoch, listing, requested_count, page);
                 }
             }
             None => {}
@@ -321,9 +353,15 @@ impl Source {
         }
     }
 
-    fn handle_page(&mut self, epochs: &mut Epochs, epoch: Epoch, mut listing: Listing, page: wire::PrefixPage) {
+    fn handle_page(
+        &mut self,
+        epochs: &mut Epochs,
+        epoch: Epoch,
+        mut listing: Listing,
+        requested_count: usize,
+        page: wire::PrefixPage,
+    ) {
         let Ok(mut entries) = Entry::decode_list(&page.entries, MAX_PAGE_ENTRIES) else { return };
-        let requested_count = listing.prefixes.len().min(MAX_LIST_PREFIXES);
         let listed_count =
             if page.truncated { requested_count.min(page.next_prefix_index as usize) } else { requested_count };
         if let Some(witness) = epochs.get_witness(epoch) {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    COMPLETE_STORE_QUORUM, CertifiedMessage, MessageId, Rejection, RejectionCode, RelayId, Roster, Tag, TagPrefix,
-    UncheckedMessage, take_prefix,
+    COMPLETE_STORE_QUORUM, CertifiedMessage, InboxSignature, MessageId, Rejection, RejectionCode, RelayId, Roster, Tag,
+    TagPrefix, UncheckedMessage, take_prefix,
 };
 
+use super::SignedInbox;
 use super::shares::{Demand, Shares, compute_demand};
 use crate::common::context::Context;
 use crate::common::entry::Entry;
@@ -57,6 +58,7 @@ pub(super) struct Channel {
     deliveries: HashMap<MessageId, Delivery>,
     /// The complete stores whose every message has been delivered.
     pub confirming_stores: Vec<RelayId>,
+    inbox_signature: Option<Box<InboxSignature>>,
 }
 
 #[derive(Default)]
@@ -77,10 +79,16 @@ pub(super) struct Subscriptions {
 pub(super) struct Reservation {
     tags: Vec<Tag>,
     demand: Demand,
+    inbox: Option<SignedInbox>,
 }
 
 fn count_tags(tags: &[Tag]) -> usize {
     tags.len().max(MIN_COUNTED_TAGS)
+}
+
+/// Tags with one prefix are adjacent in this order, even if an inbox's tag starts with the same bytes.
+fn get_sort_key(tag: &Tag) -> (TagPrefix, Tag) {
+    (tag.prefix(), *tag)
 }
 
 /// The distinct prefixes of sorted `tags`.
@@ -111,6 +119,10 @@ impl Subscriptions {
         BTreeMap::from_iter(self.by_prefix.iter().map(|(&prefix, channel)| (prefix, channel))).into_iter()
     }
 
+    pub fn get_inbox_signature(&self, prefix: TagPrefix) -> Option<&InboxSignature> {
+        self.by_prefix.get(&prefix)?.inbox_signature.as_deref()
+    }
+
     /// Refuses `tags` if they would exceed the share of `proxy`.
     fn check_capacity(&self, proxy: RelayId, tags: &[Tag]) -> Result<(), Rejection> {
         let proxy_tag_count = self.proxy_tag_counts.get(&proxy).copied().unwrap_or(0);
@@ -128,8 +140,10 @@ impl Subscriptions {
         roster: &Arc<Roster>,
         proxy: RelayId,
         mut tags: Vec<Tag>,
+        inbox: Option<SignedInbox>,
     ) -> Result<Reservation, Rejection> {
-        tags.sort_unstable();
+        tags.extend(inbox.as_ref().map(|inbox| inbox.tag));
+        tags.sort_unstable_by_key(get_sort_key);
         tags.dedup();
         self.check_capacity(proxy, &tags)?;
         self.roster = Some(roster.clone());
@@ -144,7 +158,7 @@ impl Subscriptions {
                 None => return Err(rejection),
             }
         }
-        Ok(Reservation { tags, demand })
+        Ok(Reservation { tags, demand, inbox })
     }
 
     /// Takes the prefixes that `store` must release before it has room for all the subscribed ones.
@@ -162,7 +176,7 @@ impl Subscriptions {
     pub fn insert(
         &mut self,
         responder: Responder,
-        Reservation { tags, demand }: Reservation,
+        Reservation { tags, demand, mut inbox }: Reservation,
         known_ids: Vec<MessageId>,
         mut register: impl FnMut(TagPrefix, bool),
     ) {
@@ -176,6 +190,7 @@ impl Subscriptions {
                 subscribers: Vec::new(),
                 deliveries: HashMap::new(),
                 confirming_stores: Vec::new(),
+                inbox_signature: inbox.take_if(|_| prefix.is_inbox()).map(|inbox| inbox.signature),
             });
             register(prefix, channel.subscribers.is_empty());
             channel.subscribers.push(self.last_number);
@@ -314,7 +329,7 @@ impl Subscriptions {
             let Some(subscription) = subscription else { continue };
             subscription.id_count += 1;
             self.delivered_id_count += 1;
-            if subscription.tags.binary_search(&tag).is_ok() {
+            if subscription.tags.binary_search_by_key(&get_sort_key(&tag), get_sort_key).is_ok() {
                 subscription.responder.send_delivery(context, &delivery);
             }
         }

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    COMPLETE_STORE_QUORUM, Hash, MessageId, Rejection, RejectionCode, RelayId, TagPrefix, compute_epoch_digest,
-    hash_message_ids, is_prefix_complete,
+    COMPLETE_STORE_QUORUM, Hash, InboxSignature, MessageId, Rejection, RejectionCode, RelayId, TagPrefix,
+    compute_epoch_digest, hash_message_ids, is_prefix_complete,
 };
 
+use super::SignedInbox;
 use crate::common::context::Context;
 use crate::common::entry::Entry;
 use crate::common::stream::{Responder, StreamKey};
@@ -39,6 +40,7 @@ struct Reports {
     request_count: usize,
     stores: Vec<RelayId>,
     hashes: Vec<Hash>,
+    inbox_signature: Option<Box<InboxSignature>>,
 }
 
 impl Reports {
@@ -55,8 +57,15 @@ impl Witness {
     }
 
     /// Adds a request, or refuses it if `prefixes` would exceed the share of its proxy.
-    pub fn insert(&mut self, context: &mut Context, responder: Responder, prefixes: Vec<TagPrefix>) {
+    pub fn insert(
+        &mut self,
+        context: &mut Context,
+        responder: Responder,
+        mut prefixes: Vec<TagPrefix>,
+        inbox: Option<SignedInbox>,
+    ) {
         self.remove(responder.key);
+        prefixes.extend(inbox.as_ref().map(|inbox| inbox.tag.prefix()));
         let free_count = MAX_EPOCH_PREFIXES - self.proxy_prefix_counts.values().sum::<usize>();
         let proxy_count = self.proxy_prefix_counts.entry(responder.key.proxy).or_default();
         let new_proxy_count = *proxy_count + prefixes.len().max(MIN_COUNTED_PREFIXES);
@@ -68,7 +77,14 @@ impl Witness {
         for &prefix in &prefixes {
             self.reports.entry(prefix).or_default().request_count += 1;
         }
+        if let Some(SignedInbox { tag, signature }) = inbox {
+            self.reports.entry(tag.prefix()).or_default().inbox_signature = Some(signature);
+        }
         self.requests.insert(responder.key, (responder, prefixes));
+    }
+
+    pub fn get_inbox_signature(&self, prefix: TagPrefix) -> Option<&InboxSignature> {
+        self.reports.get(&prefix)?.inbox_signature.as_deref()
     }
 
     pub fn remove(&mut self, key: StreamKey) -> Option<Responder> {

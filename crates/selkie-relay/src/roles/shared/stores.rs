@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Rejection, RejectionCode, RelayId, WRITE_QUORUM};
+use selkie_protocol::{InboxSignature, Rejection, RejectionCode, RelayId, WRITE_QUORUM};
 
 use crate::common::context::Context;
+use crate::common::entry::check_count;
 
 /// A phone can subscribe this many epochs ahead.
 pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
@@ -14,6 +15,8 @@ pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
 pub(crate) const CLOCK_SLACK: Duration = Duration::from_secs(5);
 /// The most prefixes in one `ListPrefixes`.
 pub(crate) const MAX_LIST_PREFIXES: usize = 4096;
+/// The most `inbox_signatures` in one request to a store, which verifies them in about 6 ms.
+pub(crate) const MAX_INBOX_SIGNATURES: usize = 128;
 /// A store serves one member's further reads above this size after the first of every other member.
 pub(crate) const MAX_SHORT_READ_BYTES: usize = 4096;
 /// The tags in one `BusyTags`: more than a store can write at their limit.
@@ -28,6 +31,11 @@ pub(crate) type ShortDigest = [u8; 16];
 /// How many prefixes one fanout may register at one store in an epoch whose roster has `relay_count` relays.
 pub(crate) fn get_registration_share(relay_count: usize) -> usize {
     MAX_EPOCH_REGISTRATIONS / relay_count
+}
+
+pub(crate) fn decode_inbox_signatures(bytes: &[u8]) -> Result<Vec<InboxSignature>, Rejection> {
+    check_count("inbox_signatures", bytes.len() / InboxSignature::BYTES, MAX_INBOX_SIGNATURES)?;
+    InboxSignature::decode_list(bytes)
 }
 
 /// While links are slow, the votes, the write and one hedge each take longer.

@@ -15,6 +15,8 @@ pub(super) const BACKUP_KIND: &str = "unreadable";
 /// The same for a log that had lost nothing. If it reads intact, it has every message that the store has signed for.
 pub(super) const FULL_BACKUP_KIND: &str = "unreadable-full";
 const RECORD_VERSION: u8 = 1;
+/// The same layout, for a prefix with the inbox bit.
+const INBOX_RECORD_VERSION: u8 = 2;
 pub(super) const RECORD_HEADER_BYTES: usize = 1 + TagPrefix::BYTES + MessageId::BYTES;
 /// Messages leave this fraction of the disk budget to indexes and to the relay's other roles.
 const RESERVED_BUDGET_DIVISOR: u64 = 16;
@@ -38,7 +40,7 @@ impl Record {
         let (prefix, id) = (message.envelope().tag().prefix(), message.envelope().id());
         let message = message.to_wire();
         let mut record = Vec::with_capacity(RECORD_HEADER_BYTES + message.encoded_len());
-        record.push(RECORD_VERSION);
+        record.push(if prefix.is_inbox() { INBOX_RECORD_VERSION } else { RECORD_VERSION });
         record.extend_from_slice(prefix.as_bytes());
         record.extend_from_slice(id.as_bytes());
         message.encode(&mut record).expect("a Vec grows as needed");
@@ -52,8 +54,10 @@ impl Record {
 
     fn decode(segment: SegmentId, location: Location, record: Bytes) -> Result<(Entry, Self), StorageError> {
         let decode_header = || {
-            let (prefix, rest) = record.strip_prefix(&[RECORD_VERSION])?.split_first_chunk()?;
-            Some(Entry { prefix: (*prefix).into(), location, id: (*rest.first_chunk()?).into() })
+            let [version @ (RECORD_VERSION | INBOX_RECORD_VERSION), rest @ ..] = &record[..] else { return None };
+            let (prefix, rest) = rest.split_first_chunk()?;
+            let prefix = TagPrefix::from(*prefix).with_inbox_bit(*version == INBOX_RECORD_VERSION);
+            Some(Entry { prefix, location, id: (*rest.first_chunk()?).into() })
         };
         let entry = decode_header().ok_or(StorageError::Corrupt { segment, offset: location.0 })?;
         Ok((entry, Self(record)))

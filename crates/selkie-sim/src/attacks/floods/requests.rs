@@ -76,8 +76,8 @@ impl RequestFactory {
     }
 
     pub fn build_read(&self) -> Result<Request> {
-        let queries = vec![wire::EpochQuery { epoch: self.get_epoch().previous().0, prefixes: draw_bytes(1024) }];
-        self.seal(RequestKind::Read, &wire::Read { queries, ..Default::default() })
+        let queries = (0..128).map(|_| (self.get_epoch().previous(), rand::random::<[u8; 8]>().into()));
+        self.seal(RequestKind::Read, &wire::Read::for_channels(queries))
     }
 
     /// Asks for the whole of a random bucket that has members.

@@ -2,7 +2,6 @@
 
 use std::sync::OnceLock;
 
-use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use selkie_client::{Invite, MAX_CHANNELS, Result, Session};
 use selkie_protocol::wire::{self, reply};
@@ -28,8 +27,8 @@ impl Behavior for HistoryReader {
             view.get_roster(connection.epoch)?.relays().choose(&mut rand::rng()).expect("a roster has relays").id;
         let read_epochs = async {
             for epoch in run.clock.get_timestamp(0).epoch().through(connection.epoch) {
-                let prefixes = TagPrefix::encode_list(invites.iter().map(|invite| invite.derive_tag(epoch).prefix()));
-                read_epoch(&connection.session, store_id, epoch, prefixes).await?;
+                let queries = Vec::from_iter(invites.iter().map(|invite| (epoch, invite.derive_tag(epoch).prefix())));
+                read_epoch(&connection.session, store_id, queries).await?;
             }
             Ok(())
         };
@@ -39,16 +38,15 @@ impl Behavior for HistoryReader {
 }
 
 /// Reads page after page, and discards the messages.
-async fn read_epoch(session: &Session, store_id: RelayId, epoch: Epoch, prefixes: Bytes) -> Result<()> {
-    let mut read = wire::Read { queries: vec![wire::EpochQuery { epoch: epoch.0, prefixes }], ..Default::default() };
+async fn read_epoch(session: &Session, store_id: RelayId, mut queries: Vec<(Epoch, TagPrefix)>) -> Result<()> {
+    let read = wire::Read::for_channels(queries.clone());
     let mut replies = session.request(store_id, RequestKind::Read, &read)?;
     while let Some(reply) = replies.next().await? {
         if let Some(reply::Body::Listing(listing)) = reply.body
             && listing.truncated
         {
-            let prefixes = &mut read.queries[0].prefixes;
-            *prefixes = prefixes.slice(listing.next_prefix_index as usize * TagPrefix::BYTES..);
-            read.cursor = listing.cursor;
+            queries.drain(..listing.next_prefix_index as usize);
+            let read = wire::Read { cursor: listing.cursor, ..wire::Read::for_channels(queries.clone()) };
             replies = session.request(store_id, RequestKind::Read, &read)?;
         }
     }

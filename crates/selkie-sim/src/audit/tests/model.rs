@@ -10,7 +10,7 @@ use rand::seq::index;
 use selkie_client::Invite;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
-use selkie_protocol::{EPOCH_DURATION, Epoch, NetworkId, RelayKeys, RequestKind, Tag, TagPrefix, seal_request};
+use selkie_protocol::{EPOCH_DURATION, Epoch, NetworkId, RelayKeys, RequestKind, Tag, seal_request};
 use selkie_rln::IdentitySecret;
 
 use crate::audit::capture::{Content, Entry};
@@ -197,9 +197,8 @@ impl Model {
 
     /// Seals a catch-up request for `tags` to relay 0.
     pub fn record_read(&mut self, tags: impl Iterator<Item = (Epoch, Tag)>) {
-        let queries = tags
-            .map(|(epoch, tag)| wire::EpochQuery { epoch: epoch.0, prefixes: TagPrefix::encode_list([tag.prefix()]) });
-        self.record_request(1, 0, RequestKind::Read, &wire::Read { queries: queries.collect(), ..Default::default() });
+        let queries = tags.map(|(epoch, tag)| (epoch, tag.prefix()));
+        self.record_request(1, 0, RequestKind::Read, &wire::Read::for_channels(queries));
     }
 
     pub fn record_request(&mut self, proxy: usize, target: usize, kind: RequestKind, plaintext: &impl Message) {

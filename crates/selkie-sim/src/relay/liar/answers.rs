@@ -3,7 +3,7 @@
 use rand::{CryptoRng, RngExt};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, fanout_message, reply, store_message, store_request, store_response, stream_reply};
-use selkie_protocol::{RelayKeys, RequestKind, TagPrefix, open_request};
+use selkie_protocol::{InboxSignature, RelayKeys, RequestKind, TagPrefix, open_request};
 
 use super::proxy::forge_refusal;
 
@@ -17,7 +17,7 @@ pub(super) fn forge_stream_reply(keys: &RelayKeys, open: &wire::StreamOpen, rng:
         }
         RequestKind::Read => {
             let (read, sealer) = open_request::<wire::Read>(keys, open.kind(), &open.sealed, rng).ok()?;
-            let complete = claim_completeness(read.queries.iter().map(|query| query.prefixes.len()).sum());
+            let complete = claim_completeness(read.decode_queries(keys.relay_id()).ok()?.len());
             (reply::Body::Listing(wire::Listing { complete, ..Default::default() }), sealer)
         }
         _ => return None,
@@ -52,7 +52,9 @@ fn build_empty_page(request: &wire::StoreRequest) -> Option<wire::StoreResponse>
             store_response::Body::GroupPage(wire::GroupPage { coverage, ..Default::default() })
         }
         store_request::Body::ListPrefixes(list) => {
-            let complete = claim_completeness(list.prefixes.len());
+            let complete = claim_completeness(
+                list.prefixes.len() / TagPrefix::BYTES + request.inbox_signatures.len() / InboxSignature::BYTES,
+            );
             store_response::Body::PrefixPage(wire::PrefixPage { complete, ..Default::default() })
         }
         _ => return None,
@@ -60,7 +62,7 @@ fn build_empty_page(request: &wire::StoreRequest) -> Option<wire::StoreResponse>
     Some(wire::StoreResponse { request_id: request.request_id, body: Some(page) })
 }
 
-/// Returns a listing's `complete` field with a bit set for each prefix in `prefix_bytes` bytes.
-fn claim_completeness(prefix_bytes: usize) -> bytes::Bytes {
-    vec![u8::MAX; (prefix_bytes / TagPrefix::BYTES).div_ceil(8)].into()
+/// Returns a listing's `complete` field with a bit set for each of `prefix_count` prefixes.
+fn claim_completeness(prefix_count: usize) -> bytes::Bytes {
+    vec![u8::MAX; prefix_count.div_ceil(8)].into()
 }

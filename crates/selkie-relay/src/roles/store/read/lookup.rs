@@ -8,8 +8,8 @@ use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, Coverage};
 use selkie_protocol::{
-    CertifiedMessage, Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RelayId, Roster,
-    SignatureChecker, TagPrefix, mark_prefix_complete,
+    CertifiedMessage, Directory, Epoch, MAX_KNOWN_IDS, MessageId, Rejection, RelayId, Roster, SignatureChecker,
+    TagPrefix, mark_prefix_complete,
 };
 use selkie_storage::{Location, Storage, StorageError};
 
@@ -88,22 +88,27 @@ pub(crate) struct Lookup {
 }
 
 impl Lookup {
-    /// Validates a phone's request.
-    pub fn from_read(read: wire::Read, generation: LogGeneration) -> Result<Self, Rejection> {
-        let prefix_count = read.queries.iter().map(|query| query.prefixes.len() / TagPrefix::BYTES).sum();
-        check_count("prefixes", prefix_count, MAX_READ_PREFIXES)?;
+    /// Validates a phone's request to the store `store_id`.
+    pub fn from_read(read: wire::Read, store_id: RelayId, generation: LogGeneration) -> Result<Self, Rejection> {
         check_count("known_ids", read.known_ids.len() / MessageId::BYTES, MAX_KNOWN_IDS)?;
-        let mut queries = Vec::with_capacity(prefix_count);
-        for query in read.queries {
-            let prefixes = TagPrefix::decode_list(&query.prefixes)?;
-            queries.extend(prefixes.into_iter().map(|prefix| (Epoch(query.epoch), prefix)));
-        }
         let known_ids = MessageId::decode_list(&read.known_ids)?;
-        Ok(Self {
-            known_ids: (!read.ids_only).then(|| known_ids.into_iter().collect()),
+        let known_ids = (!read.ids_only).then(|| known_ids.into_iter().collect());
+        Ok(Self { known_ids, ..Self::new(read.decode_queries(store_id)?, &read.cursor, generation) })
+    }
+
+    /// Validates a fanout's request.
+    pub fn from_list(epoch: Epoch, list: wire::ListPrefixes, generation: LogGeneration) -> Result<Self, Rejection> {
+        check_count("prefixes", list.prefixes.len() / TagPrefix::BYTES, MAX_LIST_PREFIXES)?;
+        let queries = TagPrefix::decode_list(&list.prefixes)?.into_iter().map(|prefix| (epoch, prefix));
+        Ok(Self::new(queries.collect(), &list.cursor, generation))
+    }
+
+    fn new(queries: Vec<(Epoch, TagPrefix)>, cursor: &[u8], generation: LogGeneration) -> Self {
+        Self {
+            known_ids: None,
             generation,
             next_index: 0,
-            next_location: generation.decode_cursor(&read.cursor).unwrap_or(Location::FIRST),
+            next_location: generation.decode_cursor(cursor).unwrap_or(Location::FIRST),
             is_truncated: false,
             complete: vec![0; queries.len().div_ceil(8)],
             unrecoverable: Vec::new(),
@@ -113,15 +118,13 @@ impl Lookup {
             messages: Vec::new(),
             message_bytes: 0,
             queries,
-        })
+        }
     }
 
-    /// Validates a fanout's request.
-    pub fn from_list(epoch: Epoch, list: wire::ListPrefixes, generation: LogGeneration) -> Result<Self, Rejection> {
-        check_count("prefixes", list.prefixes.len() / TagPrefix::BYTES, MAX_LIST_PREFIXES)?;
-        let queries = vec![wire::EpochQuery { epoch: epoch.0, prefixes: list.prefixes }];
-        let read = wire::Read { queries, ids_only: true, known_ids: Bytes::new(), cursor: list.cursor };
-        Self::from_read(read, generation)
+    /// Appends the inboxes whose signatures have been verified.
+    pub fn add_inboxes(&mut self, epoch: Epoch, prefixes: Vec<TagPrefix>) {
+        self.queries.extend(prefixes.into_iter().map(|prefix| (epoch, prefix)));
+        self.complete.resize(self.queries.len().div_ceil(8), 0);
     }
 
     pub fn is_finished(&self) -> bool {

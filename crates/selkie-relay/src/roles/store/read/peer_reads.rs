@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, fanout_message, store_message, store_request, store_response};
-use selkie_protocol::{Epoch, GroupId, Hash, Rejection, RejectionCode, RelayId, Roster};
+use selkie_protocol::{
+    Directory, Epoch, Group, GroupId, Hash, InboxSignature, Rejection, RejectionCode, RelayId, Roster,
+};
 use selkie_storage::{Location, Storage, StorageError};
 
 use super::lookup::{LogGeneration, Lookup, StoreView};
@@ -14,7 +16,7 @@ use crate::common::context::Context;
 use crate::common::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES};
 use crate::common::fair_queue::FairQueue;
 use crate::network::flow::Subject;
-use crate::roles::shared::stores::wrap_store_message;
+use crate::roles::shared::stores::{decode_inbox_signatures, wrap_store_message};
 use crate::roles::store::index::{IndexReader, read_index};
 use crate::roles::store::provenance::Provenance;
 use crate::roles::store::write::notifier::wrap_fanout_message;
@@ -36,6 +38,8 @@ pub(crate) struct PeerRead {
     requester: Requester,
     epoch: Epoch,
     max_bytes: usize,
+    /// Verified by the first slice.
+    inbox_signatures: Option<Vec<InboxSignature>>,
     operation: Operation,
 }
 
@@ -81,6 +85,37 @@ impl PeerRead {
     pub fn get_requesting_store(&self) -> Option<RelayId> {
         matches!(self.requester.role, RequesterRole::Store).then_some(self.requester.relay_id)
     }
+
+    /// Returns what remains of the read, and any error that shows a fault of this store's disk.
+    fn run_slice(mut self, storage: &Storage, view: &StoreView) -> (Self, Option<StorageError>) {
+        if let Err(rejection) = self.authorize_inboxes(&view.directory) {
+            self.operation = Operation::Respond(store_response::Body::Refusal(rejection.into()));
+        }
+        let (operation, error) = self.operation.run_slice(storage, view, self.epoch, self.max_bytes);
+        (Self { operation, ..self }, error)
+    }
+
+    /// Without this check for a fetch, a validator that has an inbox's address could test which of its ids are the inbox's.
+    fn authorize_inboxes(&mut self, directory: &Directory) -> Result<(), Rejection> {
+        let Some(signatures) = self.inbox_signatures.take() else { return Ok(()) };
+        let (epoch, relay_id) = (self.epoch, self.requester.relay_id);
+        let prefixes = signatures.iter().map(|signature| Ok(signature.verify(epoch, relay_id)?.prefix()));
+        let prefixes = prefixes.collect::<Result<Vec<_>, Rejection>>()?;
+        let is_allowed = |entry: &Entry| {
+            !entry.prefix.is_inbox()
+                || prefixes.contains(&entry.prefix)
+                || (directory.get_roster(epoch))
+                    .is_some_and(|roster| is_holder(directory, epoch, roster.get_stores(entry.prefix), relay_id))
+        };
+        match &mut self.operation {
+            Operation::ListPrefixes(lookup) => lookup.add_inboxes(epoch, prefixes),
+            Operation::Fetch(entries) if !entries.iter().all(is_allowed) => {
+                return Err(Rejection::malformed("inbox_signatures lacks the inbox of an entry"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
 }
 
 impl Requester {
@@ -115,8 +150,12 @@ impl PeerReads {
         let epoch = Epoch(request.epoch);
         let max_bytes =
             request.max_bytes.map_or(MAX_PAGE_BYTES, |bytes| (bytes as usize).clamp(Entry::BYTES, MAX_PAGE_BYTES));
-        match validate_request(context, chain, relay_id, request, generation) {
-            Ok(operation) => self.queue_read(context, PeerRead { requester, epoch, max_bytes, operation }),
+        let read = decode_inbox_signatures(&request.inbox_signatures).and_then(|signatures| {
+            let operation = validate_request(context, chain, relay_id, request, generation)?;
+            Ok(PeerRead { requester, epoch, max_bytes, inbox_signatures: Some(signatures), operation })
+        });
+        match read {
+            Ok(read) => self.queue_read(context, read),
             Err(rejection) => requester.respond(context, store_response::Body::Refusal(rejection.into())),
         }
     }
@@ -136,8 +175,9 @@ impl PeerReads {
             self.is_running = true;
             let view = get_view();
             context.spawn(Lane::Reads, move |services| {
-                let (operation, error) = read.operation.run_slice(&services.storage, &view, read.epoch, read.max_bytes);
-                Completion::PeerSliceRead(PeerRead { operation, ..read }, error.map(|error| (read.epoch, error)))
+                let (read, error) = read.run_slice(&services.storage, &view);
+                let failure = error.map(|error| (read.epoch, error));
+                Completion::PeerSliceRead(read, failure)
             });
         }
     }
@@ -162,6 +202,10 @@ impl PeerReads {
     }
 }
 
+fn is_holder(directory: &Directory, epoch: Epoch, group: Group, relay_id: RelayId) -> bool {
+    group.contains(relay_id) || directory.list_group_holders(epoch, group).iter().any(|relay| relay.id == relay_id)
+}
+
 fn validate_request(
     context: &Context,
     chain: &Chain,
@@ -174,7 +218,7 @@ fn validate_request(
         store_request::Body::ListGroup(wire::ListGroup { group_id, first_entry, digest }) => {
             let group_id = GroupId(group_id);
             let group = chain.get_roster(epoch)?.get_store_group(group_id);
-            if !chain.get_directory().list_group_holders(epoch, group).iter().any(|relay| relay.id == requester) {
+            if !is_holder(chain.get_directory(), epoch, group, requester) {
                 let detail = format!("relay {requester} is no custodian of group {group_id} in epoch {epoch}");
                 return Err(Rejection::new(RejectionCode::WrongRelay, detail));
             }

@@ -150,7 +150,7 @@ fn open_read(context: &mut Context, read: QueuedRead, generation: LogGeneration)
         QueuedRead::Started(responder, _, lookup) => return Some((responder, lookup)),
         QueuedRead::Sealed(request) => request.open::<wire::Read>(context)?,
     };
-    match Lookup::from_read(request, generation) {
+    match Lookup::from_read(request, context.id, generation) {
         Ok(lookup) => Some((responder, Box::new(lookup))),
         Err(rejection) => {
             responder.refuse(context, rejection);

@@ -189,8 +189,12 @@ fn relay_outside_the_group_is_listed_nothing() {
     cluster.store_message(&stores);
     cluster.run_for(5 * SECOND);
     let body = Some(store_request::Body::ListLog(wire::ListLog { needs_entries: true, ..Default::default() }));
-    let request =
-        store_message::Body::StoreRequest(wire::StoreRequest { request_id: 1, epoch: EPOCH.0, max_bytes: None, body });
+    let request = store_message::Body::StoreRequest(wire::StoreRequest {
+        request_id: 1,
+        epoch: EPOCH.0,
+        body,
+        ..Default::default()
+    });
     cluster.send_frame(TESTER, stores[0], Body::Store(wire::StoreMessage { body: Some(request) }));
     cluster.run_for(SECOND);
     let response = cluster.received.iter_mut().find_map(|(_, _, body)| get_store_response(body)).unwrap();

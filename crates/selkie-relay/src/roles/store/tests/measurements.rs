@@ -48,8 +48,7 @@ fn measure_lookup_of_a_day_of_50_channels() {
         }
         builder.write(&storage, epoch).unwrap();
         let silent_prefixes = (1..CHANNEL_COUNT).map(|_| TagPrefix::from(rng.random::<[u8; 8]>()));
-        let prefixes = TagPrefix::encode_list(silent_prefixes.chain([entries[0].prefix]));
-        queries.push(wire::EpochQuery { epoch: epoch.0, prefixes });
+        queries.push(Vec::from_iter(silent_prefixes.chain([entries[0].prefix]).map(|prefix| (epoch, prefix))));
     }
 
     let view = StoreView {
@@ -65,8 +64,8 @@ fn measure_lookup_of_a_day_of_50_channels() {
     for _ in 0..3 {
         let (start_time, mut slice_count, mut listed_count) = (Instant::now(), 0, 0);
         for queries in queries.chunks(80) {
-            let read = wire::Read { queries: queries.to_vec(), ids_only: true, ..Default::default() };
-            let mut lookup = Lookup::from_read(read, LogGeneration([0; 8])).unwrap();
+            let read = wire::Read { ids_only: true, ..wire::Read::for_channels(queries.concat()) };
+            let mut lookup = Lookup::from_read(read, view.store_id, LogGeneration([0; 8])).unwrap();
             while !lookup.is_finished() {
                 lookup.run_slice(&storage, &view).unwrap();
                 slice_count += 1;

@@ -6,6 +6,7 @@ mod damage;
 mod delivery;
 mod departures;
 mod formats;
+mod inboxes;
 mod late_marks;
 mod long_reads;
 mod measurements;

@@ -118,8 +118,7 @@ pub fn make_subscribe(epoch: Epoch, known_ids: &[MessageId]) -> wire::Subscribe 
 }
 
 pub fn make_read(epoch: Epoch, prefixes: impl IntoIterator<Item = TagPrefix>) -> wire::Read {
-    let queries = vec![wire::EpochQuery { epoch: epoch.0, prefixes: TagPrefix::encode_list(prefixes) }];
-    wire::Read { queries, ..Default::default() }
+    wire::Read::for_channels(prefixes.into_iter().map(|prefix| (epoch, prefix)))
 }
 
 impl Cluster {

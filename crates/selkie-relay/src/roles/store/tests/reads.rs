@@ -24,10 +24,9 @@ fn listing_maps_each_message_to_its_prefix_across_epochs() {
     let open_id = cluster.store_message(&stores);
     let roster = cluster.network.roster().clone();
     let find_prefix = |is_stored| make_prefixes(9).find(|&key| roster.get_stores(key).contains(stores[0]) == is_stored);
-    let mut read = make_read(EPOCH, [find_prefix(true).unwrap(), prefix, find_prefix(false).unwrap()]);
-    for epoch in [EPOCH.next(), Epoch(0), Epoch(u64::MAX)] {
-        read.queries.extend(make_read(epoch, [prefix]).queries);
-    }
+    let frozen = [find_prefix(true).unwrap(), prefix, find_prefix(false).unwrap()].map(|prefix| (EPOCH, prefix));
+    let others = [EPOCH.next(), Epoch(0), Epoch(u64::MAX)].map(|epoch| (epoch, prefix));
+    let mut read = wire::Read::for_channels([frozen, others].concat());
     read.known_ids = MessageId::encode_list([frozen_ids[0]]);
 
     let stream = cluster.send_read(stores[0], &read);
@@ -121,11 +120,10 @@ fn cancelled_read_stops() {
 fn oversized_and_misaligned_reads_are_malformed() {
     let mut cluster = Cluster::start();
     let store = cluster.list_stores()[0];
-    let misaligned_query = wire::EpochQuery { epoch: EPOCH.0, prefixes: vec![0; 9].into() };
     for read in [
         make_read(EPOCH, make_prefixes(MAX_READ_PREFIXES + 1)),
         wire::Read { known_ids: vec![0; 16 * (MAX_KNOWN_IDS + 1)].into(), ..Default::default() },
-        wire::Read { queries: vec![misaligned_query], ..Default::default() },
+        wire::Read { prefixes: vec![0; 9].into(), ..Default::default() },
     ] {
         assert_eq!(cluster.send_read(store, &read).refusal, Some(RejectionCode::Malformed));
     }

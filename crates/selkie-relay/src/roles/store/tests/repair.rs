@@ -299,6 +299,7 @@ fn only_a_custodian_can_list_a_group() {
     let group_id = cluster.network.roster().get_stores(Tag::from(TAG).prefix()).id();
     let body = store_request::Body::ListGroup(wire::ListGroup { group_id: group_id.0, ..Default::default() });
     let request = store_message::Body::StoreRequest(wire::StoreRequest {
+        inbox_signatures: Default::default(),
         request_id: 1,
         epoch: EPOCH.0,
         max_bytes: None,

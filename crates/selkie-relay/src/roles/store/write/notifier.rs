@@ -15,7 +15,7 @@ use crate::common::context::Context;
 use crate::common::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use crate::common::timers::Timer;
 use crate::network::flow::{MIN_LARGE_BYTES, Subject};
-use crate::roles::shared::stores::{ShortDigest, get_registration_share};
+use crate::roles::shared::stores::{ShortDigest, decode_inbox_signatures, get_registration_share};
 use crate::roles::store::open_index::OpenIndexes;
 
 /// Epochs with registrations of one fanout: two open ones, three ahead, and slack for clocks.
@@ -125,11 +125,20 @@ impl Notifier {
         relay_count: usize,
     ) -> Result<(), Rejection> {
         let epoch = Epoch(request.epoch);
-        let prefixes = TagPrefix::decode_list(&request.prefixes)?;
-        let released_prefixes = TagPrefix::decode_list(&request.released_prefixes)?;
+        let mut prefixes = TagPrefix::decode_list(&request.prefixes)?;
+        let mut released_prefixes = TagPrefix::decode_list(&request.released_prefixes)?;
+        let released_inboxes = TagPrefix::decode_list(&request.released_inbox_prefixes)?;
+        released_prefixes.extend(released_inboxes.into_iter().map(|prefix| prefix.with_inbox_bit(true)));
         let others =
             self.registrations.iter().filter(|&(&key, other)| key != epoch && other.counts.contains_key(&fanout));
         check_count("registered epochs", others.count() + 1, MAX_REGISTERED_EPOCHS)?;
+        for signature in decode_inbox_signatures(&request.inbox_signatures)? {
+            let prefix = signature.compute_claimed_tag(epoch).prefix();
+            if list_fanouts(&self.registrations, epoch, prefix).binary_search(&fanout).is_err() {
+                signature.verify(epoch, fanout)?;
+            }
+            prefixes.push(prefix);
+        }
         let registrations = self.registrations.entry(epoch).or_default();
         registrations.release_prefixes(fanout, released_prefixes);
         let count = registrations.counts.entry(fanout).or_default();

@@ -232,6 +232,7 @@ impl Fetcher {
                 uptime,
             );
             let request = wire::StoreRequest {
+                inbox_signatures: Default::default(),
                 request_id,
                 epoch: listing.epoch.0,
                 max_bytes: Some(max_bytes as u32),
