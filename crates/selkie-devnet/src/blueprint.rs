@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use data_encoding::HEXLOWER;
 use selkie_protocol::{
-    CellsSection, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection,
-    RelayKeys, RelaySection,
+    CapacitySection, CellsSection, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters,
+    ProofSection, RelayKeys, RelaySection,
 };
 use selkie_relay::{Config, create_first_start_file, create_secret_file, write_key_file};
 use selkie_rln::{ProvingKey, VerifyingKey};
@@ -27,6 +27,8 @@ pub struct RelayBlueprint {
     /// Empty if the relay declares none, like `provider`.
     pub owner: String,
     pub provider: String,
+    /// What it declares, and is configured with.
+    pub capacity: Option<CapacitySection>,
     /// The `host:port` that others connect to.
     pub address: String,
     pub is_replica: bool,
@@ -81,7 +83,7 @@ impl RelayBlueprint {
     pub fn to_section(&self) -> RelaySection {
         let name = format!("relay-{}", self.index);
         let section = RelaySection::new(&self.keys, &name, &self.address, &self.region, self.is_replica);
-        RelaySection { owner: self.owner.clone(), provider: self.provider.clone(), ..section }
+        RelaySection { owner: self.owner.clone(), provider: self.provider.clone(), capacity: self.capacity, ..section }
     }
 
     /// Writes the relay's key, and its configuration after `edit` has changed it.
@@ -101,6 +103,10 @@ impl RelayBlueprint {
         config.allow_test_key = true;
         config.verifier_threads = Some(NonZeroUsize::MIN);
         edit(&mut config);
+        if let Some(CapacitySection { cores, bandwidth_mbit_s, disk_mb, monthly_traffic_gb }) = self.capacity {
+            (config.cores, config.bandwidth_budget_mbit_s) = (Some(cores), bandwidth_mbit_s);
+            (config.disk_budget_mb, config.monthly_traffic_gb) = (disk_mb, monthly_traffic_gb);
+        }
         let layout = layout.get_relay(self.index);
         fs_err::create_dir_all(&layout.directory)?;
         write_key_file(&layout.key_file, &self.keys)?;

@@ -198,6 +198,7 @@ fn create_network(
             region: "local".into(),
             owner: String::new(),
             provider: String::new(),
+            capacity: None,
             address: address.to_string(),
             is_replica: index < replica_count,
         };

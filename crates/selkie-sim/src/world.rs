@@ -46,15 +46,20 @@ pub fn find_listed_region(names: &[String], index: usize) -> Option<RegionIndex>
     find_region(&names[index.checked_rem(names.len())?])
 }
 
-/// Assigns regions to `count` relays so that every prefix follows the shares (the Sainte-Laguë method).
+/// Assigns regions to `count` relays so that every prefix follows the table's shares.
 pub fn apportion_regions(count: usize) -> Vec<RegionIndex> {
-    let mut assigned_counts = vec![0.0; REGIONS.len()];
+    apportion_shares(&Vec::from_iter(REGIONS.iter().map(|region| region.share)), count)
+}
+
+/// Returns `count` indices into `shares`, of which every prefix follows them (the Sainte-Laguë method).
+pub fn apportion_shares(shares: &[f64], count: usize) -> Vec<usize> {
+    let mut assigned_counts = vec![0.0; shares.len()];
     let assign_next = |_| {
-        let get_divisor = |index: &usize| (2.0 * assigned_counts[*index] + 1.0) / REGIONS[*index].share;
-        let region = (0..REGIONS.len()).min_by(|left, right| get_divisor(left).total_cmp(&get_divisor(right)));
-        let region = region.expect("world-rtt.csv has rows");
-        assigned_counts[region] += 1.0;
-        region
+        let get_divisor = |index: &usize| (2.0 * assigned_counts[*index] + 1.0) / shares[*index];
+        let index = (0..shares.len()).min_by(|left, right| get_divisor(left).total_cmp(&get_divisor(right)));
+        let index = index.expect("shares is not empty");
+        assigned_counts[index] += 1.0;
+        index
     };
     (0..count).map(assign_next).collect()
 }

@@ -16,6 +16,8 @@ const RECENT_SAMPLE_COUNT: usize = 8;
 pub struct UsageMeter {
     /// The resident size at the last sample.
     pub rss_bytes: u64,
+    /// All that the relay has written to its sockets, with headers.
+    pub link_bytes: u64,
     usage: RelayUsage,
     previous: Option<(Pid, u64, Status)>,
     recent_bytes: VecDeque<u64>,
@@ -25,6 +27,7 @@ impl UsageMeter {
     pub(super) fn new(relay: RelayIndex) -> Self {
         Self {
             rss_bytes: 0,
+            link_bytes: 0,
             usage: RelayUsage { relay, ..RelayUsage::default() },
             previous: None,
             recent_bytes: VecDeque::new(),
@@ -38,6 +41,7 @@ impl UsageMeter {
         let (_, previous_cpu_ms, previous_status) = previous.unwrap_or((pid, 0, Status::default()));
         let sent_bytes = status.sent_bytes - previous_status.sent_bytes;
         self.usage.cpu_ms += cpu_ms.saturating_sub(previous_cpu_ms);
+        self.link_bytes += status.link_bytes - previous_status.link_bytes;
         self.usage.bytes_sent += sent_bytes;
         self.usage.verifications += status.verified_proofs - previous_status.verified_proofs;
         self.rss_bytes = stat.rss_bytes().get();

@@ -73,6 +73,8 @@ pub enum Event {
     PushEmitted { member: MemberIndex, time_ms: TimeMs },
     /// The bytes on a suspended phone's connections, both ways, while it handled one push.
     WakeUpMeasured { byte_count: u32 },
+    /// The shares of its class's limits that a relay used in the 10 s before `time_ms`.
+    UtilizationSampled { relay: RelayIndex, time_ms: TimeMs, cores: f64, link: f64, disk: f64 },
 }
 
 /// What an attack did. Floods count here instead of recording each message.

@@ -4,13 +4,26 @@ use rand::seq::SliceRandom;
 
 use super::derive_rng;
 
-/// Returns each relay's index into `shares`, or `None` for one with a domain of its own. Each share gets at least one of the
-/// `relay_count` first relays while any are left. `purpose` names the random stream.
-pub(super) fn draw_domains(seed: u64, purpose: &str, shares: &[f64], relay_count: u32) -> Vec<Option<u32>> {
-    let count_relays = |share: f64| ((share * f64::from(relay_count)).round() as usize).max(1);
-    let members = (0..).zip(shares).flat_map(|(index, &share)| vec![Some(index); count_relays(share)]);
-    let mut domains = Vec::from_iter(members.chain(std::iter::repeat(None)).take(relay_count as usize));
-    domains.shuffle(&mut derive_rng(seed, purpose, 0));
+/// Returns each relay's index into `shares`, or `None` for one with a domain of its own. Each domain gets about its share of
+/// `capacities`, and at least one relay while any are left. `purpose` names the random stream.
+pub(super) fn draw_domains(seed: u64, purpose: &str, shares: &[f64], capacities: &[f64]) -> Vec<Option<u32>> {
+    let mut turns = Vec::from_iter(0..capacities.len());
+    turns.shuffle(&mut derive_rng(seed, purpose, 0));
+    let mut free_relays = Vec::from_iter(0..capacities.len());
+    free_relays.sort_by_key(|&relay| turns[relay]);
+    let mut domains = vec![None; capacities.len()];
+    for (index, share) in (0..).zip(shares) {
+        let mut remainder = share * capacities.iter().sum::<f64>();
+        let mut members = Vec::from_iter(free_relays.extract_if(.., |&mut relay| {
+            let is_closer = capacities[relay] / 2.0 <= remainder;
+            remainder -= if is_closer { capacities[relay] } else { 0.0 };
+            is_closer
+        }));
+        if members.is_empty() && !free_relays.is_empty() {
+            members.push(free_relays.remove(0));
+        }
+        members.into_iter().for_each(|relay| domains[relay] = Some(index));
+    }
     domains
 }
 

@@ -1,6 +1,7 @@
 //! Everything that a run does, as a pure function of the workload. Each machine of a split run derives the same plan.
 
 mod channels;
+mod classes;
 mod domains;
 mod members;
 mod random;
@@ -12,6 +13,7 @@ mod tests;
 use std::ops::Range;
 
 pub use channels::ChannelSampler;
+pub use classes::{RelaySize, draw_sizes};
 use domains::draw_domains;
 pub use domains::format_domain;
 pub use members::{Absence, Members};
@@ -19,7 +21,7 @@ pub use random::{derive_rng, draw_arrivals};
 pub use schedule::PlannedMessage;
 
 use crate::history::{MemberIndex, RelayIndex, TimeMs, Topology, convert_seconds};
-use crate::workload::{ChannelKind, Workload};
+use crate::workload::{ChannelKind, NetworkSpec, Workload};
 use crate::world::{self, RegionIndex};
 
 /// A phone that is offline when the measured time ends returns within this time.
@@ -32,11 +34,24 @@ pub struct Plan {
     pub topology: Topology,
     /// The region of each relay, those that join later included.
     pub relay_regions: Vec<RegionIndex>,
+    /// The size of each, or none without `network.relay_classes`.
+    pub relay_sizes: Vec<RelaySize>,
     pub members: Members,
     /// The channels in which any member can send.
     pub channels: ChannelSampler,
     /// Those and the contact chats.
     chats: ChannelSampler,
+}
+
+/// Returns the region of each of `relay_count` relays.
+pub fn list_relay_regions(network: &NetworkSpec, relay_count: usize) -> Vec<RegionIndex> {
+    let get_share = |region: &world::Region| match network.relay_region_shares.is_empty() {
+        true => region.share,
+        false => network.relay_region_shares.get(region.name).copied().unwrap_or(0.0),
+    };
+    let regions = world::apportion_shares(&Vec::from_iter(world::get_regions().iter().map(get_share)), relay_count);
+    let select_region = |(index, region)| world::find_listed_region(&network.relay_regions, index).unwrap_or(region);
+    regions.into_iter().enumerate().map(select_region).collect()
 }
 
 impl Plan {
@@ -45,6 +60,10 @@ impl Plan {
         let network = &workload.network;
         let joining_count: u32 = workload.faults.iter().filter_map(|fault| fault.count).sum();
         let members = Members::new(&workload);
+        let total_count = (network.relays + joining_count) as usize;
+        let relay_sizes = draw_sizes(workload.seed, network, total_count);
+        let get_capacity = |relay| relay_sizes.get(relay).map_or(1.0, |size: &RelaySize| size.class.mbit_s.into());
+        let capacities = Vec::from_iter((0..network.relays as usize).map(get_capacity));
         let topology = Topology {
             relay_count: network.relays,
             replica_count: network.registry_replicas,
@@ -52,15 +71,12 @@ impl Plan {
             contact_chats: channels::list_contact_chats(&workload),
             suspended_phones: members.suspended.clone(),
             device_pairs: members.device_pairs.clone(),
-            providers: draw_domains(workload.seed, "providers", &network.provider_shares, network.relays),
-            owners: draw_domains(workload.seed, "owners", &network.owner_shares, network.relays),
+            providers: draw_domains(workload.seed, "providers", &network.provider_shares, &capacities),
+            owners: draw_domains(workload.seed, "owners", &network.owner_shares, &capacities),
         };
         Self {
-            relay_regions: (world::apportion_regions((network.relays + joining_count) as usize)
-                .into_iter()
-                .enumerate())
-            .map(|(index, region)| world::find_listed_region(&network.relay_regions, index).unwrap_or(region))
-            .collect(),
+            relay_regions: list_relay_regions(network, total_count),
+            relay_sizes,
             members,
             channels: ChannelSampler::new(&workload, &topology, &[ChannelKind::Channel]),
             chats: ChannelSampler::new(&workload, &topology, &[ChannelKind::Channel, ChannelKind::Contact]),

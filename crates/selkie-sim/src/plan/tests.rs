@@ -171,3 +171,26 @@ fn each_return_reads_the_rest_of_its_absence_before_the_run() {
     let lengths = std::collections::BTreeSet::from_iter(members.absences.iter().map(measure_absence));
     assert_eq!(lengths, [0, 900].into());
 }
+
+#[test]
+fn relays_follow_their_classes_and_regions_and_domains_their_share_of_the_bandwidth() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/unequal-relays.toml");
+    let mut workload = Workload::load(path.as_ref()).unwrap().scale(0.001).unwrap();
+    workload.network.relays = 200;
+    let Plan { relay_sizes, relay_regions, topology, .. } = Plan::new(workload);
+    let count_relays = |mbit_s, declared_mbit_s| {
+        let sizes = relay_sizes.iter().map(|size| (size.class.mbit_s, size.declared.bandwidth_mbit_s.get()));
+        sizes.filter(|&size| size == (mbit_s, declared_mbit_s)).count()
+    };
+    assert_eq!(
+        [count_relays(5, 5), count_relays(5, 50), count_relays(20, 200), count_relays(500, 500)],
+        [18, 2, 3, 16]
+    );
+    assert!(relay_sizes[..5].iter().all(|size| size.class.mbit_s >= 85));
+    assert_eq!(relay_regions.iter().filter(|&&region| world::get_regions()[region].name == "eu-west").count(), 90);
+    let sum_bandwidth = |is_counted: &dyn Fn(usize) -> bool| {
+        (0..200).filter(|&relay| is_counted(relay)).map(|relay| relay_sizes[relay].class.mbit_s).sum::<u32>()
+    };
+    let provider_mbit_s = sum_bandwidth(&|relay| topology.providers[relay] == Some(0));
+    assert!(provider_mbit_s.abs_diff(sum_bandwidth(&|_| true) / 10) <= 5, "{provider_mbit_s}");
+}

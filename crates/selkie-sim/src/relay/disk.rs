@@ -1,7 +1,8 @@
-//! The `disk_full` fault.
+//! The `disk_full` fault, and the size of a class's disk.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use selkie_storage::Disk;
 
@@ -10,15 +11,24 @@ use super::SharedConditions;
 /// A disk whose writes fail while it is full. Reading, truncating and removing still work.
 pub(super) struct FillableDisk {
     pub disk: Arc<dyn Disk>,
+    pub size_bytes: u64,
+    /// Whether the files had that size at the last measurement, which the relay makes every 10 s.
+    pub is_exhausted: AtomicBool,
     pub conditions: SharedConditions,
 }
 
 impl Disk for FillableDisk {
     fn write_at(&self, name: &str, offset: u64, data: &[u8]) -> io::Result<()> {
-        if self.conditions.read(|conditions| conditions.is_disk_full) {
+        if self.is_exhausted.load(Ordering::Relaxed) || self.conditions.read(|conditions| conditions.is_disk_full) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.disk.write_at(name, offset, data)
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let free_bytes = self.size_bytes.saturating_sub(self.list_files()?.iter().map(|(_, length)| length).sum());
+        self.is_exhausted.store(free_bytes == 0, Ordering::Relaxed);
+        Ok(free_bytes)
     }
 
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {

@@ -6,13 +6,14 @@ use std::sync::{Arc, Mutex};
 use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
-use selkie_protocol::{Network, RejectionCode, RelayId, Timestamp};
+use selkie_protocol::{Network, Rate, RejectionCode, RelayId, Timestamp};
 use selkie_relay::{Action, Config, Environment, Event, RelayStatus};
 use selkie_storage::Disk;
 use selkie_transport::BoxedStream;
 
 use super::disk::FillableDisk;
 use super::liar::{Liar, TamperSettings};
+use super::throttle::CpuThrottle;
 use super::{RelaySettings, SharedConditions, Status};
 use crate::audit::Tap;
 use crate::history::RelayIndex;
@@ -28,6 +29,7 @@ pub(super) struct FaultEnvironment {
     settings: RelaySettings,
     conditions: SharedConditions,
     liar: Option<Mutex<Liar>>,
+    throttle: Option<Mutex<CpuThrottle>>,
     tap: Tap,
     status_count: AtomicU32,
     start_time: Instant,
@@ -38,7 +40,16 @@ impl FaultEnvironment {
         let (network, keys) = (Network::load(&config.network_file)?, selkie_relay::read_key_file(&config.key_file)?);
         let tampering = TamperSettings { seed: settings.seed, excluded_codes: &EVIDENCE_CODES };
         let liar = settings.may_lie.then(|| Mutex::new(Liar::new(network.into(), keys.into(), tampering)));
-        Ok(Self { settings, conditions, liar, tap, status_count: AtomicU32::new(0), start_time: Instant::now() })
+        let throttle = settings.class.map(|class| Mutex::new(CpuThrottle::new(class.cores)));
+        Ok(Self {
+            settings,
+            conditions,
+            liar,
+            throttle,
+            tap,
+            status_count: AtomicU32::new(0),
+            start_time: Instant::now(),
+        })
     }
 }
 
@@ -49,7 +60,12 @@ impl Environment for FaultEnvironment {
     }
 
     fn wrap_disk(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
-        Arc::new(FillableDisk { disk, conditions: self.conditions.clone() })
+        let size_bytes = self.settings.class.map_or(u64::MAX, |class| (class.disk_gb * 1e9) as u64);
+        Arc::new(FillableDisk { disk, size_bytes, is_exhausted: false.into(), conditions: self.conditions.clone() })
+    }
+
+    fn get_link_rate(&self) -> Option<Rate> {
+        self.settings.class.map(|class| selkie_relay::create_link_rate(class.mbit_s.into()))
     }
 
     fn wrap_link(&self, remote_id: RelayId, plaintext: BoxedStream) -> BoxedStream {
@@ -66,6 +82,9 @@ impl Environment for FaultEnvironment {
     }
 
     fn intercept_event(&self, event: Event, extra_actions: &mut Vec<Action>) -> Option<Event> {
+        if let Some(throttle) = &self.throttle {
+            throttle.lock().expect("only the core thread takes the lock").wait_for_budget();
+        }
         if let Event::Frame(sender, frame) = &event {
             self.tap.observe_received_frame(*sender, frame);
         }
@@ -95,9 +114,9 @@ impl Environment for FaultEnvironment {
         }
         if self.status_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(STATUS_SAMPLING_INTERVAL) {
             self.tap.synchronize();
-            let RelayStatus { is_ready, sent_bytes, verified_proofs, .. } = *status;
-            let line =
-                serde_json::to_string(&Status { is_ready, sent_bytes, verified_proofs }).expect("a status is JSON");
+            let RelayStatus { is_ready, sent_bytes, link_bytes, verified_proofs, .. } = *status;
+            let line = serde_json::to_string(&Status { is_ready, sent_bytes, link_bytes, verified_proofs })
+                .expect("a status is JSON");
             // A failure means that the parent is gone, and this process is about to exit.
             let _ = writeln!(std::io::stdout(), "{line}");
         }

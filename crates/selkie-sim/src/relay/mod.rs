@@ -5,6 +5,7 @@
 mod disk;
 mod environment;
 mod liar;
+mod throttle;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
@@ -19,7 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::audit::Tap;
 use crate::history::RelayIndex;
 use crate::link::Partitions;
-use crate::workload::NetworkSpec;
+use crate::workload::{NetworkSpec, RelayClass};
 use crate::world::RegionIndex;
 
 /// What stays the same over all starts of a relay. It is a JSON file beside the relay's configuration.
@@ -31,6 +32,8 @@ pub struct RelaySettings {
     pub relays: Vec<(u32, RegionIndex)>,
     /// The cores that the process may use. Empty: all.
     pub cores: Vec<usize>,
+    /// The limits that it is held to.
+    pub class: Option<RelayClass>,
     /// Whether the workload has a `lie` fault, for which the relay must watch its frames from the start.
     pub may_lie: bool,
     /// The workload's.
@@ -60,6 +63,7 @@ pub struct Conditions {
 pub struct Status {
     pub is_ready: bool,
     pub sent_bytes: u64,
+    pub link_bytes: u64,
     pub verified_proofs: u64,
 }
 

@@ -13,6 +13,7 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod utilization;
 mod wake_ups;
 
 use std::collections::{BTreeMap, HashMap};

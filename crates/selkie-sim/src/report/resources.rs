@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::percentiles::{Histogram, Percentiles};
+use super::utilization::UtilizationFigures;
 use crate::check::soak::{Footprint, list_period_footprints};
 use crate::history::{Event, History, RelayUsage, Topology};
 
@@ -46,6 +47,8 @@ pub struct ResourceFigures {
     pub verifications: u64,
     #[serde(flatten)]
     pub load: RelayLoad,
+    #[serde(flatten)]
+    pub utilization: UtilizationFigures,
     pub relay_max_rss_mb: f64,
     /// Without the registry replicas, which hold the whole membership tree.
     pub ordinary_relay_max_rss_mb: f64,
@@ -80,6 +83,7 @@ impl ResourceFigures {
                 _ => {}
             }
         }
+        figures.utilization = UtilizationFigures::new(history);
         figures.relays.sort_by_key(|usage| usage.relay);
         figures.load = RelayLoad::new(&figures.relays, duration_s, accepted_per_s);
         figures.generator_lag_percentiles_ms = lags.compute_percentiles();

@@ -90,6 +90,7 @@ async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
     attacks::start_attacks(run);
     run.spawn_task(monitor::watch_relays(run.clone()));
     run.spawn_task(monitor::sample_footprints(run.clone()));
+    run.spawn_task(monitor::sample_utilization(run.clone()));
     run.spawn_task(monitor::print_progress(run.clone()));
     monitor::measure_resources(run).await?;
 

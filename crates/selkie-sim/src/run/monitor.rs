@@ -1,5 +1,6 @@
 //! Watches a run from outside: crashes, resource use and progress.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -8,9 +9,12 @@ use anyhow::Result;
 
 use super::Run;
 use crate::fleet::read_own_cpu_ms;
-use crate::history::{Event, GeneratorTotals, RelayUsage, TimeMs, convert_seconds};
+use crate::history::{Event, GeneratorTotals, RelayIndex, RelayUsage, TimeMs, convert_seconds};
+use crate::plan::RelaySize;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A little under 10 s, so that the tenth sample after a reading qualifies.
+const UTILIZATION_PERIOD_MS: TimeMs = 9_500;
 const PROGRESS_INTERVAL_MS: TimeMs = 5_000;
 
 /// Samples each relay's counters, and records relays that end by themselves.
@@ -35,12 +39,46 @@ pub(super) async fn sample_footprints(run: Arc<Run>) -> Result<()> {
     for time_ms in (0..run.get_plan().get_duration_ms()).step_by(PROGRESS_INTERVAL_MS as usize) {
         run.clock.sleep_until(time_ms).await;
         for relay in run.fleet.list_relays() {
-            // Expiry and faults delete files at any time.
-            let files =
-                std::fs::read_dir(run.testbed.layout.get_relay(relay as usize).data_directory).into_iter().flatten();
-            let disk_bytes = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+            let disk_bytes = measure_disk_bytes(&run, relay);
             let rss_bytes = run.fleet.lock_host(relay).await.meter.rss_bytes;
             run.recorder.record_event(Event::FootprintSampled { relay, time_ms, disk_bytes, rss_bytes });
+        }
+    }
+    Ok(())
+}
+
+fn measure_disk_bytes(run: &Run, relay: RelayIndex) -> u64 {
+    // Expiry and faults delete files at any time.
+    let files = std::fs::read_dir(run.testbed.layout.get_relay(relay as usize).data_directory).into_iter().flatten();
+    files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
+}
+
+/// Records each second what share of its class's limits each relay has used in the last [`UTILIZATION_PERIOD_MS`].
+pub(super) async fn sample_utilization(run: Arc<Run>) -> Result<()> {
+    let mut readings = BTreeMap::<RelayIndex, VecDeque<(TimeMs, u64, u64)>>::new();
+    // The meters are reset at the start of the measured time.
+    for sample_time_ms in (SAMPLE_INTERVAL.as_millis() as TimeMs..run.get_plan().get_duration_ms()).step_by(1_000) {
+        run.clock.sleep_until(sample_time_ms).await;
+        for relay in run.fleet.list_relays() {
+            let Some(RelaySize { class, .. }) = run.get_plan().relay_sizes.get(relay as usize) else { return Ok(()) };
+            let mut host = run.fleet.lock_host(relay).await;
+            host.sample_usage();
+            let (time_ms, cpu_ms, link_bytes) =
+                (run.clock.get_time_ms(), host.meter.get_usage().cpu_ms, host.meter.link_bytes);
+            let readings = readings.entry(relay).or_default();
+            readings.push_back((time_ms, cpu_ms, link_bytes));
+            if let Some((start_ms, start_cpu_ms, start_bytes)) =
+                readings.pop_front_if(|(start_ms, ..)| time_ms - *start_ms >= UTILIZATION_PERIOD_MS)
+            {
+                let duration_ms = (time_ms - start_ms) as f64;
+                run.recorder.record_event(Event::UtilizationSampled {
+                    relay,
+                    time_ms,
+                    cores: cpu_ms.saturating_sub(start_cpu_ms) as f64 / duration_ms / class.cores,
+                    link: (link_bytes - start_bytes) as f64 * 8e-3 / duration_ms / f64::from(class.mbit_s),
+                    disk: measure_disk_bytes(&run, relay) as f64 / 1e9 / class.disk_gb,
+                });
+            }
         }
     }
     Ok(())

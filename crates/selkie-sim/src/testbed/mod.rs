@@ -82,7 +82,17 @@ impl Testbed {
                 (world::get_regions()[*region].name.into(), (index as u32) < plan.topology.replica_count);
             let [owner, provider] = [&plan.topology.owners, &plan.topology.providers]
                 .map(|domains| crate::plan::format_domain(domains, index));
-            relays.push(RelayBlueprint { index, keys: keys.clone(), region, owner, provider, address, is_replica });
+            let capacity = plan.relay_sizes.get(index).map(|size| size.declared);
+            relays.push(RelayBlueprint {
+                index,
+                keys: keys.clone(),
+                region,
+                owner,
+                provider,
+                capacity,
+                address,
+                is_replica,
+            });
         }
         if plan.workload.has_fault(&[FaultAction::Upgrade]) {
             selkie_protocol::enable_test_version();
@@ -143,10 +153,12 @@ impl Testbed {
         for index in self.list_local_relays() {
             let relay = &self.relays[index as usize];
             let listen_address = get_listen_address(&relay.address)?;
+            let class = self.plan.relay_sizes.get(relay.index).map(|size| size.class);
+            let core_count = class.map_or(core_count, |class| class.cores as usize);
             relay.write_files(&self.layout, listen_address, |config| {
                 config.metrics_address.set_port(0);
                 config.bulk_load_file = relay.is_replica.then(|| Path::new("..").join(MEMBERS_FILE));
-                // The run measures what a relay can carry, so no volunteer's budget applies.
+                // Without a class, the run measures what a relay can carry.
                 config.bandwidth_budget_mbit_s = NonZeroU32::new(10_000).expect("the budget is not zero");
                 config.disk_budget_mb = self.plan.workload.network.disk_budget_mb.unwrap_or(config.disk_budget_mb);
                 config.max_member_connections = config.max_member_connections.max(self.plan.members.online.len());
@@ -165,6 +177,7 @@ impl Testbed {
                 network,
                 relays: identities.clone(),
                 cores,
+                class,
                 may_lie,
                 seed: self.plan.workload.seed,
             };

@@ -2,6 +2,7 @@
 //!
 //! Each field of [`Workload`] and its parts is a TOML key. Keys with a default are optional.
 
+mod classes;
 mod describe;
 mod scale;
 mod target;
@@ -9,11 +10,13 @@ mod target;
 mod tests;
 mod validate;
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+pub use classes::RelayClass;
 use serde::{Deserialize, Serialize};
 pub use target::Target;
 
@@ -69,7 +72,13 @@ pub struct NetworkSpec {
     /// The same for phones.
     #[serde(default)]
     pub phone_regions: Vec<String>,
-    /// The shares of the first relays that have one provider each. Every other relay has a provider of its own.
+    /// The share of the relays in each region, in place of those of `workloads/world-rtt.csv`.
+    #[serde(default)]
+    pub relay_region_shares: BTreeMap<String, f64>,
+    /// In place of `relay_cores` and `disk_budget_mb`.
+    #[serde(default)]
+    pub relay_classes: Vec<RelayClass>,
+    /// The shares of the first relays' bandwidth that have one provider each. Every other relay has a provider of its own.
     #[serde(default)]
     pub provider_shares: Vec<f64>,
     /// The same for owners, drawn independently.

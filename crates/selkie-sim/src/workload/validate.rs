@@ -47,7 +47,8 @@ impl Workload {
             network.registry_replicas,
             MIN_REPLICA_COUNT as u32..=network.relays.min(MAX_REPLICA_COUNT as u32),
         )?;
-        for name in network.relay_regions.iter().chain(&network.phone_regions) {
+        for name in network.relay_regions.iter().chain(&network.phone_regions).chain(network.relay_region_shares.keys())
+        {
             ensure!(crate::world::find_region(name).is_some(), "network: the region {name:?} is not in world-rtt.csv");
         }
         for (key, shares) in
@@ -56,6 +57,7 @@ impl Workload {
             shares.iter().try_for_each(|&share| check_range(key, share, SHARES))?;
             ensure!(shares.iter().sum::<f64>() <= 1.0 + 1e-9, "{key} add up to more than 1");
         }
+        self.validate_relay_shares()?;
         check_range("network.loss_percent", network.loss_percent, 0.0..=50.0)?;
         ensure!(
             network.relay_cores.is_none() || network.shared_cores.is_none(),
@@ -64,6 +66,33 @@ impl Workload {
         check_range("network.retention_s", network.retention_s.unwrap_or(120), 120..=86_400)?;
         check_range("network.shared_cores", network.shared_cores.unwrap_or(1), 1..=1_024)?;
         check_range("network.relay_cores", network.relay_cores.unwrap_or(1), 1..=1_024)
+    }
+
+    fn validate_relay_shares(&self) -> Result<()> {
+        let network = &self.network;
+        for (key, shares) in [
+            ("network.relay_region_shares", Vec::from_iter(network.relay_region_shares.values().copied())),
+            ("network.relay_classes.share", network.relay_classes.iter().map(|class| class.share).collect()),
+        ] {
+            shares.iter().try_for_each(|&share| check_range(key, share, SHARES))?;
+            ensure!(shares.is_empty() || shares.iter().any(|&share| share > 0.0), "{key} has no positive share");
+        }
+        for (index, class) in network.relay_classes.iter().enumerate() {
+            let get_key = |name| format!("network.relay_classes[{index}].{name}");
+            check_range(&get_key("cores"), class.cores, 0.01..=100.0)?;
+            check_range(&get_key("mbit_s"), class.mbit_s, 1..=100_000)?;
+            check_range(&get_key("disk_gb"), class.disk_gb, 0.001..=400_000.0)?;
+            check_range(&get_key("overstated_share"), class.overstated_share, SHARES)?;
+        }
+        ensure!(
+            network.relay_classes.is_empty() || (network.relay_cores.is_none() && network.disk_budget_mb.is_none()),
+            "network.relay_classes excludes network.relay_cores and network.disk_budget_mb"
+        );
+        ensure!(
+            network.relay_region_shares.is_empty() || network.relay_regions.is_empty(),
+            "network.relay_region_shares and network.relay_regions exclude each other"
+        );
+        Ok(())
     }
 
     fn validate_members(&self) -> Result<()> {
