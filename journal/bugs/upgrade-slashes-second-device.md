@@ -14,4 +14,7 @@ nullifier, so the second device met no conflict. The upgrade makes this likelier
 A phone of 0.3.0 sends only to a cell with a quorum of that release, and every quorum of grants includes two of its members. The file `incarnations-v1` marks such a
 directory. The claims are now written to `incarnations-v2`, and the old file is deleted once those epochs are closed, so a second restart abstains too.
 
+A tester then upgraded five validators late and wiped two of them. Those two had lost the file, and formed a quorum with the three that had upgraded
+early. A merge page now says that its sender abstains, and such a page counts toward no other validator's merge quorum. A liar gains only what silence gains.
+
 `epoch_that_release_0_3_0_can_have_served_gets_no_grant` tests it.

@@ -111,8 +111,12 @@ impl Recovery {
     /// and no key can be matched with a nullifier. A grant in one of their epochs could get a member with two devices slashed.
     pub fn may_vote(&self, epoch: Epoch, group: Group<'_>) -> bool {
         self.is_recovered(epoch, group)
-            && !(self.incarnations.follows_earlier_release && self.was_open_at_start(epoch))
+            && !self.follows_earlier_release(epoch)
             && group.ids().filter(|relay_id| self.informed_peers.contains(relay_id)).count() + 1 >= group.vote_quorum()
+    }
+
+    fn follows_earlier_release(&self, epoch: Epoch) -> bool {
+        self.incarnations.follows_earlier_release && self.was_open_at_start(epoch)
     }
 
     /// Returns `true` once, when the epochs that an earlier release can have served are closed.
@@ -192,6 +196,7 @@ impl Recovery {
             next_reservation_cursor,
             is_last: has_last_record && has_last_reservation,
             is_continued: false,
+            follows_earlier_release: self.follows_earlier_release(Epoch(request.epoch)),
             incarnations: self.incarnations.list_claims(),
             recovered_groups: recovered_groups.map(|group| group.id().0).collect(),
             request: Some(request),
@@ -252,6 +257,10 @@ impl Recovery {
             return Some(None);
         }
         merge.next_request_time = context.uptime + POLL_INTERVAL;
+        // A lost disk no longer shows that an earlier release has run on it, so only the peers can keep it from voting.
+        if page.follows_earlier_release && !self.follows_earlier_release(epoch) {
+            return Some(None);
+        }
         let recovered_groups =
             page.recovered_groups.iter().copied().take(chain.get_directory().relays().count()).collect();
         Some(Some(Answer { peer, epoch, own_number: own_claim.number, peer_number, recovered_groups }))

@@ -123,7 +123,7 @@ fn validators_that_have_lost_reservations_merge_them_before_they_grant_another()
 fn epoch_that_release_0_3_0_can_have_served_gets_no_grant() {
     let [earlier_name, name] = [1, 2].map(|version| format!("incarnations-v{version}-0.seg"));
     // Four validators of the cell are too few for a quorum.
-    for (upgrade_count, start_count) in [(8, 1), (8, 2), (4, 1)] {
+    for (upgrade_count, start_count, wiped_count) in [(8, 1, 0), (8, 2, 0), (4, 1, 0), (5, 1, 2)] {
         let mut cluster = Cluster::start();
         let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
         assert_eq!(publish(&mut cluster, &first, 0), Ok(()));
@@ -139,6 +139,10 @@ fn epoch_that_release_0_3_0_can_have_served_gets_no_grant() {
             cluster.run_for(Duration::from_secs(5));
         };
         (0..start_count).for_each(|index| restart_relays(&mut cluster, index == 0));
+        for &relay_id in &upgraded_ids[..wiped_count] {
+            cluster.replace_disk(relay_id, selkie_storage::MemoryDisk::new());
+            cluster.run_for(Duration::from_secs(3));
+        }
         assert_eq!(reserve_all(&mut cluster, &[(&second, 7)]), [Err(RejectionCode::NoQuorum)]);
 
         cluster.run_until(EPOCH.next().start_time());
