@@ -19,6 +19,16 @@ tests:
       - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
         eval_time: 35m
         exp_samples: [{ labels: '{alertname="SelkieRelayDeparted"}', value: 1 }]
+  - name: a suspended relay that does not return
+    interval: 1m
+    input_series:
+      - { series: 'selkie_ready', values: 1x9 0x30 }
+      - { series: 'selkie_suspended', values: 0x9 1x30 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 22m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 35m
+        exp_samples: [{ labels: '{alertname="SelkieRelaySuspended"}', value: 1 }]
   - name: a relay whose requests time out
     interval: 1m
     input_series:

@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: The relay does not answer on its metrics address.
       - alert: SelkieRelayNotReady
-        expr: selkie_ready == 0 unless selkie_joining == 1 unless selkie_departed == 1
+        expr: selkie_ready == 0 unless selkie_joining == 1 unless selkie_suspended == 1 unless selkie_departed == 1
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -20,7 +20,13 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The relay has left the roster or was dropped. Stop it once its handover is done, or apply again.
+          summary: The relay has been removed from the roster. Stop it once its handover is done, or apply again.
+      - alert: SelkieRelaySuspended
+        expr: selkie_suspended == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The relay is still suspended. It keeps failing, or does not reach most of the registry's replicas.
       - alert: SelkieUpgradeDue
         expr: selkie_upgrade_due == 1
         labels: { severity: critical }

@@ -15,6 +15,7 @@ const PRINTABLE_MESSAGES: &[&str] = &[
     "CellLayout",
     "VersionActivation",
     "Zone",
+    "Suspension",
     "Refusal",
     "RelayEntry",
     "GatewayEntry",

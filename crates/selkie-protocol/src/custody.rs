@@ -1,30 +1,54 @@
 //! Which relays keep a frozen epoch's messages after some of its stores have left the network.
+//!
+//! A *departure* is a removal, or the handover in a long suspension. A relay that returns does not get those messages back.
 
 use std::sync::Arc;
 
 use crate::hash::take_prefix;
-use crate::{Directory, Epoch, Group, Hash, RelayId, RelayInfo, Roster, TagPrefix, hash_parts};
+use crate::{Directory, Epoch, Group, Hash, RelayInfo, Roster, TagPrefix, hash_parts};
 
 /// A successor is the best among this many seats. Each group has what variety the roster allows, so more add little.
 const MAX_EXAMINED_SEATS: usize = 128;
+
+/// A relay that keeps the messages of a group in one epoch, has kept them, or will.
+#[derive(Clone, Copy, Debug)]
+pub struct Holder<'a> {
+    /// The index of its first seat in the group. A successor takes its predecessor's.
+    pub seat_index: usize,
+    /// Its directory entry.
+    pub relay: &'a Arc<RelayInfo>,
+    /// The epoch from which it last stops being a custodian, if that is published.
+    pub end_epoch: Option<Epoch>,
+}
+
+impl<'a> Holder<'a> {
+    /// Describes a relay that is a custodian from `first_epoch` on.
+    fn new(seat_index: usize, relay: &'a Arc<RelayInfo>, first_epoch: Epoch) -> Self {
+        Self { seat_index, relay, end_epoch: relay.list_handover_epochs().find(|&epoch| epoch > first_epoch) }
+    }
+}
 
 /// Returns the successor that `draw` selects from `roster`, the first without the departed relay.
 ///
 /// That is the holder of a store's seat from the drawn one on: the first with the least excess over the limits on hosts,
 /// owners and providers. Before the seat table, it is the next relay on the ring.
-fn draw_successor<'a>(roster: &'a Roster, custodians: &[&Arc<RelayInfo>], draw: u64) -> Option<&'a Arc<RelayInfo>> {
-    let is_new = |relay: &&Arc<RelayInfo>| custodians.iter().all(|other| other.id != relay.id);
+fn draw_successor<'a>(roster: &'a Roster, custodians: &[Holder], draw: u64) -> Option<&'a Arc<RelayInfo>> {
+    let is_new = |relay: &&Arc<RelayInfo>| custodians.iter().all(|other| other.relay.id != relay.id);
     if !roster.has_seat_table() {
         let (before, after) = roster.relays().split_at((draw % roster.relays().len() as u64) as usize);
         return after.iter().chain(before).find(is_new);
     }
-    let members = Vec::from_iter(custodians.iter().filter_map(|relay| roster.get_domains(relay.id)));
+    let members = Vec::from_iter(custodians.iter().filter_map(|holder| roster.get_domains(holder.relay.id)));
     let (before, after) = roster.list_store_seats().split_at((draw % roster.list_store_seats().len() as u64) as usize);
     let indices = after.iter().chain(before).take(MAX_EXAMINED_SEATS).map(|&index| index as usize);
     let candidates = indices.filter(|&index| is_new(&&roster.relays()[index]));
     candidates
         .min_by_key(|&index| roster.list_domains()[index].compute_excess(&members).0)
         .map(|index| &roster.relays()[index])
+}
+
+fn list_members(epoch: Epoch, group: Group<'_>) -> Vec<Holder<'_>> {
+    group.members().enumerate().map(|(seat_index, relay)| Holder::new(seat_index, relay, epoch)).collect()
 }
 
 impl Directory {
@@ -45,23 +69,20 @@ impl Directory {
         group: Group<'a>,
         current_epoch: Epoch,
     ) -> Vec<&'a Arc<RelayInfo>> {
-        self.apply_departures(epoch, group, current_epoch, |_, _| {})
+        self.apply_departures(epoch, group, current_epoch, |_| {}).into_iter().map(|holder| holder.relay).collect()
     }
 
     /// The past, present and future custodians of `group`: its members, then the successor of each published departure.
     ///
-    /// Those that have not departed copy the group, so a successor starts before its predecessor leaves. Those without
-    /// an `end_epoch` are the custodians after all published departures.
-    pub fn list_group_holders<'a>(&'a self, epoch: Epoch, group: Group<'a>) -> Vec<&'a Arc<RelayInfo>> {
-        self.list_seat_holders(epoch, group).into_iter().map(|(_, relay)| relay).collect()
-    }
-
-    /// The same, each with the index of its seat in `group`, which a successor takes from its predecessor.
-    pub fn list_seat_holders<'a>(&'a self, epoch: Epoch, group: Group<'a>) -> Vec<(usize, &'a Arc<RelayInfo>)> {
-        let mut holders: Vec<_> = group.members().enumerate().collect();
-        self.apply_departures(epoch, group, Epoch(u64::MAX), |predecessor_id, successor| {
-            let predecessor = holders.iter().rfind(|(_, relay)| relay.id == predecessor_id);
-            holders.push((predecessor.expect("every custodian is a holder").0, successor));
+    /// Each copies the group until its `end_epoch`, so a successor starts before its predecessor leaves. A relay that
+    /// returns and becomes a successor is listed once, so that its copy counts once.
+    pub fn list_group_holders<'a>(&'a self, epoch: Epoch, group: Group<'a>) -> Vec<Holder<'a>> {
+        let mut holders = list_members(epoch, group);
+        self.apply_departures(epoch, group, Epoch(u64::MAX), |successor| {
+            match holders.iter_mut().find(|holder| holder.relay.id == successor.relay.id) {
+                Some(holder) => holder.end_epoch = successor.end_epoch,
+                None => holders.push(successor),
+            }
         });
         holders
     }
@@ -78,26 +99,26 @@ impl Directory {
         )
     }
 
-    /// Returns the custodians as of `current_epoch`, and calls `visit` with each departed relay and its successor.
+    /// Returns the custodians as of `current_epoch`, and calls `visit` with each successor.
     fn apply_departures<'a>(
         &'a self,
         epoch: Epoch,
         group: Group<'a>,
         current_epoch: Epoch,
-        mut visit: impl FnMut(RelayId, &'a Arc<RelayInfo>),
-    ) -> Vec<&'a Arc<RelayInfo>> {
-        let mut custodians: Vec<_> = group.members().collect();
+        mut visit: impl FnMut(Holder<'a>),
+    ) -> Vec<Holder<'a>> {
+        let mut custodians = list_members(epoch, group);
         loop {
-            let departures = custodians.iter().enumerate().filter_map(|(index, relay)| Some((relay.end_epoch?, index)));
+            let departures = custodians.iter().enumerate().filter_map(|(index, it)| Some((it.end_epoch?, index)));
             let Some((end_epoch, index)) = departures.min().filter(|&(end_epoch, _)| end_epoch <= current_epoch) else {
                 return custodians;
             };
-            let seed = [epoch.0, group.id().into(), custodians[index].id.0.into()].map(u64::to_le_bytes);
+            let seed = [epoch.0, group.id().into(), custodians[index].relay.id.0.into()].map(u64::to_le_bytes);
             let draw = u64::from_le_bytes(take_prefix(&hash_parts("selkie successor v1", &[seed.as_flattened()])));
             match self.get_roster(end_epoch).and_then(|roster| draw_successor(roster, &custodians, draw)) {
                 Some(successor) => {
-                    visit(custodians[index].id, successor);
-                    custodians[index] = successor;
+                    custodians[index] = Holder::new(custodians[index].seat_index, successor, end_epoch);
+                    visit(custodians[index]);
                 }
                 None => drop(custodians.remove(index)),
             }
@@ -111,7 +132,7 @@ mod tests {
 
     use super::*;
     use crate::testing::TestNetwork;
-    use crate::wire;
+    use crate::{RelayId, wire};
 
     /// Relay `index` is active from `first_epoch` until `end_epoch`, for each `(index, first_epoch, end_epoch)`.
     fn make_directory(relay_count: usize, changes: &[(usize, u64, Option<u64>)]) -> Directory {
@@ -171,7 +192,8 @@ mod tests {
             let custodians = directory.get_group_custodians(Epoch(epoch), group, Epoch(20));
             assert!(custodians.iter().filter(|relay| relay.owner == "alice").count() <= 1);
             assert!(custodians.iter().filter(|relay| relay.provider == "acme").count() <= 2);
-            let last_holders = BTreeMap::from_iter(directory.list_seat_holders(Epoch(epoch), group));
+            let holders = directory.list_group_holders(Epoch(epoch), group);
+            let last_holders = BTreeMap::from_iter(holders.iter().map(|holder| (holder.seat_index, holder.relay)));
             assert!(last_holders.into_values().eq(custodians));
         }
     }
@@ -185,6 +207,47 @@ mod tests {
             |epoch| (0..50).all(|key| list_custodians(&ring, key, epoch) == list_custodians(&table, key, epoch));
         assert_eq!([5, 10, 11].map(is_unchanged), [true, true, false]);
         assert_ne!(ring.hash_recent_departures(Epoch(9)), table.hash_recent_departures(Epoch(9)));
+    }
+
+    /// Gives the relay at each `index` a suspension from `first_epoch` until `end_epoch`, with a `handover_epoch`.
+    fn make_suspensions(relay_count: usize, suspensions: &[(usize, u64, Option<u64>, u64)]) -> Directory {
+        let test = TestNetwork::new(relay_count).without_seat_table();
+        test.edit_directory(|wire::Directory { relays, .. }| {
+            for &(index, first_epoch, handover_epoch, end_epoch) in suspensions {
+                let suspension = wire::Suspension { first_epoch, handover_epoch, end_epoch: Some(end_epoch) };
+                relays[index].suspensions.push(suspension);
+            }
+        })
+    }
+
+    #[test]
+    fn suspension_moves_messages_only_with_a_handover_and_the_return_moves_none() {
+        let directory = make_suspensions(12, &[(0, 10, None, 20), (0, 30, Some(35), 40)]);
+        let suspended_id = directory.relays().find(|relay| !relay.suspensions.is_empty()).unwrap().id;
+        let is_active = |epoch| directory.get_roster(Epoch(epoch)).unwrap().contains(suspended_id);
+        assert_eq!([9, 10, 19, 20, 30, 40].map(is_active), [true, false, false, true, false, true]);
+        for key in 0..50 {
+            let [first, before, after, last] = [5, 34, 35, 99].map(|epoch| list_custodians(&directory, key, epoch));
+            assert!(first == before && after == last && after.len() == 7 && !after.contains(&suspended_id));
+        }
+        let is_custodian = |key: u8| {
+            directory.get_custodians(Epoch(40), [key; 8].into(), Epoch(99)).iter().any(|it| it.id == suspended_id)
+        };
+        assert!((0..50).any(is_custodian));
+    }
+
+    #[test]
+    fn relays_that_take_turns_at_long_suspensions_keep_seven_custodians_and_each_holds_once() {
+        let suspensions =
+            Vec::from_iter((1..=24).map(|turn| (turn as usize % 8, 10 * turn, Some(10 * turn), 10 * turn + 5)));
+        let directory = make_suspensions(8, &suspensions);
+        for group in directory.get_roster(Epoch(5)).unwrap().list_store_groups() {
+            let holders = directory.list_group_holders(Epoch(5), group);
+            let staying = holders.iter().filter(|holder| holder.end_epoch.is_none()).map(|holder| holder.relay.id);
+            let custodians = directory.get_group_custodians(Epoch(5), group, Epoch(999));
+            assert_eq!((holders.len(), custodians.len()), (8, 7));
+            assert_eq!(BTreeSet::from_iter(staying), custodians.iter().map(|relay| relay.id).collect());
+        }
     }
 
     #[test]

@@ -47,8 +47,10 @@ pub struct RelayInfo {
     pub credit: Option<wire::Credit>,
     /// The first epoch whose roster has the relay.
     pub first_epoch: Epoch,
-    /// The first epoch whose roster no longer has it.
+    /// The epoch from which it is removed. See also [`Self::is_staying`].
     pub end_epoch: Option<Epoch>,
+    /// The periods in between whose rosters lack it, in ascending order.
+    pub suspensions: Vec<wire::Suspension>,
     /// The epochs from which it alternately declines and accepts a coordinator's seat.
     pub coordination_toggle_epochs: Vec<Epoch>,
 }
@@ -98,6 +100,7 @@ impl RelayInfo {
             credit: entry.credit,
             first_epoch: Epoch(entry.first_epoch),
             end_epoch: entry.end_epoch.map(Epoch),
+            suspensions: entry.suspensions,
             coordination_toggle_epochs: entry.coordination_toggle_epochs.into_iter().map(Epoch).collect(),
         })
     }
@@ -117,23 +120,14 @@ impl RelayInfo {
             credit: self.credit,
             first_epoch: self.first_epoch.0,
             end_epoch: self.end_epoch.map(|epoch| epoch.0),
+            suspensions: self.suspensions.clone(),
             coordination_toggle_epochs: self.coordination_toggle_epochs.iter().map(|epoch| epoch.0).collect(),
         }
-    }
-
-    /// Whether the roster of `epoch` has the relay.
-    pub fn is_active(&self, epoch: Epoch) -> bool {
-        self.first_epoch <= epoch && !self.has_departed(epoch)
     }
 
     /// Whether the relay declines a coordinator's seat in `epoch`.
     pub fn declines_coordination(&self, epoch: Epoch) -> bool {
         self.coordination_toggle_epochs.iter().filter(|&&toggle_epoch| toggle_epoch <= epoch).count() % 2 == 1
-    }
-
-    /// Whether the relay has left the roster by `epoch`.
-    pub fn has_departed(&self, epoch: Epoch) -> bool {
-        self.end_epoch.is_some_and(|end_epoch| end_epoch <= epoch)
     }
 }
 
@@ -146,7 +140,7 @@ pub struct Directory {
     hash: Hash,
     relays: BTreeMap<RelayId, Arc<RelayInfo>>,
     gateways: Vec<GatewayInfo>,
-    /// The relays' `end_epoch`s.
+    /// The epochs from which successors keep some relay's messages.
     departure_epochs: BTreeSet<Epoch>,
     /// By version; never empty.
     replica_sets: Vec<ReplicaSet>,
@@ -185,7 +179,7 @@ impl Directory {
         directory.cell_layouts.iter().try_for_each(wire::CellLayout::check_values)?;
         let cell_layouts: BTreeMap<_, _> =
             directory.cell_layouts.into_iter().map(|layout| (Epoch(layout.first_epoch), layout)).collect();
-        let changes = relays.values().flat_map(|relay| [Some(relay.first_epoch), relay.end_epoch]).flatten();
+        let changes = relays.values().flat_map(|relay| relay.list_service_changes());
         let toggle_epochs = relays.values().flat_map(|relay| &relay.coordination_toggle_epochs);
         let versions = VersionSchedule::new(directory.version_activations)?;
         let seat_changes = cell_layouts.keys().chain(toggle_epochs).copied().chain(versions.list_first_epochs());
@@ -197,7 +191,7 @@ impl Directory {
             .chain(seat_revisions.iter().map(|revision| revision.first_epoch));
         let rosters =
             changes.chain(seat_changes).chain(table_changes.map(Epoch)).map(|epoch| (epoch, OnceLock::new())).collect();
-        let departure_epochs = relays.values().filter_map(|relay| relay.end_epoch).collect();
+        let departure_epochs = relays.values().flat_map(|relay| relay.list_handover_epochs()).collect();
         let hash = hash_bytes(&encoded);
         let to_range = |period: &wire::UncertainPeriod| Some(Epoch(period.first_epoch)..Epoch(period.end_epoch?));
         let uncertain_periods = directory.uncertain_periods.iter().filter_map(to_range).collect();
@@ -252,12 +246,12 @@ impl Directory {
         self.get_relay(relay_id).map(|relay| relay.address.as_str())
     }
 
-    /// The latest `end_epoch` of the relays that have left by `epoch`.
+    /// The latest epoch up to `epoch` from which successors keep some relay's messages.
     pub fn find_last_departure(&self, epoch: Epoch) -> Option<Epoch> {
         self.departure_epochs.range(..=epoch).next_back().copied()
     }
 
-    /// The distinct `end_epoch`s after `epoch`, in ascending order.
+    /// The later such epochs, in ascending order.
     pub(crate) fn list_departures_after(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
         self.departure_epochs.range(epoch.next()..).copied()
     }

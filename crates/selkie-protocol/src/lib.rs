@@ -37,6 +37,7 @@ mod roster;
 mod sealing;
 mod seats;
 mod signature_checker;
+mod suspension;
 mod tag_prefix;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -66,6 +67,7 @@ pub use checkpoint::{
     Checkpoint, EPOCH_ROOT_AGE, MAX_CHECKPOINT_LAG, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT, RECOMMENDED_REPLICA_COUNT,
     ReplicaSet, check_replica_count, compute_signing_quorum, sign_checkpoint, sign_handover, sign_restore,
 };
+pub use custody::Holder;
 pub use delays::{DelayEstimator, compute_backoff};
 pub use directory::{Directory, RelayInfo};
 pub use domains::DomainKind;

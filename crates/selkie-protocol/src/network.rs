@@ -186,6 +186,7 @@ impl RelaySection {
             credit: None,
             first_epoch: 0,
             end_epoch: None,
+            suspensions: Vec::new(),
             coordination_toggle_epochs: Vec::from_iter(self.declines_coordination.then_some(0)),
         })
     }

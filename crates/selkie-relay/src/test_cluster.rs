@@ -124,6 +124,8 @@ pub struct ClusterPlan {
     pub has_cells: bool,
     /// Indices in the group of [`TAG`], each with the epoch at which that relay leaves.
     pub departures: Vec<(usize, Epoch)>,
+    /// The same, each with a suspension.
+    pub suspensions: Vec<(usize, wire::Suspension)>,
     pub lease_end_epoch: Epoch,
     pub edit_file: fn(&mut selkie_protocol::NetworkFile),
 }
@@ -135,6 +137,7 @@ impl Default for ClusterPlan {
             retention_s: 86_400,
             has_cells: true,
             departures: Vec::new(),
+            suspensions: Vec::new(),
             lease_end_epoch: Epoch(u32::MAX.into()),
             edit_file: |_| {},
         }
@@ -156,11 +159,10 @@ impl Cluster {
         let network = if plan.has_cells { network } else { network.without_seat_table() };
         let stores = network.roster().get_stores(Tag::from(TAG).prefix());
         let directory = network.edit_directory(|directory| {
-            for &(index, end_epoch) in &plan.departures {
-                let public_key = stores.get_member(index).unwrap().public_key;
-                let mut entries = directory.relays.iter_mut();
-                entries.find(|entry| entry.public_key == public_key.as_bytes()[..]).unwrap().end_epoch =
-                    Some(end_epoch.0);
+            for entry in &mut directory.relays {
+                let index = stores.members().position(|store| entry.public_key == store.public_key.as_bytes()[..]);
+                entry.end_epoch = plan.departures.iter().find(|it| Some(it.0) == index).map(|it| it.1.0);
+                entry.suspensions = plan.suspensions.iter().filter(|it| Some(it.0) == index).map(|it| it.1).collect();
             }
         });
         let start_time = EPOCH.start_time() - Duration::from_secs(20);

@@ -240,12 +240,14 @@ impl CommandSigner {
         let is_current = |relay: &&Arc<RelayInfo>| {
             get_settings(relay) == get_settings(&expected) && has_declarations(relay, &expected)
         };
-        let first_epoch =
-            self.wait_for_directory(|directory| Some(directory.get_relay(id).filter(is_current)?.first_epoch)).await?;
-        let (start, capacity) = (describe_epoch(first_epoch), expected.capacity);
-        let declaration = capacity.map(|capacity| format!(" It declares {capacity}.")).unwrap_or_default();
-        let text = format!("Relay {name} ({id}) is in the roster from {start}.{declaration}");
-        Ok((text, json!({ "id": id.to_string(), "first_epoch": first_epoch.0 })))
+        let relay = self.wait_for_directory(|directory| directory.get_relay(id).filter(is_current).cloned()).await?;
+        let first_epoch = relay.suspensions.last().map_or(Some(relay.first_epoch.0), |suspension| suspension.end_epoch);
+        let text = match first_epoch {
+            Some(epoch) => format!("Relay {name} ({id}) is in the roster from {}.", describe_epoch(Epoch(epoch))),
+            None => format!("Relay {name} ({id}) is suspended, and returns by itself once it has been running again."),
+        };
+        let text = text + &expected.capacity.map(|capacity| format!(" It declares {capacity}.")).unwrap_or_default();
+        Ok((text, json!({ "id": id.to_string(), "first_epoch": first_epoch })))
     }
 
     /// Admits each relay again with `declarations`.
@@ -256,8 +258,12 @@ impl CommandSigner {
             ensure!(relay.end_epoch.is_none(), "relay {label} is removed; `selkie roster admit` cancels that");
             // The registry sets the epochs, and takes the choice to coordinate from the end of its lease.
             let coordination_toggle_epochs = Vec::from_iter(relay.declines_coordination(Epoch(u64::MAX)).then_some(0));
-            let mut entry =
-                wire::RelayEntry { coordination_toggle_epochs, former_domains: Vec::new(), ..relay.to_wire() };
+            let mut entry = wire::RelayEntry {
+                coordination_toggle_epochs,
+                former_domains: Vec::new(),
+                suspensions: Vec::new(),
+                ..relay.to_wire()
+            };
             declarations.apply_to(&mut entry.owner, &mut entry.provider);
             relays.push(RelayInfo::from_wire(entry)?);
         }
@@ -498,6 +504,7 @@ fn describe_local_relay(keys: &RelayKeys, mut address: SocketAddr) -> RelayInfo 
         credit: None,
         first_epoch: Epoch(0),
         end_epoch: None,
+        suspensions: Vec::new(),
         coordination_toggle_epochs: Vec::new(),
     }
 }

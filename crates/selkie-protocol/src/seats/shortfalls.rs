@@ -6,7 +6,7 @@ use std::fmt;
 use std::ops::Range;
 
 use crate::domains::list_domain_names;
-use crate::{Directory, DomainKind, Epoch, Group, Roster, WRITE_QUORUM};
+use crate::{Directory, DomainKind, Epoch, Group, RelayId, Roster, WRITE_QUORUM};
 
 /// A kind of failure domain of which one has more seats in a cell or a group of stores than [`DomainKind::max_seats`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +73,17 @@ impl Roster {
             owner.kind == DomainKind::Owner && *host == Shortfall { kind: DomainKind::Host, ..owner.clone() }
         });
         shortfalls
+    }
+
+    /// Returns the most of `relay_ids` that are members of one domain of `kind`, if those exceed its limit of seats nowhere.
+    pub fn count_largest_limited_domain(&self, kind: DomainKind, relay_ids: &[RelayId]) -> Option<usize> {
+        let mut domains = BTreeMap::<u32, BTreeSet<RelayId>>::new();
+        for (relay_id, member) in relay_ids.iter().filter_map(|&id| Some((id, self.get_domains(id)?))) {
+            domains.entry(member.get_domain(kind)).or_default().insert(relay_id);
+        }
+        let largest = domains.into_values().max_by_key(BTreeSet::len)?;
+        let is_within_limit = |group: Group| group.ids().filter(|id| largest.contains(id)).count() <= kind.max_seats();
+        self.list_store_groups().chain(self.list_cells()).all(is_within_limit).then_some(largest.len())
     }
 
     /// Returns the most seats that one of this roster's domains has in one of `groups`, and that domain.

@@ -1,25 +1,36 @@
-//! What the relays last confirmed, and when: the basis for ending withdrawals and for dropping dead relays.
+//! What the relays last confirmed, and when: the basis for ending withdrawals and for suspending silent relays.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::{Directory, Epoch, RelayId, Timestamp};
+use selkie_protocol::{Directory, DomainKind, EPOCH_DURATION, Epoch, RelayId, RelayInfo, Timestamp};
 use tokio::time::Instant;
 
-/// A relay that is silent for this long is dead.
-const DEAD_RELAY_TIMEOUT: Duration = Duration::from_secs(3600);
-/// The same during a partition.
+use super::calls::MAX_LAG_HEIGHT;
+use crate::state::Absences;
+
+/// A relay that is silent for this long is suspended.
+pub const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(300);
+/// After this long, successors copy its messages.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A suspended relay returns once it has confirmed for this long. That doubles with each suspension in [`FLAPPING_PERIOD`].
+const RETURN_DELAYS: Range<Duration> = Duration::from_secs(600)..Duration::from_secs(24 * 3600);
+const FLAPPING_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Replaces the two timeouts during a partition.
 const MIN_PARTITION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// If more than one relay in this many is silent, the cause is more likely a partition.
 const PARTITION_DIVISOR: usize = 5;
 /// A relay confirms every few seconds, so one that is silent for this long is cut off or down.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A replica that is paused or cut off from most replicas for this long has missed confirmations that were sent.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(300);
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(120);
 
 struct Confirmation {
     height: u64,
     time: Instant,
+    /// Since when it has confirmed without a silence.
+    start_time: Instant,
 }
 
 /// The last confirmation of each relay in the directory. It is not replicated: relays send theirs to every replica.
@@ -38,14 +49,14 @@ pub struct Confirmations {
 
 impl Confirmations {
     /// Tracks exactly the relays of `directory`. A new one counts as heard from `now`.
-    pub fn track_relays(&mut self, directory: &Directory, now: Instant) {
+    pub fn track_relays(&mut self, directory: &Directory, now: Instant, epoch: Epoch) {
         self.relays.retain(|&relay_id, _| directory.get_relay(relay_id).is_some());
         for relay in directory.relays() {
-            self.relays.entry(relay.id).or_insert(Confirmation { height: 0, time: now });
+            self.relays.entry(relay.id).or_insert(Confirmation { height: 0, time: now, start_time: now });
         }
         self.track_outage(directory, now);
         self.partition_start_time =
-            self.is_partitioned(directory, now).then(|| self.partition_start_time.unwrap_or(now));
+            self.is_partitioned(directory, now, epoch).then(|| self.partition_start_time.unwrap_or(now));
         if self.partition_start_time.is_some_and(|start_time| now - start_time >= SILENCE_TIMEOUT) {
             self.partition_time = Some(now);
         }
@@ -65,7 +76,8 @@ impl Confirmations {
     /// Records that a relay holds the chain up to `height`.
     pub fn record_height(&mut self, relay_id: RelayId, height: u64, now: Instant) {
         if let Some(confirmation) = self.relays.get_mut(&relay_id) {
-            *confirmation = Confirmation { height, time: now };
+            let start_time = if now - confirmation.time < SILENCE_TIMEOUT { confirmation.start_time } else { now };
+            *confirmation = Confirmation { height, time: now, start_time };
         }
     }
 
@@ -87,35 +99,94 @@ impl Confirmations {
         heights.min().unwrap_or(0)
     }
 
-    /// Returns the relays to drop. The far side of a partition gets a day to return, or `evidence_retention` if that is
-    /// longer. That timeout also holds for [`DEAD_RELAY_TIMEOUT`] after the partition, while the side reconnects.
-    pub fn list_dead_relays(&self, directory: &Directory, now: Instant, evidence_retention: Duration) -> Vec<RelayId> {
-        let was_partitioned = self.partition_time.is_some_and(|time| now - time < DEAD_RELAY_TIMEOUT);
-        let timeout = if was_partitioned || self.is_partitioned(directory, now) {
-            evidence_retention.max(MIN_PARTITION_TIMEOUT)
-        } else {
-            DEAD_RELAY_TIMEOUT
+    /// Returns the relays whose suspension, handover or return is due. `signed_height` is this replica's.
+    ///
+    /// The far side of a partition gets a day to return, or `evidence_retention` if that is longer. That timeout also holds
+    /// for [`HANDOVER_TIMEOUT`] after the partition, while the side reconnects.
+    pub fn list_absences(
+        &self,
+        directory: &Directory,
+        (now, epoch): (Instant, Epoch),
+        signed_height: u64,
+        evidence_retention: Duration,
+    ) -> Absences {
+        let was_partitioned = self.partition_time.is_some_and(|time| now - time < HANDOVER_TIMEOUT);
+        let min_timeout = match was_partitioned || self.is_partitioned(directory, now, epoch) {
+            true => evidence_retention.max(MIN_PARTITION_TIMEOUT),
+            false => SUSPENSION_TIMEOUT,
         };
-        self.list_silent_relays(directory, now, timeout)
+        let is_silent = |relay: &RelayInfo| self.get_silence(relay.id, now) >= min_timeout;
+        let get_handover_epoch = |relay: &RelayInfo| relay.get_open_suspension()?.handover_epoch.map(Epoch);
+        // The promises allow for two lost stores of a group, and not for a third.
+        let is_absent_custodian = |relay: &RelayInfo| {
+            is_silent(relay) && get_handover_epoch(relay).or(relay.end_epoch).is_none_or(|end_epoch| epoch < end_epoch)
+        };
+        let leaves_too_few_copies = |relay: &RelayInfo| {
+            let last_epoch =
+                relay.get_open_suspension().map_or(epoch, |it| epoch.min(Epoch(it.first_epoch).previous()));
+            let mut groups =
+                directory.get_roster(last_epoch).into_iter().flat_map(|it| it.list_store_groups_of(relay.id));
+            groups.any(|group| group.members().any(|other| other.id != relay.id && is_absent_custodian(other)))
+        };
+        let is_lost = |relay: &RelayInfo| {
+            is_silent(relay)
+                && get_handover_epoch(relay).is_none()
+                && (self.get_silence(relay.id, now) >= HANDOVER_TIMEOUT || leaves_too_few_copies(relay))
+        };
+        let has_returned = |relay: &RelayInfo| {
+            !relay.is_staying()
+                && self
+                    .get_presence(relay.id, now, signed_height)
+                    .is_some_and(|it| it >= compute_return_delay(relay, epoch))
+        };
+        let list_ids = |is_listed: &dyn Fn(&RelayInfo) -> bool| {
+            directory.relays().filter(|relay| relay.end_epoch.is_none() && is_listed(relay)).map(|it| it.id).collect()
+        };
+        Absences {
+            silent_ids: list_ids(&|relay| relay.is_staying() && is_silent(relay)),
+            lost_ids: list_ids(&is_lost),
+            returned_ids: list_ids(&has_returned),
+        }
     }
 
-    fn is_partitioned(&self, directory: &Directory, now: Instant) -> bool {
-        let staying_count = directory.relays().filter(|relay| relay.end_epoch.is_none()).count();
-        self.list_silent_relays(directory, now, SILENCE_TIMEOUT).len() * PARTITION_DIVISOR > staying_count
+    /// Returns for how long the relay has confirmed, if it does and its chain is near `signed_height`.
+    fn get_presence(&self, relay_id: RelayId, now: Instant, signed_height: u64) -> Option<Duration> {
+        // Up to one checkpoint in each second can have followed its last confirmation.
+        let is_current = |last: &&Confirmation| {
+            let age = now - last.time;
+            age < SILENCE_TIMEOUT && last.height.saturating_add(MAX_LAG_HEIGHT + age.as_secs()) >= signed_height
+        };
+        self.relays.get(&relay_id).filter(is_current).map(|last| last.time - last.start_time)
     }
 
-    /// Returns the relays that are not leaving, and have been silent for `timeout`.
-    fn list_silent_relays(&self, directory: &Directory, now: Instant, timeout: Duration) -> Vec<RelayId> {
+    /// Returns for how long this replica could have heard the relay, and has not.
+    pub fn get_silence(&self, relay_id: RelayId, now: Instant) -> Duration {
         let get_silence = |last: &Confirmation| now - last.time.max(self.outage_end_time.unwrap_or(last.time));
-        let is_silent = |relay_id: &RelayId| self.relays.get(relay_id).is_some_and(|last| get_silence(last) >= timeout);
-        directory.relays().filter(|relay| relay.end_epoch.is_none()).map(|relay| relay.id).filter(is_silent).collect()
+        self.relays.get(&relay_id).map(get_silence).unwrap_or_default()
     }
+
+    /// One provider does not count while it is within its limit of seats: alone, it can neither accept nor certify anything.
+    fn is_partitioned(&self, directory: &Directory, now: Instant, epoch: Epoch) -> bool {
+        let staying_ids = directory.relays().filter(|relay| relay.is_staying()).map(|relay| relay.id);
+        let silent_ids = Vec::from_iter(staying_ids.clone().filter(|&id| self.get_silence(id, now) >= SILENCE_TIMEOUT));
+        let max_count = staying_ids.count() / PARTITION_DIVISOR;
+        let count_excused =
+            || directory.get_roster(epoch)?.count_largest_limited_domain(DomainKind::Provider, &silent_ids);
+        silent_ids.len() > max_count
+            && silent_ids.len() - count_excused().filter(|&count| count > 1).unwrap_or(0) > max_count
+    }
+}
+
+/// Returns for how long the suspended `relay` must confirm before it returns.
+fn compute_return_delay(relay: &RelayInfo, epoch: Epoch) -> Duration {
+    let is_recent = |end_epoch: &u64| end_epoch + FLAPPING_PERIOD.as_secs() / EPOCH_DURATION.as_secs() > epoch.0;
+    let earlier_count =
+        relay.suspensions.iter().filter_map(|suspension| suspension.end_epoch).filter(is_recent).count();
+    selkie_protocol::compute_backoff(earlier_count as u32, RETURN_DELAYS)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use prost::Message;
     use selkie_protocol::testing::TestNetwork;
     use selkie_protocol::wire;
@@ -128,7 +199,7 @@ mod tests {
     /// Every relay of a 20-relay ring confirms height 9 after `delay`, except those at `silent_positions`.
     fn confirm_except(silent_positions: &[usize], delay: Duration) -> (TestNetwork, Confirmations, Instant) {
         let (network, mut confirmations, start_time) = (TestNetwork::new(20), Confirmations::default(), Instant::now());
-        confirmations.track_relays(&network.network.genesis, start_time);
+        confirmations.track_relays(&network.network.genesis, start_time, Epoch(0));
         for (position, relay) in network.roster().relays().iter().enumerate() {
             if !silent_positions.contains(&position) {
                 confirmations.record_height(relay.id, 9, start_time + delay);
@@ -150,17 +221,79 @@ mod tests {
         }
     }
 
+    fn list_absences(confirmations: &Confirmations, directory: &Directory, now: Instant) -> Absences {
+        confirmations.list_absences(directory, (now, Epoch(0)), 9, DAY)
+    }
+
     #[test]
-    fn dead_relays_are_dropped_after_an_hour_and_a_partitioned_side_after_a_day() {
-        for (silent_positions, delay, expected_count) in [
-            (&[1, 2, 3, 4][..], DEAD_RELAY_TIMEOUT / 2, 0),
-            (&[1, 2, 3, 4], DEAD_RELAY_TIMEOUT, 4),
-            (&[1, 2, 3, 4, 5], DAY / 2, 0),
-            (&[1, 2, 3, 4, 5], DAY, 5),
+    fn silent_relays_are_suspended_after_five_minutes_and_lost_after_an_hour_and_a_partitioned_side_after_a_day() {
+        for (silent_positions, delay, expected_counts) in [
+            (&[1, 2, 3, 4][..], SUSPENSION_TIMEOUT / 2, [0, 0]),
+            (&[1], SUSPENSION_TIMEOUT, [1, 0]),
+            (&[1], HANDOVER_TIMEOUT / 2, [1, 0]),
+            (&[1], HANDOVER_TIMEOUT, [1, 1]),
+            (&[1, 2, 3, 4], HANDOVER_TIMEOUT, [4, 4]),
+            (&[1, 2, 3, 4, 5], DAY / 2, [0, 0]),
+            (&[1, 2, 3, 4, 5], DAY, [5, 5]),
         ] {
             let (network, confirmations, now) = confirm_except(silent_positions, delay);
-            assert_eq!(confirmations.list_dead_relays(&network.network.genesis, now, DAY).len(), expected_count);
+            let absences = list_absences(&confirmations, &network.directory, now);
+            let counts = [absences.silent_ids.len(), absences.lost_ids.len()];
+            assert_eq!(counts, expected_counts, "silent_positions {silent_positions:?}, delay {delay:?}");
         }
+    }
+
+    #[test]
+    fn two_silent_relays_are_lost_at_once_if_they_share_a_group_of_stores() {
+        let roster = TestNetwork::new(20).roster().clone();
+        let counts = (1..20).map(|position| {
+            let (network, confirmations, now) = confirm_except(&[0, position], SUSPENSION_TIMEOUT);
+            let are_neighbors = roster.list_neighbors(roster.relays()[0].id).contains(&roster.relays()[position].id);
+            (are_neighbors, list_absences(&confirmations, &network.directory, now).lost_ids.len())
+        });
+        assert_eq!(std::collections::BTreeSet::from_iter(counts), [(false, 0), (true, 2)].into());
+    }
+
+    #[test]
+    fn provider_with_a_third_of_the_relays_is_no_partition_unless_it_exceeds_its_seats() {
+        for (provider_size, expected_count) in [(7, 7), (16, 0)] {
+            let network = TestNetwork::with_edit(21, |file| {
+                file.relays[21 - provider_size..].iter_mut().for_each(|relay| relay.provider = "acme".into());
+            });
+            let (directory, mut confirmations, now) = (&network.directory, Confirmations::default(), Instant::now());
+            confirmations.track_relays(directory, now, Epoch(0));
+            for relay in directory.relays().filter(|relay| relay.provider != "acme") {
+                confirmations.record_height(relay.id, 9, now + SUSPENSION_TIMEOUT);
+            }
+            let absences = list_absences(&confirmations, directory, now + SUSPENSION_TIMEOUT);
+            assert_eq!([absences.silent_ids.len(), absences.lost_ids.len()], [expected_count; 2]);
+        }
+    }
+
+    #[test]
+    fn return_needs_a_current_chain_and_ten_minutes_without_silence_which_double_with_each_suspension() {
+        let count_minutes = |earlier_count: u64, height: u64, silent_minutes: Range<u32>| {
+            let directory = TestNetwork::new(20).edit_directory(|directory| {
+                let make_suspension = |index| wire::Suspension {
+                    first_epoch: 2 * index + 1,
+                    end_epoch: (index < earlier_count).then_some(2 * index + 2),
+                    handover_epoch: None,
+                };
+                directory.relays[0].suspensions = (0..=earlier_count).map(make_suspension).collect();
+            });
+            let (mut confirmations, start_time) = (Confirmations::default(), Instant::now());
+            confirmations.track_relays(&directory, start_time, Epoch(0));
+            let has_returned = |step: &u32| {
+                let now = start_time + Duration::from_secs(30) * *step;
+                for relay in directory.relays().filter(|_| !silent_minutes.contains(&(step / 2))) {
+                    confirmations.record_height(relay.id, height, now);
+                }
+                !list_absences(&confirmations, &directory, now).returned_ids.is_empty()
+            };
+            (0..3000).find(has_returned).map(|step| step / 2)
+        };
+        assert_eq!([0, 1, 3, 40].map(|count| count_minutes(count, 9, 0..0)), [10, 20, 80, 1440].map(Some));
+        assert_eq!([count_minutes(0, 9, 7..9), count_minutes(0, 1, 0..0)], [Some(19), None]);
     }
 
     #[test]
@@ -172,7 +305,7 @@ mod tests {
             directory.relays.extend((1..=joining_count).map(make_entry));
             let directory = Directory::decode(&network.network, directory.encode_to_vec().into()).unwrap();
             let (mut confirmations, now) = (Confirmations::default(), Instant::now());
-            confirmations.track_relays(&directory, now);
+            confirmations.track_relays(&directory, now, Epoch(0));
             for relay in directory.relays().filter(|relay| relay.first_epoch < Epoch(8)) {
                 confirmations.record_height(relay.id, 9, now);
             }
@@ -182,12 +315,12 @@ mod tests {
     }
 
     /// Runs a replica of 20 relays through `periods`, each a duration and the relays that it cannot hear, or `None` for a
-    /// pause. The replicas are the relays 0 to 4. Returns the most dead relays that it lists at once in each period.
-    fn count_dead_relays<const N: usize>(periods: [(Duration, Option<Range<usize>>); N]) -> [usize; N] {
+    /// pause. The replicas are the relays 0 to 4. Returns the most silent relays that it lists at once in each period.
+    fn count_silent_relays<const N: usize>(periods: [(Duration, Option<Range<usize>>); N]) -> [usize; N] {
         const STEP: Duration = Duration::from_secs(30);
         let (keys, mut confirmations, mut now) = (TestNetwork::new(20), Confirmations::default(), Instant::now());
         let directory = &keys.network.genesis;
-        confirmations.track_relays(directory, now);
+        confirmations.track_relays(directory, now, Epoch(0));
         periods.map(|(duration, silent_indices)| {
             let (end_time, mut max_count) = (now + duration, 0);
             while let Some(silent_indices) = silent_indices.as_ref().filter(|_| now < end_time) {
@@ -196,8 +329,8 @@ mod tests {
                 {
                     confirmations.record_height(keys.relay_id(), 9, now);
                 }
-                confirmations.track_relays(directory, now);
-                max_count = max_count.max(confirmations.list_dead_relays(directory, now, DAY).len());
+                confirmations.track_relays(directory, now, Epoch(0));
+                max_count = max_count.max(list_absences(&confirmations, directory, now).silent_ids.len());
             }
             now = end_time;
             max_count
@@ -205,17 +338,25 @@ mod tests {
     }
 
     #[test]
-    fn relay_that_is_restarting_when_a_partition_or_an_outage_ends_gets_an_hour() {
+    fn relay_that_is_restarting_gets_an_hour_after_a_partition_and_five_minutes_after_an_outage() {
         const MINUTE: Duration = Duration::from_secs(60);
-        for fault in [(120 * MINUTE, Some(10..20)), (120 * MINUTE, None), (2 * DAY, Some(2..20)), (2 * DAY, None)] {
-            let counts = count_dead_relays([fault.clone(), (59 * MINUTE, Some(19..20)), (2 * MINUTE, Some(19..20))]);
-            assert_eq!(counts, [0, 0, 1], "fault {fault:?}");
+        for (fault, grace_period) in [
+            ((120 * MINUTE, Some(10..20)), HANDOVER_TIMEOUT),
+            ((120 * MINUTE, None), SUSPENSION_TIMEOUT),
+            ((2 * DAY, Some(2..20)), SUSPENSION_TIMEOUT),
+            ((2 * DAY, None), SUSPENSION_TIMEOUT),
+        ] {
+            let periods = [fault.clone(), (grace_period - MINUTE, Some(19..20)), (2 * MINUTE, Some(19..20))];
+            assert_eq!(count_silent_relays(periods), [0, 0, 1], "fault {fault:?}");
         }
     }
 
     #[test]
     fn partitioned_side_gets_a_day_whatever_the_evidence_retention() {
         let (network, confirmations, now) = confirm_except(&[1, 2, 3, 4, 5], DAY / 2);
-        assert_eq!(confirmations.list_dead_relays(&network.network.genesis, now, DEAD_RELAY_TIMEOUT), []);
+        assert_eq!(
+            confirmations.list_absences(&network.directory, (now, Epoch(0)), 9, HANDOVER_TIMEOUT).silent_ids,
+            []
+        );
     }
 }

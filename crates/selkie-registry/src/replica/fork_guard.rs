@@ -111,7 +111,7 @@ impl Node {
     pub fn check_relay_heights(&self, height: u64, elapsed: Duration, waives_silent_relays: bool) -> io::Result<()> {
         let (directory, epoch) = (self.host.directory.borrow().clone(), self.host.get_time().epoch());
         let relays = directory.relays().filter(|relay| !directory.replicas().contains(relay.id));
-        let active_relays = relays.clone().filter(|relay| relay.is_active(epoch) && relay.end_epoch.is_none());
+        let active_relays = relays.clone().filter(|relay| relay.is_active(epoch) && relay.is_staying());
         let has_timed_out = elapsed >= CONFIRMATION_TIMEOUT;
         let active_relays = active_relays.filter(|_| !(has_timed_out && waives_silent_relays));
         let active_count = active_relays.clone().count();

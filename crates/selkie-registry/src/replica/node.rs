@@ -323,7 +323,7 @@ impl Node {
         let (now, signed_height) = (self.host.get_time(), self.get_signed_height());
         self.read_registry(|registry| {
             let (directory, mut confirmations) = (registry.get_directory(), self.confirmations.lock());
-            confirmations.track_relays(directory, Instant::now());
+            confirmations.track_relays(directory, Instant::now(), now.epoch());
             // An `UpgradeOrder` cannot store findings.
             let findings = (!registry.needs_upgrade()).then(|| self.collect_findings(registry, &confirmations));
             let findings = findings.unwrap_or_default().encode_to_vec();

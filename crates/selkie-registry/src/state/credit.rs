@@ -19,7 +19,7 @@ pub fn set_initial_credit(directory: &Directory, known: Option<&RelayInfo>, rela
 
 /// Returns the median of each credited resource.
 fn compute_median_capacity(directory: &Directory) -> wire::Capacity {
-    let staying = directory.relays().filter(|relay| relay.end_epoch.is_none());
+    let staying = directory.relays().filter(|relay| relay.is_staying());
     let resources = Vec::from_iter(staying.map(|relay| relay.get_credited_capacity().list_resources()));
     wire::Capacity::from_resources(std::array::from_fn(|index| {
         let mut amounts = Vec::from_iter(resources.iter().map(|amounts| amounts[index]));

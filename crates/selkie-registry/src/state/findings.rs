@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use prost::Message;
-use selkie_protocol::{RelayId, wire};
+use selkie_protocol::{Directory, RelayId, wire};
 
 use super::Registry;
+use super::suspensions::Absences;
 
 /// The recent findings in an order, at most one for each replica.
 pub struct Reports {
@@ -34,9 +35,38 @@ impl Registry {
     /// Runs before each checkpoint that has a majority's observations. Those of releases up to 0.3.0 have empty findings,
     /// which must change nothing.
     pub(super) fn apply_findings(&mut self, reports: &Reports) {
-        let relay_ids = reports.list_agreed(|findings| &findings.lost_relay_ids);
-        if let Some(relay_id) = relay_ids.into_iter().find(|&relay_id| self.drop_relay(relay_id).is_ok()) {
-            tracing::warn!(%relay_id, "dropped a dead relay from the roster");
+        // A restored registry does not know yet which epochs are leased.
+        if self.is_restore_pending() || !self.directory.has_seat_table() {
+            return;
+        }
+        let absences = Absences {
+            silent_ids: reports.list_agreed(|findings| &findings.silent_relay_ids),
+            lost_ids: reports.list_agreed(|findings| &findings.lost_relay_ids),
+            returned_ids: reports.list_agreed(|findings| &findings.returned_relay_ids),
+        };
+        if let Some(directory) = self.edit_directory().apply_absences(&absences) {
+            log_suspensions(&self.directory, &directory);
+            self.directory = directory;
+        }
+    }
+
+    /// Whether suspensions and returns may start with the next checkpoint.
+    pub fn is_batch_due(&self) -> bool {
+        self.edit_directory().is_batch_due()
+    }
+}
+
+fn log_suspensions(previous: &Directory, directory: &Directory) {
+    for (old, new) in previous.relays().zip(directory.relays()).filter(|(old, new)| old.suspensions != new.suspensions)
+    {
+        let (relay, Some(&wire::Suspension { first_epoch, end_epoch, handover_epoch })) =
+            (&old.name, new.suspensions.last())
+        else {
+            continue;
+        };
+        match end_epoch {
+            Some(end_epoch) => tracing::info!(relay, end_epoch, "a suspended relay returns to the roster"),
+            None => tracing::warn!(relay, first_epoch, handover_epoch, "a silent relay is suspended"),
         }
     }
 }

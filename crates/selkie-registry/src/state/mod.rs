@@ -11,6 +11,7 @@ mod requests;
 mod restore;
 mod roster;
 mod snapshot;
+mod suspensions;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ pub use requests::{Outcome, Preview};
 pub use restore::PublishedChain;
 use roster::DirectoryEditor;
 pub use roster::decode_directory;
+pub use suspensions::Absences;
 use withdrawals::Withdrawals;
 
 use crate::codec::to_invalid_data;

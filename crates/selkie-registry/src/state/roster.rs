@@ -8,9 +8,10 @@ use selkie_protocol::{
 };
 
 use super::credit::set_initial_credit;
+use super::suspensions::has_suspension_expired;
 
 /// Leaves room for the largest tree delta in the frame that carries a checkpoint.
-const MAX_DIRECTORY_BYTES: usize = 256 * 1024;
+pub const MAX_DIRECTORY_BYTES: usize = 256 * 1024;
 
 /// Stands for the end of the lease between a restore and the first checkpoint with the replicas' time. Checkpoints that the restore
 /// lacks can have leased any epoch up to that checkpoint's lease end.
@@ -25,24 +26,25 @@ pub struct DirectoryEditor<'a> {
 }
 
 impl DirectoryEditor<'_> {
-    /// Adds a relay. For a known one, updates its name, address, owner, provider, capacity and choice to coordinate, and cancels a
-    /// removal that is not yet leased.
+    /// Adds a relay. For a known one, updates its name, address, owner, provider, capacity and choice to coordinate, and undoes a
+    /// removal. A suspension ends only when the relay confirms again.
     pub fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Arc<Directory>, Rejection> {
         let mut relay =
             RelayInfo { first_epoch: self.lease_end_epoch, end_epoch: None, ..RelayInfo::from_wire(entry)? };
         let declines_coordination = relay.declines_coordination(self.lease_end_epoch);
         relay.coordination_toggle_epochs.clear();
         relay.former_domains.clear();
+        relay.suspensions.clear();
         if let Some(known) = self.directory.get_relay(relay.id) {
             let is_same_key = known.sealing_key.to_bytes() == relay.sealing_key.to_bytes();
             if known.public_key != relay.public_key || !is_same_key || known.region != relay.region {
                 return Err(to_conflict(format!("relay {} is known with other keys or another region", relay.id)));
             }
-            if let Some(end_epoch) = known.end_epoch.filter(|&end_epoch| end_epoch < self.lease_end_epoch) {
-                let detail =
-                    format!("relay {} is out of the roster from epoch {end_epoch}; give it a new key", relay.id);
-                return Err(to_conflict(detail));
+            // Releases up to 0.3.0 have refused this, and their logs can have the command.
+            if known.is_removed(self.lease_end_epoch.previous()) && !self.directory.has_seat_table() {
+                return Err(to_conflict(format!("relay {} can return only once the seat table exists", relay.id)));
             }
+            relay.suspensions = self.list_suspensions_at_admission(known);
             relay.first_epoch = known.first_epoch;
             let leased_epochs = known.coordination_toggle_epochs.iter().filter(|&&epoch| epoch < self.lease_end_epoch);
             relay.coordination_toggle_epochs.extend(leased_epochs);
@@ -102,11 +104,11 @@ impl DirectoryEditor<'_> {
 
     /// Ends a relay's service with the lease.
     pub fn remove_relay(&self, relay_id: RelayId) -> Result<Arc<Directory>, Rejection> {
-        let relay = self.get_staying_relay(relay_id)?;
+        let relay = self.get_admitted_relay(relay_id)?;
         if self.directory.replicas().contains(relay_id) {
             return Err(to_conflict(format!("relay {relay_id} is a registry replica; replace the replica first")));
         }
-        if self.directory.relays().filter(|relay| relay.end_epoch.is_none()).count() <= MIN_RELAY_COUNT {
+        if relay.is_staying() && self.directory.relays().filter(|relay| relay.is_staying()).count() <= MIN_RELAY_COUNT {
             return Err(to_conflict(format!("the roster would have fewer than {MIN_RELAY_COUNT} relays")));
         }
         Ok(self.replace_relay(&RelayInfo { end_epoch: Some(self.lease_end_epoch), ..relay.clone() }))
@@ -115,7 +117,7 @@ impl DirectoryEditor<'_> {
     /// Returns the id of the relay that has `public_key` and is not leaving. Ids alone are short enough to forge.
     pub fn resolve_key(&self, public_key: &[u8]) -> Result<RelayId, Rejection> {
         let public_key = PublicKey::from_bytes(public_key)?;
-        match self.get_staying_relay(public_key.relay_id())? {
+        match self.get_admitted_relay(public_key.relay_id())? {
             relay if relay.public_key == public_key => Ok(relay.id),
             relay => Err(to_conflict(format!("relay {} has another public_key", relay.id))),
         }
@@ -124,7 +126,7 @@ impl DirectoryEditor<'_> {
     /// Installs the next replica set, if a majority of the current one has signed `handover`.
     pub fn add_handover(&self, handover: wire::ReplicaHandover) -> Result<Arc<Directory>, Rejection> {
         for relay_id in self.directory.replicas().apply_handover(&handover)?.ids() {
-            self.get_staying_relay(relay_id)?;
+            self.get_admitted_relay(relay_id)?;
         }
         Ok(self.edit_directory(|directory| directory.handovers.push(handover)))
     }
@@ -135,7 +137,8 @@ impl DirectoryEditor<'_> {
             let relay_epochs = directory.relays.iter_mut().flat_map(|relay| {
                 let former_epochs = relay.former_domains.iter_mut().map(|former| &mut former.end_epoch);
                 let changes = relay.coordination_toggle_epochs.iter_mut().chain(former_epochs);
-                changes.chain([&mut relay.first_epoch]).chain(&mut relay.end_epoch)
+                let return_epochs = relay.suspensions.iter_mut().flat_map(|suspension| &mut suspension.end_epoch);
+                changes.chain(return_epochs).chain([&mut relay.first_epoch]).chain(&mut relay.end_epoch)
             });
             let epochs = relay_epochs.chain(directory.cell_layouts.iter_mut().map(|layout| &mut layout.first_epoch));
             let epochs = epochs.chain(directory.version_activations.iter_mut().map(|entry| &mut entry.first_epoch));
@@ -144,12 +147,19 @@ impl DirectoryEditor<'_> {
         })
     }
 
-    /// Forgets the relays, domains, cell layouts and seats that no roster from `first_retained_epoch` on needs. Returns
+    /// Forgets the relays, suspensions, domains, cell layouts and seats that no roster from `first_retained_epoch` on needs. Returns
     /// `None` if there are none.
     pub fn prune_directory(&self, first_retained_epoch: Epoch) -> Option<Arc<Directory>> {
         let is_expired = |end_epoch: u64| end_epoch <= first_retained_epoch.0;
         let layout_epoch = self.directory.get_cell_layout(first_retained_epoch).map_or(0, |layout| layout.first_epoch);
-        let has_expired = self.directory.relays().any(|relay| relay.has_departed(first_retained_epoch))
+        let is_obsolete = |relay: &&Arc<RelayInfo>| {
+            relay.is_removed(first_retained_epoch)
+                || has_suspension_expired(self.directory, relay, first_retained_epoch)
+        };
+        let obsolete_keys = Vec::from_iter(self.directory.relays().filter(is_obsolete).map(|relay| relay.public_key));
+        let has_ended = |suspension: &wire::Suspension| suspension.end_epoch.is_some_and(is_expired);
+        let has_expired = !obsolete_keys.is_empty()
+            || self.directory.relays().flat_map(|relay| &relay.suspensions).any(has_ended)
             || self
                 .directory
                 .relays()
@@ -159,10 +169,11 @@ impl DirectoryEditor<'_> {
             || self.directory.list_seat_revisions().nth(1).is_some_and(|epoch| is_expired(epoch.0))
             || layout_epoch.checked_sub(1).is_some_and(|epoch| self.directory.get_cell_layout(Epoch(epoch)).is_some());
         let prune = |directory: &mut wire::Directory| {
-            directory.relays.retain(|relay| !relay.end_epoch.is_some_and(is_expired));
+            directory.relays.retain(|relay| obsolete_keys.iter().all(|key| relay.public_key != key.as_bytes()[..]));
             directory.cell_layouts.retain(|layout| layout.first_epoch >= layout_epoch);
             for relay in &mut directory.relays {
                 relay.former_domains.retain(|former| !is_expired(former.end_epoch));
+                relay.suspensions.retain(|suspension| !has_ended(suspension));
             }
             directory.uncertain_periods.retain(|period| !period.end_epoch.is_some_and(is_expired));
             directory.merge_seat_revisions(first_retained_epoch);
@@ -170,7 +181,7 @@ impl DirectoryEditor<'_> {
         has_expired.then(|| self.edit_directory(prune))
     }
 
-    fn get_staying_relay(&self, relay_id: RelayId) -> Result<&RelayInfo, Rejection> {
+    fn get_admitted_relay(&self, relay_id: RelayId) -> Result<&RelayInfo, Rejection> {
         let relay = self.directory.get_relay(relay_id).filter(|relay| relay.end_epoch.is_none());
         relay.map(Arc::as_ref).ok_or_else(|| to_conflict(format!("relay {relay_id} is unknown or already removed")))
     }
@@ -183,7 +194,7 @@ impl DirectoryEditor<'_> {
     }
 
     /// Applies `edit`, and revises the seat table from the end of the lease.
-    fn edit_roster(&self, edit: impl FnOnce(&mut wire::Directory)) -> Arc<Directory> {
+    pub fn edit_roster(&self, edit: impl FnOnce(&mut wire::Directory)) -> Arc<Directory> {
         let directory = self.edit_directory(edit);
         if directory.has_seat_table() { self.plan_seats(&directory) } else { directory }
     }

@@ -36,8 +36,8 @@ pub fn list_recipients(
 fn arrange_relays(directory: &Directory, checkpoint: &Checkpoint) -> (Vec<RelayId>, usize) {
     let mut order: Vec<_> = directory.replicas().ids().collect();
     let root_count = order.len();
-    let has_departed = |end_epoch| end_epoch < checkpoint.time.epoch();
-    let relays = directory.relays().filter(|relay| !relay.end_epoch.is_some_and(has_departed));
+    let epoch = checkpoint.time.epoch();
+    let relays = directory.relays().filter(|relay| relay.is_staying() || !relay.has_departed(epoch.previous()));
     let mut others: Vec<_> = relays.map(|relay| relay.id).filter(|relay_id| !order.contains(relay_id)).collect();
     let rotation = (checkpoint.height as usize).wrapping_mul(root_count * CHILD_COUNT + 1).checked_rem(others.len());
     others.rotate_left(rotation.unwrap_or(0));

@@ -137,7 +137,8 @@ impl Mesh {
     /// The task that dialed `relay_id` has failed, or its link has closed.
     pub(super) fn handle_dial_ended(&mut self, relay_id: RelayId, uptime: Duration, epoch: Epoch) {
         let Some(peer) = self.peers.get_mut(&relay_id) else { return };
-        let has_departed = |relay: &Arc<RelayInfo>| relay.end_epoch.is_some_and(|end_epoch| end_epoch.next() < epoch);
+        let has_departed =
+            |relay: &Arc<RelayInfo>| !relay.is_staying() && relay.has_departed(epoch.previous().previous());
         let own_entry = self.directory.as_ref().and_then(|directory| directory.get_relay(self.shared.relay_id));
         let is_slow = has_departed(&peer.info) && !own_entry.is_some_and(has_departed);
         let max_delay = if is_slow { DEPARTED_REDIAL_DELAY } else { MAX_REDIAL_DELAY };

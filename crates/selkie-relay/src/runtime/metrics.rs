@@ -36,8 +36,9 @@ macro_rules! define_metrics {
 
 define_metrics! {
     ready: Gauge = "1 if the relay has a checkpoint, votes, stores and can be dialed",
-    joining: Gauge = "1 if the relay is admitted, and waits for the first epoch of its roster",
-    departed: Gauge = "1 if the relay has left the roster",
+    joining: Gauge = "1 if the relay waits for the first epoch after its admission or suspension",
+    suspended: Gauge = "1 if the registry has suspended the relay, and not yet published its return",
+    departed: Gauge = "1 if the relay has been removed from the roster",
     upgrade_due: Gauge = "1 if the operator has activated a protocol version that the relay lacks",
     registry_leader: Gauge = "1 if the relay is the registry's leader",
     chain_height: Gauge = "Height of the newest checkpoint",
@@ -88,8 +89,16 @@ impl Metrics {
         self.roster_relays.set(directory.relays().filter(|relay| relay.is_active(epoch)).count() as u64);
         self.upgrade_due.set(directory.versions().find_unsupported().is_some().into());
         let own_entry = directory.get_relay(own_id);
-        self.joining.set(own_entry.is_some_and(|relay| epoch < relay.first_epoch).into());
-        self.departed.set(own_entry.is_some_and(|relay| relay.has_departed(epoch)).into());
+        self.joining.set(own_entry.is_some_and(|relay| relay.is_staying() && !relay.is_active(epoch)).into());
+        self.departed.set(own_entry.is_some_and(|relay| relay.is_removed(epoch)).into());
+        let is_suspended = own_entry.is_some_and(|relay| relay.end_epoch.is_none() && !relay.is_staying());
+        match (self.suspended.set(is_suspended.into()) == 1, is_suspended) {
+            (false, true) => {
+                tracing::warn!("the registry has suspended this relay, which returns by itself if it keeps running")
+            }
+            (true, false) => tracing::info!("this relay's suspension ends with the lease"),
+            _ => {}
+        }
     }
 
     pub(super) fn record_counters(&self, counters: &Counters) {

@@ -124,7 +124,7 @@ impl Check<'_> {
                 (Some(phase), _) if !["leader", "running"].contains(&phase) => {
                     reasons.push(format!("replica {name} is {phase}"))
                 }
-                _ if relay.is_before_first_epoch() => {}
+                _ if relay.is_inactive => {}
                 _ if self.is_unreachable_or_ignored(relay) => absent_names.push(name.as_str()),
                 _ if *state != "ready" => reasons.push(format!("{name} is not ready")),
                 (_, Some(epoch_count @ 1..)) => reasons.push(format!("{name} has {epoch_count} epoch(s) to repair")),
@@ -255,8 +255,8 @@ mod tests {
     fn joining_replica_does_not_stand_in_for_an_absent_relay() {
         let mut fixture = Fixture::new(6);
         fixture.relays[5].state = "unreachable";
-        (fixture.relays[4].roster, fixture.relays[4].state, fixture.entries[4].first_epoch) =
-            ("joining", "not_ready", 70);
+        (fixture.relays[4].is_inactive, fixture.relays[4].state, fixture.entries[4].first_epoch) =
+            (true, "not_ready", 70);
         assert_eq!(fixture.list_reasons(), "the 5 relays of epoch 10 have none to spare without 5");
     }
 
@@ -396,7 +396,7 @@ mod tests {
             "8 has 3 epoch(s) to repair"
         );
         assert_eq!(list_reasons(9, None, |relays| relays[8].state = "not_ready"), "8 is not ready");
-        assert_eq!(list_reasons(9, None, |relays| (relays[8].roster, relays[8].state) = ("joining", "not_ready")), "");
+        assert_eq!(list_reasons(9, None, |relays| (relays[8].is_inactive, relays[8].state) = (true, "not_ready")), "");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, WRITE_QUORUM, wire};
+use selkie_protocol::{Directory, Epoch, Holder, RelayId, RelayInfo, WRITE_QUORUM, wire};
 use serde::Serialize;
 
 use super::status::serialize_id;
@@ -81,13 +81,13 @@ fn list_pending_relays(directory: &Directory, first_epoch: Epoch, reports: &Cust
     let mut pending_ids = BTreeSet::new();
     for epoch in (first_epoch.0..last_departure.0).map(Epoch) {
         let Some(roster) = directory.get_roster(epoch) else { continue };
-        let is_complete = |relay: &RelayInfo| {
-            relay.end_epoch.is_none() && end_epochs.get(&relay.id).is_some_and(|&end_epoch| epoch.0 < end_epoch)
+        let is_complete = |holder: &&Holder| {
+            holder.end_epoch.is_none() && end_epochs.get(&holder.relay.id).is_some_and(|&end_epoch| epoch.0 < end_epoch)
         };
         for group in roster.list_store_groups().filter(|group| group.members().any(|relay| relay.end_epoch.is_some())) {
             let holders = directory.list_group_holders(epoch, group);
-            if holders.iter().filter(|relay| is_complete(relay)).count() < WRITE_QUORUM {
-                pending_ids.extend(holders.iter().map(|relay| relay.id));
+            if holders.iter().filter(is_complete).count() < WRITE_QUORUM {
+                pending_ids.extend(holders.iter().map(|holder| holder.relay.id));
             }
         }
     }

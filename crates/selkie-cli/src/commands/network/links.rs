@@ -41,14 +41,14 @@ pub(super) fn find_cut_off_relays(present_relays: &[&RelayReport], rosters: &[&R
     while active_count < 2 {
         let link_counts = count_required_links(&links, &groups, &replica_ids);
         let candidates = present_relays.iter().filter(|relay| link_counts.contains_key(&relay.id));
-        let Some(relay) = candidates
-            .max_by_key(|relay| (link_counts[&relay.id], relay.replica.is_none(), relay.is_before_first_epoch()))
+        let Some(relay) =
+            candidates.max_by_key(|relay| (link_counts[&relay.id], relay.replica.is_none(), relay.is_inactive))
         else {
             break;
         };
         cut_off_relays.extend(links.remove_entry(&relay.id));
         links.values_mut().for_each(|peer_ids| _ = peer_ids.remove(&relay.id));
-        active_count += usize::from(!relay.is_before_first_epoch());
+        active_count += usize::from(!relay.is_inactive);
     }
     cut_off_relays
 }

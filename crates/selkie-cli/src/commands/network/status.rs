@@ -97,11 +97,11 @@ pub(super) struct RelayReport {
     /// As declared, like `provider`.
     owner: Option<String>,
     provider: Option<String>,
-    /// `active`, `joining` or `leaving`.
+    /// `active`, `joining`, `leaving`, `suspended` or `returning`. All but `joining` include changes that have not begun.
     pub roster: &'static str,
-    /// Whether it is `leaving` although its first epoch has not begun.
+    /// Whether the current roster lacks it.
     #[serde(skip)]
-    pub is_leaving_early: bool,
+    pub is_inactive: bool,
     /// `leader`, `running`, `learner`, `recovering`, `unreachable` or `unknown`, for a replica.
     pub replica: Option<String>,
     /// `ready`, `not_ready`, `incompatible` or `unreachable`.
@@ -138,16 +138,14 @@ impl RelayReport {
         let RelayInfo { id, name, address, region, owner, provider, first_epoch, end_epoch, .. } = relay.clone();
         let roster = match end_epoch {
             Some(_) => "leaving",
+            None if !relay.is_staying() => "suspended",
             None if epoch < first_epoch => "joining",
+            None if relay.suspensions.last().is_some_and(|last| Some(epoch.0) < last.end_epoch) => "returning",
             None => "active",
         };
-        let is_leaving_early = end_epoch.is_some() && epoch < first_epoch;
+        let is_inactive = !relay.is_active(epoch);
         let [owner, provider] = [owner, provider].map(|label| Some(label).filter(|label| !label.is_empty()));
-        Self { name, id, address, region, owner, provider, roster, is_leaving_early, ..Self::default() }
-    }
-
-    pub fn is_before_first_epoch(&self) -> bool {
-        self.roster == "joining" || self.is_leaving_early
+        Self { name, id, address, region, owner, provider, roster, is_inactive, ..Self::default() }
     }
 }
 
@@ -190,7 +188,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     let view_time = session.get_time();
     let registry =
         apply_timeout(Some(QUERY_TIMEOUT), query_registry_status(environment, &session)).await.ok().flatten();
-    let mut entries: Vec<_> = directory.relays().filter(|relay| !relay.has_departed(epoch)).collect();
+    let mut entries: Vec<_> = directory.relays().filter(|relay| !relay.is_removed(epoch)).collect();
     entries.sort_by_key(|relay| (&relay.region, relay.name.len(), &relay.name));
     let queries = entries.into_iter().map(async |relay| {
         let is_replica = directory.replicas().contains(relay.id);
@@ -421,7 +419,23 @@ mod tests {
         ] {
             let info = RelayInfo { first_epoch: Epoch(10), end_epoch: end_epoch.map(Epoch), ..RelayInfo::clone(relay) };
             let report = RelayReport::new(&info, Epoch(epoch));
-            assert_eq!((report.roster, report.is_before_first_epoch()), expected);
+            assert_eq!((report.roster, report.is_inactive), expected);
+        }
+    }
+
+    #[test]
+    fn relay_is_suspended_until_its_return_is_published_and_then_returning() {
+        let network = TestNetwork::new(5).network;
+        let relay = network.genesis.relays().next().unwrap();
+        for (epoch, end_epoch, expected) in [
+            (9, None, ("suspended", false)),
+            (10, None, ("suspended", true)),
+            (19, Some(20), ("returning", true)),
+            (20, Some(20), ("active", false)),
+        ] {
+            let suspensions = vec![wire::Suspension { first_epoch: 10, end_epoch, handover_epoch: None }];
+            let report = RelayReport::new(&RelayInfo { suspensions, ..RelayInfo::clone(relay) }, Epoch(epoch));
+            assert_eq!((report.roster, report.is_inactive), expected);
         }
     }
 }

@@ -52,6 +52,8 @@ struct State {
     isolated: BTreeSet<usize>,
     /// The sender and the receiver of each direction that drops its frames.
     cut_links: BTreeSet<(usize, usize)>,
+    /// The same for confirmations.
+    muted_links: BTreeSet<(usize, usize)>,
     link_delay: Duration,
     link_bytes_per_second: Option<u32>,
     /// When each link, from one relay to another, has sent its last frame.
@@ -110,6 +112,7 @@ impl Cluster {
             relays: relay_keys.into_iter().map(make_relay).collect(),
             isolated: BTreeSet::new(),
             cut_links: BTreeSet::new(),
+            muted_links: BTreeSet::new(),
             link_delay: LINK_DELAY,
             link_bytes_per_second: None,
             link_idle_times: HashMap::new(),
@@ -234,6 +237,11 @@ impl Cluster {
     /// Drops the frames from the relay `from` to the relay `to`.
     pub fn cut_direction(&self, from: usize, to: usize) {
         self.state.lock().cut_links.insert((from, to));
+    }
+
+    /// Drops the confirmations of the relay `from` to the replica `to`.
+    pub fn mute_confirmations(&self, from: usize, to: usize) {
+        self.state.lock().muted_links.insert((from, to));
     }
 
     /// Sets the one-way delay of the frames that are sent from now on.
@@ -455,14 +463,18 @@ impl Cluster {
         let (height, directory) = (state.chain.len() as u64, state.directory.clone());
         state.relays.iter_mut().for_each(|relay| relay.is_first_start &= height == 0);
         let relays = state.relays.iter().enumerate().filter(|(index, _)| !state.isolated.contains(index));
-        let replicas: Vec<_> = relays.filter_map(|(_, relay)| relay.replica.clone()).collect();
+        let replicas: Vec<_> = relays.filter_map(|(index, relay)| Some((index, relay.replica.clone()?))).collect();
+        let muted_links = state.muted_links.clone();
         drop(state);
-        for replica in &replicas {
+        for (index, replica) in &replicas {
             let send_body = |from, body| replica.handle_message(from, wire::RegistryMessage { body: Some(body) });
             if replica.host.directory.borrow().hash() != directory.hash() {
                 send_body(replica.host.id, registry_message::Body::Directory(directory.encoded().clone()));
             }
-            replicas.iter().for_each(|other| send_body(other.host.id, registry_message::Body::ConfirmedHeight(height)));
+            for (_, other) in replicas.iter().filter(|(other_index, _)| !muted_links.contains(&(*other_index, *index)))
+            {
+                send_body(other.host.id, registry_message::Body::ConfirmedHeight(height));
+            }
         }
     }
 }

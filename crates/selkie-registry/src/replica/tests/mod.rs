@@ -17,3 +17,4 @@ mod relocations;
 mod replacement;
 mod replica_counts;
 mod snapshots;
+mod suspensions;

@@ -4,7 +4,7 @@ use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::{self, ReplicaPhase};
 use selkie_storage::MemoryDisk;
 use tempfile::NamedTempFile;
-use tokio::time::{advance, sleep};
+use tokio::time::sleep;
 
 use super::cluster::Cluster;
 use crate::testing::{TestMember, encode_public_key};
@@ -112,30 +112,4 @@ async fn operator_forces_one_recovery_and_the_command_forces_no_other() {
     cluster.run_command(0, command).await.unwrap();
     sleep(Duration::from_secs(15)).await;
     assert!(!cluster.is_running(2));
-}
-
-#[tokio::test(start_paused = true)]
-async fn relay_that_stays_dead_is_dropped_after_the_lease() {
-    let cluster = Cluster::start().await;
-    cluster.kill_relay(8);
-    // One jump of an hour would be a pause of the replicas, during which a relay's silence proves nothing.
-    for _ in 0..60 {
-        advance(Duration::from_secs(58)).await;
-        sleep(Duration::from_secs(2)).await;
-    }
-    sleep(Duration::from_secs(130)).await;
-    let directory = cluster.get_directory();
-    let removed: Vec<_> = directory.relays().filter(|relay| relay.end_epoch.is_some()).collect();
-    assert_eq!(removed.iter().map(|relay| relay.id).collect::<Vec<_>>(), [cluster.get_keys(8).relay_id()]);
-    assert!(removed[0].end_epoch.unwrap().start_time() > cluster.get_time() + Duration::from_secs(3400));
-}
-
-#[tokio::test(start_paused = true)]
-async fn relay_that_is_restarting_when_the_replicas_resume_from_a_long_pause_is_not_dropped() {
-    let cluster = Cluster::start().await;
-    cluster.kill_relay(8);
-    advance(Duration::from_secs(7200)).await;
-    sleep(Duration::from_secs(130)).await;
-    assert!(cluster.get_chain().last().unwrap().time + Duration::from_secs(70) > cluster.get_time());
-    assert!(cluster.get_directory().relays().all(|relay| relay.end_epoch.is_none()));
 }

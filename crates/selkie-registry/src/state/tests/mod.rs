@@ -4,6 +4,7 @@ mod relocation;
 mod restore;
 mod roster;
 mod seats;
+mod suspensions;
 mod versions;
 
 use std::sync::Arc;

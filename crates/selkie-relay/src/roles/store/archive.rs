@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{Coverage, LogSource};
-use selkie_protocol::{Directory, Epoch, Group, GroupId, MessageId, RelayId, RelayInfo, Roster};
+use selkie_protocol::{Directory, Epoch, Group, GroupId, Holder, MessageId, RelayId, Roster};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::fingerprints;
@@ -96,14 +96,15 @@ impl FrozenEpoch {
         custodians.into_iter().map(|relay| relay.id).collect()
     }
 
-    fn list_holders(&self, group_id: GroupId) -> Vec<&Arc<RelayInfo>> {
+    fn list_holders(&self, group_id: GroupId) -> Vec<Holder<'_>> {
         self.directory.list_group_holders(self.epoch, self.get_group(group_id))
     }
 
     /// Whether the store is a custodian of the group with `group_id`, or becomes one with a published departure.
     fn needs_group(&self, group_id: GroupId) -> bool {
         let holders = self.list_holders(group_id);
-        holders.iter().any(|relay| relay.id == self.store_id && !relay.has_departed(self.current_epoch))
+        let has_ended = |holder: &Holder| holder.end_epoch.is_some_and(|end_epoch| end_epoch <= self.current_epoch);
+        holders.iter().any(|holder| holder.relay.id == self.store_id && !has_ended(holder))
     }
 
     /// Whether the log has lost no record, so that a failed read was transient or concerns only the index.
@@ -212,7 +213,7 @@ impl FrozenEpoch {
         if log::find_backup(storage, self.epoch).is_some() {
             // A departed relay needs no group, but still hands over what it restores.
             let is_held =
-                |&group_id: &GroupId| self.list_holders(group_id).iter().any(|relay| relay.id == self.store_id);
+                |&group_id: &GroupId| self.list_holders(group_id).iter().any(|holder| holder.relay.id == self.store_id);
             for group_id in self.roster.list_store_groups().map(|group| group.id()).filter(is_held) {
                 coverages.entry(group_id).or_default();
             }
@@ -253,14 +254,12 @@ impl FrozenEpoch {
         };
         let describe_group = |group_id: GroupId| IncompleteGroup {
             custodians: self.list_custodians(group_id),
-            holders: (self.directory.list_seat_holders(self.epoch, self.get_group(group_id)).into_iter())
-                .map(|(seat_index, relay)| (seat_index, relay.id))
-                .collect(),
+            holders: self.list_holders(group_id).iter().map(|holder| (holder.seat_index, holder.relay.id)).collect(),
             provenance: self.apply_notices(group_id, &coverages[&group_id]),
             digest: header[group_id].digest.clone(),
             was_unrecoverable: unrecoverable_group_ids.contains(&group_id.into()),
             was_merged: merged_group_ids.contains(&group_id.into()) && !is_merge_void(group_id),
-            has_leaver: self.list_holders(group_id).iter().any(|relay| relay.end_epoch.is_some()),
+            has_leaver: self.list_holders(group_id).iter().any(|holder| holder.end_epoch.is_some()),
         };
         let groups = incomplete_group_ids.into_iter().map(|group_id| (group_id, describe_group(group_id))).collect();
         Ok(RepairPlan { groups, stored_ids, has_unread_backup: log::find_backup(storage, self.epoch).is_some() })

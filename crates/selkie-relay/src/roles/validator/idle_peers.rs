@@ -8,6 +8,7 @@ use std::time::Duration;
 use selkie_protocol::RelayId;
 use selkie_storage::{SegmentId, Storage};
 
+use super::forwarding::is_out_of_open_epochs;
 use super::{Completion, log_failure};
 use crate::Lane;
 use crate::chain::Chain;
@@ -58,11 +59,11 @@ impl IdlePeers {
         idle_timeout: Duration,
         must_repeat: impl Fn(RelayId) -> bool,
     ) {
-        let (directory, first_open_epoch) = (chain.get_directory(), *context.now.open_epochs().start());
-        let has_departed = directory.get_relay(context.id).is_some_and(|relay| relay.has_departed(first_open_epoch));
-        // A restore of the registry can undo a departure.
+        let directory = chain.get_directory();
+        let has_departed = directory.get_relay(context.id).is_some_and(|relay| is_out_of_open_epochs(context, relay));
+        // A suspension ends, and a restore of the registry can undo a removal.
         let is_timed =
-            |id| directory.get_relay(id).is_some_and(|peer| has_departed || peer.has_departed(first_open_epoch));
+            |id| directory.get_relay(id).is_some_and(|peer| has_departed || is_out_of_open_epochs(context, peer));
         let can_forward = |peer| {
             context.peers.get_heartbeat(peer).is_some_and(|heartbeat| {
                 heartbeat.is_clock_checked && heartbeat.chain_height > 0 && !heartbeat.has_unloaded_shares
@@ -71,7 +72,7 @@ impl IdlePeers {
         self.idle_ids.retain(|&peer| is_timed(peer));
         self.start_times.retain(|&peer, _| is_timed(peer) && can_forward(peer));
         let run_time = context.get_run_time();
-        for peer in directory.relays().filter(|peer| has_departed || peer.has_departed(first_open_epoch)) {
+        for peer in directory.relays().filter(|peer| has_departed || is_out_of_open_epochs(context, peer)) {
             if can_forward(peer.id)
                 && run_time >= *self.start_times.entry(peer.id).or_insert(run_time) + idle_timeout
                 && !must_repeat(peer.id)

@@ -203,7 +203,8 @@ impl PeerReads {
 }
 
 fn is_holder(directory: &Directory, epoch: Epoch, group: Group, relay_id: RelayId) -> bool {
-    group.contains(relay_id) || directory.list_group_holders(epoch, group).iter().any(|relay| relay.id == relay_id)
+    group.contains(relay_id)
+        || directory.list_group_holders(epoch, group).iter().any(|holder| holder.relay.id == relay_id)
 }
 
 fn validate_request(

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, MessageId, RelayId, Tag, is_prefix_complete};
+use selkie_protocol::{Epoch, MessageId, RelayId, Tag, is_prefix_complete, wire};
 use selkie_storage::{Disk, DiskFault, MemoryDisk};
 
 use super::phone::{ReadResult, make_read};
@@ -38,6 +38,47 @@ fn successors_copy_the_frozen_epochs_before_the_departure() {
     stores.iter().for_each(|&store| cluster.kill_relay(store));
     cluster.run_for(50 * SECOND);
     cluster.assert_complete(&successors, EPOCH, &[id]);
+}
+
+/// Starts 15 relays, of which the first `count` stores of [`TAG`] are suspended for three epochs from [`END_EPOCH`].
+fn start_with_suspensions(count: usize, handover_epoch: Option<u64>) -> Cluster {
+    let suspension = wire::Suspension { first_epoch: END_EPOCH.0, end_epoch: Some(END_EPOCH.0 + 3), handover_epoch };
+    let suspensions = (0..count).map(|index| (index, suspension)).collect();
+    Cluster::start_with(ClusterPlan { relay_count: 15, suspensions, ..ClusterPlan::default() })
+}
+
+#[test]
+fn suspended_store_keeps_its_messages_serves_them_and_stores_again_after_its_return() {
+    let mut cluster = start_with_suspensions(1, None);
+    let stores = cluster.list_stores();
+    cluster.kill_relay(stores[0]);
+    let id = cluster.store_message(&stores[1..5]);
+    cluster.run_until(END_EPOCH.start_time());
+    cluster.start_relay(stores[0]);
+    cluster.run_for(60 * SECOND);
+    cluster.assert_complete(&stores, EPOCH, &[id]);
+    assert_eq!(cluster.count_copies(id), 7);
+    assert!(!cluster.get_relay(stores[0]).is_ready());
+
+    cluster.run_until(Epoch(END_EPOCH.0 + 3).start_time() + SECOND);
+    assert!(cluster.get_relay(stores[0]).is_ready());
+    cluster.run_for(120 * SECOND);
+    assert!(cluster.list_relays().into_iter().all(|relay_id| cluster.get_repair_backlog(relay_id) == 0));
+}
+
+#[test]
+fn successors_of_two_lost_stores_copy_before_the_handover_and_keep_the_messages_after_the_return() {
+    let mut cluster = start_with_suspensions(2, Some(END_EPOCH.0));
+    let (stores, custodians) = (cluster.list_stores(), list_successors(&cluster, EPOCH));
+    let id = cluster.store_message(&stores[..4]);
+    stores[..2].iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.run_past_freeze(EPOCH.next());
+    assert!(custodians.iter().all(|&store| cluster.list_durable_ids(store) == [id]));
+
+    stores[..2].iter().for_each(|&store| cluster.replace_disk(store, MemoryDisk::new()));
+    cluster.run_until(Epoch(END_EPOCH.0 + 5).start_time());
+    cluster.assert_complete(&custodians, EPOCH, &[id]);
+    assert!(cluster.list_relays().into_iter().all(|relay_id| cluster.get_repair_backlog(relay_id) == 0));
 }
 
 #[test]

@@ -393,6 +393,15 @@ fn last_voters_of_a_share_wait_for_the_forwarding_of_an_absent_validator() {
 }
 
 #[test]
+fn suspended_validator_hands_over_its_share_during_and_after_its_suspension() {
+    for end_epoch in [None, Some(EPOCH.0 + 5)] {
+        let suspensions = vec![(0, wire::Suspension { first_epoch: EPOCH.0 + 3, end_epoch, handover_epoch: None })];
+        let (mut cluster, ..) = depart_during_offense_with(ClusterPlan { suspensions, ..ClusterPlan::default() }, 0, 1);
+        assert!(has_evidence_after_heal(&mut cluster), "end_epoch {end_epoch:?}");
+    }
+}
+
+#[test]
 fn last_voters_of_a_share_do_not_count_their_pause_as_idle_time_of_a_validator() {
     let (mut cluster, leavers, holder) = depart_during_offense(7, 0);
     cluster.filter = Box::new(move |from, _, body| from != holder || !matches!(body, Body::Validation(_)));
