@@ -46,10 +46,10 @@ impl NetworkView {
         view: &wire::View,
         held_directory: &Arc<Directory>,
     ) -> Result<Self, Rejection> {
-        let directory = match view.directory.is_empty() {
-            true => held_directory.clone(),
-            false => environment.cache.directories.get_or_insert_with(&hash_bytes(&view.directory), || {
-                Directory::decode(&environment.network, view.directory.clone()).map(Arc::new)
+        let directory = match view.extract_directory(held_directory.encoded())? {
+            None => held_directory.clone(),
+            Some(encoded) => environment.cache.directories.get_or_insert_with(&hash_bytes(&encoded), || {
+                Directory::decode(&environment.network, encoded.clone()).map(Arc::new)
             })?,
         };
         directory.replicas().check_unrevoked(environment.network.get_restore_time(held_directory))?;

@@ -122,7 +122,7 @@ impl Registry {
         let signed = test.sign_checkpoint(&self.head);
         self.head_hash = hash_bytes(&signed.checkpoint);
         let directory = if is_directory_new { directory } else { Bytes::new() };
-        self.updates.push(wire::ChainUpdate { checkpoint: Some(signed), delta, directory });
+        self.updates.push(wire::ChainUpdate { checkpoint: Some(signed), delta, directory, directory_delta: None });
         self.updates.last().cloned()
     }
 

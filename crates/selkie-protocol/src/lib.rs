@@ -10,6 +10,7 @@ mod checkpoint;
 mod custody;
 mod delays;
 mod directory;
+mod directory_delta;
 mod domains;
 mod ed25519;
 mod envelope;
@@ -70,6 +71,7 @@ pub use checkpoint::{
 pub use custody::Holder;
 pub use delays::{DelayEstimator, compute_backoff};
 pub use directory::{Directory, RelayInfo};
+pub use directory_delta::{DirectoryHistory, compress_directory};
 pub use domains::DomainKind;
 pub use envelope::{
     Ballot, Envelope, MAX_PAYLOAD_BYTES, MessageId, PAYLOAD_OVERHEAD_BYTES, SIZE_CLASSES, Tag, get_size_class,

@@ -110,6 +110,7 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
     let signature = sign_checkpoint(operator_keys, &network.id, &committed.encoded);
     let signatures = vec![wire::ReplicaSignature { signer_index: 0, signature }];
     let update = wire::ChainUpdate {
+        directory_delta: None,
         checkpoint: Some(wire::SignedCheckpoint { checkpoint: committed.encoded.clone(), signatures }),
         delta: committed.delta.clone(),
         directory: committed.directory.encoded().clone(),

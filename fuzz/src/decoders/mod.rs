@@ -16,8 +16,8 @@ use selkie_groth16::{Proof, Statement, Verifier, VerifyingKey, snarkjs};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, operator_command, registry_request};
 use selkie_protocol::{
-    CertifiedMessage, Checkpoint, Directory, Network, ReplyOpener, ReplySealer, RequestKind, SignatureChecker,
-    StatusStatement, open_request, seal_request,
+    CertifiedMessage, Checkpoint, Directory, DirectoryHistory, Network, ReplyOpener, ReplySealer, RequestKind,
+    SignatureChecker, StatusStatement, compress_directory, open_request, seal_request,
 };
 use selkie_rln::{Bucket, MerklePath, MerkleTree, UpperPath, UpperTree};
 use selkie_sim::history::MessageKey;
@@ -54,6 +54,9 @@ define_decoders! {
     "certificate": decode_certificate, build_certificate().encode_to_vec();
     "checkpoint": |input| Checkpoint::decode(input).is_ok(), build_checkpoint();
     "directory": decode_directory, TEST.directory.encoded().to_vec();
+    "view-directory": extract_directory, wire::View { directory_delta: DirectoryHistory::new(&TEST.directory).build_delta(TEST.directory.hash()), ..Default::default() }.encode_to_vec();
+    "compressed-directory": extract_directory, wire::View { compressed_directory: compress_directory(TEST.directory.encoded()), ..Default::default() }.encode_to_vec();
+    "directory-history": decode_directory_history, DirectoryHistory::new(&TEST.directory).to_wire().encode_to_vec();
     "registry-request": decode_registry_request, build_registry_requests(&TEST)[0].encode_to_vec();
     "sealed-reply": |input| open_reply_stream().0.open_reply(input).is_ok(), open_reply_stream().1.seal_reply(wire::reply::Body::Subscribed(Default::default()));
     "network-file": decode_network_file, TEST.network.to_toml();
@@ -164,6 +167,17 @@ fn decode_certificate(input: &[u8]) -> bool {
 fn build_checkpoint() -> Bytes {
     let update = selkie_harness::Registry::new(&TEST, &*MEMBERS).make_checkpoint(&TEST, FIRST_EPOCH.start_time());
     update.unwrap().checkpoint.unwrap().checkpoint
+}
+
+fn extract_directory(input: &[u8]) -> bool {
+    wire::View::decode(input).is_ok_and(|view| view.extract_directory(TEST.directory.encoded()).is_ok())
+}
+
+fn decode_directory_history(input: &[u8]) -> bool {
+    let stored = wire::DirectoryHistory::decode(input).unwrap_or_default();
+    let Some(mut history) = DirectoryHistory::from_wire(&stored, &TEST.directory) else { return false };
+    history.append_version(&TEST.network.genesis);
+    history.build_delta(TEST.directory.hash()).is_some()
 }
 
 fn decode_directory(input: &[u8]) -> bool {

@@ -124,8 +124,8 @@ impl ViewTracker {
     ) -> Result<()> {
         let head = self.merged.take().filter(|held| held.is_ahead_of(&view)).unwrap_or(view);
         if head.directory.hash() != self.directory.hash() && context.store.is_persistent() {
-            let directory = head.directory.encoded().clone();
-            context.store.save_cached(CacheKey::View, &wire::View { directory, ..answer })?;
+            let (checkpoint, directory) = (answer.checkpoint, head.directory.encoded().clone());
+            context.store.save_cached(CacheKey::View, &wire::View { checkpoint, directory, ..Default::default() })?;
         }
         self.directory = head.directory.clone();
         let views = recent_views.map(|(relay, view)| (view, self.get_distance(relay)));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selkie_client::SendState;
-use selkie_protocol::{EPOCH_DURATION, RejectionCode};
+use selkie_protocol::{EPOCH_DURATION, RejectionCode, wire};
 
 use crate::relays::Verdict;
 use crate::world::World;
@@ -22,6 +22,21 @@ fn forged_final_refusals_reject_no_message() {
         let state = world.core.get_send_state(id).unwrap();
         assert!(!matches!(state, SendState::Rejected { .. }), "{relay_count} relays, seed {seed}: {state:?}");
     }
+}
+
+#[test]
+fn false_directory_delta_costs_only_a_connection() {
+    let mut world = World::connect(9, 1);
+    let (liar, length) = (world.get_first_proxy(), world.relays.test.directory.encoded().len() as u32);
+    // It appends an unknown field, so the result is a well-formed directory.
+    let delta = wire::DirectoryDelta { lengths: vec![length, 0, 3], inserted: vec![0xf8, 0x07, 1].into() };
+    let view = wire::View { directory_delta: Some(delta), ..world.relays.build_view(world.time, liar) };
+    world.relays.false_view = Some((liar, view));
+    world.restart_phone();
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    assert!(world.relays.proxies.values().all(|&proxy| proxy != liar));
 }
 
 #[test]

@@ -289,6 +289,7 @@ impl Relays {
                 .as_ref()
                 .map(|directory| directory.encoded().clone())
                 .unwrap_or_default(),
+            ..Default::default()
         }
     }
 
@@ -305,9 +306,10 @@ impl Relays {
         match (frame.as_mut().and_then(|frame| frame.body.as_mut()), self.withholding_proxy) {
             (Some(proxy_frame::Body::Echo(_)), _) if self.drops_echoes => return,
             (Some(proxy_frame::Body::View(view)), _) => {
-                let first_directory = std::mem::replace(view, self.build_view(now, proxy)).directory;
-                if view.directory.is_empty() {
-                    view.directory = first_directory;
+                let real = std::mem::replace(view, self.build_view(now, proxy));
+                if view.directory.is_empty() && view.directory_delta.is_none() {
+                    (view.directory, view.compressed_directory) = (real.directory, real.compressed_directory);
+                    view.directory_delta = real.directory_delta;
                 }
             }
             (Some(body @ proxy_frame::Body::Admitted(_)), _) if self.full.contains(&proxy) => {

@@ -33,6 +33,7 @@ impl CompleteCheckpoint {
         let directory =
             if self.committed.has_new_directory { self.committed.directory.encoded().clone() } else { Bytes::new() };
         chain_message::Body::Update(wire::ChainUpdate {
+            directory_delta: None,
             checkpoint: Some(self.signed.clone()),
             delta: self.committed.delta.clone(),
             directory,

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use prost::Message;
 use rand::seq::{IteratorRandom, SliceRandom};
 use selkie_protocol::wire::{chain_message::Body, registry_message};
-use selkie_protocol::{Checkpoint, Directory, Hash, Network, Rejection, RelayId, Timestamp, require_field, wire};
+use selkie_protocol::{
+    Checkpoint, Directory, DirectoryHistory, Hash, Network, Rejection, RelayId, Timestamp, require_field, wire,
+};
 use selkie_storage::{Integrity, PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::broadcast::list_recipients;
@@ -45,6 +48,8 @@ const ANNOUNCED_PEER_COUNT: usize = 8;
 pub struct Follower {
     chain_state: Option<ChainState>,
     genesis: Arc<Directory>,
+    /// Ends with [`Follower::get_directory`].
+    pub directory_history: DirectoryHistory,
     pub conflicts: Conflicts,
     writer: LogWriter<wire::ChainMessage>,
     durable_height: u64,
@@ -77,6 +82,7 @@ impl Follower {
         let mut follower = Self {
             chain_state: None,
             genesis: network.genesis.clone(),
+            directory_history: DirectoryHistory::new(&network.genesis),
             conflicts: Conflicts::default(),
             writer,
             durable_height: 0,
@@ -123,6 +129,7 @@ impl Follower {
         }
         let [earlier, later] = chain_states;
         (self.has_only_restore, self.chain_state) = (has_had_no_chain && later.is_some(), later);
+        self.record_directory();
         let earlier = earlier?;
         while let Some(gap_height) = self.get_gap_height()
             && let Some(encoded) = earlier.history.list_before(gap_height).next()
@@ -251,11 +258,19 @@ impl Follower {
                 self.conflicts.check_checkpoint(context, chain_state, Some(peer), signed, chain_state.directory());
             }
             if claimed.height == self.get_height() + 1 {
+                let base = self.get_directory().clone();
+                if let Some(delta) = update.directory_delta.take() {
+                    update.directory = delta.apply_to(base.encoded())?;
+                }
                 // No signature covers the presence of a directory that has not changed.
-                if update.directory == self.get_directory().encoded() && claimed.height > 1 {
+                if update.directory == base.encoded() && claimed.height > 1 {
                     update.directory.clear();
                 }
                 self.apply_and_store(&context.network, Body::Update(update.clone()))?;
+                if !update.directory.is_empty() && claimed.height > 1 {
+                    update.directory_delta = self.directory_history.build_delta(base.hash());
+                    update.directory = update.directory_delta.as_ref().map_or(update.directory, |_| Bytes::new());
+                }
                 self.forward_update(context, peer, &update);
             } else if claimed.height <= self.get_height()
                 && claimed.replica_set_version > self.get_directory().replicas().version()
@@ -366,6 +381,12 @@ impl Follower {
                 self.has_only_restore = *has_only_restore;
                 return Ok(());
             }
+            (Body::DirectoryHistory(stored), Some(chain_state)) => {
+                if let Some(history) = DirectoryHistory::from_wire(stored, chain_state.directory()) {
+                    self.directory_history = history;
+                }
+                return Ok(());
+            }
             _ => return Err(Rejection::malformed("the record is no snapshot, update or history")),
         };
         self.conflicts.blocker = None;
@@ -373,7 +394,13 @@ impl Follower {
         if !chain_state.checkpoint().slashed_secrets.is_empty() {
             self.slashings.push(chain_state.checkpoint().clone());
         }
+        self.record_directory();
         Ok(())
+    }
+
+    fn record_directory(&mut self) {
+        let directory = self.get_directory().clone();
+        self.directory_history.append_version(&directory);
     }
 
     /// Passes on `update`, which has just become the head.
@@ -567,7 +594,12 @@ impl Follower {
         self.writer.start_backup_read(context, Completion::ChainBackupRead);
         let (chain_state, height) = (self.chain_state.as_ref(), self.get_height());
         let marker = self.has_only_restore.then_some(ONLY_RESTORE_RECORD);
-        let export_state = || chain_state.into_iter().flat_map(ChainState::export_records).chain(marker).collect();
+        let history = &self.directory_history;
+        let export_records = |chain_state: &ChainState| {
+            let body = Some(Body::DirectoryHistory(history.to_wire()));
+            chain_state.export_records().into_iter().chain([wire::ChainMessage { body }])
+        };
+        let export_state = || chain_state.into_iter().flat_map(export_records).chain(marker).collect();
         self.writer.start_write(context, export_state, move |is_written| Completion::ChainWrite { height, is_written });
     }
 

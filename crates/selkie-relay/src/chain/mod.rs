@@ -168,6 +168,11 @@ impl Chain {
         self.get_chain_state()?.history.check_root(epoch, root)
     }
 
+    /// Returns the delta from the directory with `base_hash` to the newest, if this relay has held that directory.
+    pub fn build_directory_delta(&self, base_hash: &[u8]) -> Option<wire::DirectoryDelta> {
+        self.follower.directory_history.build_delta(base_hash)
+    }
+
     /// Accepts every root of the last 24 hours.
     pub fn check_admission_root(&self, now: Timestamp, root: &MerkleRoot) -> Result<(), Rejection> {
         self.get_chain_state()?.history.check_admission_root(now, root)
@@ -263,8 +268,8 @@ impl Chain {
                 self.evidence.handle_reports(context, self.follower.get_directory(), &mut self.blocklist, &reports)?;
             }
             Body::GetEvidence(request) => self.evidence.serve_pull(context, peer, &request)?,
-            Body::PastDelta(_) | Body::HasOnlyRestore(_) => {
-                return Err(Rejection::malformed("past_delta and has_only_restore are not sent between relays"));
+            Body::PastDelta(_) | Body::HasOnlyRestore(_) | Body::DirectoryHistory(_) => {
+                return Err(Rejection::malformed("the message is a record of a relay's file"));
             }
         }
         Ok(())

@@ -4,6 +4,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use prost::Message;
+use selkie_protocol::hash_bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message};
 use selkie_storage::{Disk, DiskFault, MemoryDisk, SCRUB_INTERVAL};
@@ -11,6 +13,7 @@ use selkie_storage::{Disk, DiskFault, MemoryDisk, SCRUB_INTERVAL};
 use super::cluster::{Cluster, SECOND, START_EPOCH};
 use super::registry::TestRegistry;
 use crate::chain::MAX_LAG_HEIGHT;
+use crate::common::log_writer::MAX_APPENDED_COUNT;
 
 fn is_update(body: &Body) -> bool {
     matches!(
@@ -43,6 +46,54 @@ fn a_checkpoint_reaches_400_relays_in_three_hops_without_a_burst() {
     cluster.run_for(SECOND / 2);
     // Eight children, four other replicas, and the eight peers that may answer an announcement.
     assert!(sent_counts.borrow().values().all(|&count| count <= 20));
+}
+
+fn publish_renamed_relay(cluster: &mut Cluster, index: usize) {
+    let mut directory = wire::Directory::decode(cluster.registry.directory.clone()).unwrap();
+    directory.relays[index].name = "renamed".into();
+    cluster.registry.directory = directory.encode_to_vec().into();
+    let height = cluster.publish_checkpoint(false);
+    cluster.run_until_all(2 * SECOND, |_, chain| chain.get_height() == height);
+}
+
+#[test]
+fn directory_is_pushed_as_a_delta_and_a_false_delta_only_delays_it() {
+    let mut cluster = Cluster::start(30);
+    let delta_count = Rc::new(RefCell::new(0));
+    let count = delta_count.clone();
+    cluster.filter = Box::new(move |_, to, mut body| {
+        if let Body::Chain(wire::ChainMessage { body: Some(chain_message::Body::Update(update)) }) = &mut body
+            && let Some(delta) = &mut update.directory_delta
+        {
+            assert!(update.directory.is_empty() && delta.encoded_len() < 50);
+            *count.borrow_mut() += 1;
+            if to % 7 == 6 {
+                delta.inserted = vec![b'x'; delta.inserted.len()].into();
+            }
+        }
+        Some(body)
+    });
+    publish_renamed_relay(&mut cluster, 3);
+    assert!(*delta_count.borrow() >= 20);
+}
+
+#[test]
+fn restarted_relay_has_the_deltas_from_directories_before_its_oldest_update() {
+    let mut cluster = Cluster::start(9);
+    publish_renamed_relay(&mut cluster, 0);
+    let base = cluster.registry.directory.clone();
+    for index in 1..7 {
+        cluster.skip_to(cluster.get_time() + 60 * SECOND);
+        publish_renamed_relay(&mut cluster, index);
+    }
+    // Enough records for a rewrite of the file.
+    for _ in 0..=MAX_APPENDED_COUNT {
+        cluster.publish_checkpoint(false);
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.restart_node(8);
+    let delta = cluster.nodes[8].chain.build_directory_delta(&hash_bytes(&base)).unwrap();
+    assert_eq!(delta.apply_to(&base).unwrap(), cluster.registry.directory);
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub struct TestRegistry {
     /// The tree at each height, from 0.
     pub trees: Vec<MerkleTree>,
     pub updates: Vec<wire::ChainUpdate>,
+    /// The encoded directory of the next checkpoint.
+    pub directory: Bytes,
     head_hash: Hash,
     /// Member `number` has the secret `make_secret(number)` and the leaf index `number`.
     leaf_indices: BTreeMap<TreeNode, u32>,
@@ -36,6 +38,7 @@ impl TestRegistry {
     pub fn new(network: Arc<TestNetwork>) -> Self {
         Self {
             head_hash: network.network.id.0,
+            directory: network.directory.encoded().clone(),
             network,
             trees: vec![MerkleTree::new()],
             updates: Vec::new(),
@@ -101,7 +104,7 @@ impl TestRegistry {
             time_ms: time.0,
             previous_hash: self.head_hash.to_vec().into(),
             root: tree.get_root().as_bytes().to_vec().into(),
-            directory_hash: self.network.directory.hash().to_vec().into(),
+            directory_hash: hash_bytes(&self.directory).to_vec().into(),
             lease_end_epoch: (time + self.network.network.parameters().lease()).epoch().0,
             delta_hash: hash_bytes(&delta).to_vec().into(),
             slashed_secrets: std::mem::take(&mut self.slashed_secrets),
@@ -109,15 +112,16 @@ impl TestRegistry {
         });
         self.head_hash = hash_bytes(&signed.checkpoint);
         self.trees.push(tree);
-        let directory = if self.updates.is_empty() { self.network.directory.encoded().clone() } else { Bytes::new() };
-        self.updates.push(wire::ChainUpdate { checkpoint: Some(signed), delta, directory });
+        let previous = self.updates.iter().map(|update| &update.directory).rfind(|directory| !directory.is_empty());
+        let directory = if previous == Some(&self.directory) { Bytes::new() } else { self.directory.clone() };
+        self.updates.push(wire::ChainUpdate { checkpoint: Some(signed), delta, directory, directory_delta: None });
         self.updates[self.updates.len() - 1].clone()
     }
 
     pub fn make_snapshot(&self) -> wire::ChainSnapshot {
         wire::ChainSnapshot {
             checkpoint: self.updates.last().unwrap().checkpoint.clone(),
-            directory: self.network.directory.encoded().clone(),
+            directory: self.directory.clone(),
             bucket_roots: encode_nodes(&self.get_tree().get_bucket_roots()),
         }
     }

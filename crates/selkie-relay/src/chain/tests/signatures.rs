@@ -93,7 +93,7 @@ fn restored_chain_replaces_the_former_replicas_chain_only_with_the_operators_sig
         ..wire::Checkpoint::decode(head).unwrap()
     };
     let checkpoint = Some(cluster.network.sign_checkpoint(&successor));
-    let update = wire::ChainUpdate { checkpoint, directory: genesis.encoded().clone(), delta: Bytes::new() };
+    let update = wire::ChainUpdate { checkpoint, directory: genesis.encoded().clone(), ..Default::default() };
     cluster.deliver_chain_message(0, 3, chain_message::Body::Update(update));
     cluster.restart_node(2);
     assert!(cluster.nodes[1..].iter().all(|node| node.chain.get_signed_head() == restored.checkpoint.as_ref()));

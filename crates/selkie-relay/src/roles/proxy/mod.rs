@@ -18,8 +18,9 @@ mod watch;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use selkie_protocol::wire::{client_frame, proxy_frame};
-use selkie_protocol::{Rejection, RejectionCode, RelayId, Timestamp, wire};
+use selkie_protocol::{Hash, Rejection, RejectionCode, RelayId, Timestamp, wire};
 use selkie_rln::Nullifier;
 
 use self::admission::{Member, PendingAdmission};
@@ -61,6 +62,8 @@ pub(crate) struct Proxy {
     alerted_ranges: Vec<wire::RollbackRange>,
     /// The part of a view that is the same for every phone. Dropped at each timeout.
     cached_view: Option<wire::View>,
+    /// The last one that a phone needed, by its hash.
+    compressed_directory: Option<(Hash, Bytes)>,
     alerts: Alerts,
     totals: EpochTotals,
     next_sweep_time: Duration,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 use selkie_protocol::wire::proxy_frame::Body;
-use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, TokenBucket, wire};
+use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, TokenBucket, compress_directory, wire};
 
 use super::{ConnectionId, Proxy};
 use crate::chain::Chain;
@@ -15,6 +15,7 @@ const QUORUM_ALERT_RATE: Rate = Rate { per_second: 1.0 / 300.0, burst: 4.0 };
 /// The loss of one relay in this many, and of at least [`MIN_MASS_FAILURE_COUNT`], affects a tenth of the messages.
 const MASS_FAILURE_DIVISOR: usize = 20;
 const MIN_MASS_FAILURE_COUNT: usize = 4;
+const MIN_COMPRESSED_DIRECTORY_BYTES: usize = 8192;
 
 pub(super) struct QuorumAlerts {
     /// The peers' reachability version at the last check, and whether this relay was isolated.
@@ -89,13 +90,30 @@ impl Proxy {
         view.rollback_ranges.clone_from(&self.status.store.rollback_ranges);
         view.checkpoint = Some(checkpoint.clone());
         if request.directory_hash != directory.hash()[..] {
-            view.directory = directory.encoded().clone();
+            self.attach_directory(&mut view, chain, &request.directory_hash);
         }
         if let Some(member) = self.get_member_mut(id) {
             member.quotas.take_bytes(context.uptime, view.encoded_len())?;
         }
         self.send_frame(context, id, request_id, Body::View(view));
         Ok(())
+    }
+
+    /// Adds the shortest form of the newest directory for a phone that holds the one with `held_hash`.
+    fn attach_directory(&mut self, view: &mut wire::View, chain: &Chain, held_hash: &[u8]) {
+        let directory = chain.get_directory();
+        let delta = chain.build_directory_delta(held_hash);
+        // Compression saves less than half, because of the keys.
+        view.directory_delta = delta.filter(|delta| delta.encoded_len() < directory.encoded().len() / 2);
+        if view.directory_delta.is_some() {
+            return;
+        }
+        if directory.encoded().len() < MIN_COMPRESSED_DIRECTORY_BYTES {
+            return view.directory = directory.encoded().clone();
+        }
+        self.compressed_directory.take_if(|(hash, _)| hash != directory.hash());
+        let compress = || (*directory.hash(), compress_directory(directory.encoded()));
+        view.compressed_directory = self.compressed_directory.get_or_insert_with(compress).1.clone();
     }
 }
 
