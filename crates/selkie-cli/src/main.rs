@@ -22,7 +22,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    ceremony, channel, chat, demo, devnet, identity, issuer, listen, member, message, network, relay, roster, verify,
+    ceremony, channel, chat, demo, devnet, gateway, identity, issuer, listen, member, message, network, relay, roster,
+    verify,
 };
 use crate::home::Home;
 use crate::output::Output;
@@ -77,10 +78,12 @@ enum Command {
     Identity(identity::Command),
     /// Run a relay, or set one up
     Relay(relay::Arguments),
+    /// Run the push gateway of an app's vendor, or set one up
+    Gateway(gateway::Arguments),
     /// Create and inspect a network
     #[command(subcommand)]
     Network(network::Command),
-    /// Admit and remove relays, and replace registry replicas
+    /// Admit and remove relays and gateways, and replace registry replicas
     Roster(roster::Arguments),
     /// Run the service that hands out stake, or make invitation codes for it
     #[command(subcommand)]
@@ -96,7 +99,7 @@ fn main() -> ExitCode {
     selkie_registry::exit_on_panic();
     let cli = parse_arguments();
     start_logging(match cli.command {
-        Command::Relay(_) => "warn,selkie=info,openraft=off",
+        Command::Relay(_) | Command::Gateway(_) => "warn,selkie=info,openraft=off",
         // Log lines would overwrite the screen.
         Command::Chat(_) => "off",
         _ => "warn",
@@ -167,6 +170,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Backup { file } => identity::write_backup(&file, home, output),
         Command::Identity(command) => identity::run_command(command, home, output),
         Command::Relay(arguments) => relay::run_command(arguments, output).await,
+        Command::Gateway(arguments) => gateway::run_command(arguments, output).await,
         Command::Network(command) => network::run_command(command, output).await,
         Command::Roster(arguments) => roster::run_command(arguments, output).await,
         Command::Issuer(command) => issuer::run_command(command, output).await,

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use data_encoding::HEXLOWER;
+use selkie_protocol::push::GatewaySection;
 use selkie_protocol::{
     CapacitySection, CellsSection, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters,
     ProofSection, RelayKeys, RelaySection,
@@ -15,7 +16,7 @@ use selkie_rln::{ProvingKey, VerifyingKey};
 use selkie_voucher::IssuerSecretKey;
 
 use crate::Layout;
-use crate::layout::{NETWORK_FILE, PROVING_KEY_FILE, RELAY_DATA_DIRECTORY, RELAY_KEY_FILE};
+use crate::layout::{GATEWAY_KEY_FILE, NETWORK_FILE, PROVING_KEY_FILE, RELAY_DATA_DIRECTORY, RELAY_KEY_FILE};
 
 /// One relay of a test network.
 #[derive(Clone, Debug)]
@@ -47,6 +48,8 @@ pub struct Blueprint<'a> {
     pub cells: CellsSection,
     /// The first roster.
     pub relays: &'a [RelayBlueprint],
+    /// The first push gateways.
+    pub gateways: Vec<GatewaySection>,
 }
 
 impl Blueprint<'_> {
@@ -67,6 +70,7 @@ impl Blueprint<'_> {
             parameters: self.parameters,
             cells: Some(self.cells.clone()),
             relays: self.relays.iter().map(RelayBlueprint::to_section).collect(),
+            gateways: self.gateways.clone(),
         })?
         .sign_first_directory(self.operator_keys);
         fs_err::create_dir_all(layout.get_directory())?;
@@ -113,4 +117,18 @@ impl RelayBlueprint {
         create_first_start_file(&layout.key_file)?;
         Ok(fs_err::write(&layout.config_file, config.to_toml())?)
     }
+}
+
+/// Writes the gateway's key, and `config` with the paths of `layout`.
+pub fn write_gateway_files(layout: &Layout, keys: &RelayKeys, config: selkie_gateway::Config) -> Result<()> {
+    let config = selkie_gateway::Config {
+        network_file: Path::new("..").join(NETWORK_FILE),
+        key_file: GATEWAY_KEY_FILE.into(),
+        data_directory: RELAY_DATA_DIRECTORY.into(),
+        ..config
+    };
+    let layout = layout.get_gateway();
+    fs_err::create_dir_all(&layout.directory)?;
+    write_key_file(&layout.key_file, keys)?;
+    Ok(fs_err::write(&layout.config_file, config.to_toml()?)?)
 }

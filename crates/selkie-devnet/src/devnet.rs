@@ -1,6 +1,7 @@
-//! A whole network on this machine: relay processes on loopback, and an open issuer.
+//! A whole network on this machine: relay processes on loopback, a push gateway and an open issuer.
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use selkie_protocol::push::GatewaySection;
 use selkie_protocol::{
     MIN_RELAY_COUNT, Network, Parameters, RECOMMENDED_REPLICA_COUNT, RelayId, RelayKeys, Timestamp, check_replica_count,
 };
@@ -19,7 +21,10 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::layout::PROVING_KEY_FILE;
-use crate::{Blueprint, Layout, PortReservations, RelayBlueprint, RelayProcess};
+use crate::{Blueprint, Layout, PortReservations, RelayBlueprint, RelayProcess, write_gateway_files};
+
+/// The name of a devnet's gateway in its directory.
+pub const GATEWAY_NAME: &str = "devnet";
 
 const DEFAULT_RELAY_COUNT: usize = 9;
 const RELAY_COUNTS: RangeInclusive<usize> = MIN_RELAY_COUNT..=1_000;
@@ -32,6 +37,7 @@ pub struct Devnet {
     network: Arc<Network>,
     program: PathBuf,
     relays: Vec<Option<RelayProcess>>,
+    gateway: Option<RelayProcess>,
     metrics_addresses: Vec<SocketAddr>,
     http: reqwest::Client,
     issuer: JoinSet<()>,
@@ -72,13 +78,21 @@ impl Devnet {
         );
         let configs = (0..count).map(|index| Config::load(&layout.get_relay(index).config_file));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
+        // A network of release 0.3.0 has no gateway.
+        let gateway_file = Some(layout.get_gateway().config_file).filter(|path| path.exists());
+        let gateway_config = gateway_file.as_deref().map(selkie_gateway::Config::load).transpose()?;
         let issuer_url = &network.file.issuer.url;
         let issuer_address = issuer_url.trim_start_matches("http://").parse();
         let issuer_address =
             issuer_address.with_context(|| format!("issuer.url {issuer_url} is not http://IP:PORT"))?;
         if !is_new {
             let addresses = configs.iter().flat_map(|config| [config.listen_address, config.metrics_address]);
-            let reserved = addresses.chain([issuer_address]).try_for_each(|address| ports.reserve_address(address));
+            let gateway_addresses =
+                gateway_config.iter().flat_map(|config| [config.listen_address, config.metrics_address]);
+            let reserved = addresses
+                .chain(gateway_addresses)
+                .chain([issuer_address])
+                .try_for_each(|address| ports.reserve_address(address));
             reserved.with_context(|| format!("the network in {} may be running already", directory.display()))?;
         }
 
@@ -88,11 +102,15 @@ impl Devnet {
             network,
             program: program.into(),
             relays: configs.iter().map(|_| None).collect(),
+            gateway: None,
             metrics_addresses: configs.iter().map(|config| config.metrics_address).collect(),
             http: selkie_voucher::configure_http_client().no_proxy().timeout(Duration::from_secs(2)).build()?,
             _ports: ports,
         };
         (0..count).try_for_each(|index| devnet.restart_relay(index))?;
+        if gateway_config.is_some() {
+            devnet.restart_gateway().await?;
+        }
         for index in 0..count {
             devnet.wait_until_ready(index).await?;
         }
@@ -124,6 +142,25 @@ impl Devnet {
     pub fn restart_relay(&mut self, index: usize) -> Result<()> {
         ensure!(self.relays[index].is_none(), "relay {index} is running");
         self.relays[index] = Some(RelayProcess::spawn(&self.program, &self.layout.get_relay(index), |_| {})?);
+        Ok(())
+    }
+
+    /// Ends the gateway with SIGKILL.
+    pub async fn kill_gateway(&mut self) -> Result<()> {
+        self.gateway.take().context("the gateway is not running")?.kill().await
+    }
+
+    /// Starts the gateway on its data directory, and waits until it listens.
+    pub async fn restart_gateway(&mut self) -> Result<()> {
+        ensure!(self.gateway.is_none(), "the gateway is running");
+        let (layout, start) = (self.layout.get_gateway(), Instant::now());
+        let url = format!("http://{}/health", selkie_gateway::Config::load(&layout.config_file)?.metrics_address);
+        let process = self.gateway.insert(RelayProcess::spawn(&self.program, &layout, |_| {})?);
+        while self.http.get(&url).send().await.is_err() {
+            let is_starting = process.poll_exit()?.is_none() && start.elapsed() < READY_TIMEOUT;
+            ensure!(is_starting, "the gateway has not started:\n{}", process.read_log_tail());
+            tokio::time::sleep(READY_POLL_INTERVAL).await;
+        }
         Ok(())
     }
 
@@ -162,10 +199,11 @@ impl Devnet {
         Ok(exits)
     }
 
-    /// Stops the issuer and all relays, and waits for them to end.
+    /// Stops the issuer, the gateway and all relays, and waits for them to end.
     pub async fn stop(mut self) -> Result<()> {
         self.issuer.shutdown().await;
-        let stops = JoinSet::from_iter(self.relays.drain(..).flatten().map(RelayProcess::stop));
+        let stops =
+            JoinSet::from_iter(self.relays.drain(..).chain([self.gateway.take()]).flatten().map(RelayProcess::stop));
         stops.join_all().await.into_iter().collect()
     }
 }
@@ -185,6 +223,7 @@ fn create_network(
     for path in [proving_key_file, layout.get_operator_key_file(), layout.get_issuer_key_file()]
         .into_iter()
         .chain(relay_directories)
+        .chain([layout.get_gateway().directory])
     {
         ensure!(!path.exists(), "{} already exists, without a network.toml beside it", path.display());
     }
@@ -205,6 +244,13 @@ fn create_network(
         relay.write_files(layout, address, |config| config.metrics_address = metrics_address)?;
         relays.push(relay);
     }
+    let (gateway_keys, gateway_address) = (RelayKeys::generate(rng), ports.reserve_any()?);
+    let gateway_config = selkie_gateway::Config::for_loopback(gateway_address, ports.reserve_any()?);
+    write_gateway_files(
+        layout,
+        &gateway_keys,
+        selkie_gateway::Config { threads: NonZeroUsize::new(2), ..gateway_config },
+    )?;
     let (proving_key, verifying_key) = selkie_rln::generate_keys(rng);
     let blueprint = Blueprint {
         cells: Default::default(),
@@ -217,6 +263,7 @@ fn create_network(
         issuer_key: &IssuerSecretKey::generate(rng),
         issuer_url: format!("http://{}", ports.reserve_any()?),
         relays: &relays,
+        gateways: vec![GatewaySection::new(&gateway_keys, GATEWAY_NAME, &gateway_address.to_string())],
     };
     blueprint.write_files(layout).map(drop)
 }

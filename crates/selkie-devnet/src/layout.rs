@@ -5,15 +5,18 @@ use std::path::{Path, PathBuf};
 pub(crate) const NETWORK_FILE: &str = "network.toml";
 pub(crate) const PROVING_KEY_FILE: &str = "proving.key";
 pub(crate) const RELAY_KEY_FILE: &str = "relay.key";
+pub(crate) const GATEWAY_KEY_FILE: &str = "gateway.key";
 pub(crate) const RELAY_DATA_DIRECTORY: &str = "data";
 
 /// The paths under a network's directory.
 #[derive(Clone, Debug)]
 pub struct Layout(PathBuf);
 
-/// The paths of one relay.
+/// The paths of one relay, or of the gateway.
 #[derive(Clone, Debug)]
 pub struct RelayLayout {
+    /// The subcommand that runs it.
+    pub command: &'static str,
     pub directory: PathBuf,
     pub config_file: PathBuf,
     pub key_file: PathBuf,
@@ -62,14 +65,23 @@ impl Layout {
 
     /// Returns the paths of the relay at `index`.
     pub fn get_relay(&self, index: usize) -> RelayLayout {
-        let directory = self.0.join(format!("relay-{index}"));
-        RelayLayout {
-            config_file: directory.join("relay.toml"),
-            key_file: directory.join(RELAY_KEY_FILE),
-            data_directory: directory.join(RELAY_DATA_DIRECTORY),
-            pid_file: directory.join("pid"),
-            log_file: directory.join("relay.log"),
-            directory,
-        }
+        describe_process(self.0.join(format!("relay-{index}")), "relay", RELAY_KEY_FILE)
+    }
+
+    /// Returns the paths of the push gateway.
+    pub fn get_gateway(&self) -> RelayLayout {
+        describe_process(self.0.join("gateway"), "gateway", GATEWAY_KEY_FILE)
+    }
+}
+
+fn describe_process(directory: PathBuf, command: &'static str, key_file: &str) -> RelayLayout {
+    RelayLayout {
+        command,
+        config_file: directory.join(format!("{command}.toml")),
+        key_file: directory.join(key_file),
+        data_directory: directory.join(RELAY_DATA_DIRECTORY),
+        pid_file: directory.join("pid"),
+        log_file: directory.join(format!("{command}.log")),
+        directory,
     }
 }

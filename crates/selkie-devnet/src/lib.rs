@@ -8,8 +8,8 @@ mod layout;
 mod ports;
 mod process;
 
-pub use blueprint::{Blueprint, RelayBlueprint};
-pub use devnet::Devnet;
+pub use blueprint::{Blueprint, RelayBlueprint, write_gateway_files};
+pub use devnet::{Devnet, GATEWAY_NAME};
 pub use layout::{Layout, RelayLayout};
 pub use ports::PortReservations;
 pub use process::{RelayProcess, exit_with_parent, follow_parent, supervise};

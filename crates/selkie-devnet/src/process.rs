@@ -39,7 +39,7 @@ pub fn supervise(command: &mut Command) -> &mut Command {
     command.env(SUPERVISED_VARIABLE, "1").stdin(Stdio::piped()).process_group(0).kill_on_drop(true)
 }
 
-/// A running relay. Dropping it kills the process.
+/// A running relay or gateway. Dropping it kills the process.
 #[derive(Debug)]
 pub struct RelayProcess {
     child: Child,
@@ -49,11 +49,11 @@ pub struct RelayProcess {
 }
 
 impl RelayProcess {
-    /// Runs `program relay --config FILE`, after `configure` has added to the command, and writes the pid file.
+    /// Runs `program relay --config FILE` or the same for `gateway`, after `configure` has added to the command, and writes the pid file.
     pub fn spawn(program: &Path, layout: &RelayLayout, configure: impl FnOnce(&mut Command)) -> Result<Self> {
         let log = fs_err::OpenOptions::new().create(true).append(true).open(&layout.log_file)?.into_file();
         let mut command = Command::new(program);
-        supervise(&mut command).args(["relay", "--config"]).arg(&layout.config_file);
+        supervise(&mut command).args([layout.command, "--config"]).arg(&layout.config_file);
         command.stdout(log.try_clone()?).stderr(log);
         configure(&mut command);
         let mut child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;

@@ -1,5 +1,6 @@
 //! Messages with a certificate. A nullifier gets a valid one for at most one signal.
 
+use std::borrow::Cow;
 use std::ops::Deref;
 
 use prost::Message;
@@ -10,7 +11,7 @@ use crate::ed25519::SIGNATURE_BYTES;
 use crate::vote::{Vote, are_consistent};
 use crate::{Envelope, Epoch, Group, Hash, Rejection, RejectionCode, Roster, SignatureChecker, hash_parts, wire};
 
-pub(crate) fn reject_certificate(detail: impl Into<std::borrow::Cow<'static, str>>) -> Rejection {
+pub(crate) fn reject_certificate(detail: impl Into<Cow<'static, str>>) -> Rejection {
     Rejection::new(RejectionCode::BadCertificate, detail)
 }
 
@@ -111,6 +112,15 @@ impl CertifiedMessage {
         checker: &SignatureChecker,
     ) -> Result<Self, Rejection> {
         UncheckedMessage::from_wire(message, roster)?.check(roster, checker)
+    }
+
+    /// The message as logs and subscribers have it.
+    pub fn without_tokens(&self) -> Cow<'_, Self> {
+        let mut message = Cow::Borrowed(self);
+        if !self.envelope.tokens().as_slice().is_empty() {
+            message.to_mut().0.envelope.remove_tokens();
+        }
+        message
     }
 }
 

@@ -146,13 +146,6 @@ fn derive_signal(epoch: Epoch, tag: &Tag, payload: &[u8], token_hash: Option<Tok
     }
 }
 
-impl wire::Envelope {
-    /// Leaves only the tokens' hash, which is all that a subscriber needs to check the certificate.
-    pub fn remove_tokens(&mut self) {
-        self.tokens = Bytes::new();
-    }
-}
-
 impl Envelope {
     /// What a hedge adds for the payload: the time in which an entry store sends 8 copies at 2 Mbit/s. Without it, a slow
     /// link makes every hedge due, and each sends all the copies again.
@@ -232,9 +225,19 @@ impl Envelope {
         &self.tokens
     }
 
+    /// Whether the envelope has only the hash of its tokens.
+    pub fn lacks_tokens(&self) -> bool {
+        self.token_hash.is_some() && self.tokens.as_slice().is_empty()
+    }
+
+    /// Leaves only the tokens' hash, which is all that a subscriber needs to check the certificate.
+    pub fn remove_tokens(&mut self) {
+        self.tokens = Tokens::default();
+    }
+
     /// Refuses an envelope whose tokens have been removed.
     pub fn require_tokens(&self) -> Result<(), Rejection> {
-        if self.token_hash.is_some() && self.tokens.as_slice().is_empty() {
+        if self.lacks_tokens() {
             return Err(Rejection::malformed("the envelope has a token_hash but no tokens"));
         }
         Ok(())

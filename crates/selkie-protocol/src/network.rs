@@ -9,6 +9,7 @@ use prost::Message;
 use selkie_rln::{PublicInputs, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+use crate::push::{GatewaySection, check_gateways};
 use crate::{
     CapacitySection, CellsSection, Directory, Epoch, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys,
     ReplicaSet, Timestamp, hash_parts, parse_toml, to_array, wire,
@@ -53,6 +54,9 @@ pub struct NetworkFile {
     pub cells: Option<CellsSection>,
     /// The relays that are known before any checkpoint. At the network's creation, they are the first roster.
     pub relays: Vec<RelaySection>,
+    /// The push gateways that the first directory lists.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<GatewaySection>,
 }
 
 /// The `[proof]` table.
@@ -192,7 +196,7 @@ impl RelaySection {
     }
 }
 
-fn decode_hex(key: &str, text: &str) -> Result<[u8; 32], Rejection> {
+pub(crate) fn decode_hex(key: &str, text: &str) -> Result<[u8; 32], Rejection> {
     let bytes = HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes());
     to_array(key, &bytes.map_err(|error| Rejection::malformed(format!("{key} is not hexadecimal: {error}")))?)
 }
@@ -286,10 +290,12 @@ impl Network {
             ],
         ));
         let layout = file.cells.as_ref().map(|cells| cells.to_wire(Epoch(file.first_epoch), &relays)).transpose()?;
-        let encoded = wire::Directory { relays, cell_layouts: Vec::from_iter(layout), ..Default::default() }
+        let gateways = file.gateways.iter().map(GatewaySection::to_wire).collect::<Result<_, _>>()?;
+        let encoded = wire::Directory { relays, gateways, cell_layouts: Vec::from_iter(layout), ..Default::default() }
             .encode_to_vec()
             .into();
         let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, operator_key, replica_keys)?, encoded)?;
+        check_gateways(genesis.gateways())?;
         Ok(Self { id, file, verifying_key, proving_key_hash, operator_key, genesis: Arc::new(genesis) })
     }
 

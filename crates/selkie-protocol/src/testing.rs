@@ -68,6 +68,7 @@ impl TestNetwork {
             parameters: Parameters::default(),
             cells: Some(CellsSection::default()),
             relays: relay_keys.iter().enumerate().map(describe_relay).collect(),
+            gateways: Vec::new(),
         };
         edit(&mut file);
         Self::from_keys(

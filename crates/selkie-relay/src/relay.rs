@@ -496,10 +496,11 @@ impl Relay {
                 self.coordinator.busy_tags.handle_notice(context.uptime, peer, &notice)
             }
             Body::Store(message) => self.store.handle_message(context, chain, peer, message),
+            Body::TokenRequest(request) => self.store.handle_token_request(context, chain, peer, &request),
             Body::Fanout(message) => self.fanout.handle_message(context, chain, peer, message),
             Body::Chain(message) => chain.handle_message(context, peer, message),
             // The runtime passes these to the registry replica, or handles them.
-            Body::Registry(_) | Body::DialBack(_) | Body::DialBackResult(_) => {}
+            Body::Registry(_) | Body::Tokens(_) | Body::DialBack(_) | Body::DialBackResult(_) => {}
         }
     }
 

@@ -16,10 +16,15 @@ pub(crate) static TLS_CONFIG: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
         .into()
 });
 
+/// Returns the TLS settings of [`configure_http_client`], which offer no ALPN protocol.
+pub fn create_tls_config() -> ClientConfig {
+    ClientConfig::clone(&TLS_CONFIG)
+}
+
 /// Starts an HTTP client that trusts Mozilla's root certificates, which are built in, and those of the system.
 ///
 /// The default of `reqwest` fails on a system without CA certificates, even for plain HTTP, and panics on Android
 /// unless the app has given it the JVM.
 pub fn configure_http_client() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().tls_backend_preconfigured(ClientConfig::clone(&TLS_CONFIG))
+    reqwest::Client::builder().tls_backend_preconfigured(create_tls_config())
 }

@@ -11,7 +11,7 @@ mod owner;
 mod voucher;
 
 pub use client::{IssuerClient, IssuerConnection, IssuerError};
-pub use http::configure_http_client;
+pub use http::{configure_http_client, create_tls_config};
 pub use issuer_key::{IssuerPublicKey, IssuerSecretKey};
 pub use owner::{OwnerKey, OwnerPublicKey, Statement};
 pub use voucher::{BlindedVoucher, Voucher};

@@ -20,7 +20,7 @@ pub struct Arguments {
     /// How many of them are registry replicas in a new network, from 5 to 7 [default: 6, or 5 among five relays]
     #[arg(long, value_name = "N")]
     replicas: Option<usize>,
-    /// Holds network.toml and each relay's relay-I/ directory. An existing network is resumed
+    /// Holds network.toml, each relay's relay-I/ directory and the push gateway's gateway/. An existing network is resumed
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
 }

@@ -7,6 +7,7 @@ pub mod chat;
 mod declarations;
 pub mod demo;
 pub mod devnet;
+pub mod gateway;
 pub mod identity;
 pub mod issuer;
 pub mod listen;

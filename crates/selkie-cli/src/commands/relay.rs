@@ -165,7 +165,7 @@ fn build_config(arguments: &InitArguments) -> Result<Config> {
     })
 }
 
-fn choose_listen_address(PublicAddress { ip, port }: PublicAddress) -> Result<SocketAddr> {
+pub fn choose_listen_address(PublicAddress { ip, port }: PublicAddress) -> Result<SocketAddr> {
     let wildcard: IpAddr = match (ip, UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))) {
         (Some(IpAddr::V4(_)), _) | (None, Err(_)) => Ipv4Addr::UNSPECIFIED.into(),
         (Some(IpAddr::V6(_)), Err(cause)) => bail!("--address is an IPv6 address, but this host has no IPv6: {cause}"),

@@ -1,6 +1,7 @@
 //! `selkie roster`: signed commands that change a live network's relays, cells and registry replicas.
 
 mod clocks;
+mod gateways;
 mod replacement;
 mod replica_count;
 mod version;
@@ -78,6 +79,20 @@ enum Command {
         /// The relay's configuration file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+    },
+    /// List a push gateway, or update the name and address of a listed one. Relays then send it every token
+    AddGateway {
+        /// The entry.toml that `selkie gateway init` has written
+        entry: PathBuf,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+    /// Stop listing a push gateway. Its devices are no longer woken
+    RemoveGateway {
+        /// The gateway's name or id, as `selkie network status` shows it
+        gateway: String,
+        #[command(flatten)]
+        files: OperatorFiles,
     },
     /// Show the cells, with the relay in each seat
     Cells {
@@ -195,6 +210,10 @@ async fn execute_command(command: Command) -> Result<Summary> {
             signer.local_relay = Some(Arc::new(describe_local_relay(&signer.keys, listen_address)));
             signer.remove_relay(&signer.keys.relay_id().to_string()).await
         }
+        Command::AddGateway { entry, files } => {
+            CommandSigner::load(&files)?.add_gateway(gateways::read_gateway_entry(&entry)?).await
+        }
+        Command::RemoveGateway { gateway, files } => CommandSigner::load(&files)?.remove_gateway(&gateway).await,
         Command::Cells { network, next } => {
             let session = connect_to_network(&Environment::load(&network)?).await?;
             let view = session.get_view();

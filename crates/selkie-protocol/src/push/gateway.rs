@@ -3,9 +3,12 @@
 use std::fmt;
 
 use bytes::Bytes;
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
 
 use crate::directory::{MAX_LABEL_BYTES, check_address, check_label};
-use crate::{PublicKey, Rejection, SealingKey, wire};
+use crate::network::decode_hex;
+use crate::{PublicKey, Rejection, RelayKeys, SealingKey, wire};
 
 /// Forwarders send each token to every gateway, so their traffic grows with this number.
 pub const MAX_GATEWAYS: usize = 8;
@@ -59,5 +62,51 @@ impl GatewayInfo {
             name: self.name.clone(),
             address: self.address.clone(),
         }
+    }
+}
+
+/// Refuses too many gateways, and two with one id or name.
+pub fn check_gateways(gateways: &[GatewayInfo]) -> Result<(), Rejection> {
+    if gateways.len() > MAX_GATEWAYS {
+        return Err(Rejection::malformed(format!("a network can have at most {MAX_GATEWAYS} gateways")));
+    }
+    for (index, GatewayInfo { id, name, .. }) in gateways.iter().enumerate() {
+        if gateways[..index].iter().any(|other| other.id == *id || other.name == *name) {
+            return Err(Rejection::malformed(format!("another gateway has the id {id} or the name {name}")));
+        }
+    }
+    Ok(())
+}
+
+/// A gateway's `entry.toml`, or one `[[gateways]]` table of the network file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewaySection {
+    /// The name by which an app selects the gateway.
+    pub name: String,
+    /// `host:port`.
+    pub address: String,
+    /// The gateway's Ed25519 key.
+    pub public_key: String,
+    /// The gateway's X25519 key.
+    pub sealing_key: String,
+}
+
+impl GatewaySection {
+    /// Describes the gateway that has `keys`.
+    pub fn new(keys: &RelayKeys, name: &str, address: &str) -> Self {
+        let (public_key, sealing_key) =
+            (HEXLOWER.encode(keys.public_key().as_bytes()), HEXLOWER.encode(&keys.sealing_key().to_bytes()));
+        Self { name: name.into(), address: address.into(), public_key, sealing_key }
+    }
+
+    /// The gateway's directory entry.
+    pub fn to_wire(&self) -> Result<wire::GatewayEntry, Rejection> {
+        Ok(wire::GatewayEntry {
+            public_key: decode_hex("public_key", &self.public_key)?.to_vec().into(),
+            sealing_key: decode_hex("sealing_key", &self.sealing_key)?.to_vec().into(),
+            name: self.name.clone(),
+            address: self.address.clone(),
+        })
     }
 }

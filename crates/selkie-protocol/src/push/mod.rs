@@ -14,7 +14,7 @@ mod token;
 mod web_push;
 
 pub use device::{DeviceId, DeviceSecret, MAX_HANDLE_INTERVAL, MAX_HANDLES, PushKey};
-pub use gateway::{GatewayId, GatewayInfo, MAX_GATEWAYS};
+pub use gateway::{GatewayId, GatewayInfo, GatewaySection, MAX_GATEWAYS, check_gateways};
 pub use hint::{Hint, HintKey};
 pub use plaintext::{CODE_BYTES, MAX_PUSH_WAKES, PUSH_BYTES, Push, PushCursor, Wake, WakeList};
 pub use token::{

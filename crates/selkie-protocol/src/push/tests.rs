@@ -64,8 +64,9 @@ fn the_signal_covers_the_tokens_by_their_hash() {
     let tokens = seal_tokens(&RelayKeys::from_seed(&[1; 32]), 1, 0).unwrap();
     let envelope = Envelope::with_tokens(EPOCH, tag, payload, tokens, nullifier).unwrap();
     assert_ne!(envelope.id(), plain.id());
-    let mut stripped = envelope.to_wire();
+    let mut stripped = envelope.clone();
     stripped.remove_tokens();
+    let stripped = stripped.to_wire();
     let decoded = Envelope::from_wire(Some(stripped.clone())).unwrap();
     assert!(stripped.tokens.is_empty() && decoded.id() == envelope.id());
     assert!(envelope.require_tokens().is_ok() && plain.require_tokens().is_ok() && decoded.require_tokens().is_err());

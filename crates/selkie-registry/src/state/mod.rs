@@ -3,6 +3,7 @@
 mod checkpoints;
 mod credit;
 mod findings;
+mod gateways;
 mod leaves;
 mod members;
 mod observations;

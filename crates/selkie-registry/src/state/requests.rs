@@ -267,6 +267,8 @@ impl Registry {
                 (editor.set_cell_layout(layout.expand_regions(&self.directory)?)?, None)
             }
             Action::ActivateVersion(version) => (editor.activate_version(*version)?, None),
+            Action::AddGateway(entry) => (editor.add_gateway(entry.clone())?, None),
+            Action::RemoveGateway(public_key) => (editor.remove_gateway(public_key)?, None),
             Action::ReplaceReplica(replacement) => {
                 (self.directory.clone(), Some(self.list_next_replicas(replacement)?))
             }

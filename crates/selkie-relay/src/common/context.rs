@@ -160,7 +160,7 @@ impl Context {
     }
 
     fn queue_frame(&mut self, relay_id: RelayId, body: Body) {
-        if relay_id == self.id && !matches!(body, Body::Registry(_)) {
+        if relay_id == self.id && !matches!(body, Body::Registry(_) | Body::Tokens(_)) {
             self.loopback.push_back(body);
         } else if relay_id == self.id || self.peers.0.record_send(relay_id, &body, self.uptime) {
             self.actions.push_back(Action::Send(relay_id, wire::PeerFrame { body: Some(body) }));

@@ -23,7 +23,7 @@ pub enum Event {
 /// Something that the driver must do.
 #[allow(clippy::large_enum_variant)]
 pub enum Action {
-    /// Sends a frame on a link. Only frames for the registry replica are addressed to the relay's own id.
+    /// Sends a frame on a link. Only frames for the registry replica and the forwarder are addressed to the relay's own id.
     Send(RelayId, wire::PeerFrame),
     /// Acts on a phone's connection.
     Client(ClientAction),

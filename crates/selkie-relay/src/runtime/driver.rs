@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::dial_back::{DialBackCheck, Dialability};
 use super::event_loop::run_ready_tasks;
+use super::forwarder::Forwarder;
 use super::input_queue::{Input, Receivers};
 use super::lanes::Lanes;
 use super::member_credits::CREDIT_PERIOD;
@@ -34,6 +35,7 @@ pub(super) struct Driver {
     lanes: Lanes,
     registry: RegistryHandle,
     mesh: Mesh,
+    forwarder: Forwarder,
     dial_back: DialBackCheck,
     phones: PhoneTable,
     status: RelayStatus,
@@ -50,6 +52,7 @@ impl Driver {
     ) -> Self {
         Self {
             mesh: Mesh::new(shared.clone(), relay.get_network().genesis.clone()),
+            forwarder: Forwarder::new(shared.clone()),
             dial_back: DialBackCheck::default(),
             phones: PhoneTable::default(),
             status: RelayStatus::default(),
@@ -151,6 +154,9 @@ impl Driver {
                     self.registry.handle_message(from, message);
                 }
             }
+            Some(peer_frame::Body::Tokens(batch)) => {
+                self.status.sent_bytes += self.forwarder.handle_batch(from, &batch) as u64
+            }
             Some(peer_frame::Body::DialBack(_)) => self.mesh.handle_dial_back(from, self.shared.get_uptime()),
             Some(peer_frame::Body::DialBackResult(result)) => {
                 self.dial_back.handle_result(self.shared.get_uptime(), from, result);
@@ -227,6 +233,7 @@ impl Driver {
         }
         let uptime = self.shared.get_uptime();
         self.registry.set_network_time(self.relay.get_time(), uptime);
+        self.forwarder.follow_directory(self.relay.get_directory());
         let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);
         self.handle_events(events);
         if let Some(relay_id) = self.dial_back.poll_request(uptime, self.mesh.list_linked_relays()) {

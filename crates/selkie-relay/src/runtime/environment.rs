@@ -51,6 +51,11 @@ pub trait Environment: Send + Sync + 'static {
         plaintext
     }
 
+    /// Wraps this relay's end of its link to a push gateway, above TLS.
+    fn wrap_gateway_link(&self, plaintext: BoxedStream) -> BoxedStream {
+        plaintext
+    }
+
     /// Sees each event before the relay. It may replace or drop it, and may add actions of its own.
     #[cfg(feature = "testing")]
     fn intercept_event(&self, event: Event, _extra_actions: &mut Vec<Action>) -> Option<Event> {

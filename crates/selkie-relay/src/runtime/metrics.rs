@@ -59,6 +59,8 @@ define_metrics! {
     accepted_messages: Counter = "Messages that the relay coordinated to acceptance",
     stored_messages: Counter = "Messages written to the store",
     deliveries: Counter = "Messages sent to subscribers and readers",
+    forwarded_tokens: Counter = "Push tokens that a gateway has acknowledged",
+    dropped_tokens: Counter = "Push tokens dropped because a gateway was unreachable or a store sent too many",
     rejections: Family<[(&'static str, String); 1], Counter> = "Phones' requests refused, by code",
     accepted_connections: Counter = "TCP connections accepted",
     accept_errors: Counter = "Failed accept calls, usually for lack of file descriptors",

@@ -14,6 +14,7 @@ mod environment;
 mod error;
 mod event_loop;
 mod first_start;
+mod forwarder;
 mod frame_class;
 mod gate;
 mod input_queue;

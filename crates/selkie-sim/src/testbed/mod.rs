@@ -116,6 +116,7 @@ impl Testbed {
             // Simulated phones sign their own vouchers with the issuer's key.
             issuer_url: "http://issuer.invalid".into(),
             relays: &relays[..plan.topology.relay_count as usize],
+            gateways: Vec::new(),
         };
         let network = Arc::new(blueprint.write_files(&layout)?);
         let proofs = Arc::new(TrapdoorSource { trapdoor: keys.trapdoor.clone(), counts: Arc::default() });

@@ -95,6 +95,7 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
         restore_time_ms: None,
         first_uncertain_epoch: None,
         first_directory: None,
+        gateways: Vec::new(),
         proof: ProofSection::new(&verifying_key, &proving_key, Path::new(PROVING_KEY_FILE), arguments.test_key),
         issuer: IssuerSection { url: url.clone(), public_key: issuer_key.get_public_key().to_string() },
         parameters: Parameters {

@@ -69,6 +69,7 @@ fn is_request(receiver: RelayId, body: &Body) -> bool {
         Body::Ping(_) | Body::Pong(_) | Body::FailureReport(_) => false,
         Body::Acknowledgement(_) | Body::DelayNotice(_) | Body::DialBack(_) | Body::DialBackResult(_) => false,
         Body::StreamReply(_) | Body::StreamCancel(_) | Body::WriteResult(_) | Body::Fanout(_) => false,
+        Body::Tokens(_) | Body::TokenRequest(_) => false,
         Body::Store(message) => {
             matches!(message.body, Some(store_message::Body::FanoutRequest(_) | store_message::Body::StoreRequest(_)))
         }

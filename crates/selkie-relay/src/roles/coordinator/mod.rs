@@ -282,6 +282,7 @@ fn plan_attempt(
     priority: Priority,
 ) -> Result<(Attempt, MembershipProof), Rejection> {
     let envelope = Envelope::from_wire(publish.envelope)?;
+    envelope.require_tokens()?;
     let proof = MembershipProof::from_wire(publish.proof.as_ref())?;
     if context.is_clock_checked {
         envelope.epoch().check_within(&context.now.open_epochs())?;

@@ -59,6 +59,7 @@ use self::repair::start_state::StartState;
 use self::write::busy_tags::TagMeter;
 use self::write::capacity::Capacity;
 pub use self::write::capacity::compute_sustained_rate;
+use self::write::dispatcher::Dispatcher;
 use self::write::notifier::{Notice, Notifier};
 use self::write::receipts::Receipts;
 use self::write::writer::{BatchResult, Writer};
@@ -109,6 +110,7 @@ pub(crate) struct Store {
     receipts: Receipts,
     tag_meter: TagMeter,
     notifier: Notifier,
+    dispatcher: Dispatcher,
     phone_reads: PhoneReads,
     peer_reads: PeerReads,
     reconciler: Reconciler,
@@ -149,6 +151,7 @@ impl Store {
             receipts: Receipts::default(),
             tag_meter: TagMeter::default(),
             notifier: Notifier::default(),
+            dispatcher: Dispatcher::default(),
             phone_reads: PhoneReads::new(),
             peer_reads: PeerReads::new(),
             reconciler: Reconciler::default(),
@@ -192,6 +195,16 @@ impl Store {
         self.lifecycle.check_open(context, epoch).is_ok()
             && self.lifecycle.check_receipt(epoch).is_ok()
             && self.writer.check_capacity(true).is_ok()
+    }
+
+    pub fn handle_token_request(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        peer: RelayId,
+        request: &wire::TokenRequest,
+    ) {
+        self.dispatcher.handle_request(context, chain, peer, request);
     }
 
     pub fn handle_message(&mut self, context: &mut Context, chain: &Chain, peer: RelayId, message: wire::StoreMessage) {
@@ -274,6 +287,7 @@ impl Store {
                     self.progress_marks.set_last_record(context, chain, epoch, entry);
                 }
                 self.notifier.announce_messages(context, &messages);
+                self.dispatcher.finish_writes(context, chain, &self.writer);
             }
             Completion::MarksWritten { is_written } => self.progress_marks.finish_write(context, is_written),
             Completion::MarkBackupRead(results) => self.progress_marks.finish_backup_read(context, results),
@@ -443,6 +457,7 @@ impl Role for Store {
         self.receipts.remove_expired(context);
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));
         self.notifier.handle_timeout(context, &self.writer.indexes);
+        self.dispatcher.handle_timeout(context, chain);
         self.backfill.handle_timeout(context, chain, &self.lifecycle, &mut self.fetcher);
         self.reconciler.schedule.handle_timeout(context, self.writer.has_failed());
         self.reconciler.advance_jobs(context, &mut self.fetcher);
@@ -494,6 +509,10 @@ impl Role for Store {
         self.peer_reads.remove_peer(peer);
         self.fetcher.handle_link_down(context.uptime, peer);
         self.phone_reads.cancel_reads(peer, |_| true);
+    }
+
+    fn handle_unreachable(&mut self, context: &mut Context, chain: &Chain, peer: RelayId) {
+        self.dispatcher.handle_unreachable(context, chain, peer);
     }
 
     fn handle_cancel(&mut self, _context: &mut Context, stream: StreamKey) {

@@ -18,5 +18,6 @@ mod registrations;
 mod repair;
 mod restored_rosters;
 mod slow_links;
+mod tokens;
 mod witness;
 mod writes;

@@ -2,6 +2,7 @@
 
 pub(super) mod busy_tags;
 pub(super) mod capacity;
+pub(super) mod dispatcher;
 pub(super) mod notifier;
 pub(super) mod receipts;
 pub(super) mod writer;

@@ -116,6 +116,10 @@ impl Writer {
         self.get_state(epoch, id).is_some()
     }
 
+    pub fn is_durable(&self, epoch: Epoch, id: MessageId) -> bool {
+        self.get_state(epoch, id) == Some(WriteState::Durable)
+    }
+
     /// Whether a message with [`Entry::get_short_id`] equal to `short_id` is on disk.
     pub fn has_short_id(&self, epoch: Epoch, short_id: u64) -> bool {
         self.indexes.get(&epoch).is_some_and(|index| index.contains_short_id(short_id))
@@ -198,7 +202,7 @@ impl Writer {
                 }
             }
             let Some((entry_store, statement)) = receipt else { continue };
-            if self.get_state(epoch, id) == Some(WriteState::Durable) {
+            if self.is_durable(epoch, id) {
                 durable.entry(entry_store).or_default().push(statement);
             } else {
                 send_refusal(context, (entry_store, statement), reject_failed_disk());

@@ -54,6 +54,7 @@ impl Store {
         let message = require_field("message", write.message)?;
         let roster = chain.get_roster(message.epoch())?;
         let message = UncheckedMessage::from_wire(message, roster)?;
+        message.envelope().require_tokens()?;
         let (id, group) = (message.envelope().id(), roster.get_stores(message.envelope().tag().prefix()));
         let attester = attester.filter(|&attester| attester != entry_store && group.contains(attester));
         let result = if !group.contains(context.id) {
@@ -97,7 +98,7 @@ impl Store {
         let (own_id, message) = (context.id, message.check(roster, &context.checker)?);
         let stores = list_stores(context, roster, &message);
         let gets_write = |relay_id| relay_id != own_id && stores.iter().any(|&(_, id)| id == relay_id);
-        let notice = self.notifier.push_message(context, &message, gets_write);
+        let notice = self.notifier.push_message(context, &message.without_tokens(), gets_write);
         let write =
             wire::Write { message: Some(message.to_wire()), entry_store: own_id.0, attester: attester.map(|id| id.0) };
         let subject = Subject::Write(message.envelope().id());
@@ -199,7 +200,7 @@ impl Store {
         let (epoch, prefix, id) = (envelope.epoch(), envelope.tag().prefix(), envelope.id());
         self.lifecycle.check_open(context, epoch)?;
         receipt.map_or(Ok(()), |_| self.lifecycle.check_receipt(epoch))?;
-        let first_copy = (!self.writer.contains(epoch, id)).then(|| (Record::new(message), notice));
+        let first_copy = (!self.writer.contains(epoch, id)).then(|| (Record::new(&message.without_tokens()), notice));
         self.writer.check_capacity(first_copy.is_some())?;
         if let Some((record, _)) = &first_copy {
             receipt.map_or(Ok(()), |_| self.capacity.check_write(envelope.payload().len()))?;
@@ -210,6 +211,7 @@ impl Store {
                 self.tag_meter.record_message(context.uptime, envelope.tag());
             }
         }
+        self.dispatcher.record_write(context.uptime, envelope, first_copy.is_some());
         self.writer.queue_write(Write { receipt, epoch, prefix, id, first_copy });
         Ok(())
     }

@@ -1,0 +1,228 @@
+//! The registered devices and their handles, in `devices.sqlite`.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use prost::Message;
+use rusqlite::{Connection, OptionalExtension, params};
+use selkie_protocol::push::{DeviceId, DeviceSecret, Handle, MAX_HANDLE_INTERVAL, MAX_HANDLES, PushKey};
+use selkie_protocol::{Rejection, RelayKeys, Timestamp, hash_parts, take_prefix, wire};
+
+use crate::database::{lock_directory, open_database};
+
+/// A device whose endpoint is gone keeps its handles for this long, so that a new endpoint needs no new handles.
+const GONE_DEVICE_RETENTION: Duration = Duration::from_secs(90 * 86_400);
+
+const SCHEMA: &str = "
+    CREATE TABLE devices (
+        device_index INTEGER PRIMARY KEY AUTOINCREMENT,
+        id BLOB NOT NULL UNIQUE,
+        push_key BLOB NOT NULL,
+        endpoint BLOB,                    -- An encoded PushEndpoint, or NULL from gone_time_ms on.
+        gone_time_ms INTEGER,
+        handles BLOB NOT NULL DEFAULT x'' -- Its keys in the next table, which saves an index.
+    ) STRICT;
+    CREATE TABLE handles (
+        handle BLOB PRIMARY KEY,
+        device_index INTEGER NOT NULL,
+        slot INTEGER NOT NULL,
+        min_interval_s INTEGER NOT NULL
+    ) STRICT, WITHOUT ROWID;
+    CREATE INDEX gone_devices ON devices (gone_time_ms) WHERE gone_time_ms IS NOT NULL;
+";
+
+/// Counts registrations from 1, and is never reused.
+pub(crate) type DeviceIndex = u32;
+
+#[derive(Clone, Copy)]
+pub(crate) struct HandleRow {
+    pub device_index: DeviceIndex,
+    pub slot: u8,
+    pub min_interval_s: u32,
+}
+
+/// Returns the handle that the gateway with `keys` gives a device. After the loss of its disk, it gives the same again.
+pub fn derive_handle(keys: &RelayKeys, device_id: &DeviceId, slot: u8, generation: u32) -> Handle {
+    let parts: [&[u8]; 4] = [keys.expose_seed(), device_id, &[slot], &generation.to_le_bytes()];
+    Handle(take_prefix(&hash_parts("selkie handle v1", &parts)))
+}
+
+/// Registers `devices` without test pushes, each with the handle of slot 0 and generation 0. The gateway must not run.
+pub fn import_devices(
+    data_directory: &Path,
+    keys: &RelayKeys,
+    devices: impl IntoIterator<Item = (DeviceSecret, wire::PushEndpoint)>,
+) -> Result<()> {
+    let _lock = lock_directory(data_directory)?;
+    let table = DeviceTable::open(data_directory)?;
+    table.0.pragma_update(None, "cache_size", -1_000_000)?;
+    table.run_transaction(|table| {
+        for (secret, endpoint) in devices {
+            let device_index = table.set_endpoint(&secret, &endpoint)?;
+            table.set_handles(keys, &secret.derive_id(), device_index, &[wire::HandleSetting::default()])?;
+        }
+        Ok(())
+    })
+}
+
+/// Refuses what [`DeviceTable::set_handles`] cannot store.
+pub(crate) fn check_settings(settings: &[wire::HandleSetting]) -> Result<(), Rejection> {
+    let slots = BTreeSet::from_iter(settings.iter().filter_map(|setting| u8::try_from(setting.slot).ok()));
+    if settings.len() > MAX_HANDLES || slots.len() < settings.len() {
+        return Err(Rejection::malformed(format!(
+            "expected at most {MAX_HANDLES} handles with distinct slots below 256"
+        )));
+    }
+    let max_interval_s = MAX_HANDLE_INTERVAL.as_secs();
+    match settings
+        .iter()
+        .map(|setting| setting.min_interval_s)
+        .find(|&interval_s| u64::from(interval_s) > max_interval_s)
+    {
+        Some(interval_s) => Err(Rejection::malformed(format!("min_interval_s {interval_s} is above {max_interval_s}"))),
+        None => Ok(()),
+    }
+}
+
+/// One connection to the database.
+pub(crate) struct DeviceTable(Connection);
+
+impl DeviceTable {
+    pub fn open(data_directory: &Path) -> Result<Self> {
+        open_database(&data_directory.join("devices.sqlite"), SCHEMA).map(Self)
+    }
+
+    pub fn run_transaction<T>(&self, body: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
+        let transaction = self.0.unchecked_transaction()?;
+        let value = body(self)?;
+        transaction.commit()?;
+        Ok(value)
+    }
+
+    pub fn find_handle(&self, handle: &Handle) -> Result<Option<HandleRow>> {
+        let mut query =
+            self.0.prepare_cached("SELECT device_index, slot, min_interval_s FROM handles WHERE handle = ?")?;
+        let row = query.query_row([handle.0], |row| row.try_into()).optional()?;
+        Ok(row.map(|(device_index, slot, min_interval_s)| HandleRow { device_index, slot, min_interval_s }))
+    }
+
+    /// Returns the device's index, and whether it has an endpoint.
+    pub fn find_device(&self, id: &DeviceId) -> Result<Option<(DeviceIndex, bool)>> {
+        let mut query = self.0.prepare_cached("SELECT device_index, endpoint IS NOT NULL FROM devices WHERE id = ?")?;
+        Ok(query.query_row([id], |row| row.try_into()).optional()?)
+    }
+
+    pub fn find_endpoint(&self, device_index: DeviceIndex) -> Result<Option<(PushKey, wire::PushEndpoint)>> {
+        let sql = "SELECT push_key, endpoint FROM devices WHERE device_index = ? AND endpoint IS NOT NULL";
+        let row: Option<(_, Vec<u8>)> =
+            self.0.prepare_cached(sql)?.query_row([device_index], |row| row.try_into()).optional()?;
+        row.map(|(key, endpoint)| Ok((PushKey(key), wire::PushEndpoint::decode(&*endpoint)?))).transpose()
+    }
+
+    pub fn count_devices(&self) -> Result<u64> {
+        Ok(self.0.query_row("SELECT count(*) FROM devices", [], |row| row.get(0))?)
+    }
+
+    /// Registers the device or changes its endpoint.
+    pub fn set_endpoint(&self, secret: &DeviceSecret, endpoint: &wire::PushEndpoint) -> Result<DeviceIndex> {
+        let (id, endpoint) = (secret.derive_id(), endpoint.encode_to_vec());
+        // An upsert would use up an index each time.
+        if let Some((device_index, _)) = self.find_device(&id)? {
+            let sql = "UPDATE devices SET endpoint = ?, gone_time_ms = NULL WHERE device_index = ?";
+            self.0.prepare_cached(sql)?.execute(params![endpoint, device_index])?;
+            return Ok(device_index);
+        }
+        let sql = "INSERT INTO devices (id, push_key, endpoint) VALUES (?, ?, ?)";
+        Ok(self.0.prepare_cached(sql)?.insert(params![id, secret.derive_push_key().0, endpoint])?.try_into()?)
+    }
+
+    /// Replaces the device's handles by those of `settings`, and returns them concatenated.
+    pub fn set_handles(
+        &self,
+        keys: &RelayKeys,
+        id: &DeviceId,
+        device_index: DeviceIndex,
+        settings: &[wire::HandleSetting],
+    ) -> Result<Vec<u8>> {
+        self.delete_handles(device_index)?;
+        let (mut handles, mut insert) = (Vec::new(), self.0.prepare_cached("INSERT INTO handles VALUES (?, ?, ?, ?)")?);
+        for &wire::HandleSetting { slot, generation, min_interval_s } in settings {
+            let Handle(handle) = derive_handle(keys, id, slot.try_into()?, generation);
+            insert.execute(params![handle, device_index, slot, min_interval_s])?;
+            handles.extend(handle);
+        }
+        let sql = "UPDATE devices SET handles = ? WHERE device_index = ?";
+        self.0.prepare_cached(sql)?.execute(params![handles, device_index])?;
+        Ok(handles)
+    }
+
+    fn delete_handles(&self, device_index: DeviceIndex) -> Result<()> {
+        let mut query = self.0.prepare_cached("SELECT handles FROM devices WHERE device_index = ?")?;
+        let handles: Vec<u8> = query.query_row([device_index], |row| row.get(0))?;
+        ensure!(handles.len().is_multiple_of(size_of::<Handle>()), "device {device_index} has a damaged row");
+        for handle in handles.chunks(size_of::<Handle>()) {
+            self.0.prepare_cached("DELETE FROM handles WHERE handle = ?")?.execute([handle])?;
+        }
+        Ok(())
+    }
+
+    pub fn delete_device(&self, device_index: DeviceIndex) -> Result<()> {
+        self.delete_handles(device_index)?;
+        Ok(self.0.execute("DELETE FROM devices WHERE device_index = ?", [device_index]).map(drop)?)
+    }
+
+    /// Forgets `endpoint`, unless the device has changed it meanwhile.
+    pub fn forget_endpoint(
+        &self,
+        device_index: DeviceIndex,
+        endpoint: &wire::PushEndpoint,
+        now: Timestamp,
+    ) -> Result<()> {
+        let sql = "UPDATE devices SET endpoint = NULL, gone_time_ms = ? WHERE device_index = ? AND endpoint = ?";
+        Ok(self.0.execute(sql, params![now.0, device_index, endpoint.encode_to_vec()]).map(drop)?)
+    }
+
+    /// Deletes some of the devices whose endpoints have been gone for [`GONE_DEVICE_RETENTION`], and returns their number.
+    pub fn delete_gone_devices(&self, now: Timestamp) -> Result<usize> {
+        let mut query = self.0.prepare_cached("SELECT device_index FROM devices WHERE gone_time_ms < ? LIMIT 1000")?;
+        let indices = query.query_map([(now - GONE_DEVICE_RETENTION).0], |row| row.get(0))?;
+        let indices: Vec<DeviceIndex> = indices.collect::<Result<_, _>>()?;
+        indices.iter().try_for_each(|&device_index| self.delete_device(device_index))?;
+        Ok(indices.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gone_endpoint_is_forgotten_at_once_and_its_device_after_the_retention() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), RelayKeys::from_seed(&[1; 32]));
+        let secret = DeviceSecret::from_bytes(&[2; 32]).unwrap();
+        let [old_endpoint, endpoint] = ["a", "b"].map(|url| secret.build_web_push_endpoint(url.into()));
+        import_devices(directory.path(), &keys, [(secret.clone(), endpoint.clone())]).unwrap();
+        let (table, handle) =
+            (DeviceTable::open(directory.path()).unwrap(), derive_handle(&keys, &secret.derive_id(), 0, 0));
+        let (device_index, now) = (table.find_handle(&handle).unwrap().unwrap().device_index, Timestamp(1 << 40));
+        table.forget_endpoint(device_index, &old_endpoint, now).unwrap();
+        assert!(table.find_endpoint(device_index).unwrap().is_some());
+        table.forget_endpoint(device_index, &endpoint, now).unwrap();
+        assert!(table.find_endpoint(device_index).unwrap().is_none());
+        for (age, is_kept) in [(GONE_DEVICE_RETENTION, true), (GONE_DEVICE_RETENTION * 2, false)] {
+            table.delete_gone_devices(now + age).unwrap();
+            assert_eq!(table.find_handle(&handle).unwrap().is_some(), is_kept);
+        }
+        assert!(table.set_endpoint(&secret, &endpoint).unwrap() > device_index);
+    }
+
+    #[test]
+    fn later_format_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        DeviceTable::open(directory.path()).unwrap().0.pragma_update(None, "user_version", 2).unwrap();
+        let message = format!("{:#}", DeviceTable::open(directory.path()).err().unwrap());
+        assert!(message.contains("devices.sqlite") && message.contains("format version 2"), "{message}");
+    }
+}

@@ -1,0 +1,93 @@
+//! Keeps Web Push requests, whose URLs come from strangers, away from the gateway's own networks.
+//!
+//! The HTTP client dials only what this resolver returns, so a name cannot change between the check and the connection.
+//! The client does not resolve an IP address, which is therefore checked in the URL.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, LazyLock};
+
+use ipnet::IpNet;
+use reqwest::Url;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use selkie_protocol::Rejection;
+
+/// The IANA's special-purpose ranges, multicast, and all IPv6 outside 2000::/3. That includes the ranges that embed an
+/// IPv4 address: NAT64, 6to4 and Teredo.
+static NON_PUBLIC_NETWORKS: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
+    "0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12 192.0.0.0/24 192.0.2.0/24 \
+     192.88.99.0/24 192.168.0.0/16 198.18.0.0/15 198.51.100.0/24 203.0.113.0/24 224.0.0.0/3 \
+     ::/3 4000::/2 8000::/1 2001::/23 2001:db8::/32 2002::/16 3fff::/20"
+        .split_whitespace()
+        .map(|text| text.parse().expect("each is a network"))
+        .collect()
+});
+
+#[derive(Clone)]
+pub(super) struct AddressGuard {
+    pub allowed_networks: Arc<[IpNet]>,
+}
+
+impl AddressGuard {
+    fn check_address(&self, ip: IpAddr) -> Result<(), Rejection> {
+        let contains_ip = |networks: &[IpNet]| networks.iter().any(|network| network.contains(&ip.to_canonical()));
+        if contains_ip(&NON_PUBLIC_NETWORKS) && !contains_ip(&self.allowed_networks) {
+            return Err(Rejection::malformed(
+                "the endpoint has a private address outside the gateway's allowed_networks",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Checks all but the addresses of a name.
+    pub fn check_url(&self, url: &Url) -> Result<(), Rejection> {
+        let is_scheme_allowed =
+            url.scheme() == "https" || (url.scheme() == "http" && !self.allowed_networks.is_empty());
+        if !is_scheme_allowed || !url.username().is_empty() || url.password().is_some() {
+            return Err(Rejection::malformed("the endpoint is not an https URL without credentials"));
+        }
+        // `Url` has normalized forms such as 0x7f.1.
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        host.parse().map_or(Ok(()), |ip| self.check_address(ip))
+    }
+}
+
+impl Resolve for AddressGuard {
+    fn resolve(&self, name: Name) -> Resolving {
+        let guard = self.clone();
+        Box::pin(async move {
+            let addresses: Vec<SocketAddr> = tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
+            addresses.iter().try_for_each(|address| guard.check_address(address.ip()))?;
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No request is made.
+    #[test]
+    fn only_public_and_allowed_addresses_pass() {
+        let is_accepted = |allowed_networks: &[&str], url: &str| {
+            let guard =
+                AddressGuard { allowed_networks: allowed_networks.iter().map(|text| text.parse().unwrap()).collect() };
+            guard.check_url(&url.parse().unwrap()).is_ok()
+        };
+        let private_hosts = "127.0.0.1 0x7f.1 2130706433 0177.0.0.1 127.1. 0 10.1.2.3 172.31.0.1 192.168.0.1 169.254.0.1 \
+            100.64.0.1 224.0.0.1 255.255.255.255 [::] [::1] [::ffff:10.0.0.1] [::10.0.0.1] [64:ff9b::a00:1] \
+            [2002:a00:1::] [2001::1] [fd00::1] [fe80::1] [ff02::1]";
+        for host in private_hosts.split_whitespace() {
+            assert!(!is_accepted(&[], &format!("https://{host}/a")), "{host}");
+        }
+        for host in ["push.example.org", "11.0.0.1", "172.32.0.1", "[2a00::1]", "[::ffff:11.0.0.1]"] {
+            assert!(is_accepted(&[], &format!("https://{host}:8443/a")), "{host}");
+        }
+        for url in ["http://push.example.org/", "file:///etc/passwd", "https://user@push.example.org/"] {
+            assert!(!is_accepted(&[], url), "{url}");
+        }
+        assert!(
+            is_accepted(&["10.1.0.0/16"], "http://10.1.2.3/") && !is_accepted(&["10.1.0.0/16"], "http://10.2.2.3/")
+        );
+    }
+}

@@ -1,0 +1,105 @@
+//! The wake-ups on disk, in `wakes.sqlite`.
+//!
+//! A row for each device would cost a page write for each push. So a commit appends one row with the states of all
+//! changed devices. Once a minute a *sweep* rewrites the chunks of those devices, a few with each commit, and then
+//! deletes the rows from before its start. Loading applies the remaining rows to the chunks, in order.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rusqlite::{Connection, params};
+use selkie_protocol::{Epoch, Timestamp};
+use serde::de::DeserializeOwned;
+
+use super::list_accepted_epochs;
+use super::scheduler::{CHUNK_SIZE, Record, Scheduler};
+use crate::database::open_database;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+const CHUNKS_PER_COMMIT: usize = 8;
+
+/// Each `content` is encoded with postcard.
+const SCHEMA: &str = "
+    CREATE TABLE chunks (chunk_index INTEGER PRIMARY KEY, content BLOB NOT NULL) STRICT;
+    CREATE TABLE changes (sequence INTEGER PRIMARY KEY AUTOINCREMENT, content BLOB NOT NULL) STRICT;
+    CREATE TABLE fingerprints (epoch INTEGER NOT NULL, content BLOB NOT NULL) STRICT;
+    CREATE INDEX fingerprint_epochs ON fingerprints (epoch);
+";
+
+struct Sweep {
+    remaining_chunks: BTreeSet<u32>,
+    last_sequence: i64,
+}
+
+pub(super) struct Journal {
+    connection: Connection,
+    last_sequence: i64,
+    /// The chunks with changes since the last sweep's start.
+    changed_chunks: BTreeSet<u32>,
+    sweep: Option<Sweep>,
+    sweep_time: Timestamp,
+}
+
+fn visit_rows<T: DeserializeOwned>(connection: &Connection, sql: &str, mut visit: impl FnMut(i64, T)) -> Result<()> {
+    let mut query = connection.prepare(sql)?;
+    let mut rows = query.query([])?;
+    while let Some(row) = rows.next()? {
+        visit(row.get(0)?, postcard::from_bytes(row.get_ref(1)?.as_blob()?).context("wakes.sqlite is damaged")?);
+    }
+    Ok(())
+}
+
+impl Journal {
+    pub fn load(data_directory: &Path, scheduler: &mut Scheduler) -> Result<Self> {
+        let connection = open_database(&data_directory.join("wakes.sqlite"), SCHEMA)?;
+        let (mut last_sequence, mut changed_chunks) = (0, BTreeSet::new());
+        visit_rows(&connection, "SELECT * FROM chunks", |chunk_index, (numbers, records): (_, Vec<Record>)| {
+            scheduler.restore_numbers(chunk_index as u32, numbers);
+            records.into_iter().for_each(|record| scheduler.restore_record(record));
+        })?;
+        visit_rows(&connection, "SELECT * FROM changes ORDER BY sequence", |sequence, records: Vec<Record>| {
+            last_sequence = sequence;
+            changed_chunks.extend(records.iter().map(|record| record.0 / CHUNK_SIZE));
+            records.into_iter().for_each(|record| scheduler.restore_record(record));
+        })?;
+        visit_rows(&connection, "SELECT * FROM fingerprints", |epoch, fingerprints| {
+            scheduler.restore_fingerprints(Epoch(epoch as u64), fingerprints);
+        })?;
+        Ok(Self { connection, last_sequence, changed_chunks, sweep: None, sweep_time: Timestamp(0) })
+    }
+
+    pub fn is_sweeping(&self) -> bool {
+        self.sweep.is_some()
+    }
+
+    /// Makes the scheduler's changes durable, and advances the sweep.
+    pub fn commit_changes(&mut self, now: Timestamp, scheduler: &mut Scheduler) -> Result<()> {
+        let (transaction, (records, fingerprints)) = (self.connection.transaction()?, scheduler.take_changes());
+        if !records.is_empty() {
+            let mut insert = transaction.prepare_cached("INSERT INTO changes (content) VALUES (?)")?;
+            self.last_sequence = insert.insert([postcard::to_stdvec(&records)?])?;
+            self.changed_chunks.extend(records.iter().map(|record| record.0 / CHUNK_SIZE));
+        }
+        for (epoch, fingerprints) in fingerprints {
+            let mut insert = transaction.prepare_cached("INSERT INTO fingerprints VALUES (?, ?)")?;
+            insert.execute(params![epoch.0, postcard::to_stdvec(&fingerprints)?])?;
+        }
+        if self.sweep.is_none() && !(self.sweep_time..self.sweep_time + SWEEP_INTERVAL).contains(&now) {
+            let remaining_chunks = std::mem::take(&mut self.changed_chunks);
+            (self.sweep, self.sweep_time) = (Some(Sweep { remaining_chunks, last_sequence: self.last_sequence }), now);
+        }
+        if let Some(sweep) = &mut self.sweep {
+            for chunk_index in std::iter::from_fn(|| sweep.remaining_chunks.pop_first()).take(CHUNKS_PER_COMMIT) {
+                let mut insert = transaction.prepare_cached("INSERT OR REPLACE INTO chunks VALUES (?, ?)")?;
+                insert.execute(params![chunk_index, postcard::to_stdvec(&scheduler.export_chunk(chunk_index))?])?;
+            }
+        }
+        if let Some(sweep) = self.sweep.take_if(|sweep| sweep.remaining_chunks.is_empty()) {
+            transaction.execute("DELETE FROM changes WHERE sequence <= ?", [sweep.last_sequence])?;
+            transaction.execute("DELETE FROM fingerprints WHERE epoch < ?", [list_accepted_epochs(now).start().0])?;
+        }
+        Ok(transaction.commit()?)
+    }
+}

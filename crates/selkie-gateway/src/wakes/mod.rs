@@ -1,0 +1,157 @@
+//! The thread that owns the pending wake-ups.
+//!
+//! Each round takes its commands, writes the changes to the journal, and only then answers and releases pushes. So an
+//! acknowledged wake-up survives a kill, and no number is given twice.
+
+mod device;
+mod journal;
+mod scheduler;
+#[cfg(test)]
+mod tests;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use flume::RecvTimeoutError;
+use selkie_protocol::push::{TOKEN_LIFETIME, Wake};
+use selkie_protocol::{Epoch, Timestamp};
+use tokio::sync::{mpsc, oneshot};
+
+use self::device::HandleLimit;
+use self::journal::Journal;
+use self::scheduler::Scheduler;
+use crate::Config;
+use crate::devices::DeviceIndex;
+use crate::gateway::{Threads, read_clock};
+use crate::metrics::Metrics;
+use crate::workers::receive_answer;
+
+/// The least time between two commits.
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(10);
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(1);
+
+/// The epochs whose tokens are neither stale nor premature.
+pub(crate) fn list_accepted_epochs(now: Timestamp) -> RangeInclusive<Epoch> {
+    (now - TOKEN_LIFETIME).epoch()..=now.epoch().next()
+}
+
+/// An opened token of a registered handle.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub device_index: DeviceIndex,
+    pub min_interval_s: u32,
+    pub wake: Wake,
+    /// The same for all copies of the token.
+    pub fingerprint: u64,
+}
+
+/// A push to send. Its device gets no other until [`WakeQueue::report_delivery`].
+pub(crate) struct Delivery {
+    pub device_index: DeviceIndex,
+    pub last_number: u32,
+    pub wakes: Vec<Wake>,
+}
+
+/// How a [`Delivery`] has ended.
+#[derive(Clone, Copy)]
+pub(crate) enum Report {
+    /// The service has accepted the push, or never will.
+    Finished,
+    Deferred {
+        min_delay: Duration,
+    },
+}
+
+enum Command {
+    Accept(Vec<Arrival>, oneshot::Sender<()>),
+    Report(DeviceIndex, Report),
+    Retry(DeviceIndex),
+    GetLastNumber(DeviceIndex, oneshot::Sender<u32>),
+}
+
+/// The thread ends when this is dropped. The links' windows and the pushes in flight bound its queue.
+pub(crate) struct WakeQueue(flume::Sender<Command>);
+
+impl WakeQueue {
+    /// Loads the journal, and returns the queue and the pushes that it releases.
+    pub fn start(
+        threads: &mut Threads,
+        config: &Config,
+        metrics: Arc<Metrics>,
+    ) -> Result<(Self, mpsc::UnboundedReceiver<Delivery>)> {
+        let limit = HandleLimit {
+            interval_s: config.handle_interval_s.get(),
+            burst: config.handle_burst.get(),
+            is_throttled: false,
+        };
+        let mut scheduler = Scheduler::new(limit);
+        let journal = Journal::load(&config.data_directory, &mut scheduler)?;
+        let ((sender, commands), (deliveries, receiver)) = (flume::unbounded(), mpsc::unbounded_channel());
+        threads.spawn("wakes", move || run_rounds(scheduler, journal, &commands, &deliveries, &metrics))?;
+        Ok((Self(sender), receiver))
+    }
+
+    /// The returned future resolves once `arrivals` are on disk.
+    pub fn submit_arrivals(&self, arrivals: Vec<Arrival>) -> impl Future<Output = ()> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        _ = self.0.send(Command::Accept(arrivals, sender));
+        receive_answer(receiver)
+    }
+
+    pub fn report_delivery(&self, device_index: DeviceIndex, report: Report) {
+        _ = self.0.send(Command::Report(device_index, report));
+    }
+
+    /// Ends the backoff of a device that has a new endpoint.
+    pub fn retry_device(&self, device_index: DeviceIndex) {
+        _ = self.0.send(Command::Retry(device_index));
+    }
+
+    pub async fn fetch_last_number(&self, device_index: DeviceIndex) -> u32 {
+        let (sender, receiver) = oneshot::channel();
+        _ = self.0.send(Command::GetLastNumber(device_index, sender));
+        receive_answer(receiver).await
+    }
+}
+
+fn run_rounds(
+    mut scheduler: Scheduler,
+    mut journal: Journal,
+    commands: &flume::Receiver<Command>,
+    deliveries: &mpsc::UnboundedSender<Delivery>,
+    metrics: &Metrics,
+) -> Result<()> {
+    loop {
+        let due_delay = scheduler.poll_timeout().duration_since(read_clock()).min(MAX_IDLE_DURATION);
+        let first_command = match commands.recv_timeout(if journal.is_sweeping() { Duration::ZERO } else { due_delay })
+        {
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            result => result.ok(),
+        };
+        let (start_time, now) = (Instant::now(), read_clock());
+        let (mut acknowledgements, mut numbers) = (Vec::new(), Vec::new());
+        for command in first_command.into_iter().chain(commands.drain()) {
+            match command {
+                Command::Accept(arrivals, sender) => {
+                    let count = arrivals.iter().filter(|arrival| scheduler.accept_arrival(now, arrival)).count();
+                    metrics.wakes.inc_by(count as u64);
+                    acknowledgements.push(sender);
+                }
+                Command::Report(device_index, report) => scheduler.handle_report(now, device_index, report),
+                Command::Retry(device_index) => scheduler.retry_device(device_index),
+                Command::GetLastNumber(device_index, sender) => {
+                    numbers.push((sender, scheduler.get_last_number(device_index)))
+                }
+            }
+        }
+        let due_deliveries = scheduler.take_due_deliveries(now);
+        journal.commit_changes(now, &mut scheduler)?;
+        due_deliveries.into_iter().for_each(|delivery| _ = deliveries.send(delivery));
+        acknowledgements.into_iter().for_each(|sender| _ = sender.send(()));
+        numbers.into_iter().for_each(|(sender, number)| _ = sender.send(number));
+        metrics.waiting_devices.set(scheduler.count_devices() as u64);
+        std::thread::sleep(MIN_ROUND_DURATION.saturating_sub(start_time.elapsed()));
+    }
+}

@@ -1,0 +1,146 @@
+use std::num::NonZeroU32;
+
+use axum::http::StatusCode;
+use data_encoding::BASE64URL_NOPAD;
+use selkie_protocol::RejectionCode::{Malformed, QuotaExceeded, Unauthorized, Unreachable};
+use selkie_protocol::wire::{self, gateway_request, push_endpoint::Service};
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn request_has_the_headers_of_rfc_8030_and_a_valid_vapid_token() {
+    let (fixture, mut service, secret) = (Fixture::start().await, MockService::start().await, create_secret(1));
+    fixture.test_endpoint(&secret, &secret.build_web_push_endpoint(format!("{}/a?b=c", service.url))).await.unwrap();
+    let (parts, _) = service.receive_request().await;
+    assert_eq!((parts.method.as_str(), parts.uri.to_string().as_str()), ("POST", "/a?b=c"));
+    for (name, expected) in [("content-encoding", "aes128gcm"), ("ttl", "604800"), ("urgency", "high")] {
+        assert_eq!(parts.headers[name], expected);
+    }
+    let authorization = parts.headers["authorization"].to_str().unwrap();
+    let (token, key) = authorization.strip_prefix("vapid t=").unwrap().split_once(", k=").unwrap();
+    assert_eq!(key, selkie_gateway::derive_vapid_public_key(&fixture.keys));
+    let [header, claims] = verify_jwt(token, &BASE64URL_NOPAD.decode(key.as_bytes()).unwrap());
+    assert!(
+        header["alg"] == "ES256" && claims["aud"] == service.url.as_str() && claims["sub"] == "mailto:push@example.org"
+    );
+    assert!((60..24 * 60).contains(&(claims["exp"].as_u64().unwrap() / 60 - get_epoch().0)));
+}
+
+#[tokio::test]
+async fn code_is_valid_only_for_its_device_and_endpoint() {
+    let (fixture, mut service) = (Fixture::start().await, MockService::start().await);
+    let (secret, stranger) = (create_secret(1), create_secret(2));
+    let [endpoint, other_endpoint] =
+        ["a", "b"].map(|path| secret.build_web_push_endpoint(format!("{}/{path}", service.url)));
+    fixture.test_endpoint(&secret, &endpoint).await.unwrap();
+    let code = open_code(&secret, &service.receive_request().await.1);
+    for (secret, endpoint, code) in
+        [(&secret, &endpoint, [0; 16]), (&secret, &other_endpoint, code), (&stranger, &endpoint, code)]
+    {
+        expect_refusal(fixture.set_endpoint(secret, endpoint, code).await, Unauthorized, "code");
+        expect_refusal(fixture.set_handles(secret, &[[0; 3]]).await, Unauthorized, "not registered");
+    }
+    for _ in 0..2 {
+        assert!(fixture.set_endpoint(&secret, &endpoint, code).await.unwrap().has_endpoint);
+    }
+    fixture.wait_for_metric("devices 1").await;
+}
+
+#[tokio::test]
+async fn device_replaces_throttles_and_deletes_handles_and_moves_without_new_ones() {
+    let (fixture, mut service, secret) = (Fixture::start().await, MockService::start().await, create_secret(1));
+    let first = fixture.register_device(&secret, &mut service).await;
+    let (old, _) = fixture.set_handles(&secret, &[[0, 0, 0], [1, 0, 0], [2, 0, 0], [3, 0, 0]]).await.unwrap();
+    let (new, _) = fixture.set_handles(&secret, &[[0, 0, 0], [1, 1, 0], [2, 0, 3600]]).await.unwrap();
+    assert!([old[0], new[0]] == [first; 2] && old[1] != new[1] && old[2] == new[2]);
+    for (handle, id) in [(old[1], 1), (old[3], 2), (new[2], 3)] {
+        fixture.wake_handle(handle, id).await;
+    }
+    assert_eq!(summarize_wakes(&service.receive_wakes(&secret).await), (1, vec![3]));
+    fixture.wake_handle(new[2], 4).await;
+    fixture.wake_handle(new[1], 5).await;
+    let list = service.receive_wakes(&secret).await;
+    assert_eq!((summarize_wakes(&list), list.wakes[0].slot), ((2, vec![5]), 1));
+
+    let mut next_service = MockService::start().await;
+    assert!(fixture.register_device(&secret, &mut next_service).await == first);
+    fixture.wake_handle(first, 6).await;
+    assert_eq!(summarize_wakes(&next_service.receive_wakes(&secret).await), (3, vec![6]));
+    fixture.call(&secret, gateway_request::Body::Unregister(wire::Unregister {})).await.unwrap();
+    fixture.wake_handle(first, 7).await;
+    fixture.wait_for_metric("wakes_total 4").await;
+    fixture.wait_for_metric("devices 0").await;
+}
+
+/// Every address here is that of the test's own server.
+#[tokio::test]
+async fn private_endpoint_is_refused_by_address_by_name_and_behind_a_redirect() {
+    let (mut fixture, mut service, secret) = (Fixture::start().await, MockService::start().await, create_secret(1));
+    let mut target = MockService::start().await;
+    service.queue_response((StatusCode::TEMPORARY_REDIRECT, [("location", target.url.clone())]));
+    let by_name = secret.build_web_push_endpoint(service.url.replace("127.0.0.1", "localhost"));
+    expect_refusal(fixture.test_endpoint(&secret, &by_name).await, Malformed, "307");
+    service.receive_request().await;
+    let handle = fixture.register_device(&secret, &mut service).await;
+
+    fixture.config.allowed_networks = vec!["127.9.0.0/16".parse().unwrap()];
+    fixture.restart_gateway().await;
+    for endpoint in [secret.build_web_push_endpoint(service.url.clone()), by_name] {
+        expect_refusal(fixture.test_endpoint(&secret, &endpoint).await, Malformed, "private address");
+    }
+    fixture.wake_handle(handle, 1).await;
+    fixture.wait_for_metric("failed_pushes_total 1").await;
+    assert!(service.requests.try_recv().is_err() && target.requests.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn bad_requests_are_refused_with_their_cause() {
+    let (fixture, mut service, secret) = (Fixture::start().await, MockService::start().await, create_secret(1));
+    let build_web_push = |url: String| secret.build_web_push_endpoint(url).service;
+    let bad_key = wire::WebPushEndpoint {
+        url: service.url.clone(),
+        public_key: vec![4; 65].into(),
+        auth_secret: vec![0; 16].into(),
+    };
+    for (service, expected) in [
+        (None, "service"),
+        (build_web_push("no URL".into()), "url"),
+        (build_web_push(format!("{}/{}", service.url, "a".repeat(1024))), "above 1024"),
+        (Some(Service::WebPush(bad_key)), "P-256"),
+        (Some(Service::ApnsToken("ab".into())), "not configured for APNs"),
+        (Some(Service::FcmToken("ab".into())), "not configured for FCM"),
+    ] {
+        expect_refusal(fixture.test_endpoint(&secret, &wire::PushEndpoint { service }).await, Malformed, expected);
+    }
+    let (_socket, closed_address) = reserve_port();
+    let closed = secret.build_web_push_endpoint(format!("http://{closed_address}/"));
+    expect_refusal(fixture.test_endpoint(&secret, &closed).await, Unreachable, "test push");
+    fixture.register_device(&secret, &mut service).await;
+    let too_many = Vec::from_iter((0..65).map(|slot| [slot, 0, 0]));
+    for settings in [&too_many[..], &[[256, 0, 0]], &[[1, 0, 0], [1, 1, 0]], &[[0, 0, 86_401]]] {
+        expect_refusal(fixture.set_handles(&secret, settings).await, Malformed, "");
+    }
+    for secret_bytes in [31, 5000] {
+        let mut link = fixture.connect_phone().await;
+        link.sender()
+            .send_frame(&wire::GatewayRequest { device_secret: vec![0; secret_bytes].into(), body: None })
+            .unwrap();
+        expect_refusal(read_response(&mut link).await, Malformed, "bytes");
+    }
+}
+
+#[tokio::test]
+async fn test_pushes_are_limited_by_endpoint_and_by_source() {
+    let (mut fixture, service) = (Fixture::create(), MockService::start().await);
+    fixture.config.registrations_per_hour = NonZeroU32::new(12).unwrap();
+    fixture.restart_gateway().await;
+    for index in 0..13 {
+        let (secret, path) = (create_secret(index), if index <= 10 { "victim" } else { "other" });
+        let endpoint = secret.build_web_push_endpoint(format!("{}/{path}#{index}", service.url));
+        match (index, fixture.test_endpoint(&secret, &endpoint).await) {
+            (10, result) => expect_refusal(result, QuotaExceeded, "the endpoint"),
+            (12, result) => expect_refusal(result, QuotaExceeded, "from this address"),
+            (_, result) => result.unwrap(),
+        }
+    }
+}
