@@ -21,12 +21,15 @@ mod membership;
 mod online;
 mod operations;
 mod preparation;
+mod read_routes;
 mod receive_state;
 mod requests;
 mod roots;
 mod second_hops;
 mod sender;
 mod subscriber;
+#[expect(dead_code, reason = "the handling of pushes is its first caller")]
+mod tag_read;
 mod upload_backoff;
 mod view;
 

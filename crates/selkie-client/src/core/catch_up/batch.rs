@@ -13,10 +13,8 @@ use super::gap::Gap;
 use super::id_listing::IdListing;
 use crate::NetworkView;
 use crate::core::RequestId;
-use crate::core::connections::Proxy;
 use crate::core::context::Context;
 use crate::core::receive_state::ReceiveState;
-use crate::core::requests::Requests;
 
 /// Added to the round trips before a wave stops waiting for a store that makes no progress.
 pub const WAVE_MARGIN: Duration = Duration::from_millis(700);
@@ -39,11 +37,15 @@ pub enum BatchState {
 
 /// The unfinished batches of a round. Those of one state are in the order in which they are to leave it.
 #[derive(Default)]
-pub struct Batches(VecDeque<Batch>);
+pub struct Batches {
+    started: VecDeque<Batch>,
+    /// These count as the last queued batches. A week has ten thousand, which every pass would otherwise visit.
+    inbox_reads: Vec<(Arc<RelayInfo>, Entry)>,
+}
 
 impl Batches {
     pub fn iter(&self) -> impl Iterator<Item = &Batch> {
-        self.0.iter()
+        self.started.iter()
     }
 
     /// Returns the open batches, oldest request first.
@@ -52,29 +54,43 @@ impl Batches {
     }
 
     pub fn has_state(&self, state: BatchState) -> bool {
-        self.iter().any(|batch| batch.state == state)
+        (state == BatchState::Queued && self.has_inbox_reads()) || self.iter().any(|batch| batch.state == state)
+    }
+
+    pub fn has_inbox_reads(&self) -> bool {
+        !self.inbox_reads.is_empty()
+    }
+
+    pub fn add_inbox_reads(&mut self, reads: Vec<(Arc<RelayInfo>, Entry)>) {
+        self.inbox_reads.extend(reads);
+    }
+
+    /// Removes the batch whose request is to leave next.
+    pub fn take_queued(&mut self, now: Timestamp) -> Option<Batch> {
+        let started = self.take_first(BatchState::Queued).map(|(_, batch)| batch);
+        started.or_else(|| self.inbox_reads.pop().map(|(store, entry)| Batch::new(now, store, vec![entry])))
     }
 
     /// Adds `batch` as the last one in `state`.
     pub fn push(&mut self, state: BatchState, batch: Batch) {
-        self.insert(self.0.len(), state, batch);
+        self.insert(self.started.len(), state, batch);
     }
 
     pub fn insert(&mut self, index: usize, state: BatchState, batch: Batch) {
-        self.0.insert(index, Batch { state, ..batch });
+        self.started.insert(index, Batch { state, ..batch });
     }
 
     /// Removes the first batch in `state`, and returns it with its index.
     pub fn take_first(&mut self, state: BatchState) -> Option<(usize, Batch)> {
         let index = self.iter().position(|batch| batch.state == state)?;
-        self.0.remove(index).map(|batch| (index, batch))
+        self.started.remove(index).map(|batch| (index, batch))
     }
 
     /// Removes and returns the batches for which `is_selected` holds.
     pub fn take_all(&mut self, mut is_selected: impl FnMut(&Batch) -> bool) -> Vec<Batch> {
         let (mut index, mut selected) = (0, Vec::new());
-        while let Some(batch) = self.0.get(index) {
-            if is_selected(batch) { selected.extend(self.0.remove(index)) } else { index += 1 }
+        while let Some(batch) = self.started.get(index) {
+            if is_selected(batch) { selected.extend(self.started.remove(index)) } else { index += 1 }
         }
         selected
     }
@@ -101,6 +117,8 @@ pub struct Batch {
     pub second_hop_ids: Vec<RelayId>,
     /// Whether the current page has a message that the phone had already.
     pub has_duplicate: bool,
+    /// The size of the current page's messages.
+    pub page_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,9 +126,15 @@ pub struct Entry {
     pub epoch: Reverse<Epoch>,
     pub prefix: TagPrefix,
     /// `None` for padding.
-    pub gap_index: Option<usize>,
+    pub gap_index: Option<u32>,
     /// Whether the store was in the prefix's group during the epoch.
     pub is_member: bool,
+}
+
+impl Entry {
+    pub fn get_gap_index(&self) -> Option<usize> {
+        self.gap_index.map(|index| index as usize)
+    }
 }
 
 impl Batch {
@@ -119,15 +143,13 @@ impl Batch {
         if let BatchState::Open(request_id) = self.state { Some(request_id) } else { None }
     }
 
-    pub fn choose_proxy<'a>(&self, now: Timestamp, requests: &'a Requests) -> Option<&'a Proxy> {
-        requests.connections.choose_proxy(now, |proxy| {
-            let shares_owner = requests.view().shares_owner(self.store.id, proxy.relay.id);
-            (proxy.is_admitted() && proxy.relay.id != self.store.id).then_some(shares_owner)
-        })
+    /// Returns the only entry of a read of an inbox.
+    pub fn get_inbox_entry(&self) -> Option<&Entry> {
+        self.entries.first().filter(|entry| entry.prefix.is_inbox())
     }
 
     pub fn list_gap_indices(&self) -> impl Iterator<Item = usize> {
-        self.entries.iter().filter_map(|entry| entry.gap_index)
+        self.entries.iter().filter_map(Entry::get_gap_index)
     }
 
     pub fn list_known_ids(&self, gaps: &[Gap], receive_state: &ReceiveState) -> impl Iterator<Item = MessageId> {
@@ -146,7 +168,7 @@ impl Batch {
     }
 
     /// Pads `entries` with random prefixes of the same store and epochs, to a number with three significant bits.
-    pub fn new(context: &mut Context, view: &NetworkView, store: &Arc<RelayInfo>, entries: &[Entry]) -> Self {
+    pub fn with_padding(context: &mut Context, view: &NetworkView, store: &Arc<RelayInfo>, entries: &[Entry]) -> Self {
         let padded_count = entries.len().next_multiple_of((entries.len().next_power_of_two() / 8).max(4));
         let padding = (entries.len()..padded_count).filter_map(|_| {
             let epoch = entries[context.rng.random_range(..entries.len())].epoch;
@@ -158,20 +180,25 @@ impl Batch {
         });
         let mut entries: Vec<_> = entries.iter().copied().chain(padding).collect();
         entries.sort_unstable();
+        Self::new(context.now, store.clone(), entries)
+    }
+
+    fn new(now: Timestamp, store: Arc<RelayInfo>, entries: Vec<Entry>) -> Self {
         Self {
             state: BatchState::Queued,
-            store: store.clone(),
+            store,
             entries,
             cursor: Bytes::new(),
             is_ids_only: false,
             id_listing: None,
             listing_duration: None,
             first_id_listing_read_time: None,
-            progress_time: context.now,
-            request_time: context.now,
+            progress_time: now,
+            request_time: now,
             refusal_count: 0,
             second_hop_ids: Vec::new(),
             has_duplicate: false,
+            page_bytes: 0,
         }
     }
 }

@@ -25,17 +25,17 @@ pub struct Gap {
     first_complete_store: Option<RelayId>,
     pub is_closed: bool,
     /// The stores that have listed the gap.
-    answer_count: usize,
+    answer_count: u8,
     /// Those of them that stand for a member of the epoch's group with all that it signed for.
-    intact_count: usize,
+    intact_count: u8,
     /// Those of them that cannot recover the epoch from any reachable store.
-    unrecoverable_count: usize,
+    unrecoverable_count: u8,
     /// Whether an earlier round has found the epoch lost. Stores that have restarted since may no longer say so.
     pub was_lost: bool,
     /// Set if too few custodians are reachable for any to become complete: the answers after which it is blocked.
-    pub max_answer_count: Option<usize>,
+    pub max_answer_count: Option<u8>,
     /// The size of the epoch's group. Set by the first wave.
-    pub member_count: usize,
+    pub member_count: u8,
     pub quorum: Quorum,
 }
 
@@ -60,17 +60,17 @@ impl Gap {
 
     /// Returns how many members include one of every write quorum. A request settles for these if no more answer.
     pub fn get_intersecting_count(&self) -> usize {
-        self.member_count.saturating_sub(WRITE_QUORUM) + 1
+        usize::from(self.member_count).saturating_sub(WRITE_QUORUM) + 1
     }
 
     /// Counts the answers that [`Quorum::Intersecting`] still needs.
     pub fn count_missing_answers(&self) -> usize {
-        (self.get_intersecting_count() + 1).saturating_sub(self.intact_count)
+        (self.get_intersecting_count() + 1).saturating_sub(self.intact_count.into())
     }
 
     /// Whether the phone has all that survives of the epoch, and accepted messages may be missing. One store may lie.
     pub fn is_lost(&self) -> bool {
-        self.unrecoverable_count >= COMPLETE_STORE_QUORUM
+        usize::from(self.unrecoverable_count) >= COMPLETE_STORE_QUORUM
     }
 
     /// Whether one liar and the stores that have not answered can be the only ones with an accepted message.
@@ -80,14 +80,15 @@ impl Gap {
 
     /// Whether the stores that have not answered can be the only ones with an accepted message.
     pub fn lacks_answers(&self) -> bool {
-        self.lacks_confirmation() && self.intact_count < self.get_intersecting_count()
+        self.lacks_confirmation() && usize::from(self.intact_count) < self.get_intersecting_count()
     }
 
     /// Whether the phone has all that its side of a partition can supply.
     pub fn is_blocked(&self) -> bool {
         self.max_answer_count.is_some_and(|count| {
             // If one store was complete before the partition, a third can still close the gap.
-            self.answer_count >= count && (self.first_complete_store.is_none() || count < COMPLETE_STORE_QUORUM)
+            self.answer_count >= count
+                && (self.first_complete_store.is_none() || usize::from(count) < COMPLETE_STORE_QUORUM)
         })
     }
 
@@ -97,9 +98,9 @@ impl Gap {
     /// it is complete.
     pub fn add_answer(&mut self, store_id: RelayId, is_member: bool, listing: &wire::Listing, index: usize) -> bool {
         let is_complete = is_prefix_complete(&listing.complete, index);
-        self.unrecoverable_count += usize::from(is_prefix_complete(&listing.unrecoverable, index));
+        self.unrecoverable_count += u8::from(is_prefix_complete(&listing.unrecoverable, index));
         self.answer_count += 1;
-        self.intact_count += usize::from(is_complete || (is_member && self.epoch.0 >= listing.lost_end_epoch));
+        self.intact_count += u8::from(is_complete || (is_member && self.epoch.0 >= listing.lost_end_epoch));
         if self.quorum == Quorum::Intersecting {
             self.is_closed = self.count_missing_answers() == 0;
             return false;

@@ -4,7 +4,9 @@ mod batch;
 mod blocked;
 mod gap;
 mod id_listing;
+mod plan;
 mod round;
+mod window;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -8,28 +8,27 @@
 //! are open, further ones ask for ids alone, and then take turns to download what is still missing.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{
-    COMPLETE_STORE_QUORUM, Epoch, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, Timestamp,
-};
+use selkie_protocol::{Epoch, MessageId, Rejection, RejectionCode, RelayId, RequestKind, Timestamp};
 
-use super::batch::{Batch, BatchState, Batches, Entry, WAVE_MARGIN};
+use super::batch::{Batch, BatchState, Batches, WAVE_MARGIN};
 use super::blocked::BlockedGaps;
 use super::gap::{Gap, Quorum};
 use super::id_listing::IdListing;
+use super::plan::Planner;
+use super::window::ReadWindow;
 use crate::core::RequestId;
 use crate::core::context::Context;
+use crate::core::read_routes::{SecondHopPools, choose_read_proxy, draw_second_hop};
 use crate::core::receive_state::{MAX_IDS_PER_REQUEST, ReceiveState};
 use crate::core::requests::{Reply, Requests, Route, Schedule};
 use crate::core::subscriber::Subscriber;
-use crate::draw::{DrawKeys, draw_relay, draw_skipped_relays};
 use crate::error::reject_unexpected_reply;
-use crate::store::Channel;
+use crate::store::{Channel, ChannelId};
 use crate::view::verify_message;
 use crate::{NetworkView, Result};
 
@@ -40,18 +39,12 @@ const MAX_ROUND_GAPS: usize = 131_072;
 const INTERRUPTION_DIVISOR: usize = 8;
 /// About 20 KB of requests.
 const MIN_ROUND_GAP_LIMIT: usize = 1024;
-/// Prefixes per request, padding included. With the known ids, a request stays within a frame.
-const MAX_BATCH_PREFIXES: usize = 4096;
-/// A proxy's limit for one connection.
-const MAX_OPEN_READS: usize = 64;
-/// Waves that ask one store per gap, before the one that asks all.
-const NARROW_WAVE_COUNT: u32 = 3;
+/// While reads of inboxes are queued, this many complete gaps share one commit of the cursors.
+const COMPLETION_BATCH: usize = 256;
 /// The open reads of one gap beyond which a store is first asked for ids alone.
 const MAX_GAP_DOWNLOADS: usize = 2;
 /// A read that makes no progress for this long is cancelled.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
-/// Stores whose distances differ by less are drawn at random.
-const DISTANCE_STEP_MS: u128 = 60;
 /// The pause after a refusal for overload or quota.
 const OVERLOAD_DELAY: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(600);
 const MAX_BATCH_REFUSALS: u32 = 3;
@@ -64,14 +57,14 @@ pub struct Round {
     pub remainder_end: Option<Epoch>,
     /// The limit to store once the round has finished.
     next_gap_limit: Option<usize>,
-    /// These could match a read that they pass on with one that they serve.
-    open_epoch_stores: BTreeSet<RelayId>,
-    wave_count: u32,
+    planner: Planner,
     /// When the wave stops waiting for its open reads.
     wave_deadline: Timestamp,
     batches: Batches,
-    /// The epoch as of which the round's custodians are chosen, so that no store answers twice.
-    custody_epoch: Epoch,
+    window: ReadWindow,
+    second_hop_pools: SecondHopPools,
+    /// The complete gaps that the cursors lack.
+    completions: Vec<(ChannelId, Epoch)>,
     resume_time: Timestamp,
     /// When the last new message arrived.
     delivery_time: Timestamp,
@@ -128,6 +121,7 @@ impl Round {
         receive_state: &mut ReceiveState,
         view: &NetworkView,
     ) -> Result<()> {
+        self.apply_completions(receive_state);
         for gap in self.gaps.iter_mut().filter(|gap| !gap.is_closed && gap.quorum == Quorum::Complete) {
             if gap.is_lost() && view.directory.is_uncertain(gap.epoch) {
                 gap.is_closed = true;
@@ -172,11 +166,12 @@ impl Round {
             gaps,
             remainder_end: None,
             next_gap_limit: None,
-            open_epoch_stores: BTreeSet::new(),
-            wave_count: 0,
+            planner: Planner::new(context.get_network_time().epoch()),
             wave_deadline: now,
             batches: Batches::default(),
-            custody_epoch: context.get_network_time().epoch(),
+            window: ReadWindow::default(),
+            second_hop_pools: SecondHopPools::default(),
+            completions: Vec::new(),
             resume_time: now,
             delivery_time: now,
             min_request_duration: None,
@@ -188,9 +183,12 @@ impl Round {
         &mut self,
         context: &mut Context,
         requests: &mut Requests,
-        receive_state: &ReceiveState,
+        receive_state: &mut ReceiveState,
         view: &NetworkView,
     ) -> bool {
+        if self.completions.len() >= COMPLETION_BATCH || !self.batches.has_inbox_reads() {
+            self.apply_completions(receive_state);
+        }
         let ended_batches = self.batches.take_all(|batch| match batch.state {
             BatchState::Open(_) => context.is_timed_out(batch.progress_time + READ_TIMEOUT),
             BatchState::Paused => !batch.is_needed(&self.gaps),
@@ -202,8 +200,9 @@ impl Round {
         for request_id in ended_batches.iter().filter_map(Batch::get_request_id) {
             requests.expire_request(context, request_id);
         }
-        let is_routable =
-            |batch: &Batch| batch.state == BatchState::Unrouted && batch.choose_proxy(context.now, requests).is_some();
+        let is_routable = |batch: &Batch| {
+            batch.state == BatchState::Unrouted && choose_read_proxy(context.now, requests, batch.store.id).is_some()
+        };
         for batch in self.batches.take_all(is_routable) {
             self.batches.push(BatchState::Queued, batch);
         }
@@ -223,30 +222,35 @@ impl Round {
                 Some((_, batch)) => {
                     self.batches.push(BatchState::Queued, Batch { progress_time: context.now, ..batch })
                 }
-                None => self.plan_wave(context, requests, view),
+                None => self.planner.plan_wave(context, requests, view, &mut self.gaps, &mut self.batches),
             }
         }
         self.replace_silent_hops(context, requests, view);
-        while self.batches.list_open().count() < MAX_OPEN_READS
+        while self.batches.list_open().count() < self.window.get_size()
             && self.batches.has_state(BatchState::Queued)
             && requests.connections.has_read_capacity(context.now)
             && context.is_due(self.resume_time)
         {
-            let (_, batch) = self.batches.take_first(BatchState::Queued).expect("a batch is queued");
+            let batch = self.batches.take_queued(context.now).expect("a batch is queued");
             match self.find_active_download(context, view, &batch) {
                 Some(request_id) => self.batches.push(BatchState::Deferred(request_id), batch),
                 None => self.send_batch(context, requests, receive_state, batch),
             }
             context.wake_at(self.wave_deadline);
         }
-        let is_awaited = |batch: &Batch| batch.state == BatchState::Queued || batch.is_needed(&self.gaps);
-        if self.has_further_reads() || self.batches.iter().any(is_awaited) {
+        let is_needed = |batch: &Batch| batch.is_needed(&self.gaps);
+        if self.has_further_reads() || self.batches.has_state(BatchState::Queued) || self.batches.iter().any(is_needed)
+        {
             return true;
         }
         for (request_id, _) in self.batches.list_open() {
             requests.cancel_request(context, request_id);
         }
         false
+    }
+
+    fn apply_completions(&mut self, receive_state: &mut ReceiveState) {
+        self.completions.drain(..).for_each(|(channel_id, epoch)| receive_state.mark_complete(channel_id, epoch));
     }
 
     /// Queues the batches that wait for a download which has ended or stalled.
@@ -282,6 +286,10 @@ impl Round {
 
     /// Whether a gap of `batch` has [`MAX_GAP_DOWNLOADS`].
     fn has_max_downloads(&self, batch: &Batch) -> bool {
+        if batch.list_gap_indices().all(|index| self.gaps[index].asked_mask.count_ones() as usize <= MAX_GAP_DOWNLOADS)
+        {
+            return false;
+        }
         let mut counts = vec![0u8; self.gaps.len()];
         let downloads = self.batches.list_open().map(|(_, other)| other).filter(|other| !other.is_ids_only);
         downloads.flat_map(Batch::list_gap_indices).for_each(|index| counts[index] += 1);
@@ -309,7 +317,7 @@ impl Round {
     }
 
     fn has_further_reads(&self) -> bool {
-        self.wave_count <= NARROW_WAVE_COUNT || self.batches.has_state(BatchState::Paused)
+        self.planner.has_further_waves() || self.batches.has_state(BatchState::Paused)
     }
 
     pub fn has_open_gaps(&self) -> bool {
@@ -357,70 +365,10 @@ impl Round {
             && batch.refusal_count < MAX_BATCH_REFUSALS
         {
             batch.refusal_count += 1;
+            self.window
+                .handle_refusal(rejection.code == RejectionCode::QuotaExceeded && batch.get_inbox_entry().is_some());
             self.resume_time = context.now + context.draw_duration(OVERLOAD_DELAY);
             self.batches.push(BatchState::Queued, batch);
-        }
-    }
-
-    /// Assigns each open gap to its next stores. All gaps rank the stores alike, which makes the batches few.
-    fn plan_wave(&mut self, context: &mut Context, requests: &Requests, view: &NetworkView) {
-        self.wave_count += 1;
-        let mut ranks = BTreeMap::new();
-        let unfrozen_epoch = context.get_network_time().first_unfrozen_epoch();
-        let mut entries = BTreeMap::<(RelayId, bool), (&Arc<RelayInfo>, Vec<Entry>)>::new();
-        for (gap_index, gap) in self.gaps.iter_mut().enumerate().filter(|(_, gap)| !gap.is_closed) {
-            let custodians = view.directory.get_custodians(gap.epoch, gap.prefix, self.custody_epoch);
-            self.open_epoch_stores
-                .extend(custodians.iter().filter(|_| gap.epoch >= unfrozen_epoch).map(|store| store.id));
-            let reachable_count = custodians.iter().filter(|store| view.is_reachable(store.id)).count();
-            let group = view.directory.get_roster(gap.epoch).map(|roster| roster.get_stores(gap.prefix));
-            let quorum = group.map_or(0, |group| group.completeness_quorum());
-            let can_block = reachable_count < quorum && gap.quorum != Quorum::Intersecting;
-            gap.member_count = group.map_or(0, |group| group.size());
-            let can_intersect = reachable_count >= gap.get_intersecting_count();
-            // No store is complete, so an accepted message may be on just one of these.
-            let answer_count = gap.get_intersecting_count().max(COMPLETE_STORE_QUORUM);
-            gap.max_answer_count = can_block.then(|| reachable_count.min(answer_count));
-            if gap.is_blocked() || (gap.quorum == Quorum::Intersecting && !can_intersect) {
-                continue;
-            }
-            let store_count = match (self.wave_count, gap.quorum) {
-                (2..=NARROW_WAVE_COUNT, Quorum::Intersecting) => gap.count_missing_answers(),
-                (..=NARROW_WAVE_COUNT, _) => 1,
-                _ => usize::MAX,
-            };
-            let unasked = (0..custodians.len())
-                .filter(|&index| gap.asked_mask & (1 << index) == 0 && view.is_reachable(custodians[index].id));
-            let mut candidates: Vec<_> = unasked
-                .map(|index| {
-                    let store = custodians[index];
-                    let rank = *ranks.entry(store.id).or_insert_with(|| {
-                        let distance = view.get_round_trip(&store.region).as_millis() / DISTANCE_STEP_MS;
-                        (
-                            requests.connections.is_avoided(context.now, store.id),
-                            requests.connections.is_proxy(store.id),
-                            distance,
-                            DrawKeys::new(&view.directory, context.get_network_time().epoch())
-                                .draw_key(store, &mut context.rng),
-                        )
-                    });
-                    (rank, index)
-                })
-                .collect();
-            candidates.sort_unstable();
-            for (_, index) in candidates.into_iter().take(store_count) {
-                gap.asked_mask |= 1 << index;
-                let is_member = group.is_some_and(|group| group.contains(custodians[index].id));
-                let entry =
-                    Entry { epoch: Reverse(gap.epoch), prefix: gap.prefix, gap_index: Some(gap_index), is_member };
-                let key = (custodians[index].id, gap.epoch >= unfrozen_epoch);
-                entries.entry(key).or_insert((custodians[index], Vec::new())).1.push(entry);
-            }
-        }
-        for (store, entries) in entries.into_values() {
-            for chunk in entries.chunks(MAX_BATCH_PREFIXES) {
-                self.batches.push(BatchState::Queued, Batch::new(context, view, store, chunk));
-            }
         }
     }
 
@@ -431,7 +379,7 @@ impl Round {
         receive_state: &ReceiveState,
         mut batch: Batch,
     ) {
-        let Some(proxy) = batch.choose_proxy(context.now, requests) else {
+        let Some(proxy) = choose_read_proxy(context.now, requests, batch.store.id) else {
             context.wake_at(batch.progress_time + READ_TIMEOUT);
             return self.batches.push(BatchState::Unrouted, batch);
         };
@@ -441,7 +389,7 @@ impl Round {
         {
             batch.second_hop_ids.push(relay_id);
         }
-        let queries = wire::Read::for_channels(batch.entries.iter().map(|entry| (entry.epoch.0, entry.prefix)));
+        let Some(queries) = self.create_read(receive_state, &batch) else { return };
         let known_ids = self.select_known_ids(receive_state, &batch);
         (batch.is_ids_only, batch.listing_duration, batch.request_time) = (known_ids.is_none(), None, context.now);
         if batch.id_listing.is_some() {
@@ -463,32 +411,35 @@ impl Round {
         self.batches.push(BatchState::Open(request_id), batch);
     }
 
-    /// Gives a read of an open epoch a second hop, because the phone may yet send under its tags. A hop in the store's
-    /// region is no detour, and says nothing about the phone's.
+    /// Gives a read of an inbox a second hop. So it does one of an open epoch, because the phone may yet send under its tags.
     fn draw_schedule(
-        &self,
+        &mut self,
         context: &mut Context,
         requests: &Requests,
         proxy_id: RelayId,
         batch: &Batch,
     ) -> Option<Schedule> {
-        let (now, network_time, store) = (context.now, context.get_network_time(), &batch.store);
-        if batch.entries.iter().all(|entry| entry.epoch.0 < network_time.first_unfrozen_epoch()) {
+        let is_first_page = batch.cursor.is_empty() && batch.id_listing.is_none();
+        let failed_ids = if is_first_page { &batch.second_hop_ids[..] } else { &[] };
+        if batch.get_inbox_entry().is_some() {
+            let second_hop_id =
+                self.second_hop_pools.take_second_hop(context, requests, proxy_id, &batch.store, failed_ids);
+            return second_hop_id.map(Schedule::Via);
+        }
+        if batch.entries.iter().all(|entry| entry.epoch.0 < context.get_network_time().first_unfrozen_epoch()) {
             return Some(Schedule::Immediate);
         }
-        let skipped_ids = draw_skipped_relays(requests.view().directory(), network_time.epoch(), &mut context.rng);
-        let second_hop = draw_relay(requests.view().directory(), network_time.epoch(), &mut context.rng, |relay| {
-            let rank = (
-                requests.connections.is_avoided(now, relay.id),
-                self.open_epoch_stores.contains(&relay.id),
-                batch.second_hop_ids.contains(&relay.id) && batch.cursor.is_empty() && batch.id_listing.is_none(),
-                [proxy_id, store.id].map(|other_id| requests.view().shares_owner(relay.id, other_id)),
-                skipped_ids.contains(&relay.id),
-                relay.region != store.region,
-            );
-            (relay.id != proxy_id && relay.id != store.id).then_some(rank)
-        })?;
-        Some(Schedule::Via(second_hop.id))
+        let rank = |relay_id| (self.planner.open_epoch_stores.contains(&relay_id), failed_ids.contains(&relay_id));
+        draw_second_hop(context, requests, proxy_id, &batch.store, rank).map(Schedule::Via)
+    }
+
+    /// Returns `None` if the phone has dropped the inbox.
+    fn create_read(&self, receive_state: &ReceiveState, batch: &Batch) -> Option<wire::Read> {
+        let Some(entry) = batch.get_inbox_entry() else {
+            return Some(wire::Read::for_channels(batch.entries.iter().map(|entry| (entry.epoch.0, entry.prefix))));
+        };
+        let channel = receive_state.channels.get(&self.gaps[entry.get_gap_index()?].channel_id)?;
+        Some(channel.get_reader_key().create_read(entry.epoch.0, batch.store.id))
     }
 
     /// Returns the ids that the next request of `batch` names, or `None` if it needs an [`IdListing`].
@@ -511,7 +462,7 @@ impl Round {
             return;
         }
         batch.id_listing = IdListing::new(ids.into_iter().zip(&listing.prefix_indices).filter_map(|(id, &index)| {
-            let gap = &self.gaps[batch.entries.get(index as usize)?.gap_index?];
+            let gap = &self.gaps[batch.entries.get(index as usize)?.get_gap_index()?];
             Some((id, gap.is_closed || receive_state.has_message(gap.epoch, gap.channel_id, id)))
         }));
     }
@@ -524,13 +475,15 @@ impl Round {
         batch: &mut Batch,
         message: wire::CertifiedEnvelope,
     ) -> Result<(), Rejection> {
+        batch.page_bytes += prost::Message::encoded_len(&message);
         let message = verify_message(&context.environment, requests.view().directory(), message)?;
-        let key = (Reverse(message.envelope().epoch()), message.envelope().tag().prefix());
+        // Without the inbox bit, because release 0.3.0 has indexed every tag as a channel's.
+        let key = (Reverse(message.envelope().epoch()), *message.envelope().tag().prefix().as_bytes());
         let entry = batch
             .entries
-            .binary_search_by_key(&key, |entry| (entry.epoch, entry.prefix))
+            .binary_search_by_key(&key, |entry| (entry.epoch, *entry.prefix.as_bytes()))
             .map_err(|_| reject_unexpected_reply())?;
-        let Some(gap_index) = batch.entries[entry].gap_index else { return Ok(()) };
+        let Some(gap_index) = batch.entries[entry].get_gap_index() else { return Ok(()) };
         if receive_state.accept_message(self.gaps[gap_index].channel_id, &message) {
             batch.progress_time = context.now;
             self.wave_deadline = self.wave_deadline.max(context.now + WAVE_MARGIN);
@@ -552,6 +505,7 @@ impl Round {
     ) {
         let duration = context.now.duration_since(batch.request_time);
         self.min_request_duration = Some(self.min_request_duration.map_or(duration, |other| other.min(duration)));
+        self.window.record_answer(duration, std::mem::take(&mut batch.page_bytes));
         self.update_id_listing(receive_state, &mut batch, listing);
         if batch.is_ids_only && batch.id_listing.is_some() {
             batch.listing_duration = Some(duration);
@@ -565,9 +519,9 @@ impl Round {
             batch.entries.len()
         };
         for (index, entry) in batch.entries.drain(..final_count).enumerate() {
-            let Some(gap) = entry.gap_index.map(|index| &mut self.gaps[index]) else { continue };
+            let Some(gap) = entry.get_gap_index().map(|index| &mut self.gaps[index]) else { continue };
             if gap.add_answer(batch.store.id, entry.is_member, listing, index) {
-                receive_state.mark_complete(gap.channel_id, gap.epoch);
+                self.completions.push((gap.channel_id, gap.epoch));
             } else if gap.is_lost() {
                 receive_state.mark_lost(gap.channel_id, gap.epoch);
             }
