@@ -16,6 +16,9 @@ use super::database::schema::migrate_schema;
 use crate::home::{BACKUP_FILE, Home, KEY_FILE};
 use crate::{Error, Result};
 
+/// Ends the name of [`Home::get_staging_path`].
+const PARTIAL_SUFFIX: &str = ".new";
+
 impl Store {
     /// Replaces `path` atomically with an owner-only copy of the database.
     pub(crate) fn write_backup(&self, path: &Path) -> Result<()> {
@@ -26,7 +29,10 @@ impl Store {
             let detail = "a backup must be outside any home directory";
             return Err(to_error(io::Error::new(io::ErrorKind::InvalidInput, detail)));
         }
-        let file = tempfile::NamedTempFile::new_in(directory.join(".")).map_err(to_error)?;
+        // The copy of a killed process would keep texts that are deleted later.
+        let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
+        directory.remove_files(&directory.list_files(&prefix, PARTIAL_SUFFIX)?)?;
+        let file = directory.create_staging_file(&format!("{prefix}{:016x}", rand::random::<u64>()))?;
         self.has_backup.set(true);
         self.database.run(|connection| Ok(copy_database(connection, file.path())?))?;
         file.as_file().sync_all().map_err(to_error)?;

@@ -293,6 +293,14 @@ fn running_home_does_not_reject_a_message_that_its_plain_copy_has_delivered() {
 }
 
 #[test]
+fn backup_deletes_the_partial_copy_of_a_killed_one() {
+    let ((_home, store), directory) = (create_home(), tempdir().unwrap());
+    fs::write(directory.path().join(".backup.0123456789abcdef.new"), "partial").unwrap();
+    store.write_backup(&directory.path().join("backup")).unwrap();
+    assert!(directory.path().read_dir().unwrap().map(|entry| entry.unwrap().file_name()).eq(["backup"]));
+}
+
+#[test]
 fn store_in_memory_rejects_a_message_unless_a_backup_has_it() {
     for has_backup in [false, true] {
         let (store, directory) = (Store::open_in_memory(&NETWORK_ID).unwrap(), tempdir().unwrap());
