@@ -71,10 +71,13 @@ pub enum Error {
     )]
     RegistrationUnfinished,
     /// The channel name is empty, too long, or has a control character.
-    #[error("a channel name must have 1 to {} bytes and no control character", crate::MAX_CHANNEL_NAME_BYTES)]
+    #[error(
+        "a channel name or contact name must have 1 to {} bytes and no control character",
+        crate::MAX_CHANNEL_NAME_BYTES
+    )]
     InvalidChannelName,
-    /// No channel has this name.
-    #[error("no channel is named {0:?}")]
+    /// No channel or contact has this name.
+    #[error("no channel is named {0:?}, and no contact")]
     UnknownChannel(String),
     /// The name is taken by another channel.
     #[error("channel {0:?} already exists")]
@@ -82,6 +85,33 @@ pub enum Error {
     /// The invite's channel was joined under this other name.
     #[error("the invite's channel is already joined under the name {0:?}")]
     ChannelJoined(String),
+    /// The operation needs a channel.
+    #[error("{0:?} is a contact, not a channel")]
+    NotAChannel(String),
+    /// No contact has this name.
+    #[error("no contact is named {0:?}")]
+    UnknownContact(String),
+    /// The name is taken by a contact.
+    #[error("contact {0:?} already exists")]
+    ContactExists(String),
+    /// The contact is blocked.
+    #[error("contact {0:?} is blocked")]
+    ContactBlocked(String),
+    /// This member has accepted the invite, or written to the published address, under this name.
+    #[error("this code was already used for the contact {0:?}")]
+    ContactCodeUsed(String),
+    /// The invite or published address is this member's own.
+    #[error("this member has made the code itself: give it to the other person")]
+    OwnContactCode,
+    /// No listed request has this id.
+    #[error("no contact request has the id {0:?}")]
+    UnknownContactRequest(String),
+    /// The text of a contact request is too long.
+    #[error("the request's text has {length} bytes, and at most {} are allowed", crate::MAX_REQUEST_BYTES)]
+    RequestTooLong { length: usize },
+    /// Another change of the inbox would make the phone read more old ones than this.
+    #[error("{limit} old inboxes are still in use: wait for the contacts that use them, or block those")]
+    TooManyOldInboxes { limit: usize },
     /// No message in the outbox has this id.
     #[error("no sent message has this id")]
     UnknownMessage,

@@ -9,7 +9,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::code::{CodeError, decode_code, encode_code};
 use crate::device_state::DeviceState;
-use crate::store::ExportedChannel;
+use crate::store::{ExportedChannel, ExportedContacts};
 use crate::{Invite, MessageUid};
 
 const BACKUP_LABEL: &str = "selkie-identity2-";
@@ -29,6 +29,12 @@ impl Identity {
     /// Draws both secrets.
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
         Self { secret: IdentitySecret::generate(rng), owner_key: OwnerKey::generate(rng) }
+    }
+
+    /// Returns the channel through which the member's devices exchange contacts and sent texts. The identity that a refund
+    /// pays for keeps its predecessor's, if that had a second device.
+    pub fn derive_device_channel(&self) -> Invite {
+        Invite::from_bytes(blake3::derive_key("selkie device channel v1", self.owner_key.expose_seed()))
     }
 
     /// Derives the identity that a refund pays for, so that an interrupted claim repeats with the same keys. Only the
@@ -73,6 +79,8 @@ pub(crate) struct Backup {
     /// Of the chain in which `included_height` counts.
     pub restore_time: Timestamp,
     pub channels: Zeroizing<Vec<ExportedChannel>>,
+    /// Missing in the codes of releases before 0.4.0.
+    pub contacts: Zeroizing<Option<ExportedContacts>>,
     /// With it, the member registers again after a restore of the registry.
     pub voucher_signature: Option<Vec<u8>>,
     /// See [`Store::load_former_uid_keys`](crate::Store::load_former_uid_keys).
@@ -106,6 +114,8 @@ struct EncodedBackup {
     refund_time_ms: Option<u64>,
     #[prost(bytes, tag = "12")]
     former_uid_keys: Vec<u8>,
+    #[prost(message, optional, tag = "13")]
+    contacts: Option<ExportedContacts>,
 }
 
 impl Backup {
@@ -119,6 +129,7 @@ impl Backup {
             included_height: self.included_height,
             restore_time_ms: self.restore_time.0,
             channels: self.channels.to_vec(),
+            contacts: (*self.contacts).clone(),
             voucher_signature: self.voucher_signature.clone(),
             former_uid_keys: self.former_uid_keys.to_vec(),
             state: Some(state.into()),
@@ -145,6 +156,7 @@ impl Backup {
             included_height: encoded.included_height,
             restore_time: Timestamp(encoded.restore_time_ms),
             channels: encoded.channels.clone().into(),
+            contacts: encoded.contacts.clone().into(),
             voucher_signature: encoded.voucher_signature.clone(),
             former_uid_keys: encoded.former_uid_keys.clone().into(),
             state: state.filter(|&state| state != DeviceState::Unregistered).ok_or(CodeError::Malformed)?,

@@ -25,8 +25,10 @@
 
 mod client;
 mod code;
+mod contact;
 mod content;
 mod core;
+mod destination;
 mod device_link;
 mod device_state;
 mod draw;
@@ -52,6 +54,9 @@ pub use selkie_transport::{BoxedStream, ByteStream};
 
 pub use self::client::{ClaimedMessage, Client};
 pub use self::code::CodeError;
+pub use self::contact::{
+    Contact, ContactRequest, ContactState, EstablishedContact, MAX_CONTACT_REQUESTS, MAX_CONTACTS, MAX_REQUEST_BYTES,
+};
 pub use self::content::{Content, Item, ItemKind, MAX_ITEMS};
 pub use self::core::{Action, CallId, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter};
 pub use self::device_link::DeviceLink;

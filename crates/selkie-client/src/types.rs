@@ -13,7 +13,7 @@ use crate::MessageUid;
 pub struct Message {
     /// The id that the sender's [`Client::send`](crate::Client::send) returned.
     pub id: MessageUid,
-    /// This phone's name for the channel.
+    /// This phone's name for the channel, or for the contact.
     pub channel: String,
     /// The epoch in the sender's proof.
     pub epoch: Epoch,
@@ -81,7 +81,7 @@ pub struct HistoryCursor {
 /// held messages.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExpiredPeriod {
-    /// This phone's name for the channel.
+    /// This phone's name for the channel or contact. In a list for all chats, the period of all contacts has an empty name.
     pub channel: String,
     /// Never empty.
     pub epochs: Range<Epoch>,

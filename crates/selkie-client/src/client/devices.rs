@@ -6,8 +6,8 @@ use crate::store::Member;
 use crate::{Error, Result};
 
 impl Client {
-    /// Returns the identity, the channels and their read marks as a secret code for [`Self::import_identity`]. It grows
-    /// with the channels, and [`DeviceLink`](crate::DeviceLink) turns it into a file and a key that fits a QR code.
+    /// Returns the identity, the channels, the contacts and their read marks as a secret code for [`Self::import_identity`]. It grows
+    /// with the chats, and [`DeviceLink`](crate::DeviceLink) turns it into a file and a key that fits a QR code.
     ///
     /// Whoever has the code is a device of this member for good: no device can be revoked. The code holds no messages,
     /// and those that are still queued here leave only from this home.
@@ -24,13 +24,14 @@ impl Client {
                 included_height,
                 restore_time: store.load_restore_time()?,
                 channels: store.export_channels()?.into(),
+                contacts: Some(store.export_contacts(self.shared.get_time())?).into(),
             };
             Ok(backup.to_code())
         })
     }
 
     /// Makes this home another device of an exported identity, and joins its channels. It needs no network, and the
-    /// member's other devices keep working. A device of that member only gains the channels.
+    /// member's other devices keep working. A device of that member only gains the chats.
     pub fn import_identity(&self, code: &str) -> Result<()> {
         let backup = Backup::from_code(code)?;
         if backup.network_id != self.environment().network.id.0 {
@@ -51,7 +52,9 @@ impl Client {
             if let Some(signature) = &backup.voucher_signature {
                 store.save_voucher(identity, signature)?;
             }
-            store.import_channels(&backup.channels, self.shared.get_time())
+            let now = self.shared.get_time();
+            store.import_channels(&backup.channels, now)?;
+            backup.contacts.as_ref().map_or(Ok(()), |contacts| store.import_contacts(contacts, now))
         })
     }
 }

@@ -1,5 +1,6 @@
 //! The async API.
 
+mod contacts;
 mod devices;
 mod driver;
 mod membership;
@@ -271,12 +272,18 @@ impl Client {
 
     /// Returns the names of the joined channels, in the order of joining.
     pub fn list_channels(&self) -> Result<Vec<String>> {
-        Ok(self.read_store(Store::load_channels)?.into_iter().map(|channel| channel.name).collect())
+        Ok(self.read_store(Store::load_joined_channels)?.into_iter().map(|channel| channel.name).collect())
+    }
+
+    /// Fails with [`Error::UnknownChannel`] unless a channel or contact has this `name`. Every method that takes a
+    /// `channel` accepts either.
+    pub fn check_chat(&self, name: &str) -> Result<()> {
+        self.read_store(|store| store.find_channel(name)).map(drop)
     }
 
     /// Returns the invite of a joined channel again, with its original time.
     pub fn get_invite(&self, name: &str) -> Result<Invite> {
-        Ok(self.read_store(|store| store.find_channel(name))?.invite)
+        Ok(self.read_store(|store| store.find_joined_channel(name))?.invite)
     }
 
     /// Prepares the proof and reserves the id of one message, so that it leaves at its `send`. Call it when the user starts
@@ -285,11 +292,10 @@ impl Client {
         self.update_core(Request::Prepare, ClientCore::prepare);
     }
 
-    /// Like [`Self::prepare`], for a message to a joined channel. The id is then reserved through a proxy that may carry
+    /// Like [`Self::prepare`], for a message to a channel or contact. The id is then reserved through a proxy that may carry
     /// that message, which saves some sends a round trip to the proxy.
     pub fn prepare_for(&self, channel: &str) -> Result<()> {
-        self.prepare_to(&self.read_store(|store| store.find_channel(channel))?.invite);
-        Ok(())
+        self.update_core(Request::Prepare, |core, now| core.prepare_for(now, channel))
     }
 
     /// Like [`Self::prepare_for`], for a channel that this phone need not have joined.

@@ -14,6 +14,7 @@
 
 mod catch_up;
 mod connections;
+mod contacts;
 mod context;
 mod failover;
 mod hubs;
@@ -51,10 +52,11 @@ use self::online::Online;
 use self::receive_state::ReceiveState;
 use self::roots::Roots;
 use self::sender::reject_removed_member;
+use crate::destination::Destination;
 use crate::device_state::DeviceState;
 use crate::redial::RedialPolicy;
 use crate::store::{CacheKey, DeviceNumber, Member};
-use crate::{Environment, Error, Invite, Membership, NetworkView, PreparedProof, Result, Store};
+use crate::{Environment, Error, Membership, NetworkView, PreparedProof, Result, Store};
 
 /// How long the core stays offline after its store or prover has failed.
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
@@ -145,7 +147,7 @@ pub struct ClientCore {
     /// Whether the application has asked for a connection, although it may have no channel and no message.
     is_connection_requested: bool,
     /// The channels of the calls to `prepare` that the sender has not taken yet.
-    prepared_invites: Vec<Option<Invite>>,
+    prepared_destinations: Vec<Option<Destination>>,
     needs_reload: bool,
     needs_pass: bool,
     /// The last failure of the store or the prover, and when to try again.
@@ -191,7 +193,7 @@ impl ClientCore {
             connectivity: Connectivity::default(),
             is_suspended: false,
             is_connection_requested: false,
-            prepared_invites: Vec::new(),
+            prepared_destinations: Vec::new(),
             needs_reload: true,
             needs_pass: true,
             failure: None,
@@ -254,7 +256,7 @@ impl ClientCore {
     /// Returns until when the device may sleep. Unlike [`Self::get_deadline`], this leaves out the routine probes of a phone
     /// that has nothing to send or to catch up on.
     pub fn get_sleep_deadline(&self) -> Result<Option<Timestamp>> {
-        let is_quiet = self.connectivity.is_caught_up && self.context.store.count_pending()? == 0;
+        let is_quiet = self.connectivity.is_caught_up && self.context.store.count_sendable()? == 0;
         let online = self.online.as_ref().filter(|online| is_quiet && online.requests.connections.is_settled());
         let plan_time = online.and_then(|online| online.subscriber.get_plan_time());
         Ok(plan_time.map(|time| self.context.clock_offset.to_local_time(time)).or(self.context.deadline))
@@ -392,15 +394,15 @@ impl ClientCore {
             && member.get_membership().can_send()
             && !roots.is_removed
             && (self.is_connection_requested
-                || self.context.store.count_channels()? > 0
+                || self.context.store.has_readable_channel()?
                 || self.context.store.count_pending()? > 0)
         {
             self.online = Some(Online::new(&self.context, &member.identity.secret, self.directory.clone())?);
             self.context.last_activity_time = self.context.now;
         }
         if let Some(online) = &mut self.online {
-            for invite in self.prepared_invites.drain(..) {
-                online.sender.handle_prepare(self.context.now, invite);
+            for destination in self.prepared_destinations.drain(..) {
+                online.sender.handle_prepare(self.context.now, destination);
             }
             online.advance(&mut self.context, roots, &mut self.receive_state)?;
         }
@@ -440,8 +442,7 @@ impl ClientCore {
         }
         self.receive_state.is_stale = true;
         if let Some(online) = &mut self.online {
-            online.sender.drop_deleted_messages(&mut self.context, &mut online.requests)?;
-            online.sender.is_outbox_changed = true;
+            online.sender.reload_messages(&mut self.context, &mut online.requests)?;
         }
         Ok(())
     }

@@ -105,8 +105,10 @@ impl Online {
             self.requests.connections.advance(context)?;
             self.requests.fail_orphaned_requests();
             if !self.requests.has_replies() {
-                if receive_state.save(context)? {
-                    (receive_state.is_stale, self.sender.is_outbox_changed) = (true, true);
+                let has_changed = receive_state.save(context)?;
+                if receive_state.maintain_contacts(context, self.catch_up.has_finished_round)? || has_changed {
+                    receive_state.is_stale = true;
+                    self.sender.reload_messages(context, &mut self.requests)?;
                     context.wake_at(context.now);
                 }
                 return Ok(());

@@ -9,6 +9,7 @@ use selkie_voucher::{IssuerError, Voucher};
 use super::catch_up::get_readable_epochs;
 use super::preparation::RELAYS_PER_HOUR;
 use super::{CallId, ClientCore, Goal, Outcome};
+use crate::destination::Destination;
 use crate::device_state::DeviceState;
 use crate::identity::{derive_uid, derive_uid_key};
 use crate::store::{Expiry, Member, NewItem};
@@ -112,7 +113,14 @@ impl ClientCore {
 
     /// Like [`Self::prepare`], for a message to the channel of `invite`.
     pub fn prepare_to(&mut self, now: Timestamp, invite: &Invite) {
-        self.announce_message(now, Some(invite.clone()));
+        self.announce_message(now, Some(Destination::Channel(invite.clone())));
+    }
+
+    /// Like [`Self::prepare`], for a message to a joined channel or a contact.
+    pub fn prepare_for(&mut self, now: Timestamp, channel: &str) -> Result<()> {
+        let destination = self.store().find_destination(&self.store().find_writable_chat(channel)?)?;
+        self.announce_message(now, destination);
+        Ok(())
     }
 
     /// Clears [`Environment::uses_placeholders`](crate::Environment::uses_placeholders) for later calls to `prepare`.
@@ -120,18 +128,18 @@ impl ClientCore {
         self.context.environment.uses_placeholders = false;
     }
 
-    fn announce_message(&mut self, now: Timestamp, invite: Option<Invite>) {
+    fn announce_message(&mut self, now: Timestamp, destination: Option<Destination>) {
         self.request_connection(now);
         self.context.last_activity_time = now;
         if self.online.is_none() {
-            self.prepared_invites.clear();
+            self.prepared_destinations.clear();
         }
-        self.prepared_invites.push(invite);
+        self.prepared_destinations.push(destination);
     }
 
-    /// Queues a message for a joined channel.
+    /// Queues a message for a joined channel or a contact.
     pub fn send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
-        self.enqueue_message(now, |store| Ok(store.find_channel(channel)?.invite), payload, false)
+        self.enqueue_message(now, |store| store.find_writable_chat(channel), payload, false)
     }
 
     /// Queues a message for any channel.
@@ -141,14 +149,14 @@ impl ClientCore {
 
     /// Queues a message only if the current epoch has quota for it.
     pub fn try_send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
-        self.enqueue_message(now, |store| Ok(store.find_channel(channel)?.invite), payload, true)
+        self.enqueue_message(now, |store| store.find_writable_chat(channel), payload, true)
     }
 
     /// Queues a silent item for a joined channel. It leaves with the channel's next text that has room for it, or with a spare id.
     pub fn send_item(&mut self, now: Timestamp, channel: &str, kind: ItemKind, content: &[u8]) -> Result<MessageUid> {
         let item = NewItem { kind, content, due_time: Timestamp(0), replacement_key: None };
         let nonce = self.context.rng.random();
-        self.update_store(now, |store| store.enqueue_item(&store.find_channel(channel)?.invite, item, nonce))
+        self.update_store(now, |store| store.enqueue_item(&store.find_writable_chat(channel)?, item, nonce))
     }
 
     /// Returns the state of a queued message or item.
@@ -208,6 +216,7 @@ impl ClientCore {
     pub fn get_status(&self, now: Timestamp) -> Result<Status> {
         let store = self.store();
         let channels = store.load_channels()?;
+        let reported = store.select_channels(None)?;
         let epochs = get_readable_epochs(&self.context.environment.network, store.estimate_network_time(now)?);
         let missing_epochs = channels.iter().flat_map(|channel| {
             let is_covered =
@@ -220,12 +229,12 @@ impl ClientCore {
             is_connected: self.connectivity.is_connected,
             is_subscribed: self.connectivity.is_subscribed,
             missing_epoch_count: missing_epochs.count() as u64,
-            expired_epoch_count: store.count_expired(&self.context.environment.network, &channels, Expiry::Expired)?,
-            unknown_epoch_count: store.count_expired(&self.context.environment.network, &channels, Expiry::Unknown)?,
-            lost_epoch_count: store.count_lost(&self.context.environment.network, &channels)?,
+            expired_epoch_count: store.count_expired(&self.context.environment.network, &reported, Expiry::Expired)?,
+            unknown_epoch_count: store.count_expired(&self.context.environment.network, &reported, Expiry::Unknown)?,
+            lost_epoch_count: store.count_lost(&self.context.environment.network, &reported)?,
             pending_count: store.count_pending()?,
             unread_count: store.count_unread()?,
-            channel_count: channels.len() as u64,
+            channel_count: store.count_channels()? as u64,
         })
     }
 
@@ -273,7 +282,7 @@ impl ClientCore {
     }
 
     /// Calls `find_invite` under the write lock, so that no other process can leave the channel before the commit.
-    fn enqueue_message(
+    pub(super) fn enqueue_message(
         &mut self,
         now: Timestamp,
         find_invite: impl FnOnce(&Store) -> Result<Invite>,

@@ -11,7 +11,7 @@ use selkie_protocol::{CertifiedMessage, Epoch, MessageId, TagPrefix, Timestamp, 
 use super::context::Context;
 use crate::Result;
 use crate::rollback_counts::{RollbackCounts, create_range};
-use crate::store::{Channel, ChannelId, Delivery, ReceivedItem};
+use crate::store::{Channel, ChannelId, ChannelKind, Delivery, InboxMessage, ReceivedItem};
 
 /// Forgetting an id costs only a second download.
 const MAX_REMEMBERED_IDS: usize = 65_536;
@@ -37,6 +37,9 @@ pub struct ReceiveState {
     unsaved_completions: Vec<(Epoch, ChannelId)>,
     unsaved_deliveries: Vec<Delivery>,
     unsaved_items: Vec<ReceivedItem>,
+    unsaved_inbox_messages: Vec<InboxMessage>,
+    /// The epoch of the last [`Self::maintain_contacts`], unless the store has changed since.
+    maintained_epoch: Option<Epoch>,
     unsaved_cursors: BTreeSet<ChannelId>,
     unsaved_uncertain_epochs: BTreeMap<ChannelId, RangeSet<u64>>,
     /// The rollbacks that the cursors account for.
@@ -52,10 +55,12 @@ impl ReceiveState {
         let network_time = context.get_network_time().max(self.verified_time);
         context.store.correct_future_dates(network_time.epoch())?;
         context.store.correct_send_times(network_time)?;
+        let reopened_ids = context.store.reopen_skipped_epochs()?;
         let channels: BTreeMap<_, _> =
             context.store.load_channels()?.into_iter().map(|channel| (channel.id, channel)).collect();
         let get_key = |channel: &Channel| (channel.id, channel.first_epoch);
-        let has_changed = !channels.values().map(get_key).eq(self.channels.values().map(get_key));
+        let has_changed =
+            !reopened_ids.is_empty() || !channels.values().map(get_key).eq(self.channels.values().map(get_key));
         if !self.has_loaded_ids {
             self.known_ids.extend(context.store.load_known_ids()?);
             self.has_loaded_ids = true;
@@ -64,8 +69,9 @@ impl ReceiveState {
         self.rollback_counts = context.store.load_rollback_counts()?;
         self.known_ids.retain(|(epoch, channel_id, _)| {
             channels.get(channel_id).is_some_and(|channel| channel.needs_epoch(*epoch))
+                && !reopened_ids.contains(channel_id)
         });
-        (self.channels, self.is_stale) = (channels, false);
+        (self.channels, self.is_stale, self.maintained_epoch) = (channels, false, None);
         self.has_new_gaps |= has_changed;
         Ok(has_changed)
     }
@@ -86,7 +92,12 @@ impl ReceiveState {
         if channel.is_some_and(|channel| channel.needs_epoch(epoch)) {
             self.unsaved_ids.push((epoch, channel_id, envelope.id()));
         }
-        if let Some(content) = channel.and_then(|channel| channel.invite.decrypt_content(epoch, envelope.payload())) {
+        if let Some(Channel { kind, .. }) = channel.filter(|channel| channel.kind.is_inbox()) {
+            let (kind, ciphertext) = (kind.clone(), Bytes::copy_from_slice(envelope.payload()));
+            self.unsaved_inbox_messages.push(InboxMessage { inbox_id: channel_id, kind, epoch, ciphertext });
+        } else if let Some(content) =
+            channel.and_then(|channel| channel.invite.decrypt_content(epoch, envelope.payload()))
+        {
             self.unsaved_deliveries.extend(content.text.map(|(uid, payload)| Delivery {
                 channel_id,
                 uid,
@@ -186,12 +197,30 @@ impl ReceiveState {
         self.known_ids.contains(&(epoch, channel_id, id))
     }
 
+    /// Does what is due for the contacts, once per epoch and after each change. Returns whether the channels or the outbox
+    /// may have changed.
+    pub fn maintain_contacts(&mut self, context: &mut Context, is_caught_up: bool) -> Result<bool> {
+        let epoch = Some(context.get_network_time().epoch());
+        if !is_caught_up
+            || self.is_stale
+            || std::mem::replace(&mut self.maintained_epoch, epoch) == epoch
+            || self.channels.values().all(|channel| matches!(channel.kind, ChannelKind::Channel))
+        {
+            return Ok(false);
+        }
+        let has_changed = context.store.maintain_contacts(&context.environment.network, context.now)?;
+        context.revision += u64::from(has_changed);
+        Ok(has_changed)
+    }
+
     /// Commits messages and cursors together, so that no cursor is ever ahead of its messages. Returns whether an item
     /// may have changed the channels or the outbox.
     pub fn save(&mut self, context: &mut Context) -> Result<bool> {
         let is_time_saved = self.verified_time.epoch() == self.saved_verified_epoch;
-        let has_messages =
-            !self.unsaved_deliveries.is_empty() || !self.unsaved_items.is_empty() || !self.unsaved_ids.is_empty();
+        let has_messages = !self.unsaved_deliveries.is_empty()
+            || !self.unsaved_items.is_empty()
+            || !self.unsaved_ids.is_empty()
+            || !self.unsaved_inbox_messages.is_empty();
         if !has_messages && self.unsaved_cursors.is_empty() && is_time_saved {
             return Ok(false);
         }
@@ -200,7 +229,10 @@ impl ReceiveState {
         store.run_transaction(|| {
             store.record_verified_time(self.verified_time)?;
             for item in std::mem::take(&mut self.unsaved_items) {
-                has_changed |= store.apply_item(&item)?;
+                has_changed |= store.apply_item(&item, context.now)?;
+            }
+            for message in &self.unsaved_inbox_messages {
+                has_changed |= store.receive_inbox_message(message, context.now)?;
             }
             self.unsaved_deliveries.iter().try_for_each(|delivery| store.insert_delivery(delivery, time))?;
             store.insert_known_ids(&self.unsaved_ids, MAX_REMEMBERED_IDS)?;
@@ -214,7 +246,9 @@ impl ReceiveState {
             let mut channels = self.unsaved_cursors.iter().filter_map(|channel_id| self.channels.get(channel_id));
             channels.try_for_each(|channel| store.save_cursor(channel))
         })?;
-        if !std::mem::take(&mut self.unsaved_deliveries).is_empty() {
+        if std::mem::take(&mut self.unsaved_deliveries).len() + std::mem::take(&mut self.unsaved_inbox_messages).len()
+            > 0
+        {
             context.last_activity_time = context.now;
         }
         (self.unsaved_ids, self.unsaved_completions, self.unsaved_uncertain_epochs) = Default::default();

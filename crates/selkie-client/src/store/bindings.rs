@@ -37,7 +37,7 @@ impl Store {
     pub(crate) fn get_quota(&self, network_time: Timestamp) -> Result<Quota> {
         let epoch = network_time.epoch();
         let sql = "SELECT (SELECT count(*) FROM bindings WHERE epoch = ?1)
-                        + (SELECT count(*) FROM outbox WHERE is_pending AND NOT has_receipt AND epoch IS NOT ?1
+                        + (SELECT count(*) FROM outbox WHERE is_pending AND NOT has_receipt AND NOT is_waiting AND epoch IS NOT ?1
                            AND silent_length IS NULL)";
         let remaining = MESSAGE_LIMIT.saturating_sub(self.query_value(sql, [epoch.0])?);
         Ok(Quota { epoch, limit: MESSAGE_LIMIT, remaining, resets_in: epoch.end_time().duration_since(network_time) })

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rangemap::RangeSet;
 use selkie_protocol::{Epoch, Timestamp};
 use zeroize::Zeroize;
 
 use super::channels::{decode_epochs, encode_epochs};
 use super::read_marks::ReadMark;
-use super::{Channel, MAX_CHANNEL_NAME_BYTES, Store};
+use super::{Channel, ChannelKind, MAX_CHANNEL_NAME_BYTES, Store};
 use crate::invite::InviteDate;
 use crate::rollback_counts::{FINAL_COUNT, create_range};
 use crate::{CodeError, Invite, Result};
@@ -36,26 +37,60 @@ pub(crate) struct ExportedChannel {
     read_marks: Vec<ReadMark>,
 }
 
+impl ExportedChannel {
+    pub(super) fn get_invite(&self) -> Result<Invite> {
+        Ok(Invite::from_bytes(self.secret.as_slice().try_into().map_err(|_| CodeError::Malformed)?))
+    }
+
+    pub(super) fn get_date(&self, now: Timestamp) -> InviteDate {
+        InviteDate { first_epoch: Epoch(self.first_epoch), invite_epoch: self.invite_epoch.map_or(now.epoch(), Epoch) }
+    }
+
+    pub(super) fn has_read_marks(&self) -> bool {
+        !self.read_marks.is_empty()
+    }
+}
+
 impl Store {
     pub(crate) fn export_channels(&self) -> Result<Vec<ExportedChannel>> {
-        let export_channel = |channel: Channel| {
-            let mut read_epochs = channel.collect_finished_epochs();
-            // The importing home then reports them too.
-            channel.uncertain_epochs.iter().for_each(|epochs| read_epochs.remove(epochs.clone()));
-            let sql = "SELECT DISTINCT epoch FROM received WHERE channel_id = ? AND NOT is_read";
-            for epoch in self.query_rows(sql, [channel.id.0], |row| row.get::<_, u64>(0))? {
-                read_epochs.remove(epoch..epoch + 1);
+        let export_channel = |channel| self.export_channel(channel, &self.collect_read_epochs(channel)?);
+        self.load_joined_channels()?.iter().map(export_channel).collect()
+    }
+
+    /// Returns the epochs that an importing home need not read.
+    pub(super) fn collect_read_epochs(&self, channel: &Channel) -> Result<RangeSet<u64>> {
+        let mut read_epochs = channel.collect_finished_epochs();
+        // The importing home then reports them too.
+        channel.uncertain_epochs.iter().for_each(|epochs| read_epochs.remove(epochs.clone()));
+        let sql = "SELECT DISTINCT epoch FROM received WHERE channel_id = ? AND NOT is_read";
+        for epoch in self.query_rows(sql, [channel.id.0], |row| row.get::<_, u64>(0))? {
+            read_epochs.remove(epoch..epoch + 1);
+        }
+        Ok(read_epochs)
+    }
+
+    pub(super) fn export_channel(&self, channel: &Channel, read_epochs: &RangeSet<u64>) -> Result<ExportedChannel> {
+        let is_read_elsewhere = matches!(channel.kind, ChannelKind::Contact);
+        Ok(ExportedChannel {
+            name: channel.name.clone(),
+            secret: channel.invite.expose_secret().to_vec(),
+            first_epoch: channel.first_epoch.0,
+            invite_epoch: Some(channel.invite_epoch.0),
+            read_epochs: if is_read_elsewhere { Vec::new() } else { encode_epochs(read_epochs) },
+            read_marks: self.export_read_marks(channel.id, read_epochs)?,
+        })
+    }
+
+    /// Returns `name`, or if a chat has that, `name` with the lowest free suffix.
+    pub(super) fn allocate_chat_name(&self, name: &str) -> Result<String> {
+        let mut candidates =
+            [name.into()].into_iter().chain((FIRST_SUFFIX..).map(|number| append_suffix(name, number)));
+        loop {
+            let candidate: String = candidates.next().expect("the range is unbounded");
+            if self.query_value("SELECT NOT EXISTS (SELECT 1 FROM channels WHERE name = ?)", [&candidate])? {
+                return Ok(candidate);
             }
-            Ok(ExportedChannel {
-                name: channel.name,
-                secret: channel.invite.expose_secret().to_vec(),
-                first_epoch: channel.first_epoch.0,
-                invite_epoch: Some(channel.invite_epoch.0),
-                read_epochs: encode_epochs(&read_epochs),
-                read_marks: self.export_read_marks(channel.id, &read_epochs)?,
-            })
-        };
-        self.load_channels()?.into_iter().map(export_channel).collect()
+        }
     }
 
     /// Joins the channels of an identity code. A local channel with the same secret takes the exported name.
@@ -63,7 +98,7 @@ impl Store {
     /// A name that has meant two channels goes to neither, and both get a numeric suffix. One may have replaced the other
     /// to exclude someone, and the home cannot know which.
     pub(crate) fn import_channels(&self, channels: &[ExportedChannel], now: Timestamp) -> Result<()> {
-        let local_channels = self.load_channels()?;
+        let local_channels = self.query_channels("kind IN ('channel', 'contact')", [])?;
         let local: SecretsByName =
             local_channels.iter().map(|channel| (&*channel.name, &channel.invite.expose_secret()[..])).collect();
         let exported: SecretsByName = channels.iter().map(|channel| (&*channel.name, &*channel.secret)).collect();
@@ -92,17 +127,17 @@ impl Store {
     /// Joins a channel as `name` at its exported read position. Without one, it reads all that the network retains.
     /// A channel that this home already has keeps its own position, or the device would skip what only another has read.
     fn import_channel(&self, exported: &ExportedChannel, name: &str, now: Timestamp) -> Result<()> {
-        let secret = exported.secret.as_slice().try_into().map_err(|_| CodeError::Malformed)?;
-        let invite_epoch = exported.invite_epoch.map_or(now.epoch(), Epoch);
-        let date = InviteDate { first_epoch: Epoch(exported.first_epoch), invite_epoch };
+        let invite = exported.get_invite()?.with_date(exported.get_date(now));
+        let secret = invite.expose_secret();
         let is_joined: bool = self.query_value("SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ?)", [secret])?;
         // The migration of an old home can have left two rows with one secret.
         self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (name, secret))?;
-        self.add_channel(name, &Invite::from_bytes(secret).with_date(date), now)?;
-        if is_joined {
-            return Ok(());
-        }
-        let mut channel = self.find_channel(name)?;
+        self.add_channel(name, &invite, now)?;
+        if is_joined { Ok(()) } else { self.import_position(self.find_channel(name)?, exported) }
+    }
+
+    /// Gives the new `channel` its exported read position.
+    pub(super) fn import_position(&self, mut channel: Channel, exported: &ExportedChannel) -> Result<()> {
         let read_epochs = decode_epochs(&exported.read_epochs);
         // This home lacks the messages that were read in another home, and would deliver them again.
         self.raise_rollback_counts(read_epochs.iter().map(|epochs| create_range(epochs.clone(), FINAL_COUNT)))?;

@@ -1,11 +1,11 @@
-//! Joined channels and their cursors.
+//! The table of everything that has a name and a history, or that the phone reads from the network, and its cursors.
 
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use rusqlite::Row;
+use rusqlite::{Params, Row};
 use selkie_protocol::wire::RollbackRange;
-use selkie_protocol::{Epoch, Timestamp};
+use selkie_protocol::{Epoch, InboxKey, Timestamp};
 
 use super::Store;
 use crate::invite::InviteDate;
@@ -19,14 +19,68 @@ pub const MAX_CHANNEL_NAME_BYTES: usize = 256;
 const SELECT_ROLLBACK_COUNTS: &str = "SELECT rollback_counts FROM device WHERE rollback_counts IS NOT NULL";
 const SELECT_CHANNELS: &str =
     "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch, lost_epochs,
-    reopened_epochs, uncertain_epochs FROM channels";
+    reopened_epochs, uncertain_epochs, kind FROM channels";
+const READABLE_KINDS: &str = "kind IN ('channel', 'devices', 'inbox', 'published_inbox')";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChannelId(pub i64);
 
+/// What a row of `channels` is. A *chat* has a name that the user has chosen, and the other rows are hidden.
+#[derive(Clone)]
+pub(crate) enum ChannelKind {
+    /// A chat that the phone reads under its own tags.
+    Channel,
+    /// A chat whose messages arrive through an inbox. Its cursor is unused.
+    Contact,
+    /// The channel of the member's devices.
+    Devices,
+    Inbox(InboxKey),
+    PublishedInbox(InboxKey),
+    /// An inbox that is not read.
+    ClosedInbox,
+}
+
+impl ChannelKind {
+    pub fn is_inbox(&self) -> bool {
+        matches!(self, Self::Inbox(_) | Self::PublishedInbox(_))
+    }
+
+    pub(super) fn reject_used_name(&self, name: &str) -> Error {
+        if matches!(self, Self::Contact) {
+            Error::ContactExists(name.into())
+        } else {
+            Error::ChannelExists(name.into())
+        }
+    }
+
+    fn name(&self) -> &'static str {
+        match self {
+            Self::Channel => "channel",
+            Self::Contact => "contact",
+            Self::Devices => "devices",
+            Self::Inbox(_) => "inbox",
+            Self::PublishedInbox(_) => "published_inbox",
+            Self::ClosedInbox => "closed_inbox",
+        }
+    }
+
+    fn from_name(name: &str, secret: [u8; 32]) -> Self {
+        match name {
+            "channel" => Self::Channel,
+            "contact" => Self::Contact,
+            "devices" => Self::Devices,
+            "inbox" => Self::Inbox(InboxKey::from_bytes(secret)),
+            "published_inbox" => Self::PublishedInbox(InboxKey::from_bytes(secret)),
+            _ => Self::ClosedInbox,
+        }
+    }
+}
+
 pub(crate) struct Channel {
     pub id: ChannelId,
+    pub kind: ChannelKind,
     pub name: String,
+    /// For a contact, it only identifies the chat in this member's databases. See [`Store::find_destination`].
     pub invite: Invite,
     pub first_epoch: Epoch,
     /// The epochs of which two relays have confirmed that the phone has every message.
@@ -53,7 +107,11 @@ struct StoredRollbackCounts {
 
 impl Channel {
     pub fn get_reader_key(&self) -> ReaderKey {
-        ReaderKey::Channel(self.invite.clone())
+        match &self.kind {
+            ChannelKind::Inbox(key) => ReaderKey::Inbox(key.clone()),
+            ChannelKind::PublishedInbox(key) => ReaderKey::PublishedInbox(key.clone()),
+            _ => ReaderKey::Channel(self.invite.clone()),
+        }
     }
 
     /// Whether the phone still has to read `epoch`.
@@ -86,15 +144,13 @@ impl Channel {
 impl Store {
     /// Joins a channel at `now`, by the phone's clock. Joining it again under the same name can only move its start back.
     pub(crate) fn add_channel(&self, name: &str, invite: &Invite, now: Timestamp) -> Result<()> {
-        if !(1..=MAX_CHANNEL_NAME_BYTES).contains(&name.len()) || name.chars().any(char::is_control) {
-            return Err(Error::InvalidChannelName);
-        }
+        check_chat_name(name)?;
         self.run_transaction(|| {
             let sql = "SELECT name, name = ?1 AND secret = ?2 FROM channels WHERE name = ?1 OR secret = ?2";
             match self.query_optional(sql, (name, invite.expose_secret()), |row| Ok((row.get(0)?, row.get(1)?)))? {
                 Some((_, true)) => {}
                 Some((existing_name, false)) if existing_name == name => {
-                    return Err(Error::ChannelExists(existing_name));
+                    return Err(self.find_channel(name)?.kind.reject_used_name(name));
                 }
                 Some((existing_name, false)) => return Err(Error::ChannelJoined(existing_name)),
                 None if self.count_channels()? >= MAX_CHANNELS => {
@@ -112,31 +168,85 @@ impl Store {
         })
     }
 
+    /// Adds a row that is no joined channel.
+    pub(super) fn insert_channel_row(
+        &self,
+        name: &str,
+        invite: &Invite,
+        kind: &ChannelKind,
+        date: InviteDate,
+    ) -> Result<ChannelId> {
+        let sql = "INSERT INTO channels (name, secret, kind, joined_local_ms, first_epoch, invite_epoch) VALUES (?, ?, ?, 0, ?4, ?5)
+                   ON CONFLICT DO UPDATE SET first_epoch = min(first_epoch, ?4), invite_epoch = min(invite_epoch, ?5), kind = ?3
+                   RETURNING id";
+        let parameters = (name, invite.expose_secret(), kind.name(), date.first_epoch.0, date.invite_epoch.0);
+        self.query_value(sql, parameters).map(ChannelId)
+    }
+
+    /// Adds an inbox or the devices' channel. For one that exists, it sets `kind` and can move the start back.
+    pub(super) fn merge_hidden_channel(
+        &self,
+        invite: &Invite,
+        kind: &ChannelKind,
+        date: InviteDate,
+    ) -> Result<ChannelId> {
+        // No chat's name has a control character.
+        self.insert_channel_row(&format!("\n{}", blake3::hash(invite.expose_secret())), invite, kind, date)
+    }
+
     /// Deletes a channel with its received, sent and queued messages.
     pub(crate) fn remove_channel(&self, name: &str) -> Result<()> {
         self.run_transaction(|| {
-            let channel = self.find_channel(name)?;
-            for table in ["outbox_items", "outbox"] {
-                self.delete_in_batches(&format!("{table} WHERE channel_secret = ?"), [channel.invite.expose_secret()])?;
-            }
-            for table in ["received", "pruned_digests", "known_ids"] {
-                self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [channel.id.0])?;
-            }
-            self.execute("DELETE FROM channels WHERE id = ?", [channel.id.0]).map(drop)
+            let channel = self.find_joined_channel(name)?;
+            self.delete_chat(channel.id, &channel.invite)
         })
     }
 
+    pub(super) fn delete_chat(&self, id: ChannelId, invite: &Invite) -> Result<()> {
+        for table in ["outbox_items", "outbox"] {
+            self.delete_in_batches(&format!("{table} WHERE channel_secret = ?"), [invite.expose_secret()])?;
+        }
+        for table in ["received", "pruned_digests", "known_ids"] {
+            self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [id.0])?;
+        }
+        self.execute("DELETE FROM channels WHERE id = ?", [id.0]).map(drop)
+    }
+
+    /// Returns the channel or contact `name`.
     pub(crate) fn find_channel(&self, name: &str) -> Result<Channel> {
-        let sql = &format!("{SELECT_CHANNELS} WHERE name = ?");
-        self.query_optional(sql, [name], read_channel)?.ok_or_else(|| Error::UnknownChannel(name.into()))
+        let chat = self.query_channels("name = ? AND +kind IN ('channel', 'contact')", [name])?.pop();
+        chat.ok_or_else(|| Error::UnknownChannel(name.into()))
+    }
+
+    pub(crate) fn find_joined_channel(&self, name: &str) -> Result<Channel> {
+        let channel = self.find_channel(name)?;
+        if matches!(channel.kind, ChannelKind::Channel) { Ok(channel) } else { Err(Error::NotAChannel(name.into())) }
+    }
+
+    pub(super) fn load_channel(&self, id: ChannelId) -> Result<Channel> {
+        Ok(self.query_channels("id = ?", [id.0])?.pop().ok_or(rusqlite::Error::QueryReturnedNoRows)?)
     }
 
     pub(crate) fn count_channels(&self) -> Result<usize> {
-        self.query_value("SELECT count(*) FROM channels", [])
+        self.query_value("SELECT count(*) FROM channels WHERE kind = 'channel'", [])
     }
 
+    pub(crate) fn has_readable_channel(&self) -> Result<bool> {
+        self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM channels WHERE {READABLE_KINDS})"), [])
+    }
+
+    /// Returns all that the phone reads from the network.
     pub(crate) fn load_channels(&self) -> Result<Vec<Channel>> {
-        self.query_rows(SELECT_CHANNELS, [], read_channel)
+        self.query_channels(READABLE_KINDS, [])
+    }
+
+    pub(crate) fn load_joined_channels(&self) -> Result<Vec<Channel>> {
+        self.query_channels("kind = 'channel'", [])
+    }
+
+    /// Returns the rows that meet `condition`, in the order of their creation.
+    pub(super) fn query_channels(&self, condition: &str, parameters: impl Params) -> Result<Vec<Channel>> {
+        self.query_rows(&format!("{SELECT_CHANNELS} WHERE {condition} ORDER BY id"), parameters, read_channel)
     }
 
     pub(crate) fn save_cursor(&self, channel: &Channel) -> Result<()> {
@@ -179,10 +289,16 @@ impl Store {
     }
 }
 
+pub(super) fn check_chat_name(name: &str) -> Result<()> {
+    let is_valid = (1..=MAX_CHANNEL_NAME_BYTES).contains(&name.len()) && !name.chars().any(char::is_control);
+    if is_valid { Ok(()) } else { Err(Error::InvalidChannelName) }
+}
+
 fn read_channel(row: &Row) -> rusqlite::Result<Channel> {
     let (first_epoch, invite_epoch) = (Epoch(row.get(3)?), Epoch(row.get(5)?));
     Ok(Channel {
         id: ChannelId(row.get(0)?),
+        kind: ChannelKind::from_name(row.get_ref(10)?.as_str()?, row.get(2)?),
         name: row.get(1)?,
         invite: Invite::from_bytes(row.get(2)?).with_date(InviteDate { first_epoch, invite_epoch }),
         first_epoch,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use selkie_protocol::{Epoch, Network, Timestamp};
 
-use super::{Channel, DeviceNumber, Store};
+use super::{Channel, ChannelKind, DeviceNumber, Store};
 use crate::{CatchUpResult, ExpiredPeriod, Result};
 
 /// Returns the oldest epoch that the stores hold at `time`.
@@ -51,7 +51,7 @@ impl Store {
     /// is not dismissed. A catch-up skips by the network time, which can be an epoch ahead of the verified time. This
     /// records such an epoch for [`Self::list_expired`].
     pub(crate) fn record_unreadable_epochs(&self, network: &Network, now: Timestamp) -> Result<Option<CatchUpResult>> {
-        let channels = self.load_channels()?;
+        let channels = self.select_channels(None)?;
         let end_epoch = get_oldest_retained_epoch(network, self.estimate_network_time(now)?);
         let [has_expired, has_unknown] = [Expiry::Expired, Expiry::Unknown].map(|expiry| {
             !Self::find_expired(network, &channels, expiry, end_epoch, |channel| channel.dismissed_end_epoch).is_empty()
@@ -80,9 +80,21 @@ impl Store {
         Ok(count_epochs(&self.find_lost(network, channels)?))
     }
 
-    /// Loads the channel named `channel`, or all channels.
+    /// Loads the cursors of the chat named `channel`, or of all chats. Those of the inboxes have the contact's name, or none.
     pub(crate) fn select_channels(&self, channel: Option<&str>) -> Result<Vec<Channel>> {
-        channel.map_or_else(|| self.load_channels(), |name| Ok(vec![self.find_channel(name)?]))
+        let chat = channel.map(|name| self.find_channel(name)).transpose()?;
+        if let Some(Channel { kind: ChannelKind::Channel, .. }) = chat {
+            return Ok(Vec::from_iter(chat));
+        }
+        let mut channels = self.query_channels("kind = 'inbox' OR kind = 'channel' AND ?", [chat.is_none()])?;
+        for inbox in channels.iter_mut().filter(|channel| channel.kind.is_inbox()) {
+            inbox.name = channel.unwrap_or_default().into();
+            if let Some(contact) = &chat {
+                inbox.first_epoch = inbox.first_epoch.max(contact.first_epoch);
+                inbox.dismissed_end_epoch = inbox.dismissed_end_epoch.max(contact.dismissed_end_epoch);
+            }
+        }
+        Ok(channels)
     }
 
     /// Counts the expired epochs of `channels`, dismissed or not.
@@ -91,14 +103,20 @@ impl Store {
     }
 
     pub(crate) fn dismiss_expired(&self, network: &Network, period: &ExpiredPeriod) -> Result<()> {
-        let (channel, epochs) = (self.find_channel(&period.channel)?, period.epochs.start.0..period.epochs.end.0);
+        let (name, epochs) = (&period.channel, period.epochs.start.0..period.epochs.end.0);
+        let mut cursors = self.select_channels(Some(name.as_str()).filter(|name| !name.is_empty()))?;
+        cursors.retain(|channel| channel.name == *name);
         // It can be recent, so its dismissal must not cover the earlier epochs that have yet to expire.
-        if !epochs.is_empty() && channel.uncertain_epochs.gaps(&epochs).next().is_none() {
-            return self.update_uncertain_epochs(channel.id, |uncertain_epochs| uncertain_epochs.remove(epochs));
+        let is_uncertain =
+            |channel: &&Channel| !epochs.is_empty() && channel.uncertain_epochs.gaps(&epochs).next().is_none();
+        if let Some(channel) = cursors.iter().find(is_uncertain) {
+            return self
+                .update_uncertain_epochs(channel.id, |uncertain_epochs| uncertain_epochs.remove(epochs.clone()));
         }
-        let sql = "UPDATE channels SET dismissed_end_epoch = max(dismissed_end_epoch, ?) WHERE id = ?";
+        let sql = "UPDATE channels SET dismissed_end_epoch = max(dismissed_end_epoch, ?1)
+                   WHERE name = ?2 OR kind = 'inbox' AND ?2 = ''";
         // A repeated dismissal of an uncertain period arrives here too.
-        self.execute(sql, (epochs.end.min(self.get_expiry_end(network)?.0), channel.id.0)).map(drop)
+        self.execute(sql, (epochs.end.min(self.get_expiry_end(network)?.0), name)).map(drop)
     }
 
     pub(crate) fn find_first_incomplete_epoch(&self, network: &Network) -> Result<Option<Epoch>> {
@@ -106,7 +124,7 @@ impl Store {
         Ok(channels.iter().flat_map(|channel| channel.list_gaps(epochs.clone())).map(|gap| Epoch(gap.start)).min())
     }
 
-    fn get_expiry_end(&self, network: &Network) -> Result<Epoch> {
+    pub(super) fn get_expiry_end(&self, network: &Network) -> Result<Epoch> {
         let skipped_end_epoch = Epoch(self.load_number(DeviceNumber::SkippedEndEpoch)?);
         Ok(self.get_verified_expiry_end(network)?.max(skipped_end_epoch))
     }

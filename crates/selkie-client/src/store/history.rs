@@ -14,7 +14,7 @@ impl Store {
     /// Counts the pending messages that were queued before `end_uid`, or all, and those of them that are bound in `epoch`.
     pub(crate) fn count_earlier_pending(&self, end_uid: Option<MessageUid>, epoch: Epoch) -> Result<(u64, u64)> {
         let sql = "SELECT count(*), count(*) FILTER (WHERE epoch = ?2) FROM outbox
-                   WHERE is_pending AND silent_length IS NULL AND (?1 IS NULL OR sequence < (SELECT sequence FROM outbox WHERE uid = ?1))";
+                   WHERE is_pending AND NOT is_waiting AND silent_length IS NULL AND (?1 IS NULL OR sequence < (SELECT sequence FROM outbox WHERE uid = ?1))";
         let counts = self.query_optional(sql, (end_uid.map(|uid| uid.0), epoch.0), |row| row.try_into())?;
         Ok(counts.unwrap_or_default())
     }

@@ -32,7 +32,9 @@ impl Store {
     /// Moves each channel's start back to where `offset` puts the join, if that is earlier.
     pub(super) fn correct_first_epochs(&self, offset: ClockOffset) -> Result<()> {
         let read_row = |row: &Row| Ok((row.get::<_, i64>(0)?, Timestamp(row.get(1)?)));
-        for (id, joined_time) in self.query_rows("SELECT id, joined_local_ms FROM channels", [], read_row)? {
+        for (id, joined_time) in
+            self.query_rows("SELECT id, joined_local_ms FROM channels WHERE kind = 'channel'", [], read_row)?
+        {
             let sql = "UPDATE channels SET first_epoch = ?1 WHERE id = ?2 AND first_epoch > ?1";
             self.execute(sql, (offset.to_network_time(joined_time).open_epochs().start().0, id))?;
         }

@@ -3,12 +3,15 @@
 use rusqlite::Row;
 use selkie_protocol::{Epoch, Timestamp, get_size_class};
 
+use super::contacts::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND, COPY_KIND, UPDATE_KIND};
 use super::{ChannelId, Store};
 use crate::content::{Content, Item, ItemKind, MAX_ITEMS};
 use crate::identity::{derive_uid, derive_uid_key};
 use crate::{Invite, MessageUid, Result};
 
 const SELECT_ITEMS: &str = "SELECT kind, uid, content FROM outbox_items";
+/// The items of the devices' channel `?1` also wait until `?2`.
+const DUE_TIME: &str = "max(due_time_ms, iif(channel_secret = ?1, ?2, 0))";
 
 /// An item to send.
 pub(crate) struct NewItem<'a> {
@@ -49,17 +52,25 @@ impl Store {
 
     /// Returns the earliest due time among the items that are part of no message.
     pub(crate) fn find_item_due_time(&self) -> Result<Option<Timestamp>> {
-        let sql = "SELECT min(due_time_ms) FROM outbox_items WHERE message_sequence IS NULL";
-        Ok(self.query_value::<Option<u64>>(sql, [])?.map(Timestamp))
+        let sql = format!("SELECT min({DUE_TIME}) FROM outbox_items WHERE message_sequence IS NULL");
+        Ok(self
+            .query_value::<Option<i64>>(&sql, self.find_device_send_time()?)?
+            .filter(|&time_ms| time_ms < i64::MAX)
+            .map(|time_ms| Timestamp(time_ms.cast_unsigned())))
     }
 
-    /// Puts a silent message into the outbox for the chat whose item has been due the longest at `time`.
+    /// Puts a silent message into the outbox for the chat whose item has been due the longest at `time`. The member's
+    /// other devices go first.
     pub(crate) fn enqueue_silent_message(&self, time: Timestamp) -> Result<()> {
         self.run_transaction(|| {
-            let sql = "SELECT channel_secret, uid FROM outbox_items WHERE message_sequence IS NULL AND due_time_ms <= ?
-                       ORDER BY due_time_ms, sequence LIMIT 1";
-            let Some((secret, uid)) =
-                self.query_optional(sql, [time.0], |row| <([u8; 32], [u8; 16])>::try_from(row))?
+            let sql = format!(
+                "SELECT channel_secret, uid FROM outbox_items WHERE message_sequence IS NULL AND {DUE_TIME} <= ?3
+                 ORDER BY channel_secret IS NOT ?1, due_time_ms, sequence LIMIT 1"
+            );
+            let (device_secret, device_time_ms) = self.find_device_send_time()?;
+            let Some((secret, uid)) = self.query_optional(&sql, (device_secret, device_time_ms, time.0), |row| {
+                <([u8; 32], [u8; 16])>::try_from(row)
+            })?
             else {
                 return Ok(());
             };
@@ -95,10 +106,16 @@ impl Store {
     ///
     /// Items arrive in any order and any number of times, the sender's own too. Their content is untrusted: skip a malformed
     /// one, because an error would make the core read it again. Returns whether the channels or the outbox may have changed.
-    pub(crate) fn apply_item(&self, received: &ReceivedItem) -> Result<bool> {
+    pub(crate) fn apply_item(&self, received: &ReceivedItem, now: Timestamp) -> Result<bool> {
         let ReceivedItem { channel_id, epoch, item } = received;
-        tracing::debug!(channel_id = channel_id.0, %epoch, kind = item.kind.0, "skipping an item of an unknown kind");
-        Ok(false)
+        match item.kind {
+            ADDRESS_KIND | ACKNOWLEDGEMENT_KIND => self.apply_address_item(received),
+            UPDATE_KIND | COPY_KIND => self.apply_device_item(received, now),
+            ItemKind(kind) => {
+                tracing::debug!(channel_id = channel_id.0, %epoch, kind, "skipping an item of an unknown kind");
+                Ok(false)
+            }
+        }
     }
 }
 
@@ -123,7 +140,7 @@ mod tests {
             store.enqueue_item(&channel.invite, item, [0; 16]).unwrap()
         });
         store.enqueue_silent_message(TIME).unwrap();
-        let pending = store.load_pending(0, 0..=256, 9).unwrap();
+        let pending = store.load_pending(0, &[], 0..=256, 9).unwrap();
         assert_eq!(pending[0].content.items, [Item { kind: ItemKind(200), uid, content: b"new".into() }]);
         assert_eq!(store.get_send_state(uid).unwrap(), SendState::Pending);
         assert_eq!(store.list_history("friends", None, 9).unwrap(), []);

@@ -8,6 +8,7 @@ mod catch_up;
 mod channel_export;
 mod channels;
 mod clock;
+mod contacts;
 mod database;
 mod device;
 mod expiry;
@@ -33,7 +34,8 @@ use selkie_protocol::NetworkId;
 
 pub(crate) use cache::CacheKey;
 pub(crate) use channel_export::ExportedChannel;
-pub(crate) use channels::{Channel, ChannelId};
+pub(crate) use channels::{Channel, ChannelId, ChannelKind};
+pub(crate) use contacts::{ExportedContacts, InboxMessage};
 pub(crate) use device::DeviceNumber;
 pub(crate) use expiry::{Expiry, get_oldest_retained_epoch};
 pub(crate) use items::{NewItem, ReceivedItem};

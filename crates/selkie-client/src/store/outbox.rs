@@ -7,6 +7,7 @@ use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
 use zeroize::Zeroizing;
 
 use super::{Delivery, Store};
+use crate::destination::Destination;
 use crate::identity::{derive_uid, derive_uid_key};
 use crate::{Content, Error, Invite, MessageUid, Result, SendState};
 
@@ -17,7 +18,7 @@ pub const MAX_PENDING_MESSAGES: usize = 4096;
 pub(crate) struct Outgoing {
     pub sequence: i64,
     pub uid: MessageUid,
-    pub invite: Invite,
+    pub destination: Destination,
     /// A *silent* message has no text.
     pub content: Content,
     /// Whether an attempt may have left the phone.
@@ -54,7 +55,9 @@ impl Store {
         time: Timestamp,
     ) -> Result<()> {
         self.run_transaction(|| {
-            if self.count_pending()? >= MAX_PENDING_MESSAGES as u64 {
+            let is_waiting = self.lacks_address(invite, text.is_none())?;
+            let sql = "SELECT count(*) FROM outbox WHERE is_pending AND is_waiting = ?";
+            if self.query_value::<usize>(sql, [is_waiting])? >= MAX_PENDING_MESSAGES {
                 return Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", limit: MAX_PENDING_MESSAGES });
             }
             // The history is ordered by this time, and the phone's clock may have been set back.
@@ -62,42 +65,67 @@ impl Store {
                        ifnull((SELECT max(time_ms) FROM received WHERE channel_id = (SELECT id FROM channels WHERE secret = ?)), 0))";
             let min_time = Timestamp(self.query_value(sql, [invite.expose_secret()])?);
             let is_time_unknown = time < min_time || Some(time) <= self.load_verified_time()?;
-            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, is_time_unknown, payload) VALUES (?, ?, ?, ?, ?)";
+            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, is_time_unknown, is_waiting, payload)
+                       VALUES (?, ?, ?, ?, ?, ?)";
             let payload = text.unwrap_or_default();
-            self.execute(sql, (uid.0, invite.expose_secret(), time.max(min_time).0, is_time_unknown, payload))?;
+            self.execute(sql, (uid.0, invite.expose_secret(), time.max(min_time).0, is_time_unknown, is_waiting, payload))?;
+            if is_waiting && text.is_some() {
+                return Ok(());
+            }
             let content = text.map(|payload| Content::from_text(uid, payload)).unwrap_or_default();
             self.attach_items(self.query_value("SELECT last_insert_rowid()", [])?, invite, content)
         })
     }
 
-    /// Returns the oldest `limit` pending messages after `sequence`.
+    /// Returns the oldest `limit` pending messages after `sequence` that are not among `loaded_sequences`.
     pub(crate) fn load_pending(
         &self,
         sequence: i64,
+        loaded_sequences: &[i64],
         payload_lengths: RangeInclusive<usize>,
         limit: usize,
     ) -> Result<Vec<Outgoing>> {
         let sql =
             "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL, is_deferred, has_receipt,
                    silent_length IS NULL FROM outbox
-                   WHERE is_pending AND sequence > ? AND ifnull(silent_length, length(payload)) BETWEEN ? AND ? ORDER BY sequence LIMIT ?";
-        let mut messages =
-            self.query_rows(sql, (sequence, payload_lengths.start(), payload_lengths.end(), limit), |row| {
+                   WHERE is_pending AND NOT is_waiting AND sequence > ? AND sequence NOT IN (SELECT value FROM json_each(?))
+                   AND ifnull(silent_length, length(payload)) BETWEEN ? AND ? ORDER BY sequence LIMIT ?";
+        let mut messages = self.query_rows(
+            sql,
+            (sequence, format!("{loaded_sequences:?}"), payload_lengths.start(), payload_lengths.end(), limit),
+            |row| {
                 let uid = MessageUid(row.get(1)?);
                 Ok(Outgoing {
                     sequence: row.get(0)?,
                     uid,
-                    invite: Invite::from_bytes(row.get(2)?),
+                    destination: Destination::Channel(Invite::from_bytes(row.get(2)?)),
                     content: Content { text: row.get::<_, bool>(7)?.then_some((uid, row.get(3)?)), items: Vec::new() },
                     was_attempted: row.get(4)?,
                     is_deferred: row.get(5)?,
                     has_receipt: row.get(6)?,
                 })
-            })?;
+            },
+        )?;
         for message in &mut messages {
             message.content.items = self.load_items(message.sequence)?;
         }
-        Ok(messages)
+        // Another process can have blocked or removed the contact meanwhile.
+        let resolve = |message: Outgoing| {
+            Ok(self.find_pending_destination(message.uid)?.map(|destination| Outgoing { destination, ..message }))
+        };
+        messages.into_iter().filter_map(|message| resolve(message).transpose()).collect()
+    }
+
+    /// Returns where the message `uid` goes, or `None` if it is no longer pending.
+    pub(crate) fn find_pending_destination(&self, uid: MessageUid) -> Result<Option<Destination>> {
+        let sql = "SELECT channel_secret FROM outbox WHERE uid = ? AND is_pending";
+        let chat = self.query_optional(sql, [uid.0], |row| row.get(0).map(Invite::from_bytes))?;
+        chat.map_or(Ok(None), |chat| self.find_destination(&chat))
+    }
+
+    /// Counts the pending messages that wait for no contact's address.
+    pub(crate) fn count_sendable(&self) -> Result<u64> {
+        self.query_value("SELECT count(*) FROM outbox WHERE is_pending AND NOT is_waiting", [])
     }
 
     pub(crate) fn count_pending(&self) -> Result<u64> {
@@ -111,7 +139,10 @@ impl Store {
 
     /// Marks every pending message as deferred, and returns how many were not.
     pub(crate) fn defer_pending(&self) -> Result<u64> {
-        Ok(self.execute("UPDATE outbox SET is_deferred = TRUE WHERE is_pending AND NOT is_deferred", [])? as u64)
+        Ok(self.execute(
+            "UPDATE outbox SET is_deferred = TRUE WHERE is_pending AND NOT is_deferred AND NOT is_waiting",
+            [],
+        )? as u64)
     }
 
     pub(crate) fn record_receipt(&self, uid: MessageUid) -> Result<()> {
@@ -126,6 +157,7 @@ impl Store {
     pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {
         let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x'') WHERE uid = ?";
         self.run_transaction(|| {
+            self.copy_to_devices(uid, epoch)?;
             self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
             let sql = "UPDATE outbox_items SET content = x'' WHERE message_sequence = (SELECT sequence FROM outbox WHERE uid = ?)";
             self.execute(sql, [uid.0])?;

@@ -45,6 +45,9 @@ impl Store {
             let sql = "DELETE FROM pruned_digests WHERE sequence <= (SELECT max(sequence) FROM pruned_digests) - ?";
             self.execute(sql, [MAX_PRUNED_DIGESTS])?;
             self.delete_in_batches(PRUNABLE_OUTBOX, [cutoff_time.0, cutoff_time.epoch().0])?;
+            for table in ["held_messages WHERE request_id IS NULL AND", "copy_parts WHERE"] {
+                self.execute(&format!("DELETE FROM {table} epoch < ?"), [cutoff_time.epoch().0])?;
+            }
             self.execute("DELETE FROM admissions WHERE hour + 1 < ?", [signed_time.hour()])?;
             self.prune_bindings(signed_time.open_epochs().start().previous())
         })

@@ -5,6 +5,7 @@ mod catch_up_request;
 mod chain;
 mod channels;
 mod cluster;
+mod contacts;
 mod delivery;
 mod devices;
 mod failover;

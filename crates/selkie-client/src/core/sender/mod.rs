@@ -27,7 +27,8 @@ use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
 use super::requests::{Reply, Requests};
 use super::roots::Roots;
-use crate::{Invite, Membership, NetworkView, Result};
+use crate::destination::Destination;
+use crate::{Membership, NetworkView, Result};
 
 /// How much of the outbox is in memory, for each size class. Several epochs' worth, so that blocked channels hold up
 /// no others. Messages with a receipt come on top, because a long partition holds up all of them.
@@ -48,7 +49,7 @@ const ROOT_PREFETCH_LEAD: Range<Duration> = Duration::from_secs(2)..Duration::fr
 struct Announcement {
     expiry_time: Timestamp,
     /// The message's channel, if the application has named it.
-    invite: Option<Invite>,
+    destination: Option<Destination>,
 }
 
 pub struct Sender {
@@ -92,11 +93,11 @@ impl Sender {
         }
     }
 
-    pub fn handle_prepare(&mut self, now: Timestamp, invite: Option<Invite>) {
+    pub fn handle_prepare(&mut self, now: Timestamp, destination: Option<Destination>) {
         if self.announcements.len() == MAX_PREPARED_PROOFS {
             self.announcements.pop_front();
         }
-        self.announcements.push_back(Announcement { expiry_time: now + PREPARE_LIFETIME, invite });
+        self.announcements.push_back(Announcement { expiry_time: now + PREPARE_LIFETIME, destination });
         self.last_use_time = Some(now);
     }
 
@@ -163,16 +164,19 @@ impl Sender {
             }
             let suspect_cell = self.queue.iter().find_map(|sending| sending.find_suspect_cell(pass.context.now));
             current.slots.iter_mut().for_each(|slot| slot.is_announced = false);
-            for Announcement { invite, .. } in &self.announcements {
-                let tag = invite.as_ref().map(|invite| invite.derive_tag(current.epoch));
+            for Announcement { destination, .. } in &self.announcements {
+                let tag = destination.as_ref().map(|destination| destination.derive_tag(current.epoch));
                 pass.prepare_announced_id(current, suspect_cell, tag)?;
             }
             if let Some(suspect_cell) = suspect_cell.filter(|_| self.announcements.is_empty()) {
                 pass.prepare_fallback_id(current, suspect_cell)?;
             }
             if let Some(next) = &mut self.next {
-                for Announcement { invite, .. } in &self.announcements {
-                    pass.reserve_early_id(next, invite.as_ref().map(|invite| invite.derive_tag(next.epoch)))?;
+                for Announcement { destination, .. } in &self.announcements {
+                    pass.reserve_early_id(
+                        next,
+                        destination.as_ref().map(|destination| destination.derive_tag(next.epoch)),
+                    )?;
                 }
                 next.release_slots();
             }
@@ -249,8 +253,8 @@ impl Sender {
             }
             Outcome::Deferred => sending.defer_message(context)?,
             Outcome::ChannelLimited => {
-                let invite = sending.outgoing.invite.clone();
-                for other in self.queue[index..].iter_mut().filter(|other| other.outgoing.invite == invite) {
+                let destination = sending.outgoing.destination.clone();
+                for other in self.queue[index..].iter_mut().filter(|other| other.outgoing.destination == destination) {
                     other.defer_message(context)?;
                 }
             }
@@ -260,6 +264,8 @@ impl Sender {
             }
             Outcome::Accepted => {
                 context.store.accept_message(sending.outgoing.uid, epoch, context.environment.keeps_history)?;
+                // The member's other devices may be due a copy.
+                self.item_due_time = context.store.find_item_due_time()?;
                 self.remove_message(context, index);
             }
             Outcome::StaleRoot => {
@@ -289,17 +295,19 @@ impl Sender {
         Ok(())
     }
 
-    /// Stops sending the messages that are no longer in the outbox, because their channel was left.
-    pub fn drop_deleted_messages(&mut self, context: &mut Context, requests: &mut Requests) -> Result<()> {
+    /// Follows the outbox after any change of the store. A channel can have been left, and a contact blocked or moved,
+    /// which can also make earlier messages pending.
+    pub fn reload_messages(&mut self, context: &mut Context, requests: &mut Requests) -> Result<()> {
         for index in (0..self.queue.len()).rev() {
-            match context.store.get_send_state(self.queue[index].outgoing.uid) {
-                Err(crate::Error::UnknownMessage) => {
+            match context.store.find_pending_destination(self.queue[index].outgoing.uid)? {
+                Some(destination) => self.queue[index].update_destination(context, requests, destination),
+                None => {
                     self.queue[index].end_attempt(context, requests);
                     self.remove_message(context, index);
                 }
-                result => drop(result?),
             }
         }
+        (self.last_sequences, self.is_outbox_changed) = (Default::default(), true);
         Ok(())
     }
 
@@ -352,7 +360,10 @@ impl Sender {
     fn load_class(&mut self, context: &mut Context, class_index: usize) -> Result<()> {
         let lengths = SIZE_CLASSES[..class_index].last().map_or(0, |smaller| smaller + 1)..=SIZE_CLASSES[class_index];
         let limit = MAX_QUEUED_MESSAGES - self.count_queued(class_index);
-        for outgoing in context.store.load_pending(self.last_sequences[class_index], lengths, limit)? {
+        let last_sequence = self.last_sequences[class_index];
+        let queued = self.queue.iter().map(|sending| sending.outgoing.sequence);
+        let later_sequences = Vec::from_iter(queued.filter(|&sequence| sequence > last_sequence));
+        for outgoing in context.store.load_pending(last_sequence, &later_sequences, lengths, limit)? {
             self.last_sequences[class_index] = outgoing.sequence;
             self.is_outbox_changed |= outgoing.has_receipt;
             let sending = self.queue.push_mut(Sending::new(outgoing, class_index, context.now));
@@ -362,7 +373,8 @@ impl Sender {
             if sending.outgoing.is_silent() {
                 continue;
             }
-            let is_own = |announcement: &Announcement| announcement.invite.as_ref() == Some(&sending.outgoing.invite);
+            let is_own =
+                |announcement: &Announcement| announcement.destination.as_ref() == Some(&sending.outgoing.destination);
             self.announcements.remove(self.announcements.iter().position(is_own).unwrap_or(0));
             (self.last_use_time, context.last_activity_time) = (Some(context.now), context.now);
         }

@@ -15,6 +15,7 @@ use super::slots::{Readiness, Slot, SlotState, SlotTable};
 use crate::core::context::{Context, ProofJob};
 use crate::core::requests::Requests;
 use crate::core::roots::Roots;
+use crate::destination::Destination;
 use crate::store::Outgoing;
 use crate::{NetworkView, Result};
 
@@ -121,12 +122,12 @@ impl Sending {
             self.end_attempt(pass.context, pass.requests);
         }
         self.try_spare_id(pass, current);
-        if self.attempt.is_none() && pass.full_channels.is_blocked(&self.outgoing.invite, self.class_index) {
+        if self.attempt.is_none() && pass.full_channels.is_blocked(&self.outgoing.destination, self.class_index) {
             self.lacks_room = true;
             return self.defer_message(pass.context);
         }
         if self.lacks_room {
-            pass.full_channels.record_refusal(&self.outgoing.invite, self.class_index);
+            pass.full_channels.record_refusal(&self.outgoing.destination, self.class_index);
         }
         if self.attempt.is_none() && self.is_in_backlog(pass.context.now) && pass.backlog.is_holding(pass.context) {
             return self.defer_message(pass.context);
@@ -216,10 +217,19 @@ impl Sending {
         if let Some(draft) = self.draft.as_ref().filter(|draft| draft.epoch == epoch) {
             return Ok(draft.clone());
         }
-        let Outgoing { invite, content, .. } = &self.outgoing;
-        let (tag, ciphertext) = (invite.derive_tag(epoch), invite.encrypt_content(epoch, content)?);
+        let Outgoing { destination, content, .. } = &self.outgoing;
+        let (tag, ciphertext) = (destination.derive_tag(epoch), destination.encrypt_content(epoch, content)?);
         let x = Envelope::compute_signal(epoch, &tag, &ciphertext);
         Ok(self.draft.insert(Draft { epoch, tag, ciphertext, x }).clone())
+    }
+
+    /// Takes the chat's current destination. A contact that has moved may not read its former inbox any more.
+    pub fn update_destination(&mut self, context: &mut Context, requests: &mut Requests, destination: Destination) {
+        if destination != self.outgoing.destination {
+            self.end_attempt(context, requests);
+            self.draft = None;
+        }
+        self.outgoing.destination = destination;
     }
 
     pub fn end_attempt(&mut self, context: &mut Context, requests: &mut Requests) {

@@ -8,7 +8,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, Result, Transaction, Transactio
 
 use crate::home::{defer_lock_wait_hook, wait_for_lock};
 
-const STATEMENT_CACHE_CAPACITY: usize = 48;
+const STATEMENT_CACHE_CAPACITY: usize = 96;
 
 /// Opens the existing file at `path` with the parameters of `uri_query`, without reading it.
 pub fn open_file(path: &Path, uri_query: &str) -> Result<Connection> {

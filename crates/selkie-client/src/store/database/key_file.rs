@@ -1,4 +1,4 @@
-//! The file that keeps the stake and the channels when the working database is damaged or missing from a copy.
+//! The file that keeps the stake, the channels and the contacts when the working database is damaged or missing from a copy.
 //!
 //! It is a database with the same schema and only those rows, so the same migrations apply to it.
 
@@ -11,11 +11,13 @@ use crate::Result;
 use crate::home::{Home, KEY_FILE};
 
 /// Each table of which the file has every row, and the columns of those rows. The others get their defaults.
-const KEY_TABLES: [(&str, &str); 4] = [
+const KEY_TABLES: [(&str, &str); 6] = [
     ("device", "network_id"),
     ("member", "*"),
     ("credentials", "*"),
-    ("channels", "id, name, secret, joined_local_ms, first_epoch, invite_epoch"),
+    ("channels", "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind"),
+    ("contacts", "id, channel_id, hint_key, code_hint_key, known_location, has_acknowledged, record"),
+    ("inboxes", "channel_id, location, is_published, record"),
 ];
 
 /// Makes `connection` note its changes of the [`KEY_TABLES`] for [`save_changed_keys`].

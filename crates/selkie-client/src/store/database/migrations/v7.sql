@@ -120,3 +120,70 @@ ALTER TABLE device RENAME COLUMN round_hole_limit TO round_gap_limit;
 
 -- The finished epochs that a restore of the registry has left uncertain, until their dismissal. Encoded like complete_epochs.
 ALTER TABLE channels ADD COLUMN uncertain_epochs BLOB NOT NULL DEFAULT x'';
+
+-- Contacts.
+
+-- ChannelKind describes the values.
+ALTER TABLE channels ADD COLUMN kind TEXT NOT NULL DEFAULT 'channel';
+CREATE INDEX channel_kinds ON channels (kind);
+-- Whether the pending message waits for its contact's address.
+ALTER TABLE outbox ADD COLUMN is_waiting INTEGER NOT NULL DEFAULT 0;
+CREATE TABLE contacts (
+    id INTEGER PRIMARY KEY,
+    -- NULL for an ignored request or a removed contact.
+    channel_id INTEGER UNIQUE REFERENCES channels,
+    -- The network time at which the contact was last told the current inbox.
+    announcement_time_ms INTEGER NOT NULL DEFAULT 0,
+    -- The next four follow from the record. known_location is NULL unless the contact is open.
+    hint_key BLOB,
+    code_hint_key BLOB,
+    known_location BLOB,
+    has_acknowledged INTEGER NOT NULL,
+    record BLOB NOT NULL
+) STRICT;
+CREATE INDEX hint_keys ON contacts (hint_key) WHERE hint_key IS NOT NULL;
+CREATE INDEX code_hint_keys ON contacts (code_hint_key) WHERE code_hint_key IS NOT NULL;
+CREATE INDEX known_locations ON contacts (known_location);
+CREATE INDEX unacknowledged_contacts ON contacts (id) WHERE NOT has_acknowledged AND known_location IS NOT NULL;
+CREATE TABLE inboxes (
+    channel_id INTEGER PRIMARY KEY REFERENCES channels,
+    -- These two follow from the record.
+    location BLOB NOT NULL,
+    is_published INTEGER NOT NULL,
+    -- Set once no contact writes to it any more: the end of the epochs to read.
+    end_epoch INTEGER,
+    -- The epochs with a message that held_messages had no room for, and whether a key has arrived since.
+    skipped_epochs BLOB NOT NULL DEFAULT x'',
+    needs_rereading INTEGER NOT NULL DEFAULT 0,
+    record BLOB NOT NULL
+) STRICT;
+-- Introductions that have not become contacts. The id is that of the chat's secret.
+CREATE TABLE requests (
+    id INTEGER PRIMARY KEY,
+    -- NULL for a request to a published address.
+    invite_id INTEGER REFERENCES contacts,
+    secret BLOB NOT NULL,
+    pair_secret BLOB NOT NULL,
+    location BLOB NOT NULL,
+    epoch INTEGER NOT NULL,
+    text BLOB NOT NULL
+) STRICT;
+-- Messages of an inbox that wait for their key, or for the acceptance of their request.
+CREATE TABLE held_messages (
+    sequence INTEGER PRIMARY KEY AUTOINCREMENT,
+    inbox_id INTEGER NOT NULL REFERENCES channels,
+    request_id INTEGER REFERENCES requests ON DELETE CASCADE,
+    epoch INTEGER NOT NULL,
+    digest BLOB NOT NULL UNIQUE,
+    ciphertext BLOB NOT NULL
+) STRICT;
+-- Copies from the member's other devices that wait for their other part or their contact.
+CREATE TABLE copy_parts (
+    uid BLOB NOT NULL,
+    part_index INTEGER NOT NULL,
+    contact_id INTEGER NOT NULL,
+    epoch INTEGER NOT NULL,
+    length INTEGER NOT NULL,
+    content BLOB NOT NULL,
+    UNIQUE (uid, part_index)
+) STRICT;

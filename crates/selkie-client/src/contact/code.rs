@@ -1,0 +1,68 @@
+//! Invite codes and published addresses.
+
+use prost::Message;
+use selkie_protocol::InboxAddress;
+
+use crate::code::{CodeError, decode_code, encode_code};
+
+pub const INVITE_LABEL: &str = "selkie-contact1-";
+pub const ADDRESS_LABEL: &str = "selkie-address1-";
+
+/// The address of one of a member's inboxes, after its big-endian generation. The member's current inbox has the greatest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Location(pub [u8; Self::BYTES]);
+
+impl Location {
+    pub const BYTES: usize = size_of::<u32>() + InboxAddress::BYTES;
+
+    pub fn new(generation: u32, address: InboxAddress) -> Self {
+        let bytes = [&generation.to_be_bytes()[..], address.as_bytes()].concat();
+        Self(bytes.try_into().expect("the parts have Location::BYTES"))
+    }
+
+    /// Returns `None` unless `bytes` hold a valid address.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        bytes.try_into().ok().map(Self).filter(|location| location.get_address().is_some())
+    }
+
+    pub fn get_address(&self) -> Option<InboxAddress> {
+        InboxAddress::from_bytes(&self.0[size_of::<u32>()..]).ok()
+    }
+}
+
+/// What a stranger needs to introduce itself to a member.
+#[derive(Clone, PartialEq, Eq)]
+pub struct ContactCode {
+    pub location: Location,
+    /// See [`CodeKey`](super::cipher::CodeKey).
+    pub public_key: [u8; 32],
+}
+
+#[derive(Message)]
+#[prost(skip_debug)]
+struct EncodedCode {
+    #[prost(bytes, tag = "1")]
+    location: Vec<u8>,
+    #[prost(bytes, tag = "2")]
+    public_key: Vec<u8>,
+}
+
+impl ContactCode {
+    pub fn encode(&self) -> Vec<u8> {
+        EncodedCode { location: self.location.0.into(), public_key: self.public_key.into() }.encode_to_vec()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let EncodedCode { location, public_key } = EncodedCode::decode(bytes).ok()?;
+        Some(Self { location: Location::decode(&location)?, public_key: public_key.try_into().ok()? })
+    }
+
+    /// Returns the text that users copy. `label` is [`INVITE_LABEL`] or [`ADDRESS_LABEL`].
+    pub fn to_text(&self, label: &'static str) -> String {
+        encode_code(label, &self.encode())
+    }
+
+    pub fn from_text(label: &'static str, text: &str) -> Result<Self, CodeError> {
+        Self::decode(&decode_code(label, text)?).ok_or(CodeError::Malformed)
+    }
+}

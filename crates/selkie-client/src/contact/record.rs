@@ -1,0 +1,274 @@
+//! The state of contacts and inboxes, as the database, identity codes and the member's devices hold it.
+//!
+//! Each field only grows, so devices that merge the same records in any order, any number of times, end up equal.
+
+use std::cmp::Reverse;
+
+use prost::Message;
+use selkie_protocol::{Epoch, hash_parts, take_prefix};
+use zeroize::Zeroize;
+
+use super::ContactState;
+use super::cipher::{CodeKey, DirectionKey, HintKey, Introduction, derive_pair_secret};
+use super::code::{ContactCode, Location};
+use crate::invite::InviteDate;
+
+/// How this member has come to know the contact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub enum Role {
+    Inviter = 0,
+    Invitee = 1,
+    Requester = 2,
+    /// It has accepted the contact's request.
+    Addressee = 3,
+}
+
+/// A contact only moves down this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+pub enum Standing {
+    /// A request that is not listed again. The record has only its id.
+    Ignored = 0,
+    Open = 1,
+    Blocked = 2,
+    /// The record has only its id.
+    Removed = 3,
+}
+
+#[derive(Message, Clone, PartialEq, Zeroize)]
+#[prost(skip_debug)]
+pub struct ContactRecord {
+    /// See [`derive_contact_id`].
+    #[prost(sfixed64, tag = "1")]
+    pub id: i64,
+    #[prost(enumeration = "Standing", tag = "2")]
+    pub standing: i32,
+    #[prost(enumeration = "Role", tag = "3")]
+    pub role: i32,
+    /// Names the chat in this member's databases. The contact does not know it.
+    #[prost(bytes, tag = "4")]
+    pub secret: Vec<u8>,
+    /// What the user has called the chat. A device on which that is taken adds a suffix.
+    #[prost(string, tag = "5")]
+    pub name: String,
+    /// No message of the chat precedes it.
+    #[prost(uint64, tag = "6")]
+    pub first_epoch: u64,
+    /// The encoded [`ContactCode`] that an invitee or requester has used.
+    #[prost(bytes, tag = "7")]
+    pub code: Vec<u8>,
+    /// Empty until an invite is accepted.
+    #[prost(bytes, tag = "8")]
+    pub pair_secret: Vec<u8>,
+    /// If two devices have taken different acceptances of an invite, the earlier one wins.
+    #[prost(uint64, tag = "9")]
+    pub acceptance_epoch: u64,
+    /// The contact's newest [`Location`], or empty.
+    #[prost(bytes, tag = "10")]
+    pub location: Vec<u8>,
+    /// The epoch of the earliest message that has announced `location`.
+    #[prost(uint64, tag = "11")]
+    pub location_epoch: u64,
+    /// The oldest of this member's inboxes that the contact may still write to.
+    #[prost(bytes, tag = "12")]
+    pub known_location: Vec<u8>,
+    /// Whether the contact is known to have an address of this member.
+    #[prost(bool, tag = "13")]
+    pub has_acknowledged: bool,
+}
+
+/// Returns the id of the contact whose chat has `secret`.
+pub fn derive_contact_id(secret: &[u8]) -> i64 {
+    i64::from_le_bytes(take_prefix(&hash_parts("selkie contact id v1", &[secret])))
+}
+
+impl ContactRecord {
+    /// Returns an open contact that may write to `own_location`.
+    pub fn new(role: Role, secret: &[u8; 32], name: &str, first_epoch: Epoch, own_location: Location) -> Self {
+        Self {
+            id: derive_contact_id(secret),
+            standing: Standing::Open.into(),
+            role: role.into(),
+            secret: secret.into(),
+            name: name.into(),
+            first_epoch: first_epoch.0,
+            known_location: own_location.0.into(),
+            has_acknowledged: role == Role::Inviter,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the record of a contact without a chat.
+    pub fn from_standing(id: i64, standing: Standing) -> Self {
+        Self { id, standing: standing.into(), ..Self::default() }
+    }
+
+    /// Starts the pair of an invitee or requester.
+    pub fn with_code(mut self, code: &ContactCode) -> Self {
+        self.code = code.encode();
+        self.pair_secret = derive_pair_secret(&code.public_key, &self.derive_pair_seed()).into();
+        if self.role() == Role::Invitee {
+            self.location = code.location.0.into();
+        }
+        self
+    }
+
+    pub fn has_chat(&self) -> bool {
+        matches!(self.standing(), Standing::Open | Standing::Blocked)
+    }
+
+    /// Whether the fields have their lengths. A record of another device or an identity code is checked before its merge.
+    pub fn is_valid(&self) -> bool {
+        let is_valid_chat = self.secret.len() == 32
+            && self.id == derive_contact_id(&self.secret)
+            && [0, 32].contains(&self.pair_secret.len())
+            && [0, Location::BYTES].contains(&self.location.len())
+            && self.known_location.len() == Location::BYTES
+            && [self.first_epoch, self.location_epoch].iter().all(|&epoch| epoch <= u32::MAX.into());
+        Standing::try_from(self.standing).is_ok() && (is_valid_chat || !self.has_chat())
+    }
+
+    /// Returns what this record and `other`, which has the same id, say together.
+    #[must_use]
+    pub fn merge(&self, other: &Self) -> Self {
+        let standing = self.standing().max(other.standing());
+        let rank_pair = |record: &&Self| {
+            (!record.has_chat(), record.pair_secret.is_empty(), record.acceptance_epoch, record.pair_secret.clone())
+        };
+        let winner = std::cmp::min_by_key(self, other, rank_pair);
+        let mut merged = Self { standing: standing.into(), ..winner.clone() };
+        if !merged.has_chat() {
+            return Self::from_standing(self.id, standing);
+        }
+        for record in [self, other].into_iter().filter(|record| record.has_chat()) {
+            merged.name = merged.name.min(record.name.clone());
+            merged.code = merged.code.max(record.code.clone());
+            merged.first_epoch = merged.first_epoch.min(record.first_epoch);
+            if record.pair_secret == merged.pair_secret {
+                merged.raise_location(&record.location, record.location_epoch);
+                merged.known_location = merged.known_location.max(record.known_location.clone());
+                merged.has_acknowledged |= record.has_acknowledged;
+            }
+        }
+        merged
+    }
+
+    /// Takes note that a message of `epoch` has announced `location`.
+    pub fn raise_location(&mut self, location: &[u8], epoch: u64) {
+        if (location, Reverse(epoch)) > (&self.location[..], Reverse(self.location_epoch)) {
+            (self.location, self.location_epoch) = (location.into(), epoch);
+        }
+    }
+
+    pub fn get_state(&self) -> ContactState {
+        match self.role() {
+            _ if self.standing() != Standing::Open => ContactState::Blocked,
+            Role::Inviter if self.pair_secret.is_empty() => ContactState::Invited,
+            Role::Invitee if !self.has_acknowledged => ContactState::Accepted,
+            Role::Requester if self.location.is_empty() => ContactState::Requested,
+            _ => ContactState::Active,
+        }
+    }
+
+    pub fn derive_sending_key(&self) -> Option<DirectionKey> {
+        (!self.pair_secret.is_empty()).then(|| DirectionKey::new(&self.pair_secret, self.is_introducer()))
+    }
+
+    pub fn derive_receiving_key(&self) -> Option<DirectionKey> {
+        (!self.pair_secret.is_empty()).then(|| DirectionKey::new(&self.pair_secret, !self.is_introducer()))
+    }
+
+    /// Returns the key that recognizes the introductions to an invite.
+    pub fn derive_code_hint_key(&self) -> Option<HintKey> {
+        let is_invite = self.has_chat() && self.role() == Role::Inviter;
+        is_invite.then(|| HintKey::from_code(&CodeKey::derive(&self.secret).compute_public_key()))
+    }
+
+    /// Returns the introduction that the messages to the contact still need, and the code's location.
+    pub fn build_introduction(&self, own_location: Location) -> Option<(Introduction, Location)> {
+        let is_needed = matches!(self.get_state(), ContactState::Accepted | ContactState::Requested);
+        let ContactCode { location, public_key, .. } = is_needed.then(|| ContactCode::decode(&self.code))??;
+        Some((Introduction { public_key, pair_seed: self.derive_pair_seed(), location: own_location }, location))
+    }
+
+    fn is_introducer(&self) -> bool {
+        matches!(self.role(), Role::Invitee | Role::Requester)
+    }
+
+    fn derive_pair_seed(&self) -> [u8; 32] {
+        hash_parts("selkie pair seed v1", &[&self.secret])
+    }
+}
+
+/// One of the member's inboxes.
+#[derive(Message, Clone, PartialEq, Zeroize)]
+#[prost(skip_debug)]
+pub struct InboxRecord {
+    /// That of its [`InboxKey`](selkie_protocol::InboxKey).
+    #[prost(bytes, tag = "1")]
+    pub secret: Vec<u8>,
+    /// See [`Location`].
+    #[prost(uint32, tag = "2")]
+    pub generation: u32,
+    #[prost(uint32, tag = "3")]
+    pub first_epoch: u32,
+    #[prost(uint32, tag = "4")]
+    pub invite_epoch: u32,
+    /// Whether it receives requests, and no direct chats.
+    #[prost(bool, tag = "5")]
+    pub is_published: bool,
+    #[prost(bool, tag = "6")]
+    pub is_withdrawn: bool,
+    /// The contacts that were blocked before its creation, and must never learn its address. Sorted.
+    #[prost(sfixed64, repeated, tag = "7")]
+    pub excluded_ids: Vec<i64>,
+}
+
+impl InboxRecord {
+    pub fn new(secret: &[u8; 32], generation: u32, date: InviteDate) -> Self {
+        let [first_epoch, invite_epoch] =
+            [date.first_epoch, date.invite_epoch].map(|epoch| u32::try_from(epoch.0).unwrap_or(u32::MAX));
+        Self { secret: secret.into(), generation, first_epoch, invite_epoch, ..Self::default() }
+    }
+
+    pub fn get_date(&self) -> InviteDate {
+        InviteDate { first_epoch: Epoch(self.first_epoch.into()), invite_epoch: Epoch(self.invite_epoch.into()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// Draws a state that one device can have of one invite.
+    fn draw_record(rng: &mut StdRng) -> ContactRecord {
+        let own_location = Location([1; Location::BYTES]);
+        let mut record =
+            ContactRecord::new(Role::Inviter, &[1; 32], "bob", Epoch(rng.random_range(0..3)), own_location);
+        if let pair_number @ 1.. = rng.random_range(0..3) {
+            (record.pair_secret, record.acceptance_epoch) = (vec![pair_number; 32], (pair_number % 2).into());
+            record.raise_location(&[rng.random_range(0..3); Location::BYTES], rng.random_range(0..3));
+            record.known_location = vec![rng.random_range(1..4); Location::BYTES];
+        }
+        match rng.random_range(0..8) {
+            0 => ContactRecord::from_standing(record.id, Standing::Removed),
+            1 => ContactRecord::from_standing(record.id, Standing::Ignored),
+            2 => ContactRecord { standing: Standing::Blocked.into(), ..record },
+            _ => record,
+        }
+    }
+
+    #[test]
+    fn merge_is_idempotent_commutative_and_associative() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for index in 0..2000 {
+            let [first, second, third] = [(); 3].map(|()| draw_record(&mut rng));
+            assert!(first.merge(&first) == first, "{index}");
+            assert!(first.merge(&second) == second.merge(&first), "{index}");
+            assert!(first.merge(&second).merge(&third) == first.merge(&second.merge(&third)), "{index}");
+            assert!(first.merge(&second).is_valid(), "{index}");
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! How two contacts tell each other their inboxes.
+//!
+//! A phone announces its current inbox until the contact acknowledges it, twice in each retention period.
+
+use selkie_protocol::{Network, Timestamp};
+
+use super::{Store, get_chat, read_record};
+use crate::contact::code::Location;
+use crate::contact::record::{ContactRecord, Standing};
+use crate::store::ReceivedItem;
+use crate::{ItemKind, Result};
+
+/// The sender's current [`Location`].
+pub const ADDRESS_KIND: ItemKind = ItemKind(16);
+/// The receiver's [`Location`] that the sender writes to.
+pub const ACKNOWLEDGEMENT_KIND: ItemKind = ItemKind(17);
+
+impl Store {
+    /// Queues the current inbox's address for the contact.
+    pub(super) fn announce_address(&self, record: &ContactRecord, now: Timestamp) -> Result<()> {
+        let Some(location) = self.find_current_location()? else { return Ok(()) };
+        self.enqueue_contact_item(&get_chat(record), ADDRESS_KIND, &location.0, Some(b""))?;
+        self.postpone_announcement(record, now)
+    }
+
+    /// Records that the contact is being told the current address.
+    pub(super) fn postpone_announcement(&self, record: &ContactRecord, now: Timestamp) -> Result<()> {
+        let sql = "UPDATE contacts SET announcement_time_ms = ? WHERE id = ?";
+        self.execute(sql, (self.estimate_network_time(now)?.0, record.id)).map(drop)
+    }
+
+    /// Announces the address to each contact that lacks it and was not told lately. Returns whether there was one.
+    pub(super) fn repeat_announcements(&self, network: &Network, now: Timestamp) -> Result<bool> {
+        let time = self.estimate_network_time(now)?;
+        // A time in the future comes from a clock that was wrong.
+        self.announce_to_outdated(time - network.parameters().retention() / 2, time, now)
+    }
+
+    /// Announces the address to each contact that lacks it, unless it was told after `start_time` and up to `end_time`.
+    pub(super) fn announce_to_outdated(
+        &self,
+        start_time: Timestamp,
+        end_time: Timestamp,
+        now: Timestamp,
+    ) -> Result<bool> {
+        let Some(current) = self.find_current_location()? else { return Ok(false) };
+        let sql = "SELECT record FROM contacts WHERE id IN (
+                       SELECT id FROM contacts WHERE known_location < ?
+                       UNION ALL SELECT id FROM contacts WHERE NOT has_acknowledged AND known_location IS NOT NULL
+                   ) AND hint_key IS NOT NULL AND NOT (announcement_time_ms > ? AND announcement_time_ms <= ? + 60000)";
+        let records: Vec<ContactRecord> = self.query_rows(sql, (current.0, start_time.0, end_time.0), read_record)?;
+        records.iter().try_for_each(|record| self.announce_address(record, now))?;
+        Ok(!records.is_empty())
+    }
+
+    /// Takes an address or an acknowledgement from a contact.
+    pub(in crate::store) fn apply_address_item(&self, received: &ReceivedItem) -> Result<bool> {
+        let ReceivedItem { channel_id, epoch, item } = received;
+        let sql = "SELECT record FROM contacts WHERE channel_id = ?";
+        let record = self.query_optional(sql, [channel_id.0], read_record::<ContactRecord>)?;
+        let record = record.filter(|record| record.standing() == Standing::Open);
+        let Some((mut record, location)) = record.zip(Location::decode(&item.content)) else { return Ok(false) };
+        if item.kind == ADDRESS_KIND {
+            record.raise_location(&location.0, epoch.0);
+            self.merge_contact(&record)?;
+            return self.acknowledge_address(&record).map(|()| true);
+        }
+        // The inbox can be one that another device has made, and of which this one has yet to learn.
+        (record.known_location, record.has_acknowledged) = (location.0.into(), true);
+        let sql = "DELETE FROM outbox_items
+                   WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ? AND content <= ?";
+        self.execute(sql, (&record.secret, ADDRESS_KIND.0, location.0))?;
+        Ok(self.merge_contact(&record)?.is_some())
+    }
+
+    pub(super) fn acknowledge_address(&self, record: &ContactRecord) -> Result<()> {
+        self.enqueue_contact_item(&get_chat(record), ACKNOWLEDGEMENT_KIND, &record.location, Some(b""))
+    }
+
+    /// Releases the messages that have waited for the contact's address, and repeats the texts that have gone to its former
+    /// one since the announcement. Another device may have acknowledged that, and the contact then reads no more there.
+    pub(super) fn redirect_messages(&self, previous: &ContactRecord, record: &ContactRecord) -> Result<()> {
+        let epochs = match &previous.location {
+            // The contact may have dropped a request, and accepted its repetition.
+            location if location.is_empty() => 0..i64::MAX as u64,
+            location if *location == record.location => record.location_epoch..previous.location_epoch,
+            _ => record.location_epoch..i64::MAX as u64,
+        };
+        if record.location.is_empty() || epochs.is_empty() {
+            return Ok(());
+        }
+        self.execute("UPDATE outbox SET is_waiting = FALSE WHERE channel_secret = ? AND is_waiting", [&record.secret])?;
+        // A home without history has no payloads.
+        let rows = "outbox WHERE channel_secret = ?1 AND NOT is_pending AND rejection_code IS NULL
+                    AND epoch >= ?2 AND epoch < ?3 AND payload != x''";
+        let parameters = (&record.secret, epochs.start, epochs.end);
+        self.execute(
+            &format!("DELETE FROM outbox_items WHERE message_sequence IN (SELECT sequence FROM {rows})"),
+            parameters,
+        )?;
+        let sql = format!(
+            "UPDATE outbox SET is_pending = TRUE, has_receipt = FALSE, is_deferred = FALSE, epoch = 0
+             WHERE sequence IN (SELECT sequence FROM {rows})"
+        );
+        self.execute(&sql, parameters).map(drop)
+    }
+}

@@ -1,0 +1,84 @@
+//! Copies of the texts that were sent to contacts, for the member's other devices.
+
+use prost::Message;
+use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, Timestamp};
+
+use crate::contact::record::derive_contact_id;
+use crate::store::{ChannelId, Delivery, Store};
+use crate::{ItemKind, MessageUid, Result};
+
+/// A [`CopyPart`].
+pub const COPY_KIND: ItemKind = ItemKind(19);
+/// The longest text and its header do not fit one item.
+const MAX_PART_BYTES: usize = MAX_PAYLOAD_BYTES - 64;
+
+#[derive(Message)]
+#[prost(skip_debug)]
+struct CopyPart {
+    #[prost(sfixed64, tag = "1")]
+    contact_id: i64,
+    #[prost(bytes, tag = "2")]
+    uid: Vec<u8>,
+    /// That of the accepted text.
+    #[prost(uint32, tag = "3")]
+    epoch: u32,
+    /// The length of the whole text.
+    #[prost(uint32, tag = "4")]
+    length: u32,
+    #[prost(uint32, tag = "5")]
+    part_index: u32,
+    #[prost(bytes, tag = "6")]
+    content: Vec<u8>,
+}
+
+impl Store {
+    /// Queues a copy of the outbox's message `uid`, which was accepted in `epoch`, if it is a text to a contact.
+    pub(in crate::store) fn copy_to_devices(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
+        let Some(device_channel) = self.find_device_channel()? else { return Ok(()) };
+        let sql = "SELECT channel_secret, payload FROM outbox JOIN channels ON secret = channel_secret
+                   WHERE uid = ? AND silent_length IS NULL AND kind = 'contact'";
+        let Some((secret, text)) = self.query_optional(sql, [uid.0], |row| <([u8; 32], Vec<u8>)>::try_from(row))?
+        else {
+            return Ok(());
+        };
+        for (part_index, content) in (0..).zip(text.chunks(MAX_PART_BYTES).chain(text.is_empty().then_some(&[][..]))) {
+            let part = CopyPart {
+                contact_id: derive_contact_id(&secret),
+                uid: uid.0.into(),
+                epoch: u32::try_from(epoch.0).unwrap_or(u32::MAX),
+                length: text.len() as u32,
+                part_index,
+                content: content.into(),
+            };
+            self.enqueue_contact_item(&device_channel.invite, COPY_KIND, &part.encode_to_vec(), None)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a part of a copy, unless this device has sent the text.
+    pub(super) fn receive_copy(&self, content: &[u8], now: Timestamp) -> Result<()> {
+        let Ok(CopyPart { contact_id, uid, epoch, length, part_index, content }) = CopyPart::decode(content) else {
+            return Ok(());
+        };
+        let sql = "INSERT OR IGNORE INTO copy_parts (uid, part_index, contact_id, epoch, length, content) SELECT ?1, ?, ?, ?, ?, ?
+                   WHERE length(?1) = 16 AND NOT EXISTS (SELECT 1 FROM outbox WHERE uid = ?1)";
+        self.execute(sql, (uid, part_index, contact_id, epoch, length, content))?;
+        self.deliver_copies(now)
+    }
+
+    /// Delivers each copy whose contact is known and whose parts have all arrived.
+    pub(super) fn deliver_copies(&self, now: Timestamp) -> Result<()> {
+        let sql = "SELECT uid, channel_id, epoch FROM copy_parts CROSS JOIN contacts ON id = contact_id
+                   GROUP BY uid HAVING sum(length(content)) = length OR channel_id IS NULL ORDER BY min(copy_parts.rowid)";
+        for (uid, channel_id, epoch) in self.query_rows(sql, [], |row| <([u8; 16], Option<i64>, u64)>::try_from(row))? {
+            let sql = "SELECT content FROM copy_parts WHERE uid = ? ORDER BY part_index";
+            let payload = self.query_rows(sql, [uid], |row| row.get::<_, Vec<u8>>(0))?.concat();
+            if let Some(channel_id) = channel_id.map(ChannelId) {
+                let delivery = Delivery { channel_id, uid: MessageUid(uid), epoch: Epoch(epoch), payload };
+                self.insert_delivery(&delivery, self.estimate_network_time(now)?)?;
+            }
+            self.execute("DELETE FROM copy_parts WHERE uid = ?", [uid])?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,229 @@
+//! Keeps the contacts of a member's devices equal.
+//!
+//! The devices share a hidden channel, which the first export creates. Unlike an inbox it never changes, so a device that
+//! was absent for any time finds the others there, and no contact can flood it or see when it is used.
+
+use prost::Message;
+use selkie_protocol::{Epoch, Network, Timestamp};
+use zeroize::Zeroize;
+
+use super::copies::COPY_KIND;
+use super::read_record;
+use crate::contact::record::{ContactRecord, InboxRecord};
+use crate::invite::InviteDate;
+use crate::store::channels::{ChannelKind, check_chat_name};
+use crate::store::{Channel, ChannelId, ExportedChannel, ReceivedItem, Store};
+use crate::{CodeError, ItemKind, Result};
+
+/// A [`DeviceUpdate`].
+pub const UPDATE_KIND: ItemKind = ItemKind(18);
+/// How many ids of an epoch one device spends on the others.
+const MAX_MESSAGES_PER_EPOCH: u32 = 2;
+/// Fewer than 64 KiB with the longest names.
+const MAX_CONTACTS_PER_UPDATE: usize = 100;
+
+#[derive(Message, Clone, Zeroize)]
+#[prost(skip_debug)]
+pub(super) struct DeviceUpdate {
+    #[prost(message, repeated, tag = "1")]
+    pub contacts: Vec<ContactRecord>,
+    #[prost(message, repeated, tag = "2")]
+    pub inboxes: Vec<InboxRecord>,
+    /// The sender has missed updates, and asks for all records.
+    #[prost(bool, tag = "3")]
+    pub requests_all: bool,
+}
+
+/// The part of an identity code that concerns contacts.
+#[derive(Message, Clone, Zeroize)]
+#[prost(skip_debug)]
+pub(crate) struct ExportedContacts {
+    #[prost(message, required, tag = "1")]
+    records: DeviceUpdate,
+    #[prost(message, required, tag = "2")]
+    device_channel: ExportedChannel,
+    /// The read positions of the inboxes, and the read marks of the contacts.
+    #[prost(message, repeated, tag = "3")]
+    positions: Vec<ExportedChannel>,
+}
+
+impl Store {
+    pub(super) fn find_device_channel(&self) -> Result<Option<Channel>> {
+        Ok(self.query_channels("kind = 'devices'", [])?.pop())
+    }
+
+    /// Makes this device exchange updates and copies with the member's others, from `start_time` on.
+    pub(crate) fn link_devices(&self, start_time: Timestamp) -> Result<()> {
+        self.add_device_channel(InviteDate::new(Some(start_time), start_time)).map(drop)
+    }
+
+    /// The secret is derived, so that a home which was exported from a read-only copy can still join the others.
+    fn add_device_channel(&self, date: InviteDate) -> Result<ChannelId> {
+        let derived = self.load_registered_member()?.identity.derive_device_channel();
+        let invite = self.find_device_channel()?.map_or(derived, |channel| channel.invite);
+        self.merge_hidden_channel(&invite, &ChannelKind::Devices, date)
+    }
+
+    /// Merges a change that this device has made, and tells the others.
+    pub(super) fn merge_and_share(&self, record: &ContactRecord) -> Result<()> {
+        let Some(merged) = self.merge_contact(record)? else { return Ok(()) };
+        self.share_update(
+            &DeviceUpdate { contacts: vec![merged], ..Default::default() },
+            Some(&record.id.to_le_bytes()),
+        )
+    }
+
+    pub(super) fn share_update(&self, update: &DeviceUpdate, replacement_key: Option<&[u8]>) -> Result<()> {
+        let Some(channel) = self.find_device_channel()? else { return Ok(()) };
+        self.enqueue_contact_item(&channel.invite, UPDATE_KIND, &update.encode_to_vec(), replacement_key)
+    }
+
+    fn load_all_records(&self) -> Result<DeviceUpdate> {
+        let contacts = self.query_rows("SELECT record FROM contacts ORDER BY channel_id", [], read_record)?;
+        Ok(DeviceUpdate { contacts, inboxes: self.load_inbox_records("TRUE")?, requests_all: false })
+    }
+
+    fn share_all_records(&self) -> Result<()> {
+        let DeviceUpdate { contacts, inboxes, .. } = self.load_all_records()?;
+        let inbox_updates =
+            inboxes.into_iter().map(|inbox| DeviceUpdate { inboxes: vec![inbox], ..Default::default() });
+        let contact_updates = (contacts.chunks(MAX_CONTACTS_PER_UPDATE))
+            .map(|contacts| DeviceUpdate { contacts: contacts.into(), ..Default::default() });
+        let mut updates = (0u32..).zip(inbox_updates.chain(contact_updates));
+        updates.try_for_each(|(index, update)| self.share_update(&update, Some(&index.to_le_bytes())))
+    }
+
+    /// Exchanges all records if a part of the devices' channel has expired unread. Returns whether it has.
+    pub(super) fn resynchronize_devices(&self, network: &Network) -> Result<bool> {
+        let Some(channel) = self.find_device_channel()? else { return Ok(false) };
+        let start_epoch = channel.dismissed_end_epoch.max(Epoch(network.file.first_epoch));
+        let end_epoch = self.get_expiry_end(network)?;
+        if channel.list_unread_gaps(start_epoch..end_epoch).is_empty() && channel.uncertain_epochs.is_empty() {
+            return Ok(false);
+        }
+        let sql = "UPDATE channels SET dismissed_end_epoch = ?, uncertain_epochs = x'' WHERE id = ?";
+        self.execute(sql, (end_epoch.0, channel.id.0))?;
+        self.share_update(&DeviceUpdate { requests_all: true, ..Default::default() }, Some(b""))?;
+        self.share_all_records().map(|()| true)
+    }
+
+    /// Returns the devices' channel, and the time before which no further message may be queued for it. Waiting for the
+    /// pending one makes batches, and keeps a backlog from taking more ids of one epoch.
+    pub(in crate::store) fn find_device_send_time(&self) -> Result<(Option<[u8; 32]>, i64)> {
+        let Some(channel) = self.find_device_channel()? else { return Ok((None, 0)) };
+        let sql = "SELECT is_pending OR is_held, epoch FROM outbox WHERE channel_secret = ?
+                   ORDER BY time_ms DESC, sequence DESC LIMIT ?";
+        let parameters = (channel.invite.expose_secret(), MAX_MESSAGES_PER_EPOCH);
+        let latest = self.query_rows(sql, parameters, |row| <(bool, Option<u64>)>::try_from(row))?;
+        let time_ms = match latest.get(MAX_MESSAGES_PER_EPOCH as usize - 1) {
+            _ if latest.iter().any(|&(is_pending, _)| is_pending) => i64::MAX,
+            Some(&(_, Some(epoch))) => Epoch(epoch).end_time().0.cast_signed(),
+            _ => 0,
+        };
+        Ok((Some(*channel.invite.expose_secret()), time_ms))
+    }
+
+    /// Takes an update or a copy, if it is from the devices' channel.
+    pub(in crate::store) fn apply_device_item(&self, received: &ReceivedItem, now: Timestamp) -> Result<bool> {
+        let ReceivedItem { channel_id, item, .. } = received;
+        if self.find_device_channel()?.is_none_or(|channel| channel.id != *channel_id) {
+            return Ok(false);
+        }
+        if item.kind == COPY_KIND {
+            return self.receive_copy(&item.content, now).map(|()| false);
+        }
+        let Some(update) = DeviceUpdate::decode(&item.content[..]).ok().filter(DeviceUpdate::is_valid) else {
+            return Ok(false);
+        };
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items WHERE uid = ?)";
+        let is_asked = update.requests_all && !self.query_value::<bool>(sql, [item.uid.0])?;
+        let has_changed = self.merge_update(&update, now)?;
+        if is_asked {
+            self.share_all_records()?;
+        }
+        Ok(has_changed || is_asked)
+    }
+
+    /// Returns whether `update` may have had anything new.
+    fn merge_update(&self, update: &DeviceUpdate, now: Timestamp) -> Result<bool> {
+        let (previous_location, time) = (self.find_current_location()?, self.estimate_network_time(now)?);
+        update.inboxes.iter().try_for_each(|inbox| self.merge_inbox(inbox).map(drop))?;
+        let mut has_new_contact = false;
+        for record in &update.contacts {
+            if let Some(merged) = self.merge_contact(record)? {
+                // The device that has made the change tells the contact.
+                self.postpone_announcement(&merged, now)?;
+                has_new_contact = true;
+            }
+        }
+        if self.find_current_location()? != previous_location {
+            self.execute("UPDATE contacts SET announcement_time_ms = ? WHERE has_acknowledged", [time.0])?;
+        }
+        self.enforce_exclusions(now)?;
+        if has_new_contact {
+            self.retry_held_messages(now)?;
+        }
+        Ok(has_new_contact || !update.inboxes.is_empty())
+    }
+
+    /// Returns the contacts for an identity code, and links this device to those that import it.
+    pub(crate) fn export_contacts(&self, now: Timestamp) -> Result<ExportedContacts> {
+        let device_channel = self.load_channel(self.add_device_channel(self.get_current_date(now)?)?)?;
+        // The importing home reads each epoch again in which something is unread or held.
+        let sql = "SELECT epoch FROM received WHERE NOT is_read AND channel_id IN (SELECT channel_id FROM contacts)
+                   UNION SELECT epoch FROM held_messages";
+        let unread_epochs: Vec<u64> = self.query_rows(sql, [], |row| row.get(0))?;
+        let (mut positions, mut common_epochs) = (Vec::new(), None::<rangemap::RangeSet<u64>>);
+        for mut inbox in self.query_channels("id IN (SELECT channel_id FROM inboxes)", [])? {
+            let unread_ranges = unread_epochs.iter().map(|&epoch| epoch..epoch + 1);
+            inbox.uncertain_epochs.extend(unread_ranges.chain(self.list_skipped_epochs(inbox.id)?));
+            let mut read_epochs = self.collect_read_epochs(&inbox)?;
+            positions.push(self.export_channel(&inbox, &read_epochs)?);
+            if matches!(inbox.kind, ChannelKind::Inbox(_)) {
+                read_epochs.extend((inbox.first_epoch.0 > 0).then_some(0..inbox.first_epoch.0));
+                common_epochs = Some(common_epochs.map_or(read_epochs.clone(), |epochs| &epochs & &read_epochs));
+            }
+        }
+        // A copy can arrive long after its text's epoch, so the device channel starts again at the oldest unread text.
+        let sql = "SELECT min(epoch) FROM (SELECT epoch FROM received WHERE is_own AND NOT is_read
+                   AND channel_id IN (SELECT channel_id FROM contacts) UNION ALL SELECT epoch FROM copy_parts)";
+        let mut copied_epochs = device_channel.collect_finished_epochs();
+        if let Some(epoch) = self.query_value::<Option<u64>>(sql, [])? {
+            copied_epochs.remove(epoch.saturating_sub(1)..u64::MAX);
+        }
+        let common_epochs = common_epochs.unwrap_or_default();
+        for contact in self.query_channels("kind = 'contact'", [])? {
+            positions
+                .extend(Some(self.export_channel(&contact, &common_epochs)?).filter(ExportedChannel::has_read_marks));
+        }
+        let device_channel = self.export_channel(&device_channel, &copied_epochs)?;
+        Ok(ExportedContacts { records: self.load_all_records()?, device_channel, positions })
+    }
+
+    /// Merges the contacts of an identity code. An inbox that this home already has keeps its own position.
+    pub(crate) fn import_contacts(&self, exported: &ExportedContacts, now: Timestamp) -> Result<()> {
+        if !exported.records.is_valid() {
+            return Err(CodeError::Malformed.into());
+        }
+        let last_id: i64 = self.query_value("SELECT ifnull(max(id), 0) FROM channels", [])?;
+        let has_contacts = self.find_current_location()?.is_some();
+        let device_channel = &exported.device_channel;
+        self.merge_hidden_channel(&device_channel.get_invite()?, &ChannelKind::Devices, device_channel.get_date(now))?;
+        self.merge_update(&exported.records, now)?;
+        for position in exported.positions.iter().chain([device_channel]) {
+            if let Some(channel) = self.query_channels("secret = ? AND id > ?", (&position.secret, last_id))?.pop() {
+                self.import_position(channel, position)?;
+            }
+        }
+        // A restored backup can have contacts that the other devices lack.
+        if has_contacts { self.share_all_records() } else { Ok(()) }
+    }
+}
+
+impl DeviceUpdate {
+    fn is_valid(&self) -> bool {
+        let has_valid_name = |record: &ContactRecord| !record.has_chat() || check_chat_name(&record.name).is_ok();
+        self.contacts.iter().all(|record| record.is_valid() && has_valid_name(record))
+            && self.inboxes.iter().all(|record| record.secret.len() == 32)
+    }
+}

@@ -1,0 +1,194 @@
+//! The member's inboxes: the current one, those that a contact may still write to, and published ones.
+
+use std::collections::BTreeSet;
+
+use prost::Message;
+use selkie_protocol::{Epoch, InboxKey, Network, Timestamp, hash_parts};
+
+use super::devices::DeviceUpdate;
+use super::{Store, read_record};
+use crate::contact::cipher::CodeKey;
+use crate::contact::code::{ADDRESS_LABEL, ContactCode, Location};
+use crate::contact::record::{ContactRecord, InboxRecord, Standing};
+use crate::invite::InviteDate;
+use crate::store::channels::ChannelKind;
+use crate::store::{ChannelId, get_oldest_retained_epoch};
+use crate::{Error, Invite, MAX_CONTACTS, Result};
+
+/// Each old inbox takes a subscription of its own.
+const MAX_OLD_INBOXES: usize = 3;
+/// An old inbox is read for this many epochs after the one in which the last contact has left it.
+const CLOSING_EPOCH_COUNT: u64 = 2;
+
+fn derive_key(record: &InboxRecord) -> InboxKey {
+    InboxKey::from_bytes(record.secret.as_slice().try_into().unwrap_or_default())
+}
+
+fn get_kind(record: &InboxRecord) -> ChannelKind {
+    match record {
+        InboxRecord { is_withdrawn: true, .. } => ChannelKind::ClosedInbox,
+        InboxRecord { is_published: true, .. } => ChannelKind::PublishedInbox(derive_key(record)),
+        _ => ChannelKind::Inbox(derive_key(record)),
+    }
+}
+
+impl Store {
+    /// Returns the current inbox's location, and creates the first inbox, which is the same on all devices.
+    pub(super) fn require_inbox(&self, now: Timestamp) -> Result<Location> {
+        let owner_key = self.load_registered_member()?.identity.owner_key;
+        if let Some(location) = self.find_current_location()? {
+            return Ok(location);
+        }
+        let secret = hash_parts("selkie first inbox v1", &[owner_key.expose_seed()]);
+        self.add_inbox(&InboxRecord::new(&secret, 0, self.get_current_date(now)?))
+    }
+
+    /// Makes `key` the member's first inbox, or moves its start back to `start_time`.
+    pub(crate) fn adopt_inbox(&self, key: &InboxKey, start_time: Timestamp) -> Result<()> {
+        let date = InviteDate::new(Some(start_time), start_time);
+        self.merge_inbox(&InboxRecord::new(key.expose_secret(), 0, date)).map(drop)
+    }
+
+    /// Replaces the current inbox with that of `secret`, and announces it to the contacts that are not blocked.
+    pub(crate) fn change_inbox(&self, secret: &[u8; 32], now: Timestamp) -> Result<()> {
+        self.require_inbox(now)?;
+        let sql = "SELECT count(*) FROM inboxes
+                   WHERE NOT is_published AND location >= (SELECT min(known_location) FROM contacts)";
+        if self.query_value::<usize>(sql, [])? > MAX_OLD_INBOXES {
+            return Err(Error::TooManyOldInboxes { limit: MAX_OLD_INBOXES });
+        }
+        let records: Vec<ContactRecord> =
+            self.query_rows("SELECT record FROM contacts WHERE known_location IS NULL", [], read_record)?;
+        let ended_ids = records.iter().filter(|record| record.standing() != Standing::Ignored).map(|record| record.id);
+        self.add_successor(secret, ended_ids.collect(), self.get_current_date(now)?, now)
+    }
+
+    /// Blocks the contacts that some inbox excludes. If the current one was made without knowing of all those, it may have
+    /// been announced to one, so this replaces it. All devices derive the same successor.
+    pub(super) fn enforce_exclusions(&self, now: Timestamp) -> Result<()> {
+        let records = self.load_inbox_records("NOT is_published")?;
+        let Some(current) = records.last() else { return Ok(()) };
+        let excluded_ids = collect_excluded_ids(&records, BTreeSet::new());
+        for &id in &excluded_ids {
+            if let Some(stored) = self.load_contact(id)?.filter(|stored| stored.record.standing() == Standing::Open) {
+                self.merge_contact(&ContactRecord { standing: Standing::Blocked.into(), ..stored.record })?;
+            }
+        }
+        if excluded_ids == current.excluded_ids {
+            return Ok(());
+        }
+        let encoded_ids = Vec::from_iter(excluded_ids.iter().flat_map(|id| id.to_le_bytes()));
+        let secret = hash_parts("selkie successor inbox v1", &[&current.secret, &encoded_ids]);
+        self.add_successor(&secret, BTreeSet::new(), current.get_date(), now)
+    }
+
+    fn add_successor(
+        &self,
+        secret: &[u8; 32],
+        ended_ids: BTreeSet<i64>,
+        date: InviteDate,
+        now: Timestamp,
+    ) -> Result<()> {
+        let records = self.load_inbox_records("NOT is_published")?;
+        let generation = records.last().map_or(0, |current| current.generation.saturating_add(1));
+        let excluded_ids = collect_excluded_ids(&records, ended_ids);
+        self.add_inbox(&InboxRecord { excluded_ids, ..InboxRecord::new(secret, generation, date) })?;
+        self.execute("UPDATE contacts SET announcement_time_ms = 0", [])?;
+        self.announce_to_outdated(Timestamp(0), Timestamp(0), now).map(drop)
+    }
+
+    /// Returns the published address, and creates one from `secret` if there is none.
+    pub(crate) fn publish_address(&self, secret: &[u8; 32], now: Timestamp) -> Result<String> {
+        self.require_inbox(now)?;
+        let create = || {
+            let record = InboxRecord { is_published: true, ..InboxRecord::new(secret, 0, self.get_current_date(now)?) };
+            self.add_inbox(&record).map(|_| format_address(&record))
+        };
+        self.find_published_address()?.map_or_else(create, Ok)
+    }
+
+    pub(crate) fn find_published_address(&self) -> Result<Option<String>> {
+        Ok(self.load_inbox_records("is_published")?.iter().rfind(|record| !record.is_withdrawn).map(format_address))
+    }
+
+    /// Stops reading the published addresses. Two devices can each have made one.
+    pub(crate) fn withdraw_address(&self) -> Result<()> {
+        let mut records = self.load_inbox_records("is_published")?.into_iter().filter(|record| !record.is_withdrawn);
+        records.try_for_each(|record| self.add_inbox(&InboxRecord { is_withdrawn: true, ..record }).map(drop))
+    }
+
+    pub(super) fn find_current_location(&self) -> Result<Option<Location>> {
+        Ok(self.query_value::<Option<_>>("SELECT max(location) FROM inboxes WHERE NOT is_published", [])?.map(Location))
+    }
+
+    pub(super) fn is_own_location(&self, location: Location) -> Result<bool> {
+        self.query_value("SELECT EXISTS (SELECT 1 FROM inboxes WHERE location = ?)", [location.0])
+    }
+
+    /// Returns the inboxes that meet `condition`, oldest first.
+    pub(super) fn load_inbox_records(&self, condition: &str) -> Result<Vec<InboxRecord>> {
+        self.query_rows(&format!("SELECT record FROM inboxes WHERE {condition} ORDER BY location"), [], read_record)
+    }
+
+    fn add_inbox(&self, record: &InboxRecord) -> Result<Location> {
+        let location = self.merge_inbox(record)?;
+        self.share_update(&DeviceUpdate { inboxes: vec![record.clone()], ..Default::default() }, None)?;
+        Ok(location)
+    }
+
+    pub(super) fn merge_inbox(&self, record: &InboxRecord) -> Result<Location> {
+        let key = derive_key(record);
+        let location = Location::new(record.generation, key.address());
+        let sql = "SELECT record FROM inboxes WHERE location = ?";
+        let stored = self.query_optional(sql, [location.0], read_record::<InboxRecord>)?;
+        let mut merged = stored.clone().unwrap_or_else(|| record.clone());
+        merged.first_epoch = merged.first_epoch.min(record.first_epoch);
+        merged.invite_epoch = merged.invite_epoch.min(record.invite_epoch);
+        merged.is_withdrawn |= record.is_withdrawn;
+        if stored.as_ref() != Some(&merged) {
+            let id = self.merge_hidden_channel(
+                &Invite::from_bytes(*key.expose_secret()),
+                &get_kind(&merged),
+                merged.get_date(),
+            )?;
+            let sql = "INSERT INTO inboxes (channel_id, record, location, is_published) VALUES (?1, ?2, ?3, ?4)
+                       ON CONFLICT (channel_id) DO UPDATE SET record = ?2";
+            self.execute(sql, (id.0, merged.encode_to_vec(), location.0, merged.is_published))?;
+        }
+        Ok(location)
+    }
+
+    /// Stops reading each old inbox that no contact writes to any more, once it is read completely. Another device's contact
+    /// can make it necessary again. Returns whether an inbox has closed or opened.
+    pub(super) fn update_open_inboxes(&self, network: &Network, now: Timestamp) -> Result<bool> {
+        let Some(current) = self.find_current_location()? else { return Ok(false) };
+        let oldest: Option<[u8; Location::BYTES]> = self.query_value("SELECT min(known_location) FROM contacts", [])?;
+        let oldest = oldest.map_or(current, Location).min(current);
+        let time = self.estimate_network_time(now)?;
+        let sql = "UPDATE channels SET kind = 'inbox' WHERE id IN (SELECT channel_id FROM inboxes
+                   WHERE NOT is_published AND location >= ?) AND kind = 'closed_inbox'";
+        let mut changed_count = self.execute(sql, [oldest.0])?;
+        let sql = "UPDATE inboxes SET end_epoch = iif(location < ?1, ?2, NULL)
+                   WHERE NOT is_published AND (location < ?1) = (end_epoch IS NULL)";
+        self.execute(sql, (oldest.0, time.epoch().0 + CLOSING_EPOCH_COUNT + 1))?;
+        let sql = "SELECT id, end_epoch FROM inboxes JOIN channels ON id = channel_id
+                   WHERE end_epoch IS NOT NULL AND kind = 'inbox'";
+        for (id, end_epoch) in self.query_rows(sql, [], |row| Ok((ChannelId(row.get(0)?), Epoch(row.get(1)?))))? {
+            if self.load_channel(id)?.list_gaps(get_oldest_retained_epoch(network, time)..end_epoch).is_empty() {
+                changed_count += self.execute("UPDATE channels SET kind = 'closed_inbox' WHERE id = ?", [id.0])?;
+            }
+        }
+        Ok(changed_count > 0)
+    }
+}
+
+/// Returns `ids` and those that `records` exclude. The limit keeps a record within one item.
+fn collect_excluded_ids(records: &[InboxRecord], mut ids: BTreeSet<i64>) -> Vec<i64> {
+    ids.extend(records.iter().flat_map(|record| &record.excluded_ids));
+    ids.into_iter().take(MAX_CONTACTS).collect()
+}
+
+fn format_address(record: &InboxRecord) -> String {
+    let location = Location::new(record.generation, derive_key(record).address());
+    ContactCode { location, public_key: CodeKey::derive(&record.secret).compute_public_key() }.to_text(ADDRESS_LABEL)
+}

@@ -1,0 +1,201 @@
+//! Direct chats. The members take turns on one phone, and share its leaf: contacts depend only on the owner key.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selkie_client::{ContactState, Error, Identity, MessageUid, SendState};
+use selkie_protocol::{EPOCH_DURATION, MAX_PAYLOAD_BYTES};
+use tempfile::TempDir;
+
+use crate::world::World;
+
+const TURN_DURATION: Duration = Duration::from_secs(8);
+
+/// The homes of several members and devices, of which one runs at a time.
+struct Phones {
+    world: World,
+    current_name: &'static str,
+    homes: BTreeMap<&'static str, TempDir>,
+}
+
+impl Phones {
+    fn new() -> Self {
+        let mut world = World::new(9, 1, 0);
+        world.use_coarse_timers();
+        Self { world, current_name: "nobody", homes: BTreeMap::new() }
+    }
+
+    /// Stops the running home, and starts `name` without letting time pass. An unknown name is a new member.
+    fn open(&mut self, name: &'static str) -> &mut World {
+        if name != self.current_name {
+            let is_new = !self.homes.contains_key(name);
+            let mut home = self.homes.remove(name).unwrap_or_else(|| tempfile::tempdir().unwrap());
+            self.world.swap_home(&mut home);
+            self.homes.insert(std::mem::replace(&mut self.current_name, name), home);
+            if is_new {
+                let identity =
+                    Identity { secret: self.world.secret.clone(), ..Identity::generate(&mut self.world.rng) };
+                self.world.core.adopt_identity(self.world.time, identity, 0).unwrap();
+                // As a registration does, this gives the home a verified time.
+                self.world.core.request_connection(self.world.time);
+                self.world.run_for(Duration::from_secs(2));
+            }
+        }
+        &mut self.world
+    }
+
+    /// Lets each of `names` catch up and send what it has queued.
+    fn run(&mut self, names: &[&'static str]) {
+        names.iter().for_each(|name| self.open(name).run_for(TURN_DURATION));
+    }
+
+    fn add_device(&mut self, name: &'static str, device_name: &'static str) {
+        let home = self.open(name).import_into_new_home();
+        self.homes.insert(device_name, home);
+    }
+
+    fn invite(&mut self, name: &'static str, contact: &str) -> String {
+        let world = self.open(name);
+        world.core.invite_contact(world.time, contact).unwrap()
+    }
+
+    fn accept(&mut self, name: &'static str, contact: &str, code: &str) {
+        let world = self.open(name);
+        world.core.accept_contact(world.time, contact, code).unwrap();
+    }
+
+    fn connect(&mut self, inviter: &'static str, invitee: &'static str) {
+        let code = self.invite(inviter, invitee);
+        self.accept(invitee, inviter, &code);
+        self.run(&[invitee, inviter, invitee]);
+    }
+
+    fn send(&mut self, name: &'static str, contact: &str, text: &str) -> MessageUid {
+        let world = self.open(name);
+        world.core.send(world.time, contact, text.as_bytes()).unwrap()
+    }
+
+    /// Runs `name`, and returns its unread messages, sorted. An own one has `>` in place of `:`.
+    fn receive(&mut self, name: &'static str) -> Vec<String> {
+        self.run(&[name]);
+        let messages = std::iter::from_fn(|| self.world.core.take_message(None).unwrap());
+        let mut lines = Vec::from_iter(messages.map(|message| {
+            let separator = if message.is_own { '>' } else { ':' };
+            format!("{}{separator} {}", message.channel, String::from_utf8(message.payload).unwrap())
+        }));
+        lines.sort();
+        lines
+    }
+
+    fn list_states(&mut self, name: &'static str) -> Vec<(String, ContactState)> {
+        let contacts = self.open(name).core.list_contacts().unwrap();
+        contacts.into_iter().map(|contact| (contact.name, contact.state)).collect()
+    }
+}
+
+#[test]
+fn texts_from_before_the_acceptance_arrive_once_in_both_directions() {
+    let mut phones = Phones::new();
+    let code = phones.invite("alice", "bob");
+    let early_id = phones.send("alice", "bob", "early");
+    phones.run(&["alice"]);
+    assert_eq!(phones.world.core.get_send_state(early_id).unwrap(), SendState::Pending);
+    assert_eq!(phones.world.get_remaining_quota(), 20);
+
+    phones.accept("bob", "alice", &format!(" {}\r\n {} ", code[..40].to_uppercase(), &code[40..]));
+    phones.run(&["bob"]);
+    phones.world.run_for(3 * EPOCH_DURATION);
+    // It has no room for an introduction, and a catch-up reads it before the acceptance.
+    let long_text = "x".repeat(MAX_PAYLOAD_BYTES);
+    phones.send("bob", "alice", &long_text);
+    phones.send("bob", "alice", "hello");
+    phones.run(&["bob"]);
+    assert_eq!(phones.list_states("bob"), [("alice".into(), ContactState::Accepted)]);
+
+    assert!(phones.receive("alice") == ["bob: hello".into(), format!("bob: {long_text}")]);
+    assert_eq!(phones.receive("bob"), ["alice: early"]);
+    assert_eq!(phones.list_states("bob"), [("alice".into(), ContactState::Active)]);
+    phones.send("bob", "alice", "later");
+    assert_eq!(phones.receive("bob"), [""; 0]);
+    assert_eq!(phones.receive("alice"), ["bob: later"]);
+}
+
+#[test]
+fn earliest_acceptance_wins_and_a_later_one_is_a_request() {
+    let mut phones = Phones::new();
+    let code = phones.invite("alice", "bob");
+    phones.send("alice", "bob", "for bob");
+    let world = phones.open("alice");
+    assert!(matches!(world.core.accept_contact(world.time, "me", &code), Err(Error::OwnContactCode)));
+    for name in ["bob", "carol"] {
+        phones.accept(name, "alice", &code);
+        phones.send(name, "alice", &format!("from {name}"));
+        phones.world.run_for(3 * EPOCH_DURATION);
+    }
+    assert_eq!(phones.receive("alice"), ["bob: from bob"]);
+    assert_eq!((phones.receive("bob"), phones.receive("carol")), (vec!["alice: for bob".into()], vec![]));
+
+    let world = phones.open("alice");
+    let [request] = &world.core.list_contact_requests().unwrap()[..] else { panic!("expected one request") };
+    assert_eq!((request.reused_invite.as_deref(), &request.text[..]), (Some("bob"), &b"from carol"[..]));
+    world.core.accept_contact_request(world.time, &request.id, "carol").unwrap();
+    phones.send("alice", "carol", "for carol");
+    assert_eq!(phones.receive("alice"), ["carol: from carol"]);
+    assert_eq!(phones.receive("carol"), ["alice: for carol"]);
+}
+
+#[test]
+fn second_device_gets_contacts_sent_texts_and_blocks() {
+    let mut phones = Phones::new();
+    phones.connect("alice", "bob");
+    phones.send("bob", "alice", "read");
+    phones.run(&["bob"]);
+    assert_eq!(phones.receive("alice"), ["bob: read"]);
+    phones.add_device("alice", "laptop");
+    phones.world.run_for(EPOCH_DURATION);
+    phones.connect("alice", "carol");
+    phones.send("carol", "alice", "hello");
+    phones.send("alice", "bob", "hi");
+    phones.run(&["carol", "alice"]);
+    phones.world.run_for(EPOCH_DURATION);
+    assert_eq!(phones.receive("laptop"), ["bob> hi", "carol: hello"]);
+
+    phones.world.core.block_contact(phones.world.time, "bob").unwrap();
+    phones.send("laptop", "carol", "from the laptop");
+    phones.run(&["laptop"]);
+    assert_eq!(phones.receive("alice"), ["carol: hello", "carol> from the laptop"]);
+    assert_eq!(
+        phones.list_states("alice"),
+        [("bob".into(), ContactState::Blocked), ("carol".into(), ContactState::Active)]
+    );
+    phones.send("bob", "alice", "blocked");
+    assert_eq!(phones.receive("bob"), ["alice: hi"]);
+    assert_eq!((phones.receive("alice"), phones.receive("laptop")), (vec![], vec![]));
+}
+
+#[test]
+fn stranger_becomes_a_contact_through_a_published_address() {
+    let mut phones = Phones::new();
+    let world = phones.open("alice");
+    let address = world.core.publish_address(world.time).unwrap();
+    for name in ["bob", "carol"] {
+        let world = phones.open(name);
+        world.core.request_contact(world.time, "alice", &address, name.as_bytes()).unwrap();
+        phones.send(name, "alice", "second");
+        phones.run(&[name]);
+    }
+    assert_eq!(phones.receive("alice"), [""; 0]);
+    let world = &mut phones.world;
+    for request in world.core.list_contact_requests().unwrap() {
+        match &request.text[..] {
+            b"bob" => world.core.accept_contact_request(world.time, &request.id, "bob").unwrap(),
+            _ => world.core.ignore_contact_request(world.time, &request.id).unwrap(),
+        }
+    }
+    world.core.withdraw_address(world.time).unwrap();
+    assert_eq!(phones.receive("alice"), ["bob: bob"]);
+    phones.run(&["bob", "carol"]);
+    assert_eq!(phones.list_states("carol"), [("alice".into(), ContactState::Requested)]);
+    assert_eq!(phones.receive("alice"), ["bob: second"]);
+    assert_eq!(phones.world.core.list_contact_requests().unwrap(), []);
+}
