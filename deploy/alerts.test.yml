@@ -45,6 +45,9 @@ tests:
       - { series: 'selkie_linked_peers', values: 8x9 5x30 }
       - { series: 'selkie_roster_relays', values: 9x40 }
       - { series: 'selkie_chain_height', values: 1+1x9 10x30 }
+      - { series: 'selkie_unlinked_replicas', values: 0x9 1x30 }
+      - { series: 'selkie_standby_replicas', values: 2x9 0x30 }
+      - { series: 'selkie_registry_leader', values: 1x40 }
       - { series: 'selkie_upgrade_due', values: 0x9 1x30 }
       - { series: 'selkie_lost_epochs', values: 0x9 1x30 }
       - { series: 'selkie_disk_used_bytes', values: 80x9 95x30 }
@@ -63,6 +66,8 @@ tests:
           - { labels: '{alertname="SelkieRelayDown"}', value: 1 }
           - { labels: '{alertname="SelkieRelayNotReady"}', value: 1 }
           - { labels: '{alertname="SelkiePeersMissing"}', value: 1 }
+          - { labels: '{alertname="SelkieReplicaDown"}', value: 1 }
+          - { labels: '{alertname="SelkieNoStandby"}', value: 1 }
           - { labels: '{alertname="SelkieChainStalled"}', value: 1 }
           - { labels: '{alertname="SelkieUpgradeDue"}', value: 1 }
           - { labels: '{alertname="SelkieEpochsLost"}', value: 1 }

@@ -38,6 +38,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The relay is linked to fewer than three quarters of the other relays.
+      - alert: SelkieReplicaDown
+        expr: min(selkie_unlinked_replicas) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: No relay has a link to one of the registry's replicas. A standby replaces it after five minutes.
+      - alert: SelkieNoStandby
+        expr: selkie_standby_replicas == 0 and selkie_registry_leader == 1
+        for: 15m
+        labels: { severity: info }
+        annotations:
+          summary: No relay may replace a failed replica. Run `selkie roster set-standbys`.
       - alert: SelkieChainStalled
         expr: changes(selkie_chain_height[15m]) == 0
         for: 5m

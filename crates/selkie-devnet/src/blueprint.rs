@@ -33,6 +33,7 @@ pub struct RelayBlueprint {
     /// The `host:port` that others connect to.
     pub address: String,
     pub is_replica: bool,
+    pub is_standby: bool,
 }
 
 /// A test network.
@@ -87,7 +88,13 @@ impl RelayBlueprint {
     pub fn to_section(&self) -> RelaySection {
         let name = format!("relay-{}", self.index);
         let section = RelaySection::new(&self.keys, &name, &self.address, &self.region, self.is_replica);
-        RelaySection { owner: self.owner.clone(), provider: self.provider.clone(), capacity: self.capacity, ..section }
+        RelaySection {
+            owner: self.owner.clone(),
+            provider: self.provider.clone(),
+            capacity: self.capacity,
+            is_standby: self.is_standby,
+            ..section
+        }
     }
 
     /// Writes the relay's key, and its configuration after `edit` has changed it.

@@ -27,6 +27,8 @@ use crate::{Blueprint, Layout, PortReservations, RelayBlueprint, RelayProcess, w
 pub const GATEWAY_NAME: &str = "devnet";
 
 const DEFAULT_RELAY_COUNT: usize = 9;
+/// This many relays after the replicas are standbys.
+const STANDBY_COUNT: usize = 2;
 const RELAY_COUNTS: RangeInclusive<usize> = MIN_RELAY_COUNT..=1_000;
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -240,6 +242,7 @@ fn create_network(
             capacity: None,
             address: address.to_string(),
             is_replica: index < replica_count,
+            is_standby: (replica_count..replica_count + STANDBY_COUNT).contains(&index),
         };
         relay.write_files(layout, address, |config| config.metrics_address = metrics_address)?;
         relays.push(relay);

@@ -144,6 +144,7 @@ pub struct Directory {
     departure_epochs: BTreeSet<Epoch>,
     /// By version; never empty.
     replica_sets: Vec<ReplicaSet>,
+    standby_ids: Vec<RelayId>,
     cell_layouts: BTreeMap<Epoch, wire::CellLayout>,
     seat_revisions: Vec<wire::SeatRevision>,
     versions: VersionSchedule,
@@ -203,6 +204,7 @@ impl Directory {
             gateways: directory.gateways.into_iter().map(GatewayInfo::from_wire).collect::<Result<_, _>>()?,
             departure_epochs,
             replica_sets,
+            standby_ids: directory.standby_ids.into_iter().map(RelayId).collect(),
             cell_layouts,
             seat_revisions,
             versions,
@@ -269,6 +271,11 @@ impl Directory {
     /// The newest replica set.
     pub fn replicas(&self) -> &ReplicaSet {
         &self.replica_sets[self.replica_sets.len() - 1]
+    }
+
+    /// The relays that may replace a failed replica.
+    pub fn standby_ids(&self) -> &[RelayId] {
+        &self.standby_ids
     }
 
     /// The replica sets before the newest one, latest first.

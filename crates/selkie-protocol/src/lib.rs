@@ -38,6 +38,7 @@ mod roster;
 mod sealing;
 mod seats;
 mod signature_checker;
+mod standbys;
 mod suspension;
 mod tag_prefix;
 #[cfg(feature = "testing")]
@@ -105,6 +106,7 @@ pub use roster::Roster;
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use seats::{Shortfall, StoredQuorum};
 pub use signature_checker::SignatureChecker;
+pub use standbys::MAX_STANDBY_COUNT;
 pub use tag_prefix::TagPrefix;
 pub use text_file::{decode_text, read_text_file};
 pub use ticket::{TICKET_HASH_BYTES, Ticket};

@@ -151,6 +151,9 @@ pub struct RelaySection {
     /// Whether the relay is in the first replica set of the registry.
     #[serde(default)]
     pub is_replica: bool,
+    /// Whether the relay is among the first standbys of the registry.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_standby: bool,
     /// Whether the relay declines a coordinator's seat in a cell.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub declines_coordination: bool,
@@ -170,6 +173,7 @@ impl RelaySection {
             public_key: HEXLOWER.encode(keys.public_key().as_bytes()),
             sealing_key: HEXLOWER.encode(&keys.sealing_key().to_bytes()),
             is_replica,
+            is_standby: false,
             declines_coordination: false,
             capacity: None,
         }
@@ -289,13 +293,23 @@ impl Network {
                 &replica_keys.iter().flat_map(|key| *key.as_bytes()).collect::<Vec<u8>>(),
             ],
         ));
+        let standby_ids = (file.relays.iter().zip(&relays).filter(|(section, _)| section.is_standby))
+            .map(|(_, entry)| Ok(PublicKey::from_bytes(&entry.public_key)?.relay_id().0))
+            .collect::<Result<_, Rejection>>()?;
         let layout = file.cells.as_ref().map(|cells| cells.to_wire(Epoch(file.first_epoch), &relays)).transpose()?;
         let gateways = file.gateways.iter().map(GatewaySection::to_wire).collect::<Result<_, _>>()?;
-        let encoded = wire::Directory { relays, gateways, cell_layouts: Vec::from_iter(layout), ..Default::default() }
-            .encode_to_vec()
-            .into();
+        let encoded = wire::Directory {
+            relays,
+            gateways,
+            standby_ids,
+            cell_layouts: Vec::from_iter(layout),
+            ..Default::default()
+        }
+        .encode_to_vec()
+        .into();
         let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, operator_key, replica_keys)?, encoded)?;
         check_gateways(genesis.gateways())?;
+        genesis.check_standbys(genesis.standby_ids())?;
         Ok(Self { id, file, verifying_key, proving_key_hash, operator_key, genesis: Arc::new(genesis) })
     }
 

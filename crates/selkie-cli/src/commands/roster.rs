@@ -4,6 +4,7 @@ mod clocks;
 mod gateways;
 mod replacement;
 mod replica_count;
+mod standbys;
 mod version;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::replica_count::CountChange;
 pub use self::replica_count::describe_change;
+pub use self::standbys::describe_standbys;
 use crate::commands::cells::{describe_seats, read_cells_file};
 use crate::commands::declarations::Declarations;
 use crate::commands::network::connect_to_network;
@@ -149,6 +151,14 @@ enum Command {
         #[command(flatten)]
         files: OperatorFiles,
     },
+    /// Set the admitted relays that replace failed replicas by themselves, in order of preference
+    SetStandbys {
+        /// The relays' names or ids. Without any, the list becomes empty
+        #[arg(value_name = "RELAY")]
+        relays: Vec<String>,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
     /// Resume recovering replicas without the unreachable ones. Entries that only those hold are lost
     ForceRecovery {
         #[command(flatten)]
@@ -232,6 +242,7 @@ async fn execute_command(command: Command) -> Result<Summary> {
         Command::RemoveReplica { relay, files } => {
             CommandSigner::load(&files)?.change_replica_count(&relay, CountChange::Remove).await
         }
+        Command::SetStandbys { relays, files } => CommandSigner::load(&files)?.set_standbys(&relays).await,
         Command::ForceRecovery { files } => CommandSigner::load(&files)?.force_recovery().await,
     }
 }

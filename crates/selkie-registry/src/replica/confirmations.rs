@@ -150,7 +150,7 @@ impl Confirmations {
     }
 
     /// Returns for how long the relay has confirmed, if it does and its chain is near `signed_height`.
-    fn get_presence(&self, relay_id: RelayId, now: Instant, signed_height: u64) -> Option<Duration> {
+    pub fn get_presence(&self, relay_id: RelayId, now: Instant, signed_height: u64) -> Option<Duration> {
         // Up to one checkpoint in each second can have followed its last confirmation.
         let is_current = |last: &&Confirmation| {
             let age = now - last.time;
@@ -160,7 +160,7 @@ impl Confirmations {
     }
 
     /// Returns for how long this replica could have heard the relay, and has not.
-    pub fn get_silence(&self, relay_id: RelayId, now: Instant) -> Duration {
+    fn get_silence(&self, relay_id: RelayId, now: Instant) -> Duration {
         let get_silence = |last: &Confirmation| now - last.time.max(self.outage_end_time.unwrap_or(last.time));
         self.relays.get(&relay_id).map(get_silence).unwrap_or_default()
     }

@@ -4,6 +4,7 @@ use selkie_protocol::{RelayId, wire};
 use tokio::time::Instant;
 
 use super::confirmations::Confirmations;
+use super::failures::Condition;
 use super::node::Node;
 use crate::state::{Absences, Registry};
 
@@ -24,7 +25,38 @@ impl Node {
             silent_relay_ids: encode_ids(silent_ids),
             lost_relay_ids: encode_ids(lost_ids),
             returned_relay_ids: encode_ids(returned_ids),
-            ..wire::Findings::default()
+            replacement: self.propose_replacement(registry, confirmations),
         }
+    }
+
+    /// Returns the first failed replica that a running standby may replace, or else a standby that has failed as a successor.
+    fn propose_replacement(
+        &self,
+        registry: &Registry,
+        confirmations: &Confirmations,
+    ) -> Option<wire::PendingReplacement> {
+        let (directory, heartbeats, now) = (registry.get_directory(), self.peers.list_reachable(), Instant::now());
+        let (replicas, successor_id) = (directory.replicas(), registry.find_successor());
+        let get_condition = |relay_id| match heartbeats.get(&relay_id) {
+            None => Condition::Silent,
+            Some(heartbeat) if heartbeat.recovery_id.is_none() && replicas.contains(relay_id) => Condition::Running,
+            Some(_) => Condition::Recovering,
+        };
+        let mut failures = self.failures.lock();
+        if replicas.ids().filter(|&id| get_condition(id) == Condition::Running).count() >= replicas.majority() {
+            failures.record_conditions(replicas.ids().chain(successor_id).map(|id| (id, get_condition(id))), now);
+        }
+        if registry.get_next_replicas().is_some() {
+            let standby_id =
+                successor_id.filter(|&id| failures.has_failed(id) && directory.standby_ids().contains(&id))?;
+            return Some(wire::PendingReplacement { old_id: None, new_id: Some(standby_id.0) });
+        }
+        let is_running = |&id: &RelayId| confirmations.get_presence(id, now, self.get_signed_height()).is_some();
+        replicas.ids().filter(|&id| failures.has_failed(id) && !directory.standby_ids().is_empty()).find_map(
+            |replica_id| {
+                let standby_id = directory.rank_standbys(replica_id).into_iter().find(is_running)?;
+                Some(wire::PendingReplacement { old_id: Some(replica_id.0), new_id: Some(standby_id.0) })
+            },
+        )
     }
 }

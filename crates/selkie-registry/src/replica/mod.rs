@@ -9,6 +9,7 @@ mod confirmations;
 mod discard_guard;
 mod election;
 mod encoding;
+mod failures;
 mod findings;
 mod fork_guard;
 mod leader;

@@ -20,6 +20,7 @@ use super::call_limiter::CallLimiter;
 use super::comparison::{Comparisons, find_nearest_id};
 use super::confirmations::Confirmations;
 use super::encoding::decode_message;
+use super::failures::Failures;
 use super::messages::{Heartbeat, Message};
 use super::peers::Peers;
 use super::progress::Progress;
@@ -61,6 +62,7 @@ pub struct Node {
     pub head: watch::Sender<Option<Head>>,
     pub replay_cache: ReplayCache,
     pub confirmations: Mutex<Confirmations>,
+    pub failures: Mutex<Failures>,
     pub progress: Mutex<Progress>,
     pub call_limiter: CallLimiter,
     broadcast_limiter: BroadcastLimiter,
@@ -93,6 +95,7 @@ impl Node {
             head: watch::Sender::new(None),
             replay_cache: ReplayCache::default(),
             confirmations: Mutex::default(),
+            failures: Mutex::default(),
             progress: Mutex::default(),
             broadcast_limiter: BroadcastLimiter::new(),
             comparisons: Mutex::default(),

@@ -39,6 +39,7 @@ impl Registry {
         if self.is_restore_pending() || !self.directory.has_seat_table() {
             return;
         }
+        self.apply_replacement_findings(reports);
         let absences = Absences {
             silent_ids: reports.list_agreed(|findings| &findings.silent_relay_ids),
             lost_ids: reports.list_agreed(|findings| &findings.lost_relay_ids),

@@ -1,10 +1,13 @@
-//! The operator's additions, removals and replacements of replicas, and the handovers that perform them.
+//! Additions, removals and replacements of replicas, and the handovers that perform them.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use selkie_protocol::{RECOMMENDED_REPLICA_COUNT, Rejection, check_replica_count, wire};
+use selkie_protocol::{Directory, PublicKey, RECOMMENDED_REPLICA_COUNT, Rejection, RelayId, check_replica_count, wire};
 
 use super::Registry;
+use super::findings::Reports;
 use super::roster::{decode_directory, to_conflict};
 
 /// A member certificate has every handover, and relays pass on responses of up to 128 KiB. The rest is for restores.
@@ -41,6 +44,52 @@ impl Registry {
         self.directory = self.edit_directory().add_handover(handover)?;
         self.metadata.next_replicas = next_keys;
         Ok(())
+    }
+
+    /// Returns the relay that the pending change makes a replica, until its handover.
+    pub fn find_successor(&self) -> Option<RelayId> {
+        let ids = self.get_next_replicas()?.iter().flat_map(|key| PublicKey::from_bytes(key)).map(|key| key.relay_id());
+        ids.into_iter().find(|&id| !self.directory.replicas().contains(id))
+    }
+
+    /// Starts or cancels a replacement by a standby, if a majority asks for the same one.
+    pub(super) fn apply_replacement_findings(&mut self, reports: &Reports) {
+        let proposals = reports.findings.iter().filter_map(|findings| findings.replacement);
+        let has_majority =
+            |proposal: &_| proposals.clone().filter(|other| other == proposal).count() >= reports.majority;
+        let Some(wire::PendingReplacement { old_id, new_id: Some(new_id) }) = proposals.clone().find(has_majority)
+        else {
+            return;
+        };
+        let directory = self.directory.clone();
+        let Some(standby) = directory.get_relay(RelayId(new_id)).filter(|it| directory.standby_ids().contains(&it.id))
+        else {
+            return;
+        };
+        match old_id.map(|id| directory.get_relay(RelayId(id))) {
+            None if self.find_successor() == Some(standby.id) => {
+                tracing::warn!(standby = standby.name, "the standby has not caught up, and leaves the list");
+                (self.directory, self.metadata.next_replicas) = (self.remove_successor_from_standbys(), None);
+            }
+            Some(Some(replica)) if self.metadata.next_replicas.is_none() => {
+                let [old_public_key, new_public_key] = [replica, standby].map(|it| it.to_wire().public_key);
+                let result = self.list_next_replicas(&wire::ReplaceReplica { old_public_key, new_public_key });
+                let error = result.as_ref().err().map(Rejection::to_string);
+                tracing::warn!(replica = replica.name, standby = standby.name, error, "replacing a failed replica");
+                self.metadata.next_replicas = result.ok();
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the directory for a cancellation. A standby that stayed on the list would be the successor again at once.
+    pub(super) fn remove_successor_from_standbys(&self) -> Arc<Directory> {
+        match self.find_successor().filter(|id| self.directory.standby_ids().contains(id)) {
+            Some(successor) => {
+                self.edit_directory().edit_directory(|it| it.standby_ids.retain(|&id| id != successor.0))
+            }
+            None => self.directory.clone(),
+        }
     }
 
     /// Returns the keys of the replica set after `replacement`.

@@ -272,7 +272,9 @@ impl Registry {
             Action::ReplaceReplica(replacement) => {
                 (self.directory.clone(), Some(self.list_next_replicas(replacement)?))
             }
-            Action::CancelReplacement(_) | Action::AdvanceSequence(_) => (self.directory.clone(), None),
+            Action::SetStandbys(standbys) => (editor.set_standbys(&standbys.relay_ids)?, None),
+            Action::CancelReplacement(_) => (self.remove_successor_from_standbys(), None),
+            Action::AdvanceSequence(_) => (self.directory.clone(), None),
             Action::ForceRecovery(_) | Action::ConfirmClocks(_) => {
                 return Err(Rejection::malformed("force_recovery and confirm_clocks are not log commands"));
             }

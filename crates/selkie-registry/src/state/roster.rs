@@ -10,8 +10,10 @@ use selkie_protocol::{
 use super::credit::set_initial_credit;
 use super::suspensions::has_suspension_expired;
 
-/// Leaves room for the largest tree delta in the frame that carries a checkpoint.
-pub const MAX_DIRECTORY_BYTES: usize = 256 * 1024;
+/// Leaves room for the largest tree delta, of 630 kB, in the frame that carries a checkpoint.
+pub const MAX_DIRECTORY_BYTES: usize = 384 * 1024;
+/// The same before the seat table. The logs of releases up to 0.3.0 can have commands that it has refused.
+const MAX_RING_DIRECTORY_BYTES: usize = 256 * 1024;
 
 /// Stands for the end of the lease between a restore and the first checkpoint with the replicas' time. Checkpoints that the restore
 /// lacks can have leased any epoch up to that checkpoint's lease end.
@@ -125,10 +127,20 @@ impl DirectoryEditor<'_> {
 
     /// Installs the next replica set, if a majority of the current one has signed `handover`.
     pub fn add_handover(&self, handover: wire::ReplicaHandover) -> Result<Arc<Directory>, Rejection> {
-        for relay_id in self.directory.replicas().apply_handover(&handover)?.ids() {
+        let replicas = self.directory.replicas().apply_handover(&handover)?;
+        for relay_id in replicas.ids() {
             self.get_admitted_relay(relay_id)?;
         }
-        Ok(self.edit_directory(|directory| directory.handovers.push(handover)))
+        Ok(self.edit_directory(|directory| {
+            directory.handovers.push(handover);
+            directory.standby_ids.retain(|&id| !replicas.contains(RelayId(id)));
+        }))
+    }
+
+    /// Replaces the list of standbys.
+    pub fn set_standbys(&self, relay_ids: &[u32]) -> Result<Arc<Directory>, Rejection> {
+        self.directory.check_standbys(&Vec::from_iter(relay_ids.iter().copied().map(RelayId)))?;
+        Ok(self.edit_directory(|directory| directory.standby_ids = relay_ids.to_vec()))
     }
 
     /// Moves every change from [`UNSCHEDULED_EPOCH`] to `epoch`.
@@ -170,6 +182,7 @@ impl DirectoryEditor<'_> {
             || layout_epoch.checked_sub(1).is_some_and(|epoch| self.directory.get_cell_layout(Epoch(epoch)).is_some());
         let prune = |directory: &mut wire::Directory| {
             directory.relays.retain(|relay| obsolete_keys.iter().all(|key| relay.public_key != key.as_bytes()[..]));
+            directory.standby_ids.retain(|&id| obsolete_keys.iter().all(|key| key.relay_id().0 != id));
             directory.cell_layouts.retain(|layout| layout.first_epoch >= layout_epoch);
             for relay in &mut directory.relays {
                 relay.former_domains.retain(|former| !is_expired(former.end_epoch));
@@ -190,6 +203,7 @@ impl DirectoryEditor<'_> {
         self.edit_roster(|directory| {
             directory.relays.retain(|entry| entry.public_key != relay.public_key.as_bytes()[..]);
             directory.relays.push(relay.to_wire());
+            directory.standby_ids.retain(|&id| id != relay.id.0 || relay.end_epoch.is_none());
         })
     }
 
@@ -207,8 +221,9 @@ impl DirectoryEditor<'_> {
 }
 
 fn check_size(directory: Arc<Directory>) -> Result<Arc<Directory>, Rejection> {
-    if directory.encoded().len() > MAX_DIRECTORY_BYTES {
-        return Err(to_conflict(format!("the directory would exceed {MAX_DIRECTORY_BYTES} bytes")));
+    let max_bytes = if directory.has_seat_table() { MAX_DIRECTORY_BYTES } else { MAX_RING_DIRECTORY_BYTES };
+    if directory.encoded().len() > max_bytes {
+        return Err(to_conflict(format!("the directory would exceed {max_bytes} bytes")));
     }
     Ok(directory)
 }

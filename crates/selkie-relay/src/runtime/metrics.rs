@@ -41,6 +41,8 @@ define_metrics! {
     departed: Gauge = "1 if the relay has been removed from the roster",
     upgrade_due: Gauge = "1 if the operator has activated a protocol version that the relay lacks",
     registry_leader: Gauge = "1 if the relay is the registry's leader",
+    unlinked_replicas: Gauge = "Other registry replicas to which there is no link",
+    standby_replicas: Gauge = "Relays that may replace a failed registry replica",
     chain_height: Gauge = "Height of the newest checkpoint",
     roster_relays: Gauge = "Relays in the current epoch's roster",
     linked_peers: Gauge = "Relays of the current epoch's roster to which there is a link",
@@ -86,7 +88,11 @@ impl Metrics {
         own_id: RelayId,
         linked_ids: impl Iterator<Item = RelayId>,
     ) {
-        let linked_relays = linked_ids.filter_map(|relay_id| directory.get_relay(relay_id));
+        let linked_ids = Vec::from_iter(linked_ids);
+        let is_unlinked = |relay_id: &RelayId| *relay_id != own_id && !linked_ids.contains(relay_id);
+        self.unlinked_replicas.set(directory.replicas().ids().filter(is_unlinked).count() as u64);
+        self.standby_replicas.set(directory.standby_ids().len() as u64);
+        let linked_relays = linked_ids.iter().filter_map(|&relay_id| directory.get_relay(relay_id));
         self.linked_peers.set(linked_relays.filter(|relay| relay.is_active(epoch)).count() as u64);
         self.roster_relays.set(directory.relays().filter(|relay| relay.is_active(epoch)).count() as u64);
         self.upgrade_due.set(directory.versions().find_unsupported().is_some().into());

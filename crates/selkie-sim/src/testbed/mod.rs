@@ -92,6 +92,7 @@ impl Testbed {
                 capacity,
                 address,
                 is_replica,
+                is_standby: false,
             });
         }
         if plan.workload.has_fault(&[FaultAction::Upgrade]) {

@@ -18,6 +18,7 @@ use serde_json::json;
 use crate::commands::cells::read_cells_file;
 use crate::commands::declarations::RosterDeclarations;
 use crate::commands::relay::{NETWORK_FILE, read_entry_file};
+use crate::commands::roster::describe_standbys;
 use crate::output::{Output, start_spinner};
 
 const PROVING_KEY_FILE: &str = "proving.key";
@@ -38,6 +39,9 @@ pub struct Arguments {
     /// The entry.toml of each relay that holds the registry: five to seven, preferably six, with distinct owners
     #[arg(long, value_name = "ENTRY", num_args = 1.., required = true)]
     replicas: Vec<PathBuf>,
+    /// The entry.toml of each relay that may replace a failed replica, in order of preference
+    #[arg(long, value_name = "ENTRY", num_args = 1..)]
+    standbys: Vec<PathBuf>,
     /// The entry.toml of each other relay of the first roster
     #[arg(long, value_name = "ENTRY", num_args = 1..)]
     relays: Vec<PathBuf>,
@@ -127,9 +131,10 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     let directory = network.plan_first_directory();
     let roster = directory.get_roster(Epoch(network.file.first_epoch)).context("the network has no first roster")?;
     let shortfalls = String::from_iter(roster.list_shortfalls().iter().map(|it| format!("\nPlacement: {it}")));
+    let standbys = describe_standbys(&directory);
     let id = HEXLOWER.encode(&network.id.0);
     let text = format!(
-        "Created network {id}.\nPublish {} and {}.\nKeep secret, and back up, {} and {}.{shortfalls}",
+        "Created network {id}.\nPublish {} and {}.\nKeep secret, and back up, {} and {}.\nStandbys: {standbys}.{shortfalls}",
         network_file.display(),
         proving_key_file.display(),
         operator_key_file.display(),
@@ -141,9 +146,16 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
 fn read_relays(arguments: &Arguments) -> Result<Vec<RelaySection>> {
     let replica_count = arguments.replicas.len();
     check_replica_count(replica_count).context("--replicas")?;
-    let paths = arguments.replicas.iter().chain(&arguments.relays).enumerate();
+    let paths = arguments.replicas.iter().chain(&arguments.standbys).chain(&arguments.relays).enumerate();
+    let standby_indices = replica_count..replica_count + arguments.standbys.len();
     paths
-        .map(|(index, path)| Ok(RelaySection { is_replica: index < replica_count, ..read_entry_file(path)? }))
+        .map(|(index, path)| {
+            Ok(RelaySection {
+                is_replica: index < replica_count,
+                is_standby: standby_indices.contains(&index),
+                ..read_entry_file(path)?
+            })
+        })
         .collect()
 }
 

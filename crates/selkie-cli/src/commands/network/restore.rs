@@ -152,6 +152,7 @@ fn make_next_network(network: &Network, restored: &Restored) -> Result<Network> 
         sealing_key: HEXLOWER.encode(&relay.sealing_key.to_bytes()),
         // The first replicas are part of the network's id.
         is_replica: false,
+        is_standby: false,
         declines_coordination: relay.declines_coordination(Epoch(u64::MAX)),
         capacity: relay.capacity.map(CapacitySection::from_wire),
     }));

@@ -19,7 +19,7 @@ use super::protocol::ProtocolReport;
 use super::registry_check::list_registry_problems;
 use crate::commands::cells::CellsReport;
 use crate::commands::network_wait::apply_relay_timeout;
-use crate::commands::roster::{describe_change, query_registry_status};
+use crate::commands::roster::{describe_change, describe_standbys, query_registry_status};
 use crate::output::{Output, format_time, render_table, start_spinner};
 use crate::timeout::apply_timeout;
 
@@ -62,6 +62,8 @@ struct Report {
     /// `None` unless a replica that is up to date has answered.
     member_count: Option<u64>,
     pending_replacement: Option<PendingReplacement>,
+    /// The names of the relays that may replace a failed replica.
+    standbys: Vec<String>,
     #[serde(skip)]
     has_registry_answered: bool,
     /// Why the registry does not work, beyond a missing leader or replica.
@@ -232,6 +234,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
             .collect(),
         registry_problems: list_registry_problems(checkpoint.time, view_time, registry.as_ref(), &relays),
         departures,
+        standbys: directory.standby_ids().iter().map(|id| get_name(id.0)).collect(),
         name: environment.network.file.name.clone(),
         epoch: epoch.0,
         height: checkpoint.height,
@@ -338,11 +341,13 @@ fn render_report(report: &Report) -> String {
         [&[registry], replacement.as_slice(), &report.registry_problems, &uncertain_periods].concat().join("; ");
     let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();
     let rejections = if rejections.is_empty() { "none".into() } else { rejections.join(", ") };
+    let standbys = describe_standbys(&report.directory);
     let mut tables = vec![render_relays(&report.relays)];
     tables.extend((!report.departures.is_empty()).then(|| render_departures(&report.departures)));
     format!(
         "network     {name}, epoch {epoch}\n\
          registry    {registry}\n\
+         standbys    {standbys}\n\
          checkpoint  {height} of {checkpoint_time}; the roster is fixed for {} more epochs\n\
          root        {root}\n\
          protocol    {protocol}\n\

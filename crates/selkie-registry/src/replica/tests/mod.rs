@@ -17,4 +17,5 @@ mod relocations;
 mod replacement;
 mod replica_counts;
 mod snapshots;
+mod standbys;
 mod suspensions;

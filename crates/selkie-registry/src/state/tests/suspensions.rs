@@ -135,5 +135,5 @@ fn directory_stops_growing_under_churn_and_no_leased_roster_changes() {
 #[test]
 #[ignore = "takes minutes"]
 fn directory_of_1000_relays_has_room_for_churn() {
-    assert!(simulate_churn(1000, 9) < MAX_DIRECTORY_BYTES * 7 / 8);
+    assert!(simulate_churn(1000, 9) < MAX_DIRECTORY_BYTES * 2 / 3);
 }
