@@ -50,6 +50,11 @@ groups:
         labels: { severity: info }
         annotations:
           summary: No relay may replace a failed replica. Run `selkie roster set-standbys`.
+      - alert: SelkieBackupOld
+        expr: selkie_backup_age_seconds > 600
+        labels: { severity: warning }
+        annotations:
+          summary: The replica has not updated its backup for ten minutes. It is not current, or its log names a disk error.
       - alert: SelkieChainStalled
         expr: changes(selkie_chain_height[15m]) == 0
         for: 5m

@@ -59,6 +59,7 @@ pub fn run_script(input: &[u8]) {
         let start = tokio::time::Instant::now();
         let start_replica = |index: usize| {
             let config = ReplicaConfig {
+                open_backup: None,
                 network: TEST.network.clone(),
                 keys: Arc::new(TEST.relay_keys[index].clone()),
                 storage: Storage::new(Arc::new(

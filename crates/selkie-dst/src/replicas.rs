@@ -96,6 +96,7 @@ impl Cluster {
             let (id, sender) = (keys.relay_id(), sender.clone());
             let storage = Storage::new(Arc::new(MemoryDisk::new())).expect("an empty disk opens");
             let config = ReplicaConfig {
+                open_backup: None,
                 network: TEST.network.clone(),
                 keys: Arc::new(keys.clone()),
                 storage: storage.clone(),

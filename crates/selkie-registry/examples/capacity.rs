@@ -58,6 +58,7 @@ fn generate_member(rng: &mut impl RngExt) -> (Commitment, OwnerPublicKey) {
 /// Returns once the replica has published a checkpoint.
 async fn start_replica(network: &TestNetwork, storage: &Storage, member_file: &Path) -> Replica {
     let config = ReplicaConfig {
+        open_backup: None,
         network: network.network.clone(),
         keys: Arc::new(network.relay_keys[0].clone()),
         storage: storage.clone(),

@@ -23,7 +23,7 @@ pub use bulk_load::write_bulk_load_file;
 pub use genesis_check::select_network_file;
 pub use http_server::serve_http;
 pub use panics::{exit_on_panic, exit_on_task_panic};
-pub use replica::{Clock, Outbound, Replica, ReplicaConfig};
+pub use replica::{BackupOpener, Clock, Outbound, Replica, ReplicaConfig};
 pub use request::{Request, sign_command, verify_request};
 pub use restore::{RestoreFile, RestoreOrder, Restored, restore_backup};
 pub use state::PublishedChain;

@@ -24,6 +24,8 @@ pub struct Config {
     /// Holds the seed of the relay's keys.
     pub key_file: PathBuf,
     pub data_directory: PathBuf,
+    /// Where a registry replica keeps its backup. Unset: `data_directory` with `-backup` appended to its name.
+    pub backup_directory: Option<PathBuf>,
     /// Serves both phones and relays. The address that they dial is in the network's directory.
     pub listen_address: SocketAddr,
     /// Serves `/metrics`, `/health` and `/ready` over HTTP, without authentication.
@@ -77,6 +79,7 @@ impl Config {
             network_file: network_file.into(),
             key_file: key_file.into(),
             data_directory: data_directory.into(),
+            backup_directory: None,
             listen_address,
             metrics_address: get_default_metrics_address(),
             allow_test_key: false,
@@ -99,10 +102,18 @@ impl Config {
         config.get_capacity().to_wire().map_err(|cause| ConfigError::Invalid { path: path.into(), cause })?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
         let required_paths = [&mut config.network_file, &mut config.key_file, &mut config.data_directory];
-        for configured_path in required_paths.into_iter().chain(&mut config.bulk_load_file) {
+        for configured_path in
+            required_paths.into_iter().chain(&mut config.bulk_load_file).chain(&mut config.backup_directory)
+        {
             *configured_path = base_directory.join(&configured_path);
         }
         Ok(config)
+    }
+
+    /// Returns `backup_directory` or its default.
+    pub fn get_backup_directory(&self) -> PathBuf {
+        let name = self.data_directory.file_name().unwrap_or_default().display();
+        self.backup_directory.clone().unwrap_or_else(|| self.data_directory.with_file_name(format!("{name}-backup")))
     }
 
     /// Returns what the relay may use on this machine.

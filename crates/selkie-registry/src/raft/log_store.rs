@@ -98,6 +98,18 @@ impl Log {
     }
 }
 
+/// Atomically replaces the log in `storage`, which no [`LogStore`] has open, with the `entries` after `purged`. Blocks.
+pub fn write_log(storage: &Storage, purged: Option<LogId>, entries: &[Entry]) -> io::Result<()> {
+    let records = purged.map(Record::Purge).into_iter().chain(entries.iter().cloned().map(Record::Entry));
+    storage.replace(SEGMENT, records.map(|record| codec::encode(&record))).map(drop).map_err(io::Error::other)
+}
+
+/// Appends `entries` to the result of [`write_log`]. Blocks.
+pub fn extend_log(storage: &Storage, entries: &[Entry]) -> io::Result<()> {
+    let records = entries.iter().map(|entry| codec::encode(&Record::Entry(entry.clone())));
+    storage.append(SEGMENT, records).map(drop).map_err(io::Error::other)
+}
+
 /// The log and its segment. A change reaches the disk first, so a failed write leaves both as they were.
 #[derive(Clone)]
 pub struct LogStore {

@@ -177,6 +177,18 @@ impl SnapshotStore {
         self.promote_snapshot(descriptor)
     }
 
+    /// Makes the complete snapshot `descriptor` the only one in `storage`. Blocks that are intact there are not written again.
+    pub fn copy_snapshot(&self, descriptor: &Descriptor, storage: &Storage) -> io::Result<()> {
+        let copy = Self { blocks: BlockStore::new(storage.clone()), storage: storage.clone(), catalog: Arc::default() };
+        for block in self.read_listing(descriptor.clone())?.blocks.values() {
+            if copy.blocks.read_block(block).is_err() {
+                copy.blocks.write_block(block.id, &self.blocks.read_block(block)?)?;
+            }
+        }
+        copy.promote_snapshot(descriptor.clone())?;
+        copy.remove_unused_files()
+    }
+
     /// Makes a snapshot whose manifest is stored the download target, so that its blocks are kept. Returns them.
     pub fn set_target(&self, descriptor: Descriptor) -> io::Result<Vec<BlockRef>> {
         let listing = self.read_listing(descriptor)?;

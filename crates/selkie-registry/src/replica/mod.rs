@@ -1,5 +1,6 @@
 //! A registry replica inside a relay.
 
+mod backup;
 mod broadcast_limiter;
 mod buckets;
 mod call_limiter;
@@ -49,6 +50,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::raft::log_store::LogStore;
 use crate::run_blocking;
+pub use backup::BackupOpener;
 use discard_guard::DiscardGuard;
 use fork_guard::ForkGuard;
 use node::Node;
@@ -71,6 +73,8 @@ pub struct ReplicaConfig {
     pub keys: Arc<RelayKeys>,
     /// The relay's data directory.
     pub storage: Storage,
+    /// Where the replica keeps a backup, if anywhere.
+    pub open_backup: Option<BackupOpener>,
     /// The network time.
     pub clock: Clock,
     /// The members that a test network starts with. Every replica needs the same file.
@@ -181,6 +185,12 @@ impl Replica {
     /// Returns whether the relay is one of the replicas, and an error or a conflict has stopped this one.
     pub fn has_failed(&self) -> bool {
         self.host.has_failed.load(Ordering::Relaxed) && self.host.directory.borrow().replicas().contains(self.host.id)
+    }
+
+    /// Returns the time since the last backup or else since the replica's start, or `None` if the relay is not a replica.
+    pub fn get_backup_age(&self) -> Option<Duration> {
+        let node = self.node.get().filter(|_| self.host.directory.borrow().replicas().contains(self.host.id))?;
+        Some(node.backup_time.lock().elapsed())
     }
 
     /// Returns the number of members, or `None` if the relay is not a replica.

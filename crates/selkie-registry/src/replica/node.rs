@@ -63,6 +63,8 @@ pub struct Node {
     pub replay_cache: ReplayCache,
     pub confirmations: Mutex<Confirmations>,
     pub failures: Mutex<Failures>,
+    /// Of the last backup, or else of the start.
+    pub backup_time: Mutex<Instant>,
     pub progress: Mutex<Progress>,
     pub call_limiter: CallLimiter,
     broadcast_limiter: BroadcastLimiter,
@@ -96,6 +98,7 @@ impl Node {
             replay_cache: ReplayCache::default(),
             confirmations: Mutex::default(),
             failures: Mutex::default(),
+            backup_time: Mutex::new(Instant::now()),
             progress: Mutex::default(),
             broadcast_limiter: BroadcastLimiter::new(),
             comparisons: Mutex::default(),
@@ -129,6 +132,7 @@ impl Node {
                 self.send_heartbeats(),
                 self.sign_checkpoints(),
                 self.save_snapshots(),
+                self.maintain_backup(),
                 run_raft_without_conflict
             )
         };

@@ -300,6 +300,7 @@ impl Driver {
         let (member_count, unauthenticated_count) = self.phones.count_phones();
         let clock_offset_ms = self.shared.environment.get_wall_time().0 as f64 - now.0 as f64;
         metrics.over_budget.set(self.shared.send_limiter.is_overloaded().into());
+        metrics.backup_age_seconds.set(self.registry.get_backup_age().unwrap_or_default().as_secs());
         metrics.record_counters(self.relay.get_counters());
         metrics.member_connections.set(member_count as u64);
         metrics.unauthenticated_connections.set(unauthenticated_count as u64);

@@ -43,6 +43,7 @@ define_metrics! {
     registry_leader: Gauge = "1 if the relay is the registry's leader",
     unlinked_replicas: Gauge = "Other registry replicas to which there is no link",
     standby_replicas: Gauge = "Relays that may replace a failed registry replica",
+    backup_age_seconds: Gauge = "Time since the registry replica's last backup or its start; 0 on other relays",
     chain_height: Gauge = "Height of the newest checkpoint",
     roster_relays: Gauge = "Relays in the current epoch's roster",
     linked_peers: Gauge = "Relays of the current epoch's roster to which there is a link",

@@ -132,8 +132,7 @@ async fn run_event_loop(
     let is_first_start = first_start_file.is_some() && relay.get_chain_height() == 0;
     let is_replica = network.genesis.replicas().contains(shared.relay_id);
     let owner = data_owner::encode_owner(&network.id, &keys.public_key());
-    let bulk_load_file = config.bulk_load_file.clone();
-    let registry = RegistryHost::start(&shared, replica_network, keys, storage.clone(), bulk_load_file, is_first_start)
+    let registry = RegistryHost::start(&shared, replica_network, keys, storage.clone(), &config, is_first_start)
         .map_err(RunError::Thread)?;
     start_listeners(&shared, listeners);
     shared.spawn(data_owner::scrub_owner(storage.clone(), owner));

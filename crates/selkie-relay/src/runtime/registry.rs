@@ -1,14 +1,13 @@
 //! Hosts the registry replica, which idles until the directory names this relay as one.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use selkie_protocol::{Network, RelayId, RelayKeys, Timestamp, wire};
-use selkie_registry::{Replica, ReplicaConfig, select_network_file};
-use selkie_storage::Storage;
+use selkie_registry::{BackupOpener, Replica, ReplicaConfig, select_network_file};
+use selkie_storage::{FileDisk, Storage};
 use tokio::runtime::{Builder, Runtime};
 
 use super::{Input, RunError, Shared};
@@ -44,7 +43,7 @@ impl RegistryHost {
         network: Arc<Network>,
         keys: Arc<RelayKeys>,
         storage: Storage,
-        bulk_load_file: Option<PathBuf>,
+        config: &Config,
         is_first_start: bool,
     ) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("Registry").enable_time().build()?;
@@ -56,7 +55,13 @@ impl RegistryHost {
         };
         let input_queue = shared.input_queues.local.clone();
         let outbound = Arc::new(move |relay_id, frame| _ = input_queue.send(Input::ReplicaFrame(relay_id, frame)));
-        let config = ReplicaConfig { network, keys, storage, clock, bulk_load_file, is_first_start };
+        let (bulk_load_file, backup_directory) = (config.bulk_load_file.clone(), config.get_backup_directory());
+        let open_backup: Option<BackupOpener> = Some(Arc::new(move || {
+            let storage = FileDisk::open(&backup_directory).and_then(|disk| Storage::new(Arc::new(disk)));
+            storage
+                .map_err(|error| io::Error::other(format!("backup_directory {}: {error}", backup_directory.display())))
+        }));
+        let config = ReplicaConfig { network, keys, storage, open_backup, clock, bulk_load_file, is_first_start };
         let replica = {
             let _guard = runtime.enter();
             Arc::new(Replica::start(config, outbound))
@@ -85,6 +90,10 @@ impl RegistryHandle {
 
     pub(super) fn has_failed(&self) -> bool {
         self.replica.has_failed()
+    }
+
+    pub(super) fn get_backup_age(&self) -> Option<Duration> {
+        self.replica.get_backup_age()
     }
 
     pub(super) fn set_network_time(&self, time: Timestamp, uptime: Duration) {

@@ -31,7 +31,7 @@ pub struct Arguments {
     /// The operator.key that `selkie network create` has written
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The newest copy of a stopped replica's data directory, or of its registry-* files
+    /// A replica's backup directory, or the data directory of a stopped one
     #[arg(long, value_name = "DIR")]
     backup: PathBuf,
     /// The current data directory of any relay, or a directory with a copy of its chain-* files

@@ -40,6 +40,7 @@ type MessageEditor = Arc<dyn Fn(&Bytes) -> Bytes + Send + Sync>;
 struct Relay {
     keys: RelayKeys,
     disk: Arc<MemoryDisk>,
+    backup_disk: Arc<MemoryDisk>,
     replica: Option<Arc<Replica>>,
     clock_skew: Duration,
     /// Until the relay has held a checkpoint.
@@ -104,6 +105,7 @@ impl Cluster {
         let make_relay = |keys| Relay {
             keys,
             disk: Arc::default(),
+            backup_disk: Arc::default(),
             replica: None,
             clock_skew: Duration::ZERO,
             is_first_start: true,
@@ -147,7 +149,9 @@ impl Cluster {
         let (keys, disk) = self.with_relay(index, |relay| (Arc::new(relay.keys.clone()), relay.disk.clone()));
         let (own_id, cluster) = (keys.relay_id(), self.clone());
         let storage = Storage::new(disk.clone()).unwrap().with_budget(self.state.lock().disk_budget_bytes);
+        let backup_disk = self.get_backup_disk(index);
         let config = ReplicaConfig {
+            open_backup: Some(Arc::new(move || Storage::new(backup_disk.clone()).map_err(std::io::Error::other))),
             is_first_start: self.with_relay(index, |relay| relay.is_first_start),
             network: self.network.clone(),
             keys,
@@ -194,6 +198,10 @@ impl Cluster {
 
     pub fn get_disk(&self, index: usize) -> Arc<MemoryDisk> {
         self.with_relay(index, |relay| relay.disk.clone())
+    }
+
+    pub fn get_backup_disk(&self, index: usize) -> Arc<MemoryDisk> {
+        self.with_relay(index, |relay| relay.backup_disk.clone())
     }
 
     pub fn get_keys(&self, index: usize) -> RelayKeys {

@@ -1,5 +1,6 @@
 //! Replicas and their relays in one process. Durations are virtual, so no test depends on the machine's speed.
 
+mod backups;
 mod cluster;
 mod edited_files;
 mod faults;

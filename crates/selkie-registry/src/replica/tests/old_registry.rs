@@ -46,8 +46,15 @@ async fn start_replica() -> (Replica, Arc<Node>) {
         file.relays[1..].iter_mut().for_each(|relay| relay.is_replica = false);
     });
     let (keys, clock) = (Arc::new(relay_keys[0].clone()), Arc::new(|| SystemTime::now().into()));
-    let config =
-        ReplicaConfig { network, keys, storage, clock, bulk_load_file: Some(member_file), is_first_start: true };
+    let config = ReplicaConfig {
+        open_backup: None,
+        network,
+        keys,
+        storage,
+        clock,
+        bulk_load_file: Some(member_file),
+        is_first_start: true,
+    };
     let (start_time, replica) = (Instant::now(), Replica::start(config, Arc::new(|_, _| {})));
     let is_ready = |node: &Arc<Node>| {
         let applied_end = node.machine.applied.borrow().meta.last_log_id;
