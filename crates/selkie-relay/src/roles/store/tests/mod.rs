@@ -9,6 +9,7 @@ mod formats;
 mod inboxes;
 mod late_marks;
 mod long_reads;
+mod many_phones;
 mod measurements;
 mod model;
 mod one_host;
