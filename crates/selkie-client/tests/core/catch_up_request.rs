@@ -182,7 +182,7 @@ fn store_of_an_open_epoch_sees_neither_the_proxy_nor_its_region() {
     let get_region = |relay_id| &world.relays.test.network.genesis.get_relay(relay_id).unwrap().region;
     assert!(world.relays.reads.len() >= 40);
     for read in &world.relays.reads {
-        assert!(read.proxy != world.get_first_proxy() && get_region(read.proxy) == get_region(read.target));
+        assert!(read.sender != world.get_first_proxy() && get_region(read.sender) == get_region(read.target));
     }
 }
 

@@ -41,7 +41,7 @@ pub enum Verdict {
 /// A request, with the relays that saw parts of it.
 pub struct Seen<T> {
     pub time: Timestamp,
-    /// For a message, the relay to which the phone gave it. Otherwise `sender`.
+    /// The relay to which the phone gave it.
     pub proxy: RelayId,
     /// The relay from which the target got the request.
     pub sender: RelayId,
@@ -137,7 +137,7 @@ pub struct Relays {
     streams: BTreeMap<u64, Stream>,
     /// Of the streams from a proxy to a second hop, which pass unopened.
     hop_stream_ids: BTreeSet<u64>,
-    /// The proxies of the messages among those streams, by sealed request.
+    /// The proxies of those streams, by sealed request.
     hop_proxies: BTreeMap<Vec<u8>, RelayId>,
     rng: StdRng,
 }
@@ -330,9 +330,7 @@ impl Relays {
                 false
             }
             Body::StreamOpen(open) if open.next_relay_id.is_some() => {
-                if open.kind() == RequestKind::Publish {
-                    self.hop_proxies.insert(open.sealed.to_vec(), frame.sender);
-                }
+                self.hop_proxies.insert(open.sealed.to_vec(), frame.sender);
                 self.hop_stream_ids.insert(open.stream_id)
             }
             Body::StreamReply(reply)

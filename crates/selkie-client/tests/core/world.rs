@@ -31,12 +31,12 @@ const BACKUP_FILE: &str = "client.sqlite";
 pub const RESERVATION_TIME: Duration = ONE_WAY_DELAY.saturating_mul(2);
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const COARSE_TIMER_RESOLUTION: Duration = Duration::from_secs(4);
-const START_TIME: Timestamp = Timestamp(30_000_000 * 60_000);
+pub const START_TIME: Timestamp = Timestamp(30_000_000 * 60_000);
 /// Frames and timers that are closer together share one wake-up of the radio.
 const WAKE_UP_LENGTH: Duration = Duration::from_secs(1);
 
 /// Makes the proofs that the relays accept.
-struct BlankProver;
+pub struct BlankProver;
 
 impl ProofSource for BlankProver {
     fn prepare(&self, _: &Witness) -> Result<Box<dyn PreparedProof>> {
