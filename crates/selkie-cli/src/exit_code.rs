@@ -37,6 +37,11 @@ pub enum MayBeDelivered {
     Unconfirmed(MessageUid),
 }
 
+/// A push has announced more than `push handle` could fetch.
+#[derive(Debug, thiserror::Error)]
+#[error("more messages may be waiting, which the next push, `listen` or `chat` fetches")]
+pub struct IncompletePush;
+
 /// Prints `error` with its causes, and returns its exit status.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let io_error = error.downcast_ref::<io::Error>();
@@ -46,6 +51,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     print_notice(format_args!("error: {error:#}"));
     ExitCode::from(match error.downcast_ref() {
         _ if error.is::<TimedOut>() => TIMED_OUT,
+        _ if error.is::<IncompletePush>() => UNAVAILABLE,
         _ if error.is::<MayBeDelivered>() => MAY_BE_DELIVERED,
         _ if io_error.and_then(io::Error::get_ref).is_some_and(|cause| cause.is::<OutputError>()) => OUTPUT_FAILED,
         Some(Error::QuotaExhausted { .. }) => QUOTA_EXHAUSTED,

@@ -32,6 +32,11 @@ impl Home {
         self.open_guarded(Client::open)
     }
 
+    /// Like [`Self::open_client`], but the client does not go online.
+    pub fn open_suspended_client(&self, may_prove: bool) -> Result<Client> {
+        self.open_guarded(|directory| Client::open_suspended(directory, may_prove))
+    }
+
     /// Opens the home, after creating it for `network_file` if necessary.
     pub fn create_client(&self, network_file: &Path) -> Result<Client> {
         self.open_guarded(|directory| Client::create(directory, network_file))

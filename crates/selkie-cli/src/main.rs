@@ -22,8 +22,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    ceremony, channel, chat, demo, devnet, gateway, identity, issuer, listen, member, message, network, relay, roster,
-    verify,
+    ceremony, channel, chat, demo, devnet, gateway, identity, issuer, listen, member, message, network, push, relay,
+    roster, verify,
 };
 use crate::home::Home;
 use crate::output::Output;
@@ -62,6 +62,9 @@ enum Command {
     Listen(listen::Arguments),
     /// Chat on a channel in the terminal
     Chat(chat::Arguments),
+    /// Be woken through a push service, and mute chats
+    #[command(subcommand)]
+    Push(push::Command),
     /// Show the membership, the quota and the message counts
     Status,
     /// Give up the membership, or show how far the withdrawal has come
@@ -164,6 +167,7 @@ async fn run_command(cli: Cli) -> Result<()> {
             terminal::wait_until_foreground();
             chat::run_chat(arguments, home).await
         }
+        Command::Push(command) => push::run_command(command, home, output).await,
         Command::Status => member::print_status(home, output).await,
         Command::Withdraw(arguments) => member::withdraw_member(arguments, home, output).await,
         Command::Refund => member::claim_refund(home, output).await,

@@ -27,7 +27,7 @@ pub struct Environment {
     pub network: Arc<Network>,
     /// Makes message and admission proofs.
     pub proofs: Arc<dyn ProofSource>,
-    /// Opens the byte streams to relays and to the issuer.
+    /// Opens the byte streams to relays, the issuer and the push gateway.
     pub dialer: Arc<dyn Dialer>,
     /// The phone's own clock. It may be wrong: epochs follow the network's time.
     pub clock: Arc<dyn Clock>,
@@ -39,6 +39,9 @@ pub struct Environment {
     /// if the process's memory can be snapshotted and run twice: with a lying proxy, both runs could spend one id.
     /// See `journal/reservations.md`.
     pub uses_placeholders: bool,
+    /// Whether this process may compute proofs. The proving key alone exceeds the 24 MB of a notification extension. Without
+    /// proofs it cannot send, and it connects only with [prepared admissions](crate::Client::prepare_admissions).
+    pub may_prove: bool,
     /// Public values that were verified already.
     pub cache: Arc<SharedCache>,
 }
@@ -64,6 +67,7 @@ impl Environment {
             region: None,
             keeps_history: true,
             uses_placeholders: true,
+            may_prove: true,
             cache: Arc::default(),
         }
     }
@@ -133,13 +137,18 @@ impl Clock for SystemClock {
 /// A pending [`Dialer::dial`].
 pub type DialFuture = Pin<Box<dyn Future<Output = io::Result<BoxedStream>> + Send>>;
 
-/// Opens byte streams to relays and to the issuer. The library opens no other connection, and runs TLS on them.
+/// Opens byte streams to relays, the issuer and the push gateway. The library opens no other connection, and runs TLS on them.
 pub trait Dialer: Send + Sync {
     /// Connects to the relay that the directory or the network file lists at `address`, which is `host:port`.
     fn dial(&self, relay_id: RelayId, address: &str) -> DialFuture;
 
     /// Connects to the issuer at `address`, which is `host:port`. By default it calls [`Self::dial`] with a `relay_id` of 0.
     fn dial_issuer(&self, address: &str) -> DialFuture {
+        self.dial(RelayId(0), address)
+    }
+
+    /// The same for the push gateway.
+    fn dial_gateway(&self, address: &str) -> DialFuture {
         self.dial(RelayId(0), address)
     }
 }

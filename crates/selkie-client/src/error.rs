@@ -124,6 +124,15 @@ pub enum Error {
     /// The issuer gave no voucher.
     #[error(transparent)]
     Issuer(Arc<IssuerError>),
+    /// The network's directory has no push gateway with this name or id.
+    #[error("the network has no push gateway {0:?}")]
+    UnknownGateway(String),
+    /// The connection to the push gateway failed.
+    #[error("push gateway connection: {0}")]
+    Gateway(Arc<TransportError>),
+    /// The payload is damaged or forged, or is for a registration that this home does not have.
+    #[error("the payload is not a push from this home's gateway")]
+    InvalidPush,
     /// The connection to a relay failed.
     #[error("relay connection: {0}")]
     Transport(Arc<TransportError>),
@@ -142,7 +151,7 @@ impl Error {
     /// Whether the same call can succeed later without any other change.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Transport(_) | Self::Timeout(_) | Self::QuotaExhausted { .. } => true,
+            Self::Transport(_) | Self::Gateway(_) | Self::Timeout(_) | Self::QuotaExhausted { .. } => true,
             Self::Refused(rejection) => rejection.code.retry_class() != RetryClass::Never,
             Self::Issuer(error) => error.is_retryable(),
             _ => false,

@@ -9,7 +9,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::code::{CodeError, decode_code, encode_code};
 use crate::device_state::DeviceState;
-use crate::store::{ExportedChannel, ExportedContacts};
+use crate::store::{ExportedChannel, ExportedContacts, ExportedPushChat};
 use crate::{Invite, MessageUid};
 
 const BACKUP_LABEL: &str = "selkie-identity2-";
@@ -81,6 +81,7 @@ pub(crate) struct Backup {
     pub channels: Zeroizing<Vec<ExportedChannel>>,
     /// Missing in the codes of releases before 0.4.0.
     pub contacts: Zeroizing<Option<ExportedContacts>>,
+    pub push_chats: Zeroizing<Vec<ExportedPushChat>>,
     /// With it, the member registers again after a restore of the registry.
     pub voucher_signature: Option<Vec<u8>>,
     /// See [`Store::load_former_uid_keys`](crate::Store::load_former_uid_keys).
@@ -116,6 +117,8 @@ struct EncodedBackup {
     former_uid_keys: Vec<u8>,
     #[prost(message, optional, tag = "13")]
     contacts: Option<ExportedContacts>,
+    #[prost(message, repeated, tag = "20")]
+    push_chats: Vec<ExportedPushChat>,
 }
 
 impl Backup {
@@ -130,6 +133,7 @@ impl Backup {
             restore_time_ms: self.restore_time.0,
             channels: self.channels.to_vec(),
             contacts: (*self.contacts).clone(),
+            push_chats: self.push_chats.to_vec(),
             voucher_signature: self.voucher_signature.clone(),
             former_uid_keys: self.former_uid_keys.to_vec(),
             state: Some(state.into()),
@@ -157,6 +161,7 @@ impl Backup {
             restore_time: Timestamp(encoded.restore_time_ms),
             channels: encoded.channels.clone().into(),
             contacts: encoded.contacts.clone().into(),
+            push_chats: encoded.push_chats.clone().into(),
             voucher_signature: encoded.voucher_signature.clone(),
             former_uid_keys: encoded.former_uid_keys.clone().into(),
             state: state.filter(|&state| state != DeviceState::Unregistered).ok_or(CodeError::Malformed)?,

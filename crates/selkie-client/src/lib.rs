@@ -39,6 +39,7 @@ mod identity;
 mod invite;
 mod progress;
 mod proof;
+mod push;
 mod reader_key;
 mod redial;
 mod rollback_counts;
@@ -58,7 +59,9 @@ pub use self::contact::{
     Contact, ContactRequest, ContactState, EstablishedContact, MAX_CONTACT_REQUESTS, MAX_CONTACTS, MAX_REQUEST_BYTES,
 };
 pub use self::content::{Content, Item, ItemKind, MAX_ITEMS};
-pub use self::core::{Action, CallId, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter};
+pub use self::core::{
+    Action, CallId, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter, WakeupState,
+};
 pub use self::device_link::DeviceLink;
 pub use self::environment::{Clock, DialFuture, Dialer, Environment, SharedCache, SystemClock, TcpDialer};
 pub use self::error::{Error, Result};
@@ -66,6 +69,7 @@ pub use self::home::{find_database, set_lock_wait_hook};
 pub use self::identity::Identity;
 pub use self::invite::{Invite, MessageUid};
 pub use self::proof::{Groth16Source, PreparedProof, ProofSource};
+pub use self::push::{PushEndpoint, PushResult, PushState, PushStatus};
 pub use self::reader_key::ReaderKey;
 pub use self::session::{Replies, Session};
 pub use self::store::{HISTORY_RETENTION, MAX_CHANNEL_NAME_BYTES, MAX_CHANNELS, MAX_PENDING_MESSAGES, Store};

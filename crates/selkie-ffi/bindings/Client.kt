@@ -45,5 +45,16 @@ class Client private constructor(
                 call.openHome(home, networkFile)
                 Client(call.getClient())
             }
+
+        /** Opens an existing [home] for [handlePush], without going online. Without [mayProve] it never loads the proving key. */
+        @Throws(SelkieException::class)
+        suspend fun openOffline(
+            home: String,
+            mayProve: Boolean,
+        ): Client =
+            PendingClient().use { call ->
+                call.openSuspendedHome(home, mayProve)
+                Client(call.getClient())
+            }
     }
 }

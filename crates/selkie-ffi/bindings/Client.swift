@@ -8,6 +8,13 @@ extension Client {
         try await call.openHome(home: home, networkFile: networkFile)
         return call.getClient()
     }
+
+    /// Opens an existing `home` for `handlePush`, without going online. Without `mayProve` it fits a notification extension.
+    public static func openOffline(home: String, mayProve: Bool) async throws -> Client {
+        let call = PendingClient()
+        try await call.openSuspendedHome(home: home, mayProve: mayProve)
+        return call.getClient()
+    }
 }
 
 extension ClientProtocol {

@@ -21,10 +21,19 @@ class Client(NativeClient):
     @classmethod
     async def create(cls, home: str, network_file: str) -> "Client":
         """Open the directory `home`, and first install `network_file` in it, or a corrected file of the same network."""
+        return await cls._open(lambda call: call.open_home(home, network_file))
+
+    @classmethod
+    async def open_offline(cls, home: str, may_prove: bool) -> "Client":
+        """Open an existing `home` for `handle_push`, without going online. Without `may_prove` it fits a notification extension."""
+        return await cls._open(lambda call: call.open_suspended_home(home, may_prove))
+
+    @classmethod
+    async def _open(cls, open_home: Callable[[PendingClient], Awaitable[None]]) -> "Client":
         _start_dispatcher()
         call = PendingClient()  # type: ignore[no-untyped-call]
         try:
-            await call.open_home(home, network_file)
+            await open_home(call)
             client = call.get_client()
         finally:
             # The traceback of a cancellation would otherwise keep the client running.

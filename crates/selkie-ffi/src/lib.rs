@@ -8,6 +8,7 @@ mod error;
 mod message_claim;
 mod pending_client;
 mod pending_receive;
+mod push;
 mod types;
 
 use std::time::SystemTime;
@@ -16,6 +17,7 @@ pub use error::SelkieError;
 pub use message_claim::MessageClaim;
 pub use pending_client::PendingClient;
 pub use pending_receive::PendingReceive;
+pub use push::{PushEndpoint, PushResult, PushState, PushStatus};
 pub use selkie_client::DeviceLink;
 use selkie_protocol::Timestamp;
 use tokio::task::JoinSet;

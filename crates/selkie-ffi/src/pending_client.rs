@@ -29,7 +29,14 @@ impl PendingClient {
         Ok(())
     }
 
-    /// Returns the client once `open_home` has succeeded.
+    /// Opens the existing directory `home` without going online.
+    pub async fn open_suspended_home(&self, home: String, may_prove: bool) -> Result<()> {
+        let task = spawn_blocking(move || selkie_client::Client::open_suspended(Path::new(&home), may_prove));
+        _ = self.0.set(task.await.expect("the client does not panic")?);
+        Ok(())
+    }
+
+    /// Returns the client once the home is open.
     pub fn get_client(&self) -> Client {
         Client(self.0.get().expect("open_home has succeeded").clone())
     }

@@ -182,12 +182,18 @@ fn describe_period(period: &ExpiredPeriod) -> String {
 }
 
 fn print_message(message: &Message, output: Output) -> io::Result<()> {
+    let (text, json) = describe_message(message);
+    output.print_result(text, json)
+}
+
+/// Returns a message as a line of text and as JSON.
+pub fn describe_message(message: &Message) -> (String, serde_json::Value) {
     let text = String::from_utf8_lossy(&message.payload);
     let mut json = json!({ "id": message.id.to_string(), "epoch": message.epoch.0, "text": text });
     if text.as_bytes() != message.payload {
         json["base64"] = BASE64.encode(&message.payload).into();
     }
-    output.print_result(escape_controls(&text), json)
+    (escape_controls(&text), json)
 }
 
 #[cfg(test)]

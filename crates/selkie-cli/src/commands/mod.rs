@@ -16,6 +16,7 @@ pub mod message;
 pub mod network;
 mod network_wait;
 mod outbox;
+pub mod push;
 pub mod relay;
 pub mod roster;
 #[cfg(test)]

@@ -11,10 +11,20 @@ use crate::output::print_notice;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The wait ends early if no message is settled for this long, as during a partition.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// The wait for the silent messages that tell chats how to wake this home, or wake those that a text has missed.
+const PUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Sends the pending messages, or those before `end_id`, as far as the quota, the network and `timeout` allow. Says on
 /// standard error how many remain.
 pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: Option<Duration>) {
+    flush_texts(client, end_id, timeout).await;
+    if client.get_status().is_ok_and(|status| status.is_connected) {
+        _ = tokio::time::timeout(timeout.unwrap_or(PUSH_TIMEOUT).min(PUSH_TIMEOUT), client.wait_until_push_flushed())
+            .await;
+    }
+}
+
+async fn flush_texts(client: &Client, end_id: Option<MessageUid>, timeout: Option<Duration>) {
     let count_pending = || client.count_pending(end_id).unwrap_or_default();
     if count_pending() == 0 {
         return;

@@ -24,6 +24,7 @@ impl Client {
                 included_height,
                 restore_time: store.load_restore_time()?,
                 channels: store.export_channels()?.into(),
+                push_chats: store.export_push_chats()?.into(),
                 contacts: Some(store.export_contacts(self.shared.get_time())?).into(),
             };
             Ok(backup.to_code())
@@ -54,7 +55,8 @@ impl Client {
             }
             let now = self.shared.get_time();
             store.import_channels(&backup.channels, now)?;
-            backup.contacts.as_ref().map_or(Ok(()), |contacts| store.import_contacts(contacts, now))
+            backup.contacts.as_ref().map_or(Ok(()), |contacts| store.import_contacts(contacts, now))?;
+            store.import_push_chats(&backup.push_chats, store.estimate_network_time(now)?.epoch())
         })
     }
 }

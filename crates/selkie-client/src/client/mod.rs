@@ -3,8 +3,10 @@
 mod contacts;
 mod devices;
 mod driver;
+mod gateway;
 mod membership;
 mod network_file;
+mod push;
 mod received;
 mod retry;
 mod sleep;
@@ -59,6 +61,8 @@ struct Shared {
     ownership: Option<Ownership>,
     claims: Claims,
     state: Mutex<State>,
+    /// Held during a wake-up, of which a core runs one at a time.
+    push_turn: tokio::sync::Mutex<()>,
     wake: Notify,
     changes: watch::Sender<()>,
 }
@@ -66,6 +70,8 @@ struct Shared {
 struct State {
     core: ClientCore,
     role: Role,
+    /// Whether only a push's catch-up keeps the client from being suspended.
+    is_resumed_for_push: bool,
     /// This core's, or for a follower the owner's.
     connectivity: Connectivity,
     lock_error: Option<Error>,
@@ -82,7 +88,7 @@ impl State {
     }
 
     fn resume(&mut self, now: Timestamp) {
-        self.role = self.role.max(Role::Follower);
+        (self.role, self.is_resumed_for_push) = (self.role.max(Role::Follower), false);
         self.core.reload(now);
     }
 
@@ -138,6 +144,7 @@ impl Shared {
         let state = Mutex::new(State {
             core,
             role: Role::Follower,
+            is_resumed_for_push: false,
             connectivity: Connectivity::default(),
             lock_error: None,
             dial_error: None,
@@ -149,6 +156,7 @@ impl Shared {
             ownership,
             claims,
             state,
+            push_turn: Default::default(),
             wake: Notify::new(),
             changes: watch::Sender::new(()),
         }))
@@ -198,19 +206,28 @@ impl Client {
     ///
     /// Outside a tokio runtime, as do the other constructors.
     pub fn open(home: &Path) -> Result<Self> {
+        Self::open_home(home, Role::Follower, true)
+    }
+
+    fn open_home(home: &Path, role: Role, may_prove: bool) -> Result<Self> {
         let network_file = home.join(NETWORK_FILE);
         if !network_file.exists() {
             return Err(Error::NoHome(home.into()));
         }
         let network_file = std::path::absolute(network_file).map_err(|error| Error::from_io(home, error))?;
         let watcher = NetworkFileWatcher::new(network_file.clone());
-        let client = Self::open_with(Some(home), Environment::load(&network_file)?)?;
+        let client =
+            Self::open_in_role(Some(home), Environment { may_prove, ..Environment::load(&network_file)? }, role)?;
         client.shared.lock_state().network_file = Some(watcher);
         Ok(client)
     }
 
     /// Opens a client that keeps its state in `home`, or in memory, and takes everything else from `environment`.
     pub fn open_with(home: Option<&Path>, environment: Environment) -> Result<Self> {
+        Self::open_in_role(home, environment, Role::Follower)
+    }
+
+    fn open_in_role(home: Option<&Path>, environment: Environment, role: Role) -> Result<Self> {
         let network_id = &environment.network.id;
         let store = match home {
             Some(home) => Store::open(home, network_id)?,
@@ -219,7 +236,9 @@ impl Client {
         let directory = store.home().cloned();
         let ownership = directory.as_ref().map(Ownership::open).transpose()?;
         let shared = Shared::new(environment, store, ownership, Claims::open(directory)?)?;
+        shared.lock_state().role = role;
         let mut driver = JoinSet::new();
+        driver.spawn(Self::keep_handles_sent(shared.clone()));
         driver.spawn(Driver::run(shared.clone()));
         Ok(Self { _driver: Some(Arc::new(DriverGuard { shared: shared.clone(), _task: driver })), shared })
     }

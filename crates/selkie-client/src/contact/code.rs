@@ -2,6 +2,7 @@
 
 use prost::Message;
 use selkie_protocol::InboxAddress;
+use selkie_protocol::push::PushAddress;
 
 use crate::code::{CodeError, decode_code, encode_code};
 
@@ -36,6 +37,8 @@ pub struct ContactCode {
     pub location: Location,
     /// See [`CodeKey`](super::cipher::CodeKey).
     pub public_key: [u8; 32],
+    /// Wakes the device that has made the code.
+    pub push_address: Option<PushAddress>,
 }
 
 #[derive(Message)]
@@ -45,16 +48,21 @@ struct EncodedCode {
     location: Vec<u8>,
     #[prost(bytes, tag = "2")]
     public_key: Vec<u8>,
+    #[prost(bytes, tag = "3")]
+    push_address: Vec<u8>,
 }
 
 impl ContactCode {
     pub fn encode(&self) -> Vec<u8> {
-        EncodedCode { location: self.location.0.into(), public_key: self.public_key.into() }.encode_to_vec()
+        let push_address = self.push_address.map(|address| address.to_bytes().into()).unwrap_or_default();
+        EncodedCode { location: self.location.0.into(), public_key: self.public_key.into(), push_address }
+            .encode_to_vec()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let EncodedCode { location, public_key } = EncodedCode::decode(bytes).ok()?;
-        Some(Self { location: Location::decode(&location)?, public_key: public_key.try_into().ok()? })
+        let EncodedCode { location, public_key, push_address } = EncodedCode::decode(bytes).ok()?;
+        let push_address = PushAddress::from_bytes(&push_address).ok();
+        Some(Self { location: Location::decode(&location)?, public_key: public_key.try_into().ok()?, push_address })
     }
 
     /// Returns the text that users copy. `label` is [`INVITE_LABEL`] or [`ADDRESS_LABEL`].

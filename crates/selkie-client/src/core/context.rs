@@ -136,7 +136,7 @@ impl Context {
         secret: &IdentitySecret,
         path: &MemberPath,
     ) -> Result<Option<ProofJob>> {
-        if self.running_proof_count >= MAX_RUNNING_PROOFS {
+        if self.running_proof_count >= MAX_RUNNING_PROOFS || !self.environment.may_prove {
             return Ok(None);
         }
         let (id, witness) = (ProofId(self.allocate_id()), claim.to_witness(secret, path));

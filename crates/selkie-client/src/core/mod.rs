@@ -22,6 +22,8 @@ mod membership;
 mod online;
 mod operations;
 mod preparation;
+mod push;
+mod push_sharing;
 mod read_routes;
 mod receive_state;
 mod requests;
@@ -29,10 +31,10 @@ mod roots;
 mod second_hops;
 mod sender;
 mod subscriber;
-#[expect(dead_code, reason = "the handling of pushes is its first caller")]
 mod tag_read;
 mod upload_backoff;
 mod view;
+mod wakeup;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -52,6 +54,8 @@ use self::online::Online;
 use self::receive_state::ReceiveState;
 use self::roots::Roots;
 use self::sender::reject_removed_member;
+use self::wakeup::Wakeup;
+pub use self::wakeup::WakeupState;
 use crate::destination::Destination;
 use crate::device_state::DeviceState;
 use crate::redial::RedialPolicy;
@@ -136,6 +140,7 @@ pub struct ClientCore {
     /// The registered member and its part of the tree.
     member: Option<(Member, Roots)>,
     registry_calls: RegistryCalls,
+    wakeup: Option<Wakeup>,
     /// Whether any process has a member connection for this home, and so keeps its network time.
     pub(crate) is_home_connected: bool,
     receive_state: ReceiveState,
@@ -186,6 +191,7 @@ impl ClientCore {
             context,
             member: None,
             registry_calls: RegistryCalls::default(),
+            wakeup: None,
             is_home_connected: false,
             receive_state: ReceiveState::default(),
             directory,
@@ -209,6 +215,7 @@ impl ClientCore {
             self.context.running_proof_count -= 1;
         }
         let Some(event) = self.registry_calls.handle_event(&mut self.context, event) else { return };
+        let Some(event) = self.offer_to_wakeup(event) else { return };
         let Some((online, (_, roots))) = self.online.as_mut().zip(self.member.as_mut()) else { return };
         let clock_offset = self.context.clock_offset;
         let result = online.handle_event(&mut self.context, roots, event);
@@ -230,6 +237,9 @@ impl ClientCore {
             self.run_registry_calls();
             if let Err(error) = self.run_pass() {
                 self.handle_failure(error);
+            }
+            if let Some(wakeup) = &mut self.wakeup {
+                wakeup.advance(&mut self.context, &mut self.directory);
             }
             let state = self.member.as_ref().filter(|_| !self.is_suspended).map(|(member, _)| member.state);
             if self.registry_calls.advance_poll(&mut self.context, state) {
@@ -442,6 +452,7 @@ impl ClientCore {
         }
         self.receive_state.is_stale = true;
         if let Some(online) = &mut self.online {
+            online.push_sharing.handle_store_change();
             online.sender.reload_messages(&mut self.context, &mut online.requests)?;
         }
         Ok(())

@@ -10,6 +10,7 @@ use super::catch_up::CatchUp;
 use super::connections::Connections;
 use super::context::Context;
 use super::preparation::Preparation;
+use super::push_sharing::PushSharing;
 use super::receive_state::ReceiveState;
 use super::requests::Requests;
 use super::roots::Roots;
@@ -29,6 +30,7 @@ pub struct Online {
     pub subscriber: Subscriber,
     pub catch_up: CatchUp,
     pub preparation: Preparation,
+    pub push_sharing: PushSharing,
     channel_change_quota: TokenBucket,
     secret: IdentitySecret,
 }
@@ -41,6 +43,7 @@ impl Online {
             subscriber: Subscriber::default(),
             catch_up: CatchUp::default(),
             preparation: Preparation::default(),
+            push_sharing: PushSharing::default(),
             channel_change_quota: TokenBucket::new(CHANNEL_CHANGE_RATE),
             secret: secret.clone(),
         })
@@ -97,6 +100,10 @@ impl Online {
             self.requests.start_pass(context);
             self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
+            if self.requests.connections.get_view().is_some() {
+                self.sender.is_outbox_changed |=
+                    self.push_sharing.advance(context, self.catch_up.has_finished_round)?;
+            }
             self.sender.advance(context, &mut self.requests, roots)?;
             self.preparation.advance(context, &self.requests.connections, roots, &self.secret)?;
             roots.advance(context, &mut self.requests);
@@ -108,6 +115,7 @@ impl Online {
                 let has_changed = receive_state.save(context)?;
                 if receive_state.maintain_contacts(context, self.catch_up.has_finished_round)? || has_changed {
                     receive_state.is_stale = true;
+                    self.push_sharing.handle_store_change();
                     self.sender.reload_messages(context, &mut self.requests)?;
                     context.wake_at(context.now);
                 }

@@ -302,7 +302,9 @@ impl ClientCore {
                 return Err(Error::QuotaExhausted { epoch, resets_in });
             }
             let uid = derive_uid(&derive_uid_key(identity.owner_key.expose_seed()), nonce, invite, payload);
-            self.store().enqueue_message(uid, invite, payload, self.store().estimate_network_time(now)?)?;
+            let time = self.store().estimate_network_time(now)?;
+            self.store().enqueue_record_updates(Some(invite), time)?;
+            self.store().enqueue_message(uid, invite, payload, time)?;
             Ok(uid)
         })?;
         // The commit shows that the disk has room again.

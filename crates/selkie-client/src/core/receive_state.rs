@@ -50,6 +50,12 @@ pub struct ReceiveState {
 }
 
 impl ReceiveState {
+    /// Returns a state that only takes messages. It changes no cursor, so any process of the home may use it.
+    pub fn load_for_wakeup(context: &Context) -> Result<Self> {
+        let channels = context.store.load_channels()?.into_iter().map(|channel| (channel.id, channel)).collect();
+        Ok(Self { channels, known_ids: context.store.load_known_ids()?.into_iter().collect(), ..Self::default() })
+    }
+
     /// Loads the channels, and returns whether they differ from those held. The network time must be known.
     pub fn reload(&mut self, context: &Context) -> Result<bool> {
         let network_time = context.get_network_time().max(self.verified_time);

@@ -14,7 +14,7 @@ use super::context::Context;
 use super::roots::Roots;
 use super::upload_backoff::UploadBackoff;
 use super::view::ViewTracker;
-use super::{ConnectionId, RequestId};
+use super::{ConnectionId, Event, RequestId};
 use crate::Result;
 use crate::draw::{draw_relay, draw_skipped_relays};
 use crate::error::{make_retryable, reject_unexpected_reply};
@@ -127,6 +127,22 @@ impl Requests {
                 self.replies.push_back(Reply::for_unreachable(request_id, kind, target, detail));
             }
         }
+    }
+
+    /// Handles `event` if it concerns one of these connections, and otherwise returns it. They must prove no admission.
+    pub fn claim_event(&mut self, context: &mut Context, event: Event) -> Result<Option<Event>> {
+        let connections = &mut self.connections;
+        match event {
+            Event::Connected(id, exporter) if connections.has_connection(id) => {
+                connections.handle_connected(context, id, exporter)?
+            }
+            Event::Frame(id, frame) if connections.has_connection(id) => self.handle_frame(context, None, id, frame)?,
+            Event::Resolving(id) if connections.has_connection(id) => connections.handle_resolving(context.now, id),
+            Event::Progress(id) if connections.has_connection(id) => connections.handle_progress(context.now, id),
+            Event::Disconnected(id) if connections.has_connection(id) => connections.fail_proxy(context, id),
+            event => return Ok(Some(event)),
+        }
+        Ok(None)
     }
 
     pub fn handle_frame(

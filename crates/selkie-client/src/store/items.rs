@@ -7,6 +7,7 @@ use super::contacts::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND, COPY_KIND, UPDATE_KIND
 use super::{ChannelId, Store};
 use crate::content::{Content, Item, ItemKind, MAX_ITEMS};
 use crate::identity::{derive_uid, derive_uid_key};
+use crate::push::record::RECORD_KIND;
 use crate::{Invite, MessageUid, Result};
 
 const SELECT_ITEMS: &str = "SELECT kind, uid, content FROM outbox_items";
@@ -111,6 +112,7 @@ impl Store {
         match item.kind {
             ADDRESS_KIND | ACKNOWLEDGEMENT_KIND => self.apply_address_item(received),
             UPDATE_KIND | COPY_KIND => self.apply_device_item(received, now),
+            RECORD_KIND => self.apply_records(*channel_id, *epoch, &item.content),
             ItemKind(kind) => {
                 tracing::debug!(channel_id = channel_id.0, %epoch, kind, "skipping an item of an unknown kind");
                 Ok(false)

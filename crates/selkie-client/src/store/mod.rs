@@ -18,6 +18,7 @@ mod items;
 mod member;
 mod outbox;
 mod pruning;
+mod push;
 mod read_marks;
 mod rebuild_report;
 mod received;
@@ -41,6 +42,7 @@ pub(crate) use expiry::{Expiry, get_oldest_retained_epoch};
 pub(crate) use items::{NewItem, ReceivedItem};
 pub(crate) use member::Member;
 pub(crate) use outbox::Outgoing;
+pub(crate) use push::{ExportedPushChat, PushDevice, Target, WakePlan};
 pub(crate) use received::Delivery;
 pub use {
     channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, outbox::MAX_PENDING_MESSAGES, pruning::HISTORY_RETENTION,

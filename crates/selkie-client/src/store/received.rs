@@ -8,6 +8,8 @@ use super::{ChannelId, Store};
 use crate::{HistoryEntry, Message, MessageUid, Result};
 
 const DIGEST_BYTES: usize = 16;
+/// What [`read_message`] reads, from `received` and `channels`.
+pub(super) const MESSAGE_COLUMNS: &str = "uid, name, epoch, payload, is_own, sequence";
 
 /// Returns the unique key of a received message.
 fn compute_digest(uid: &MessageUid, payload: &[u8]) -> selkie_protocol::Hash {
@@ -54,21 +56,12 @@ impl Store {
             ("unread_received", "? IS NULL")
         };
         let sql = format!(
-            "SELECT uid, name, epoch, payload, is_own, sequence
+            "SELECT {MESSAGE_COLUMNS}
              FROM received INDEXED BY {index} CROSS JOIN channels ON channels.id = channel_id
              WHERE NOT is_read AND {condition} AND (epoch, sequence) > (?, ?) ORDER BY epoch, sequence LIMIT 1"
         );
         let (epoch, sequence) = previous.map_or((0, i64::MIN), |message| (message.epoch.0, message.sequence));
-        self.query_optional(&sql, (channel_id, epoch, sequence), |row| {
-            Ok(Message {
-                id: MessageUid(row.get(0)?),
-                channel: row.get(1)?,
-                epoch: Epoch(row.get(2)?),
-                payload: row.get(3)?,
-                is_own: row.get(4)?,
-                sequence: row.get(5)?,
-            })
-        })
+        self.query_optional(&sql, (channel_id, epoch, sequence), read_message)
     }
 
     pub(crate) fn is_unread(&self, message: &Message) -> Result<bool> {
@@ -105,4 +98,15 @@ impl Store {
     pub(crate) fn count_unread(&self) -> Result<u64> {
         self.query_value("SELECT count(*) FROM received WHERE NOT is_read", [])
     }
+}
+
+pub(super) fn read_message(row: &rusqlite::Row) -> rusqlite::Result<Message> {
+    Ok(Message {
+        id: MessageUid(row.get(0)?),
+        channel: row.get(1)?,
+        epoch: Epoch(row.get(2)?),
+        payload: row.get(3)?,
+        is_own: row.get(4)?,
+        sequence: row.get(5)?,
+    })
 }

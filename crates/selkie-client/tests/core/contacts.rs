@@ -12,21 +12,24 @@ use crate::world::World;
 const TURN_DURATION: Duration = Duration::from_secs(8);
 
 /// The homes of several members and devices, of which one runs at a time.
-struct Phones {
-    world: World,
+pub struct Phones {
+    pub world: World,
     current_name: &'static str,
     homes: BTreeMap<&'static str, TempDir>,
 }
 
 impl Phones {
     fn new() -> Self {
-        let mut world = World::new(9, 1, 0);
+        Self::in_world(World::new(9, 1, 0))
+    }
+
+    pub fn in_world(mut world: World) -> Self {
         world.use_coarse_timers();
         Self { world, current_name: "nobody", homes: BTreeMap::new() }
     }
 
     /// Stops the running home, and starts `name` without letting time pass. An unknown name is a new member.
-    fn open(&mut self, name: &'static str) -> &mut World {
+    pub fn open(&mut self, name: &'static str) -> &mut World {
         if name != self.current_name {
             let is_new = !self.homes.contains_key(name);
             let mut home = self.homes.remove(name).unwrap_or_else(|| tempfile::tempdir().unwrap());
@@ -45,32 +48,32 @@ impl Phones {
     }
 
     /// Lets each of `names` catch up and send what it has queued.
-    fn run(&mut self, names: &[&'static str]) {
+    pub fn run(&mut self, names: &[&'static str]) {
         names.iter().for_each(|name| self.open(name).run_for(TURN_DURATION));
     }
 
-    fn add_device(&mut self, name: &'static str, device_name: &'static str) {
+    pub fn add_device(&mut self, name: &'static str, device_name: &'static str) {
         let home = self.open(name).import_into_new_home();
         self.homes.insert(device_name, home);
     }
 
-    fn invite(&mut self, name: &'static str, contact: &str) -> String {
+    pub fn invite(&mut self, name: &'static str, contact: &str) -> String {
         let world = self.open(name);
         world.core.invite_contact(world.time, contact).unwrap()
     }
 
-    fn accept(&mut self, name: &'static str, contact: &str, code: &str) {
+    pub fn accept(&mut self, name: &'static str, contact: &str, code: &str) {
         let world = self.open(name);
         world.core.accept_contact(world.time, contact, code).unwrap();
     }
 
-    fn connect(&mut self, inviter: &'static str, invitee: &'static str) {
+    pub fn connect(&mut self, inviter: &'static str, invitee: &'static str) {
         let code = self.invite(inviter, invitee);
         self.accept(invitee, inviter, &code);
         self.run(&[invitee, inviter, invitee]);
     }
 
-    fn send(&mut self, name: &'static str, contact: &str, text: &str) -> MessageUid {
+    pub fn send(&mut self, name: &'static str, contact: &str, text: &str) -> MessageUid {
         let world = self.open(name);
         world.core.send(world.time, contact, text.as_bytes()).unwrap()
     }

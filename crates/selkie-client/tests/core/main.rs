@@ -21,6 +21,7 @@ mod owners;
 mod partition;
 mod placeholders;
 mod privacy;
+mod push;
 mod quota;
 mod relays;
 mod restores;

@@ -87,7 +87,7 @@ pub struct World {
     pub clock_skew_ms: i64,
     /// How long each dial waits for a name server.
     pub lookup_duration_s: u64,
-    environment: Environment,
+    pub environment: Environment,
     /// If set, the device sleeps from this long after each event. No timer of the phone expires then.
     pub wake_lock_duration: Option<Duration>,
     pub home: TempDir,

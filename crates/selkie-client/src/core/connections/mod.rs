@@ -115,7 +115,6 @@ impl Connections {
 
     /// Creates connections that only read, and only for a minute: one, and another if that is late or fails. They use the
     /// stored proofs and compute none, so nothing is dialed unless [`Store::has_admission`](crate::Store::has_admission).
-    #[expect(dead_code, reason = "the handler of a push is the caller")]
     pub fn for_wakeup(now: Timestamp, view: ViewTracker) -> Self {
         Self { purpose: Purpose::Wakeup, ..Self::without_admission(now, view) }
     }

@@ -79,34 +79,14 @@ impl RegistryCalls {
     /// Handles `event` if it concerns one of the calls' connections, and otherwise returns it.
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Option<Event> {
         let Some(requests) = &mut self.requests else { return Some(event) };
-        let connections = &mut requests.connections;
-        let result = match event {
-            Event::Connected(id, exporter) if connections.has_connection(id) => {
-                connections.handle_connected(context, id, exporter)
-            }
-            Event::Frame(id, frame) if connections.has_connection(id) => {
-                requests.handle_frame(context, None, id, frame)
-            }
-            Event::Resolving(id) if connections.has_connection(id) => {
-                connections.handle_resolving(context.now, id);
-                Ok(())
-            }
-            Event::Progress(id) if connections.has_connection(id) => {
-                connections.handle_progress(context.now, id);
-                Ok(())
-            }
-            Event::Disconnected(id) if connections.has_connection(id) => {
-                connections.fail_proxy(context, id);
-                Ok(())
-            }
-            Event::Woken => {
-                self.restart(context);
-                return Some(event);
-            }
-            event => return Some(event),
-        };
-        self.fail_calls_after_error(context, result);
-        None
+        if matches!(event, Event::Woken) {
+            self.restart(context);
+            return Some(event);
+        }
+        requests.claim_event(context, event).unwrap_or_else(|error| {
+            self.fail_calls_after_error(context, Err(error));
+            None
+        })
     }
 
     /// Asks the registry from time to time while `state` can end without notice. Returns whether that has started or

@@ -61,7 +61,7 @@ pub struct Sender {
     last_sequences: [i64; SIZE_CLASSES.len()],
     /// Whether the outbox may have pending messages after `last_sequences`.
     pub is_outbox_changed: bool,
-    /// The network time from which a waiting item needs a silent message.
+    /// The network time from which a waiting item or a follow-up needs a silent message.
     item_due_time: Option<Timestamp>,
     current: Option<SlotTable>,
     previous: Option<SlotTable>,
@@ -263,9 +263,13 @@ impl Sender {
                 sending.defer_message(context)?;
             }
             Outcome::Accepted => {
-                context.store.accept_message(sending.outgoing.uid, epoch, context.environment.keeps_history)?;
-                // The member's other devices may be due a copy.
-                self.item_due_time = context.store.find_item_due_time()?;
+                let (store, time, woken) = (&context.store, context.get_network_time(), sending.get_woken(epoch));
+                store.run_transaction(|| {
+                    store.accept_message(sending.outgoing.uid, epoch, context.environment.keeps_history)?;
+                    woken.map_or(Ok(()), |woken| store.record_woken(sending.outgoing.sequence, woken, time))
+                })?;
+                // The text may need a follow-up, and the member's other devices a copy.
+                self.load_item_due_time(context)?;
                 self.remove_message(context, index);
             }
             Outcome::StaleRoot => {
@@ -330,8 +334,14 @@ impl Sender {
         while std::mem::take(&mut self.is_outbox_changed) {
             (0..SIZE_CLASSES.len()).try_for_each(|class_index| self.load_class(context, class_index))?;
             self.queue.sort_by_key(|sending| (sending.outgoing.is_silent(), sending.outgoing.sequence));
-            self.item_due_time = context.store.find_item_due_time()?;
+            self.load_item_due_time(context)?;
         }
+        Ok(())
+    }
+
+    fn load_item_due_time(&mut self, context: &Context) -> Result<()> {
+        let needs_follow_up = context.store.needs_follow_up(context.get_network_time())?;
+        self.item_due_time = if needs_follow_up { Some(Timestamp(0)) } else { context.store.find_item_due_time()? };
         Ok(())
     }
 
@@ -350,7 +360,9 @@ impl Sender {
                 context.is_network_time_due(network_time.epoch().end_time());
                 break;
             }
-            context.store.enqueue_silent_message(network_time)?;
+            if !context.store.enqueue_follow_up(network_time)? {
+                context.store.enqueue_silent_message(network_time)?;
+            }
             self.is_outbox_changed = true;
             self.load_outbox(context)?;
         }

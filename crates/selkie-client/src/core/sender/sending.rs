@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use selkie_protocol::push::{PushAddress, Tokens};
 use selkie_protocol::{Envelope, Epoch, Group, MESSAGE_LIMIT, Roster, Tag, Timestamp, WRITE_QUORUM};
 use selkie_rln::{IdentitySecret, Signal};
 
@@ -36,7 +37,10 @@ pub const MAX_PROMPT_DELAY: Duration = Duration::from_secs(3);
 pub struct Sending {
     pub outgoing: Outgoing,
     queued_time: Timestamp,
-    draft: Option<Draft>,
+    /// By the parity of their epochs, because a message tries the previous epoch and the current one in turn.
+    drafts: [Option<Draft>; 2],
+    /// Whether any draft was bound to an id. A changed draft would then take a second one.
+    has_bound_id: bool,
     pub attempt: Option<Attempt>,
     /// An id that this message has given up.
     pub abandoned: Option<(Epoch, u16)>,
@@ -54,6 +58,9 @@ struct Draft {
     epoch: Epoch,
     tag: Tag,
     ciphertext: Bytes,
+    tokens: Tokens,
+    /// Whom `tokens` wake, if the message can need a follow-up.
+    woken: Option<Vec<PushAddress>>,
     x: Signal,
 }
 
@@ -77,7 +84,8 @@ impl Sending {
         Self {
             outgoing,
             queued_time,
-            draft: None,
+            drafts: Default::default(),
+            has_bound_id: false,
             attempt: None,
             abandoned: None,
             first_epoch: Epoch(0),
@@ -97,7 +105,7 @@ impl Sending {
 
     /// Whether an id of `table` is bound to this message.
     pub fn has_id(&self, table: &SlotTable) -> bool {
-        self.draft.as_ref().is_some_and(|draft| table.slots.iter().any(|slot| slot.is_bound_to(&draft.x)))
+        self.drafts.iter().flatten().any(|draft| table.slots.iter().any(|slot| slot.is_bound_to(&draft.x)))
     }
 
     /// Returns the validators of a new message whose request has failed. They may turn out to have no quorum.
@@ -157,7 +165,7 @@ impl Sending {
 
     /// Claims the best id of `table`, and binds it once an attempt can start.
     fn start_attempt(&mut self, pass: &mut Pass, table: &mut SlotTable, is_prepared_only: bool) -> Result<()> {
-        let draft = self.get_draft(table.epoch)?;
+        let draft = self.get_draft(pass, table.epoch)?;
         let roster = pass.view.get_roster(table.epoch).ok();
         let Some(roster) =
             roster.filter(|roster| pass.has_stores(roster.get_stores(draft.tag.prefix()), &self.outgoing))
@@ -201,6 +209,7 @@ impl Sending {
             let validators = roster.get_validators(&table.slots[index].nullifier);
             let groups = Groups::new(roster, validators, roster.get_stores(draft.tag.prefix()));
             self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
+            self.has_bound_id |= self.attempt.is_some();
             if self.attempt.is_none() && groups.is_strict && !is_in_backlog {
                 // A missing proxy is dialed while the message's proof is being prepared.
                 pass.requests.connections.require_proxy_outside(
@@ -213,23 +222,38 @@ impl Sending {
         Ok(())
     }
 
-    fn get_draft(&mut self, epoch: Epoch) -> Result<Draft> {
-        if let Some(draft) = self.draft.as_ref().filter(|draft| draft.epoch == epoch) {
+    /// Returns whom the draft of `epoch` wakes, if the message can need a follow-up.
+    pub fn get_woken(&self, epoch: Epoch) -> Option<&[PushAddress]> {
+        self.drafts.iter().flatten().find(|draft| draft.epoch == epoch)?.woken.as_deref()
+    }
+
+    /// Makes the next attempt take the chat's current records, unless an earlier one has bound an id.
+    fn drop_unused_drafts(&mut self) {
+        if !self.has_bound_id {
+            self.drafts = Default::default();
+        }
+    }
+
+    fn get_draft(&mut self, pass: &Pass, epoch: Epoch) -> Result<Draft> {
+        let cached = &mut self.drafts[(epoch.0 % 2) as usize];
+        if let Some(draft) = cached.as_ref().filter(|draft| draft.epoch == epoch) {
             return Ok(draft.clone());
         }
         let Outgoing { destination, content, .. } = &self.outgoing;
         let (tag, ciphertext) = (destination.derive_tag(epoch), destination.encrypt_content(epoch, content)?);
-        let x = Envelope::compute_signal(epoch, &tag, &ciphertext);
-        Ok(self.draft.insert(Draft { epoch, tag, ciphertext, x }).clone())
+        let (tokens, woken) = pass.context.store.create_tokens(&self.outgoing, &pass.view.directory, epoch)?;
+        let x = Envelope::compute_signal_with_tokens(epoch, &tag, &ciphertext, &tokens);
+        Ok(cached.insert(Draft { epoch, tag, ciphertext, tokens, woken, x }).clone())
     }
 
     /// Takes the chat's current destination. A contact that has moved may not read its former inbox any more.
     pub fn update_destination(&mut self, context: &mut Context, requests: &mut Requests, destination: Destination) {
         if destination != self.outgoing.destination {
             self.end_attempt(context, requests);
-            self.draft = None;
+            self.drafts = Default::default();
         }
         self.outgoing.destination = destination;
+        self.drop_unused_drafts();
     }
 
     pub fn end_attempt(&mut self, context: &mut Context, requests: &mut Requests) {
@@ -345,8 +369,11 @@ impl Pass<'_> {
             return Ok(None);
         }
         slot.state = SlotState::Bound(*draft.x.as_bytes());
-        let message =
-            Message::new(Envelope::new(draft.epoch, draft.tag, draft.ciphertext, slot.nullifier)?, claim, prepared);
+        let message = Message::new(
+            Envelope::with_tokens(draft.epoch, draft.tag, draft.ciphertext, draft.tokens, slot.nullifier)?,
+            claim,
+            prepared,
+        );
         let id = slot.derive_reservable_id(self.secret, draft.epoch, roster);
         let mut attempt = Attempt::new(id, Some(message), reservation, roster.clone());
         coordinator_id.into_iter().for_each(|coordinator_id| attempt.set_coordinator(coordinator_id));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use prost::Message;
+use selkie_protocol::push::PushAddress;
 use selkie_protocol::{Epoch, InboxKey, Network, Timestamp, hash_parts};
 
 use super::devices::DeviceUpdate;
@@ -102,13 +103,15 @@ impl Store {
         self.require_inbox(now)?;
         let create = || {
             let record = InboxRecord { is_published: true, ..InboxRecord::new(secret, 0, self.get_current_date(now)?) };
-            self.add_inbox(&record).map(|_| format_address(&record))
+            self.add_inbox(&record)?;
+            Ok(format_address(&record, self.load_push_address(true)?))
         };
         self.find_published_address()?.map_or_else(create, Ok)
     }
 
     pub(crate) fn find_published_address(&self) -> Result<Option<String>> {
-        Ok(self.load_inbox_records("is_published")?.iter().rfind(|record| !record.is_withdrawn).map(format_address))
+        let (records, push_address) = (self.load_inbox_records("is_published")?, self.load_push_address(true)?);
+        Ok(records.iter().rfind(|record| !record.is_withdrawn).map(|record| format_address(record, push_address)))
     }
 
     /// Stops reading the published addresses. Two devices can each have made one.
@@ -144,7 +147,9 @@ impl Store {
         let mut merged = stored.clone().unwrap_or_else(|| record.clone());
         merged.first_epoch = merged.first_epoch.min(record.first_epoch);
         merged.invite_epoch = merged.invite_epoch.min(record.invite_epoch);
-        merged.is_withdrawn |= record.is_withdrawn;
+        if record.is_withdrawn && !std::mem::replace(&mut merged.is_withdrawn, true) {
+            self.replace_published_handle()?;
+        }
         if stored.as_ref() != Some(&merged) {
             let id = self.merge_hidden_channel(
                 &Invite::from_bytes(*key.expose_secret()),
@@ -188,7 +193,8 @@ fn collect_excluded_ids(records: &[InboxRecord], mut ids: BTreeSet<i64>) -> Vec<
     ids.into_iter().take(MAX_CONTACTS).collect()
 }
 
-fn format_address(record: &InboxRecord) -> String {
+fn format_address(record: &InboxRecord, push_address: Option<PushAddress>) -> String {
     let location = Location::new(record.generation, derive_key(record).address());
-    ContactCode { location, public_key: CodeKey::derive(&record.secret).compute_public_key() }.to_text(ADDRESS_LABEL)
+    ContactCode { location, public_key: CodeKey::derive(&record.secret).compute_public_key(), push_address }
+        .to_text(ADDRESS_LABEL)
 }

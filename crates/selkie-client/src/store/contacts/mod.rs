@@ -5,6 +5,7 @@ mod copies;
 mod devices;
 mod inboxes;
 mod incoming;
+mod push;
 mod requests;
 
 use prost::Message;
@@ -52,7 +53,7 @@ impl Store {
             }
         };
         let public_key = CodeKey::derive(&record.secret).compute_public_key();
-        Ok(ContactCode { location, public_key }.to_text(INVITE_LABEL))
+        Ok(ContactCode { location, public_key, push_address: self.load_push_address(false)? }.to_text(INVITE_LABEL))
     }
 
     /// Starts a pair with the maker of `code`, as its invitee or requester. Returns `None` if `name` is that pair already.
@@ -236,6 +237,9 @@ impl Store {
                 merged.has_acknowledged,
             ),
         )?;
+        if !is_open && previous.as_ref().is_some_and(|previous| previous.standing() == Standing::Open) {
+            self.replace_push_handle()?;
+        }
         match (previous.filter(ContactRecord::has_chat), channel_id) {
             (Some(previous), Some(id)) if !merged.has_chat() => self.delete_chat(id, &get_chat(&previous))?,
             (Some(_), _) if !is_open => self.abandon_chat_messages(&get_chat(&merged))?,

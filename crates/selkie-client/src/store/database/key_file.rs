@@ -11,13 +11,15 @@ use crate::Result;
 use crate::home::{Home, KEY_FILE};
 
 /// Each table of which the file has every row, and the columns of those rows. The others get their defaults.
-const KEY_TABLES: [(&str, &str); 6] = [
+const KEY_TABLES: [(&str, &str); 8] = [
     ("device", "network_id"),
     ("member", "*"),
     ("credentials", "*"),
-    ("channels", "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind"),
+    ("channels", "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind, is_muted"),
     ("contacts", "id, channel_id, hint_key, code_hint_key, known_location, has_acknowledged, record"),
     ("inboxes", "channel_id, location, is_published, record"),
+    ("push_device", "id, record_seed, gateway_id, secret, state, endpoint"),
+    ("push_handles", "slot, generation, is_published, handle, min_interval_s, creation_time_ms, retirement_time_ms"),
 ];
 
 /// Makes `connection` note its changes of the [`KEY_TABLES`] for [`save_changed_keys`].

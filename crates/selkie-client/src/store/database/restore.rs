@@ -85,7 +85,12 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
     {
         return Err(refuse("it lacks the identity that this home holds".into()));
     }
-    let new_path = replace_database(home, Some(&backup), migrate_schema)?;
+    let new_path = replace_database(home, Some(&backup), |connection| {
+        migrate_schema(connection)?;
+        // The gateway and the chats can have later handles than the backup, so both are told these again.
+        let sql = "UPDATE push_device SET has_unsent_handles = TRUE; DELETE FROM push_records WHERE origin = 'device'";
+        Ok(connection.execute_batch(sql)?)
+    })?;
     home.remove_backup().map(|()| new_path)
 }
 

@@ -187,3 +187,61 @@ CREATE TABLE copy_parts (
     content BLOB NOT NULL,
     UNIQUE (uid, part_index)
 ) STRICT;
+
+-- Push.
+
+ALTER TABLE channels ADD COLUMN is_muted INTEGER NOT NULL DEFAULT 0;
+-- Whether a push has returned it.
+ALTER TABLE received ADD COLUMN is_notified INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE requests ADD COLUMN is_notified INTEGER NOT NULL DEFAULT 0;
+-- At most one row.
+CREATE TABLE push_device (
+    id INTEGER PRIMARY KEY,
+    -- The keys that sign this device's records follow from it.
+    record_seed BLOB NOT NULL,
+    gateway_id INTEGER NOT NULL,
+    secret BLOB NOT NULL,
+    -- PushState describes the values.
+    state TEXT NOT NULL DEFAULT 'disabled',
+    endpoint BLOB NOT NULL DEFAULT x'',
+    -- The newest push that was handled.
+    cursor_time_ms INTEGER NOT NULL DEFAULT 0,
+    cursor_number INTEGER NOT NULL DEFAULT 0,
+    has_unsent_handles INTEGER NOT NULL DEFAULT 1
+) STRICT;
+CREATE TABLE push_handles (
+    slot INTEGER PRIMARY KEY,
+    generation INTEGER NOT NULL,
+    is_published INTEGER NOT NULL DEFAULT 0,
+    -- NULL until the gateway has named it.
+    handle BLOB,
+    min_interval_s INTEGER NOT NULL DEFAULT 0,
+    creation_time_ms INTEGER NOT NULL,
+    retirement_time_ms INTEGER,
+    -- The wake-ups that have matched no unmuted chat, and the time of the last.
+    unwanted_count INTEGER NOT NULL DEFAULT 0,
+    unwanted_time_ms INTEGER NOT NULL DEFAULT 0
+) STRICT;
+CREATE TABLE push_records (
+    sequence INTEGER PRIMARY KEY,
+    channel_id INTEGER NOT NULL REFERENCES channels ON DELETE CASCADE,
+    key BLOB NOT NULL,
+    -- Origin describes the values.
+    origin TEXT NOT NULL,
+    -- NULL for an address that was learned outside the chat.
+    record BLOB,
+    -- The next three follow from the record. first_epoch is 0 once this device has repeated the chat's records.
+    address BLOB,
+    time_ms INTEGER NOT NULL,
+    first_epoch INTEGER NOT NULL,
+    -- The first epoch with a record of this key, and the last with this record.
+    join_epoch INTEGER NOT NULL,
+    seen_epoch INTEGER NOT NULL,
+    UNIQUE (channel_id, key)
+) STRICT;
+-- The addresses that a recent text, or a follow-up of it, has tokens for.
+CREATE TABLE push_wakes (
+    sequence INTEGER PRIMARY KEY REFERENCES outbox ON DELETE CASCADE,
+    text_sequence INTEGER NOT NULL REFERENCES outbox ON DELETE CASCADE,
+    addresses BLOB NOT NULL
+) STRICT;

@@ -1,0 +1,183 @@
+//! This device's requests to its push gateway.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use selkie_protocol::push::{DeviceSecret, GatewayInfo, PushAddress, PushCursor};
+use selkie_protocol::wire::{self, gateway_request, gateway_response};
+use selkie_protocol::{Rejection, RejectionCode, split_chunks};
+use selkie_transport::{Connection, FrameLimits, TransportError, connect_as_phone};
+use tokio::time::{sleep, timeout};
+
+use super::{Client, Role, Shared};
+use crate::error::reject_unexpected_reply;
+use crate::home::ownership::Request;
+use crate::store::PushDevice;
+use crate::timing::compute_backoff;
+use crate::{Error, PushEndpoint, PushState, Result, Store};
+
+/// The gateway answers a test only once the push service has.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_DELAYS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(600);
+
+impl Client {
+    /// Has the directory's gateway `gateway_name` wake this device at `endpoint`. Call it at each start of the app, and when the
+    /// endpoint changes.
+    ///
+    /// For a new endpoint it returns [`PushState::Testing`], and [`Self::handle_push`] completes the registration when the
+    /// gateway's test push arrives. The device then tells its chats while it is online.
+    pub async fn enable_push(&self, gateway_name: &str, endpoint: &PushEndpoint) -> Result<PushState> {
+        let is_named = |gateway: &GatewayInfo| gateway.name == gateway_name;
+        let gateway = self.find_gateway(is_named).await?.ok_or_else(|| Error::UnknownGateway(gateway_name.into()))?;
+        let stored = self.read_store(Store::load_push_device)?.filter(|device| device.gateway_id == gateway.id);
+        if let Some(device) = &stored
+            && device.state == PushState::Enabled
+            && device.endpoint == endpoint.to_wire(&device.secret)
+            && self.send_handles().await? == PushState::Enabled
+        {
+            return self.update_store(|store| store.set_admission_preparation(true)).map(|()| PushState::Enabled);
+        }
+        let secret =
+            stored.as_ref().map_or_else(|| DeviceSecret::generate(&mut rand::rng()), |device| device.secret.clone());
+        let endpoint = endpoint.to_wire(&secret);
+        // The test push can overtake the answer, and reach another process.
+        self.update_store(|store| {
+            if stored.is_none() {
+                store.reset_push_device(gateway.id, &secret, &rand::random())?;
+            }
+            store.save_push_state(PushState::Testing, &endpoint)
+        })?;
+        let result = self.call_gateway(&gateway, &secret, gateway_request::Body::TestEndpoint(endpoint.clone())).await;
+        if let Err(Error::Refused(_)) = result {
+            let (state, endpoint) =
+                stored.map_or((PushState::Disabled, endpoint), |device| (device.state, device.endpoint));
+            self.update_store(|store| store.save_push_state(state, &endpoint))?;
+        }
+        result.map(|_| PushState::Testing)
+    }
+
+    /// Has the gateway forget this device, and then tells the chats while the device is online.
+    pub async fn disable_push(&self) -> Result<()> {
+        let Some(device) = self.read_store(Store::load_push_device)? else { return Ok(()) };
+        if let Some(gateway) = self.find_gateway(|gateway| gateway.id == device.gateway_id).await? {
+            self.call_gateway(&gateway, &device.secret, gateway_request::Body::Unregister(wire::Unregister {})).await?;
+        }
+        self.update_store(|store| {
+            store.reset_push_device(device.gateway_id, &DeviceSecret::generate(&mut rand::rng()), &rand::random())?;
+            store.set_admission_preparation(false)
+        })
+    }
+
+    /// Stores a registration that a bulk load has put at the gateway, with `address` in slot 0 and generation 0. The chats that
+    /// the device has by now count as told.
+    pub fn adopt_push_registration(&self, secret: &DeviceSecret, address: PushAddress) -> Result<()> {
+        self.update_core(Request::Reload, |core, now| core.adopt_push_registration(now, secret, address))
+    }
+
+    /// Answers the test push that has brought `code`.
+    pub(super) async fn confirm_endpoint(&self, device: &PushDevice, code: &[u8]) -> Result<()> {
+        let request = wire::SetEndpoint { endpoint: Some(device.endpoint.clone()), code: Bytes::copy_from_slice(code) };
+        let status = self.request_status(device, gateway_request::Body::SetEndpoint(request)).await?;
+        let now = self.shared.get_time();
+        self.update_store(|store| {
+            let time = store.estimate_network_time(now)?;
+            if device.cursor == PushCursor::default() {
+                store.save_push_cursor(PushCursor { time, last_number: status.last_number })?;
+            }
+            store.save_push_state(PushState::Enabled, &device.endpoint)?;
+            store.add_push_handles(time)?;
+            store.set_admission_preparation(true)
+        })?;
+        self.send_handles().await.map(drop)
+    }
+
+    /// Brings the gateway's handles up to date, and returns the state that its answer shows.
+    pub(super) async fn send_handles(&self) -> Result<PushState> {
+        let Some(device) = self.read_store(Store::load_push_device)? else { return Ok(PushState::Disabled) };
+        let settings = self.read_store(Store::list_handle_settings)?;
+        let request = gateway_request::Body::SetHandles(wire::SetHandles { settings: settings.clone() });
+        let status = match self.request_status(&device, request).await {
+            Err(Error::Refused(Rejection { code: RejectionCode::Unauthorized, .. })) => wire::DeviceStatus::default(),
+            result => result?,
+        };
+        let handles = split_chunks("handles", &status.handles)?;
+        if status.has_endpoint && handles.len() != settings.len() {
+            return Err(reject_unexpected_reply().into());
+        }
+        self.update_store(|store| {
+            // Another call may have changed the registration meanwhile.
+            let is_same = |stored: &PushDevice| stored.secret.expose_bytes() == device.secret.expose_bytes();
+            match store.load_push_device()?.filter(is_same) {
+                Some(PushDevice { state: PushState::Enabled, endpoint, .. }) if !status.has_endpoint => {
+                    store.save_push_state(PushState::Disabled, &endpoint).map(|()| PushState::Disabled)
+                }
+                Some(stored) if status.has_endpoint => store.save_handles(&settings, handles).map(|()| stored.state),
+                stored => Ok(stored.map_or(PushState::Disabled, |stored| stored.state)),
+            }
+        })
+    }
+
+    /// Sends each change of the handles while this process does the home's network work. It never returns.
+    pub(super) async fn keep_handles_sent(shared: Arc<Shared>) {
+        let (client, mut failure_count) = (Self { shared, _driver: None }, 0);
+        let mut changes = client.watch_changes();
+        while changes.changed().await.is_ok() {
+            let is_due = || {
+                let mut state = client.shared.lock_state();
+                state.role == Role::Owner && state.core.take_unsent_handles()
+            };
+            if !is_due() {
+                continue;
+            }
+            match Box::pin(client.send_handles()).await {
+                Ok(_) => failure_count = 0,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot send the handles to the gateway");
+                    sleep(compute_backoff(failure_count, RETRY_DELAYS)).await;
+                    failure_count += 1;
+                    client.update_state(|state, now| state.core.reload(now));
+                }
+            }
+        }
+    }
+
+    /// Looks in the network's current directory if the phone's has no such gateway.
+    async fn find_gateway(&self, is_expected: impl Fn(&GatewayInfo) -> bool) -> Result<Option<GatewayInfo>> {
+        let find = || self.shared.lock_state().core.gateways().iter().find(|gateway| is_expected(gateway)).cloned();
+        if find().is_none() {
+            self.refresh_membership().await?;
+        }
+        Ok(find())
+    }
+
+    async fn request_status(&self, device: &PushDevice, request: gateway_request::Body) -> Result<wire::DeviceStatus> {
+        let gateway = self.find_gateway(|gateway| gateway.id == device.gateway_id).await?;
+        let gateway = gateway.ok_or_else(|| Error::UnknownGateway(device.gateway_id.to_string()))?;
+        match self.call_gateway(&gateway, &device.secret, request).await? {
+            gateway_response::Body::Status(status) => Ok(status),
+            _ => Err(reject_unexpected_reply().into()),
+        }
+    }
+
+    async fn call_gateway(
+        &self,
+        gateway: &GatewayInfo,
+        secret: &DeviceSecret,
+        request: gateway_request::Body,
+    ) -> Result<gateway_response::Body> {
+        let exchange = async {
+            let stream = self.environment().dialer.dial_gateway(&gateway.address).await?;
+            let mut connection =
+                Connection::new(connect_as_phone(stream, gateway.public_key.as_bytes()).await?, FrameLimits::PHONE);
+            connection.sender().send_frame(&secret.build_request(request))?;
+            connection.receive_frame::<wire::GatewayResponse>().await?.ok_or(TransportError::Closed)
+        };
+        let response = timeout(REQUEST_TIMEOUT, exchange).await.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))?;
+        match response.map_err(|cause| Error::Gateway(Arc::new(cause)))?.body.ok_or_else(reject_unexpected_reply)? {
+            gateway_response::Body::Refusal(refusal) => Err(Rejection::from(refusal).into()),
+            body => Ok(body),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The chats that take part in push: channels, and the unblocked contacts with which this member has a key.
+
+use rusqlite::{Params, ToSql};
+use selkie_protocol::Epoch;
+use zeroize::Zeroize;
+
+use crate::store::ChannelId;
+use crate::{Invite, Result, Store};
+
+pub(super) struct PushChat {
+    pub id: ChannelId,
+    pub name: String,
+    /// See [`Channel::invite`](crate::store::Channel::invite).
+    pub invite: Invite,
+    pub first_epoch: Epoch,
+    pub is_direct: bool,
+    pub is_muted: bool,
+}
+
+/// What an identity code carries of one chat.
+#[derive(prost::Message, Clone, Zeroize)]
+#[prost(skip_debug)]
+pub(crate) struct ExportedPushChat {
+    #[prost(bytes, tag = "1")]
+    secret: Vec<u8>,
+    #[prost(bool, tag = "2")]
+    is_muted: bool,
+    /// Only a contact's. A group's are repeated in the group.
+    #[prost(bytes, tag = "3")]
+    records: Vec<u8>,
+}
+
+impl Store {
+    pub(super) fn list_push_chats(&self) -> Result<Vec<PushChat>> {
+        self.query_push_chats("TRUE", [])
+    }
+
+    /// Returns the chat whose row of `channels` has `value` in `column`.
+    pub(super) fn find_push_chat(&self, column: &str, value: impl ToSql) -> Result<Option<PushChat>> {
+        Ok(self.query_push_chats(&format!("channels.{column} = ?"), [value])?.pop())
+    }
+
+    fn query_push_chats(&self, condition: &str, parameters: impl Params) -> Result<Vec<PushChat>> {
+        let sql = format!(
+            "SELECT channels.id, name, secret, first_epoch, kind = 'contact', is_muted
+             FROM channels LEFT JOIN contacts ON channel_id = channels.id
+             WHERE {condition} AND (+kind = 'channel' OR hint_key IS NOT NULL AND known_location IS NOT NULL)"
+        );
+        self.query_rows(&sql, parameters, |row| {
+            Ok(PushChat {
+                id: ChannelId(row.get(0)?),
+                name: row.get(1)?,
+                invite: Invite::from_bytes(row.get(2)?),
+                first_epoch: Epoch(row.get(3)?),
+                is_direct: row.get(4)?,
+                is_muted: row.get(5)?,
+            })
+        })
+    }
+
+    pub(crate) fn set_muted(&self, name: &str, is_muted: bool) -> Result<()> {
+        self.execute("UPDATE channels SET is_muted = ? WHERE id = ?", (is_muted, self.find_channel(name)?.id.0))
+            .map(drop)
+    }
+
+    pub(crate) fn list_muted_chats(&self) -> Result<Vec<String>> {
+        self.query_rows("SELECT name FROM channels WHERE is_muted ORDER BY id", [], |row| row.get(0))
+    }
+
+    pub(crate) fn export_push_chats(&self) -> Result<Vec<ExportedPushChat>> {
+        let mut exported = Vec::new();
+        for PushChat { id, invite, is_direct, is_muted, .. } in self.list_push_chats()? {
+            let records = if is_direct { self.export_records(id)? } else { Vec::new() };
+            if is_muted || !records.is_empty() {
+                exported.push(ExportedPushChat { secret: invite.expose_secret().into(), is_muted, records });
+            }
+        }
+        Ok(exported)
+    }
+
+    /// Call it once the chats are imported, in `epoch`.
+    pub(crate) fn import_push_chats(&self, exported: &[ExportedPushChat], epoch: Epoch) -> Result<()> {
+        for ExportedPushChat { secret, is_muted, records } in exported {
+            if let Some(chat) = self.find_push_chat("secret", secret)? {
+                self.set_muted(&chat.name, chat.is_muted || *is_muted)?;
+                self.apply_records(chat.id, epoch, records)?;
+            }
+        }
+        Ok(())
+    }
+}

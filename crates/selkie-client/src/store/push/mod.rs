@@ -1,0 +1,15 @@
+//! What the phone keeps for push.
+
+mod chats;
+mod device;
+mod handles;
+mod records;
+mod sharing;
+#[cfg(test)]
+mod tests;
+mod tokens;
+mod wakes;
+
+pub(crate) use chats::ExportedPushChat;
+pub(crate) use device::PushDevice;
+pub(crate) use wakes::{Target, WakePlan};

@@ -1,0 +1,160 @@
+//! When records are sent.
+//!
+//! A device sends its record when its address in a chat changes, and signs it again every 30 days. In a group, whichever
+//! member is online repeats all records before the network deletes them, and after a device has joined that cannot have read
+//! them. A contact's texts repeat the device's record instead, which takes no id.
+
+use std::time::Duration;
+
+use selkie_protocol::push::PushAddress;
+use selkie_protocol::{EPOCH_DURATION, Epoch, MAX_PAYLOAD_BYTES, Timestamp, hash_parts, take_prefix};
+use zeroize::Zeroizing;
+
+use super::chats::PushChat;
+use super::records::{MAX_TIME_LEAD, Origin, RECORD_LIFETIME};
+use crate::identity::derive_uid_key;
+use crate::push::record::{RECORD_BYTES, RECORD_KIND, Record, Statement};
+use crate::store::{ChannelId, NewItem};
+use crate::{Invite, Result, Store};
+
+/// A record of this age is signed again. The new one waits as long again for a text to carry it.
+const REFRESH_AGE: Duration = Duration::from_secs(RECORD_LIFETIME.as_secs() / 3);
+/// The least time between two repeats that joining devices can cause.
+const MIN_REPEAT_EPOCHS: u64 = 2;
+const OWN_KEY: &[u8] = b"own";
+/// The due time of an item that leaves only with a text.
+const NEVER: Timestamp = Timestamp(i64::MAX as u64);
+
+/// A chat whose record of this device is outdated.
+struct Update {
+    chat: PushChat,
+    statement: Statement,
+    due_time: Timestamp,
+}
+
+impl Store {
+    /// Queues this device's records that are due at the network time `time`, and deletes what has expired.
+    pub(crate) fn share_push_address(&self, time: Timestamp, retention: Duration) -> Result<()> {
+        if !self.query_value("SELECT EXISTS (SELECT 1 FROM push_device UNION ALL SELECT 1 FROM push_records)", [])? {
+            return Ok(());
+        }
+        self.run_transaction(|| {
+            self.execute("DELETE FROM push_records WHERE time_ms < ?", [(time - RECORD_LIFETIME).0])?;
+            self.expire_handles(time)?;
+            self.enqueue_record_updates(None, time)?;
+            let sql = "SELECT channel_id, record FROM push_records WHERE origin = 'device' AND seen_epoch < ?";
+            let old_epoch = (time - retention / 2).epoch();
+            for (id, record) in self.query_rows(sql, [old_epoch.0], |row| <(i64, Vec<u8>)>::try_from(row))? {
+                if let Some(chat) = self.find_push_chat("id", id)?.filter(|chat| chat.is_direct) {
+                    self.enqueue_records(&chat, &record, &[0], NEVER, time)?;
+                    let sql = "UPDATE push_records SET seen_epoch = ? WHERE channel_id = ? AND origin = 'device'";
+                    self.execute(sql, (time.epoch().0, id))?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Queues this device's changed record for the chat of `invite`, or for every chat.
+    pub(crate) fn enqueue_record_updates(&self, invite: Option<&Invite>, time: Timestamp) -> Result<()> {
+        self.list_updates(invite, time)?.iter().try_for_each(|update| {
+            self.enqueue_records(&update.chat, &self.sign_record(update, time)?.0, OWN_KEY, update.due_time, time)
+        })
+    }
+
+    /// Records that every chat has this device's current address, without sending it.
+    pub(crate) fn mark_push_address_shared(&self, time: Timestamp) -> Result<()> {
+        self.list_updates(None, time)?.iter().try_for_each(|update| self.sign_record(update, time).map(drop))
+    }
+
+    /// Counts the chats for which a changed record is not queued or not accepted yet.
+    pub(crate) fn count_unshared_chats(&self, time: Timestamp) -> Result<u64> {
+        let sql = "SELECT DISTINCT outbox_items.channel_secret FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
+                   WHERE kind = ? AND replacement_key = ? AND due_time_ms = 0 AND ifnull(is_pending, TRUE)";
+        let mut secrets: Vec<[u8; 32]> = self.query_rows(sql, (RECORD_KIND.0, OWN_KEY), |row| row.get(0))?;
+        let changed = self.list_updates(None, time)?.into_iter().filter(|update| update.due_time == Timestamp(0));
+        secrets.extend(changed.map(|update| *update.chat.invite.expose_secret()));
+        secrets.sort_unstable();
+        secrets.dedup();
+        Ok(secrets.len() as u64)
+    }
+
+    fn list_updates(&self, invite: Option<&Invite>, time: Timestamp) -> Result<Vec<Update>> {
+        if !self.query_value("SELECT EXISTS (SELECT 1 FROM push_device)", [])? {
+            return Ok(Vec::new());
+        }
+        let (own_address, mut updates) = (self.load_push_address(false)?, Vec::new());
+        let chats = match invite {
+            Some(invite) => Vec::from_iter(self.find_push_chat("secret", invite.expose_secret())?),
+            None => self.list_push_chats()?,
+        };
+        for chat in chats {
+            let sql = "SELECT record FROM push_records WHERE channel_id = ? AND origin = 'device'";
+            let shared = self.query_optional(sql, [chat.id.0], |row| Ok(Record(row.get(0)?).read_statement()))?;
+            let address: Option<PushAddress> = own_address.filter(|_| !chat.is_muted);
+            let due_time = match shared {
+                _ if address != shared.and_then(|shared| shared.address) => Timestamp(0),
+                // The clock was wrong, and the chat has refused the record.
+                Some(shared) if shared.time > time + MAX_TIME_LEAD => Timestamp(0),
+                Some(shared) if address.is_some() && time >= shared.time + REFRESH_AGE => shared.time + 2 * REFRESH_AGE,
+                _ => continue,
+            };
+            let previous_time = shared.map(|shared| shared.time).filter(|&previous| previous <= time + MAX_TIME_LEAD);
+            let time = previous_time.map_or(time, |previous| time.max(previous + Duration::from_millis(1)));
+            // Only a device's first record in a group asks for the others'.
+            let first_epoch = if chat.is_direct || shared.is_some() { Epoch(0) } else { chat.first_epoch };
+            updates.push(Update { chat, statement: Statement { time, first_epoch, address }, due_time });
+        }
+        Ok(updates)
+    }
+
+    fn sign_record(&self, Update { chat, statement, .. }: &Update, time: Timestamp) -> Result<Record> {
+        let seed = Zeroizing::new(self.query_value("SELECT record_seed FROM push_device", [])?);
+        let uid_key = derive_uid_key(self.load_registered_member()?.identity.owner_key.expose_seed());
+        let record = Record::sign(&seed, chat.invite.expose_secret(), &uid_key, *statement);
+        self.save_record(chat, time.epoch(), &record, Origin::Device).map(|()| record)
+    }
+
+    fn enqueue_records(
+        &self,
+        chat: &PushChat,
+        content: &[u8],
+        key: &[u8],
+        due_time: Timestamp,
+        time: Timestamp,
+    ) -> Result<()> {
+        let nonce = take_prefix(&hash_parts(
+            "selkie push item nonce v1",
+            &[chat.invite.expose_secret(), content, &time.0.to_le_bytes()],
+        ));
+        let item = NewItem { kind: RECORD_KIND, content, due_time, replacement_key: Some(key) };
+        self.enqueue_item(&chat.invite, item, nonce).map(drop)
+    }
+
+    /// Returns each group that has a device to wake, and the epoch from which its records need a repeat.
+    pub(crate) fn list_repeat_epochs(&self, retention: Duration) -> Result<Vec<(ChannelId, Epoch)>> {
+        let sql = "SELECT channel_id, min(seen_epoch) + iif(min(seen_epoch) < max(first_epoch), ?1, max(?1, ?2)) FROM push_records
+                   WHERE record IS NOT NULL GROUP BY channel_id HAVING count(address) > 0";
+        let parameters = (MIN_REPEAT_EPOCHS, retention.as_secs() / EPOCH_DURATION.as_secs() / 2);
+        let mut epochs = self.query_rows(sql, parameters, |row| Ok((ChannelId(row.get(0)?), Epoch(row.get(1)?))))?;
+        if !epochs.is_empty() {
+            let groups =
+                Vec::from_iter(self.list_push_chats()?.into_iter().filter(|chat| !chat.is_direct).map(|chat| chat.id));
+            epochs.retain(|(id, _)| groups.contains(id));
+        }
+        Ok(epochs)
+    }
+
+    /// Queues all records of a group at the network time `time`.
+    pub(crate) fn repeat_records(&self, channel_id: ChannelId, time: Timestamp) -> Result<()> {
+        self.run_transaction(|| {
+            let Some(chat) = self.find_push_chat("id", channel_id.0)? else { return Ok(()) };
+            let records = self.export_records(channel_id)?;
+            for (index, content) in (0..).zip(records.chunks(MAX_PAYLOAD_BYTES / RECORD_BYTES * RECORD_BYTES)) {
+                self.enqueue_records(&chat, content, &[index], time, time)?;
+            }
+            let sql = "UPDATE push_records SET seen_epoch = max(seen_epoch, ?), first_epoch = 0 WHERE channel_id = ?";
+            self.execute(sql, (time.epoch().0, channel_id.0)).map(drop)
+        })
+    }
+}

@@ -1,0 +1,147 @@
+//! Whom each message of the outbox wakes. [`crate::push::recipients`] has the rules.
+
+use std::collections::HashSet;
+
+use selkie_protocol::push::{HintKey, PushAddress, TOKEN_LIFETIME, Tokens};
+use selkie_protocol::{Directory, Epoch, Timestamp, hash_parts, take_prefix};
+
+use crate::identity::derive_uid_key;
+use crate::push::recipients::{MAX_FOLLOW_UPS, Recipients, decode_addresses, encode_addresses};
+use crate::store::Outgoing;
+use crate::{Invite, MessageUid, Result, Store};
+
+/// What an accepted text still lacks.
+struct FollowUp {
+    text_sequence: i64,
+    invite: Invite,
+    recipients: Recipients,
+}
+
+/// Returns the first epoch whose tokens still reach the gateway if they leave soon after `time`.
+fn get_first_live_epoch(time: Timestamp) -> Epoch {
+    (time - TOKEN_LIFETIME).epoch().next()
+}
+
+impl Store {
+    /// Returns the tokens of `outgoing` in `epoch`. If it is a text that can need a follow-up, also returns whom they wake.
+    pub(crate) fn create_tokens(
+        &self,
+        outgoing: &Outgoing,
+        directory: &Directory,
+        epoch: Epoch,
+    ) -> Result<(Tokens, Option<Vec<PushAddress>>)> {
+        if directory.gateways().is_empty() {
+            return Ok(Default::default());
+        }
+        let sql = if outgoing.is_silent() {
+            "SELECT channel_secret, uid, epoch, addresses FROM push_wakes JOIN outbox ON outbox.sequence = text_sequence
+             WHERE push_wakes.sequence = ?"
+        } else {
+            "SELECT channel_secret, uid, NULL, NULL FROM outbox WHERE sequence = ?"
+        };
+        type TextRow = ([u8; 32], [u8; 16], Option<u64>, Option<Vec<u8>>);
+        let Some((secret, uid, text_epoch, chosen)) =
+            self.query_optional(sql, [outgoing.sequence], |row| TextRow::try_from(row))?
+        else {
+            return Ok(Default::default());
+        };
+        let Some(mut recipients) = self.load_recipients(&Invite::from_bytes(secret), MessageUid(uid), None)? else {
+            return Ok(Default::default());
+        };
+        match &chosen {
+            Some(encoded) => recipients.addresses = decode_addresses(encoded),
+            None => recipients.select_addresses(&[]),
+        }
+        let tokens = recipients.create_tokens(directory, epoch, text_epoch.map_or(epoch, Epoch))?;
+        Ok((tokens, chosen.is_none().then_some(recipients.addresses)))
+    }
+
+    /// Returns all devices of the other members of the chat of `invite`, or those that have asked to be woken by `end_time`.
+    /// Returns `None` for a channel that is not joined.
+    pub(super) fn load_recipients(
+        &self,
+        invite: &Invite,
+        text_uid: MessageUid,
+        end_time: Option<Timestamp>,
+    ) -> Result<Option<Recipients>> {
+        let Some(chat) = self.find_push_chat("secret", invite.expose_secret())? else { return Ok(None) };
+        let sql = "SELECT ifnull(address, x'') FROM push_records WHERE channel_id = ? AND origin = 'peer' AND time_ms <= ifnull(?, time_ms)
+                   ORDER BY iif(?, -time_ms, join_epoch), sequence";
+        let parameters = (chat.id.0, end_time.map(|time| time.0), chat.is_direct);
+        let encoded: Vec<Vec<u8>> = self.query_rows(sql, parameters, |row| row.get(0))?;
+        let (hint_secret, code_address) = self.find_hint_secret(invite)?;
+        let (mut addresses, mut seen) = (decode_addresses(&encoded.concat()), HashSet::new());
+        addresses.retain(|address| seen.insert(*address));
+        addresses.extend(code_address.filter(|_| encoded.is_empty()));
+        Ok(Some(Recipients {
+            addresses,
+            is_direct: chat.is_direct,
+            text_uid,
+            hint_key: HintKey::derive(&hint_secret),
+            uid_key: derive_uid_key(self.load_registered_member()?.identity.owner_key.expose_seed()),
+        }))
+    }
+
+    /// Notes that the accepted text `sequence` has woken `addresses`. Only the latest text of a chat gets follow-ups.
+    pub(crate) fn record_woken(&self, sequence: i64, addresses: &[PushAddress], time: Timestamp) -> Result<()> {
+        let sql = "DELETE FROM push_wakes WHERE (SELECT ifnull(epoch, 0) < ?1 OR push_wakes.sequence = text_sequence
+                       AND channel_secret = (SELECT channel_secret FROM outbox WHERE sequence = ?2)
+                   FROM outbox WHERE sequence = text_sequence)";
+        self.execute(sql, (get_first_live_epoch(time).0, sequence))?;
+        let sql = "INSERT INTO push_wakes SELECT sequence, sequence, ? FROM outbox WHERE sequence = ?";
+        self.execute(sql, (encode_addresses(addresses), sequence)).map(drop)
+    }
+
+    /// Whether a text that was accepted shortly before `time` can get a follow-up.
+    pub(crate) fn has_recent_text(&self, time: Timestamp) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM push_wakes CROSS JOIN outbox ON outbox.sequence = text_sequence WHERE epoch >= ?)";
+        self.query_value(sql, [get_first_live_epoch(time).0])
+    }
+
+    pub(crate) fn needs_follow_up(&self, time: Timestamp) -> Result<bool> {
+        Ok(self.find_follow_up(time)?.is_some())
+    }
+
+    pub(crate) fn has_pending_follow_up(&self) -> Result<bool> {
+        self.query_value(
+            "SELECT EXISTS (SELECT 1 FROM push_wakes CROSS JOIN outbox USING (sequence) WHERE is_pending)",
+            [],
+        )
+    }
+
+    /// Queues a follow-up if one is needed at `time`, and returns whether it has.
+    pub(crate) fn enqueue_follow_up(&self, time: Timestamp) -> Result<bool> {
+        self.run_transaction(|| {
+            let Some(FollowUp { text_sequence, invite, recipients }) = self.find_follow_up(time)? else {
+                return Ok(false);
+            };
+            let encoded = encode_addresses(&recipients.addresses);
+            let parts = [&recipients.text_uid.0[..], &encoded, &time.0.to_le_bytes()];
+            let uid = MessageUid(take_prefix(&hash_parts("selkie follow-up uid v1", &parts)));
+            self.insert_outgoing(uid, &invite, None, time)?;
+            self.execute(
+                "INSERT INTO push_wakes SELECT sequence, ?, ? FROM outbox WHERE uid = ?",
+                (text_sequence, encoded, uid.0),
+            )?;
+            Ok(true)
+        })
+    }
+
+    fn find_follow_up(&self, time: Timestamp) -> Result<Option<FollowUp>> {
+        let sql = "SELECT sequence, channel_secret, uid, time_ms FROM push_wakes CROSS JOIN outbox USING (sequence)
+                   WHERE sequence = text_sequence AND epoch >= ? AND NOT is_pending";
+        let texts = self.query_rows(sql, [get_first_live_epoch(time).0], |row| row.try_into())?;
+        for (text_sequence, secret, uid, time_ms) in texts {
+            let sql = "SELECT addresses FROM push_wakes WHERE text_sequence = ?";
+            let (invite, woken) =
+                (Invite::from_bytes(secret), self.query_rows(sql, [text_sequence], |row| row.get::<_, Vec<u8>>(0))?);
+            let recipients = self.load_recipients(&invite, MessageUid(uid), Some(Timestamp(time_ms)))?;
+            let Some(mut recipients) = recipients.filter(|_| woken.len() <= MAX_FOLLOW_UPS) else { continue };
+            recipients.select_addresses(&decode_addresses(&woken.concat()));
+            if !recipients.addresses.is_empty() {
+                return Ok(Some(FollowUp { text_sequence, invite, recipients }));
+            }
+        }
+        Ok(None)
+    }
+}

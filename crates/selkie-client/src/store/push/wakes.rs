@@ -1,0 +1,184 @@
+//! From a push's wake-ups to the tags to read, and to the messages to show.
+
+use std::collections::BTreeSet;
+
+use selkie_protocol::push::{Handle, HintKey, TOKEN_LIFETIME, Wake, WakeList};
+use selkie_protocol::{Epoch, Timestamp};
+
+use crate::store::ChannelId;
+use crate::store::received::{MESSAGE_COLUMNS, read_message};
+use crate::{ContactRequest, Message, Result, Store};
+
+/// The most messages that one push returns. With the largest texts they take 4 MB.
+const MAX_SHOWN_MESSAGES: usize = 64;
+/// A text that was retried in a later epoch is stored under its first. One that is older than this is read again.
+const MAX_RETRY_EPOCHS: u64 = 10;
+const UNSHOWN: &str =
+    "NOT is_read AND NOT is_notified AND NOT is_own AND channel_id IN (SELECT id FROM channels WHERE NOT is_muted)";
+
+/// Who can have made a hint.
+#[derive(Clone, Copy)]
+enum Source {
+    Channel(ChannelId),
+    Contact(ChannelId),
+    /// The holder of an invite that has no acceptance yet. Only a catch-up shows whether it is the first.
+    Invitee(ChannelId),
+    /// A stranger with the address of this published inbox.
+    Stranger(ChannelId),
+}
+
+impl Source {
+    fn id(self) -> ChannelId {
+        let (Self::Channel(id) | Self::Contact(id) | Self::Invitee(id) | Self::Stranger(id)) = self;
+        id
+    }
+}
+
+/// A text or request that a wake-up has announced.
+pub(crate) struct Target {
+    pub epoch: Epoch,
+    /// The channels and inboxes under whose tags it can be.
+    pub reader_ids: Vec<ChannelId>,
+    source: Source,
+    wake: Wake,
+    hint_key: HintKey,
+    handle: Handle,
+}
+
+/// What a push asks of this device.
+#[derive(Default)]
+pub(crate) struct WakePlan {
+    pub targets: Vec<Target>,
+    /// The slots of the wake-ups that match no unmuted chat.
+    unwanted_slots: Vec<u8>,
+    /// If the device has missed wake-ups, the first epoch that they can name.
+    gap_epoch: Option<Epoch>,
+}
+
+impl WakePlan {
+    pub fn needs_catch_up(&self) -> bool {
+        self.gap_epoch.is_some() || self.targets.iter().any(|target| matches!(target.source, Source::Invitee(_)))
+    }
+}
+
+impl Store {
+    /// Matches the wake-ups of `list` that this device has not handled against its chats.
+    pub(crate) fn plan_wakes(&self, list: &WakeList) -> Result<WakePlan> {
+        let Some(mut cursor) = self.load_push_device()?.map(|device| device.cursor) else {
+            return Ok(WakePlan::default());
+        };
+        let first_epoch = (cursor.time.min(list.time) - TOKEN_LIFETIME).epoch().previous();
+        let (wakes, has_gap) = cursor.advance(list);
+        let mut plan = WakePlan { gap_epoch: has_gap.then_some(first_epoch), ..WakePlan::default() };
+        let (sources, handles) = (self.list_sources()?, self.load_handles()?);
+        let inbox_ids =
+            self.query_rows("SELECT id FROM channels WHERE kind = 'inbox'", [], |row| row.get(0).map(ChannelId))?;
+        for &wake in wakes {
+            let found = sources.iter().find(|(_, key)| key.has_created(wake.epoch, &wake.hint)).cloned();
+            let Some(((source, hint_key), &handle)) = found.zip(handles.get(&wake.slot)) else {
+                plan.unwanted_slots.push(wake.slot);
+                continue;
+            };
+            let reader_ids = match source {
+                Source::Channel(id) | Source::Stranger(id) => vec![id],
+                Source::Contact(_) => inbox_ids.clone(),
+                Source::Invitee(_) => Vec::new(),
+            };
+            plan.targets.push(Target { epoch: wake.epoch, reader_ids, source, wake, hint_key, handle });
+        }
+        Ok(plan)
+    }
+
+    /// Returns whoever may wake this device, with the key of its hints.
+    fn list_sources(&self) -> Result<Vec<(Source, HintKey)>> {
+        let sql = "SELECT id, secret FROM channels WHERE kind = 'channel' AND NOT is_muted";
+        let mut sources = self.query_rows(sql, [], |row| {
+            Ok((Source::Channel(ChannelId(row.get(0)?)), HintKey::derive(row.get_ref(1)?.as_blob()?)))
+        })?;
+        let sql = "SELECT channel_id, hint_key, code_hint_key FROM contacts JOIN channels ON channels.id = channel_id
+                   WHERE known_location IS NOT NULL AND NOT is_muted";
+        for (id, pair_key, code_key) in self.query_rows(sql, [], |row| <(i64, Option<[u8; 32]>, _)>::try_from(row))? {
+            let source =
+                if pair_key.is_some() { Source::Contact(ChannelId(id)) } else { Source::Invitee(ChannelId(id)) };
+            sources.extend([pair_key, code_key].into_iter().flatten().map(|key| (source, HintKey::derive(&key))));
+        }
+        let published = self.list_published_hint_secrets()?.into_iter();
+        sources.extend(published.map(|(id, secret)| (Source::Stranger(id), HintKey::derive(&secret))));
+        Ok(sources)
+    }
+
+    /// Whether the text or request of `target` has arrived.
+    pub(crate) fn has_target(&self, target: &Target) -> Result<bool> {
+        match target.source {
+            Source::Stranger(_) => {
+                let sql =
+                    "SELECT EXISTS (SELECT 1 FROM requests WHERE invite_id IS NULL AND epoch = ? AND NOT is_notified)";
+                self.query_value(sql, [target.epoch.0])
+            }
+            _ => Ok(self.find_text(target)?.is_some()),
+        }
+    }
+
+    /// Returns the sequence number of the text that `target` names.
+    fn find_text(&self, Target { source, wake, hint_key, handle, .. }: &Target) -> Result<Option<i64>> {
+        let sql = "SELECT sequence, uid FROM received WHERE channel_id = ? AND time_ms >= ?";
+        let start_time = Epoch(wake.epoch.0.saturating_sub(MAX_RETRY_EPOCHS)).start_time();
+        let texts = self.query_rows(sql, (source.id().0, start_time.0), |row| <(i64, [u8; 16])>::try_from(row))?;
+        let is_named = |uid| hint_key.create_hint(wake.epoch, uid, handle) == wake.hint;
+        Ok(texts.iter().find(|(_, uid)| is_named(uid)).map(|&(sequence, _)| sequence))
+    }
+
+    /// Marks the wake-ups of `list` as handled at `time`, unless another process has.
+    pub(crate) fn commit_wakes(&self, list: &WakeList, time: Timestamp) -> Result<()> {
+        self.run_transaction(|| {
+            let Some(mut cursor) = self.load_push_device()?.map(|device| device.cursor) else { return Ok(()) };
+            let WakePlan { mut unwanted_slots, targets, .. } = self.plan_wakes(list)?;
+            // Such a hint is forged, or repeats an ignored request.
+            for target in targets.iter().filter(|target| matches!(target.source, Source::Stranger(_))) {
+                unwanted_slots.extend((!self.has_target(target)?).then_some(target.wake.slot));
+            }
+            cursor.advance(list);
+            self.save_push_cursor(cursor)?;
+            unwanted_slots.into_iter().try_for_each(|slot| self.record_unwanted_wake(slot, time))
+        })
+    }
+
+    /// Returns the unread texts of others that `plan` concerns, unless an earlier call has, or their chat is muted.
+    pub(crate) fn take_unshown_texts(&self, plan: &WakePlan) -> Result<Vec<Message>> {
+        self.run_transaction(|| {
+            let mut sequences = BTreeSet::new();
+            for target in &plan.targets {
+                sequences.extend(self.find_text(target)?);
+                // A follow-up announces only the latest of several texts.
+                let sql = format!("SELECT sequence FROM received INDEXED BY unread_channel_received WHERE channel_id = ? AND epoch = ? AND {UNSHOWN}");
+                sequences.extend(self.query_rows(&sql, (target.source.id().0, target.epoch.0), |row| row.get::<_, i64>(0))?);
+            }
+            if let Some(epoch) = plan.gap_epoch {
+                let sql = format!("SELECT sequence FROM received INDEXED BY unread_received WHERE epoch >= ? AND {UNSHOWN}");
+                sequences.extend(self.query_rows(&sql, [epoch.0], |row| row.get::<_, i64>(0))?);
+            }
+            let mut keys = Vec::new();
+            for sequence in sequences {
+                let sql = format!("UPDATE received SET is_notified = TRUE WHERE sequence = ? AND {UNSHOWN} RETURNING epoch, sequence");
+                keys.extend(self.query_rows(&sql, [sequence], |row| <(u64, i64)>::try_from(row))?);
+            }
+            keys.sort_unstable();
+            let sql = format!("SELECT {MESSAGE_COLUMNS} FROM received JOIN channels ON channels.id = channel_id WHERE sequence = ?");
+            let newest = keys[keys.len().saturating_sub(MAX_SHOWN_MESSAGES)..].iter();
+            newest.filter_map(|(_, sequence)| self.query_optional(&sql, [sequence], read_message).transpose()).collect()
+        })
+    }
+
+    /// Like [`Self::take_unshown_texts`], for the requests to a published address.
+    pub(crate) fn take_unshown_requests(&self, plan: &WakePlan) -> Result<Vec<ContactRequest>> {
+        let strangers = plan.targets.iter().filter(|target| matches!(target.source, Source::Stranger(_)));
+        let Some(epoch) = strangers.map(|target| target.epoch).chain(plan.gap_epoch).min() else {
+            return Ok(Vec::new());
+        };
+        self.run_transaction(|| {
+            let sql = "UPDATE requests SET is_notified = TRUE WHERE invite_id IS NULL AND epoch >= ? AND NOT is_notified RETURNING id";
+            let ids = self.query_rows(sql, [epoch.0], |row| Ok(format!("{:016x}", row.get::<_, i64>(0)?)))?;
+            Ok(self.list_contact_requests()?.into_iter().filter(|request| ids.contains(&request.id)).collect())
+        })
+    }
+}

@@ -1,0 +1,399 @@
+//! Tokens and wake-ups. The test opens the published tokens in the gateway's place.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::RngExt;
+use selkie_client::{PushResult, WakeupState};
+use selkie_protocol::push::{
+    DeviceSecret, GatewaySection, Handle, HintKey, MAX_PUSH_WAKES, PushAddress, TokenContent, Wake, WakeList,
+};
+use selkie_protocol::{EPOCH_DURATION, Envelope, RelayKeys, wire};
+
+use crate::contacts::Phones;
+use crate::relays::Verdict;
+use crate::world::{CHANNEL, Costs, World};
+
+const HOUR: Duration = Duration::from_secs(3600);
+const HANDLE: Handle = Handle([1; 16]);
+
+fn get_gateway_keys() -> RelayKeys {
+    RelayKeys::from_seed(&[9; 32])
+}
+
+fn create_address(handle: Handle) -> PushAddress {
+    PushAddress { gateway_id: get_gateway_keys().public_key().into(), handle }
+}
+
+fn list_addresses(count: usize) -> Vec<PushAddress> {
+    (0..count as u128).map(|index| create_address(Handle(index.to_le_bytes()))).collect()
+}
+
+fn create_world(relay_count: usize, seed: u64) -> World {
+    let gateway = GatewaySection::new(&get_gateway_keys(), "test", "gateway.test:1");
+    let mut world = World::with_edit(relay_count, seed, 0, |file| file.gateways.push(gateway));
+    world.run_for(Duration::from_secs(10));
+    world
+}
+
+fn register_device(world: &mut World, handle: Handle) {
+    let secret = DeviceSecret::generate(&mut world.rng);
+    world.core.adopt_push_registration(world.time, &secret, create_address(handle)).unwrap();
+}
+
+/// Returns a phone that has prepared its admissions and is suspended.
+fn create_sleeper(relay_count: usize, seed: u64) -> World {
+    let mut world = create_world(relay_count, seed);
+    register_device(&mut world, HANDLE);
+    world.core.prepare_admissions(world.time);
+    world.run_for(Duration::from_secs(20));
+    world.core.suspend(world.time);
+    world.run_for(Duration::from_secs(1));
+    world
+}
+
+/// Returns the distinct envelopes that the phones have published.
+fn list_envelopes(world: &World) -> Vec<Envelope> {
+    let mut ids = BTreeSet::new();
+    world
+        .relays
+        .publishes
+        .iter()
+        .map(|seen| seen.content.0.clone())
+        .filter(|envelope| ids.insert(envelope.id()))
+        .collect()
+}
+
+fn open_tokens(envelope: &Envelope) -> Vec<TokenContent> {
+    envelope.tokens().as_slice().iter().filter_map(|token| TokenContent::open(&get_gateway_keys(), token)).collect()
+}
+
+/// Returns the wake-ups that the published messages cause for `handle`.
+fn list_wakes(world: &World, handle: Handle) -> Vec<Wake> {
+    let contents = list_envelopes(world).into_iter().flat_map(|envelope| open_tokens(&envelope));
+    contents
+        .filter(|content| content.handle == handle)
+        .map(|TokenContent { epoch, hint, .. }| Wake { slot: 0, epoch, hint })
+        .collect()
+}
+
+/// Returns the wake-up for another member's `message` in the phone's channel.
+fn create_wake(world: &World, message: &wire::CertifiedEnvelope) -> Wake {
+    let envelope = Envelope::from_wire(message.envelope.clone()).unwrap();
+    let (uid, _) = world.invite.decrypt(envelope.epoch(), envelope.payload()).unwrap();
+    let hint = HintKey::derive(world.invite.expose_secret()).create_hint(envelope.epoch(), &uid.0, &HANDLE);
+    Wake { slot: 0, epoch: envelope.epoch(), hint }
+}
+
+fn publish_text(world: &mut World, text: &str) -> Wake {
+    let message = world.certify_text(&world.invite.clone(), world.time.epoch(), text);
+    world.relays.store_message(message.clone(), true);
+    world.run_for(Duration::from_millis(500));
+    create_wake(world, &message)
+}
+
+/// Handles the push that follows `wakes`, which are all of the device's, as `Client::handle_push` does.
+fn handle_push(world: &mut World, wakes: &[Wake]) -> PushResult {
+    let newest = wakes[wakes.len().saturating_sub(MAX_PUSH_WAKES)..].to_vec();
+    // A push has the time of its sealing, however late it is.
+    let time = wakes.last().unwrap().epoch.start_time() + Duration::from_millis(wakes.len() as u64);
+    world.costs = Costs::default();
+    world.core.start_wakeup(world.time, WakeList { time, last_number: wakes.len() as u32, wakes: newest }).unwrap();
+    while world.core.get_wakeup_state() == WakeupState::Reading {
+        world.run_for(Duration::from_millis(10));
+    }
+    let needs_catch_up = world.core.get_wakeup_state() == WakeupState::NeedsCatchUp;
+    if needs_catch_up {
+        world.core.resume(world.time);
+        world.core.request_catch_up(world.time);
+        while world.core.get_catch_up_result().is_none() {
+            world.run_for(Duration::from_millis(10));
+        }
+        world.core.suspend(world.time);
+    }
+    let result = world.core.finish_wakeup(world.time, needs_catch_up).unwrap();
+    world.run_for(Duration::from_millis(100));
+    assert_eq!(world.relays.proxies.len(), 0);
+    result
+}
+
+/// Expects a complete result, and returns its texts.
+fn receive_push(world: &mut World, wakes: &[Wake]) -> Vec<String> {
+    let result = handle_push(world, wakes);
+    assert!(result.is_complete, "{result:?} after {:?}", world.costs);
+    result.messages.into_iter().map(|message| String::from_utf8(message.payload).unwrap()).collect()
+}
+
+#[test]
+fn repeated_and_late_pushes_show_no_text_twice_and_a_lost_one_hides_none() {
+    let mut world = create_sleeper(20, 1);
+    let mut wakes = vec![publish_text(&mut world, "first")];
+    assert_eq!(receive_push(&mut world, &wakes), ["first"]);
+    wakes.push(publish_text(&mut world, "lost push"));
+    world.run_for(2 * EPOCH_DURATION);
+    wakes.push(publish_text(&mut world, "third"));
+    assert_eq!(receive_push(&mut world, &wakes), ["lost push", "third"]);
+    for count in [3, 2, 1] {
+        assert_eq!((receive_push(&mut world, &wakes[..count]).len(), world.costs.frame_bytes), (0, 0));
+    }
+    // A sender's retry causes a second wake-up for the same text.
+    wakes.push(wakes[2]);
+    assert_eq!((receive_push(&mut world, &wakes).len(), world.costs.frame_bytes), (0, 0));
+
+    world.core.resume(world.time);
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.take_texts(), ["first", "lost push", "third"]);
+}
+
+#[test]
+fn gap_in_the_numbers_starts_a_catch_up() {
+    let mut world = create_sleeper(9, 2);
+    let mut wakes = vec![publish_text(&mut world, "dropped from the list")];
+    world.run_for(3 * EPOCH_DURATION);
+    wakes.extend((0..MAX_PUSH_WAKES).map(|index| publish_text(&mut world, &index.to_string())));
+    let texts = receive_push(&mut world, &wakes);
+    assert_eq!((texts.len(), &texts[0][..]), (MAX_PUSH_WAKES + 1, "dropped from the list"));
+}
+
+#[test]
+fn unknown_hint_and_muted_chat_open_no_connection() {
+    let mut world = create_sleeper(9, 3);
+    let mut wakes = vec![publish_text(&mut world, "text")];
+    wakes[0].hint.0[11] ^= 1;
+    assert_eq!((receive_push(&mut world, &wakes).len(), world.costs.frame_bytes), (0, 0));
+    world.core.set_muted(world.time, CHANNEL, true).unwrap();
+    wakes.push(publish_text(&mut world, "muted"));
+    assert_eq!((receive_push(&mut world, &wakes).len(), world.costs.frame_bytes), (0, 0));
+    world.core.resume(world.time);
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.take_texts(), ["muted", "text"]);
+}
+
+#[test]
+fn no_single_relay_hides_the_text_of_a_push() {
+    let mut world = create_sleeper(9, 4);
+    let mut wakes = Vec::new();
+    for relay_id in Vec::from_iter(world.relays.test.list_relay_ids()) {
+        for fault in ["hiding", "silent", "withholding"] {
+            wakes.push(publish_text(&mut world, fault));
+            match fault {
+                "hiding" => _ = world.relays.hiding.insert(relay_id),
+                "silent" => _ = world.relays.paused.insert(relay_id),
+                _ => world.relays.withholding_proxy = Some((relay_id, None)),
+            }
+            let start_time = world.time;
+            assert_eq!(receive_push(&mut world, &wakes), [fault], "{relay_id}");
+            assert!(world.time < start_time + Duration::from_secs(8), "{relay_id} {fault}");
+            (world.relays.hiding, world.relays.paused, world.relays.withholding_proxy) = Default::default();
+        }
+    }
+}
+
+#[test]
+fn push_that_finds_no_relay_is_handled_with_the_next() {
+    let mut world = create_sleeper(9, 5);
+    let mut wakes = vec![publish_text(&mut world, "first")];
+    world.relays.paused.extend(Vec::from_iter(world.relays.test.list_relay_ids()));
+    assert_eq!(handle_push(&mut world, &wakes), PushResult::default());
+    world.relays.paused.clear();
+    world.run_for(EPOCH_DURATION);
+    wakes.push(publish_text(&mut world, "second"));
+    assert_eq!(receive_push(&mut world, &wakes), ["first", "second"]);
+}
+
+/// Lets the phone sleep for `duration`, and returns the wake-up of a text from the last minutes of that.
+fn sleep_until_text(world: &mut World, duration: Duration, may_prove: bool) -> Wake {
+    let message = world.certify_text(
+        &world.invite.clone(),
+        (world.time + duration - 2 * EPOCH_DURATION).epoch(),
+        &"x".repeat(200),
+    );
+    world.skip_offline_time(duration, std::slice::from_ref(&message));
+    world.environment.may_prove = may_prove;
+    world.restart_phone();
+    world.core.suspend(world.time);
+    world.run_for(Duration::from_secs(5));
+    create_wake(world, &message)
+}
+
+#[test]
+fn wakeup_needs_a_proof_only_after_a_day() {
+    let (mut world, mut wakes) = (create_sleeper(30, 6), Vec::new());
+    for (hours, step_hours) in [(1, 1), (23, 22), (25, 2), (168, 143)] {
+        wakes.push(sleep_until_text(&mut world, step_hours * HOUR, false));
+        if hours > 24 {
+            assert_eq!((handle_push(&mut world, &wakes), world.costs.frame_bytes), (PushResult::default(), 0));
+            world.environment.may_prove = true;
+            world.restart_phone();
+            world.core.suspend(world.time);
+        }
+        let start_time = world.time;
+        assert_eq!(receive_push(&mut world, &wakes).len(), 1);
+        println!("after {hours} h: {:?} in {:?}", world.costs, world.time.duration_since(start_time));
+        assert_eq!(world.costs.proof_count, usize::from(hours > 24));
+        assert!(world.costs.frame_bytes < if hours > 24 { 10_000 } else { 4000 });
+    }
+}
+
+#[test]
+fn retry_has_the_same_tokens_within_an_epoch_and_none_in_common_across_epochs() {
+    let mut world = create_world(9, 7);
+    world.core.add_push_addresses(world.time, CHANNEL, &list_addresses(5)).unwrap();
+    world.relays.default_verdict = Verdict::StoreWithoutAnswer;
+    world.send("text");
+    for _ in 0..3 {
+        world.run_for(Duration::from_secs(3));
+        world.restart_phone();
+    }
+    assert!(world.relays.publishes.len() >= 3);
+    assert_eq!((list_envelopes(&world).len(), world.get_remaining_quota()), (1, 19));
+
+    world.run_for(2 * EPOCH_DURATION);
+    let envelopes = list_envelopes(&world);
+    let (first, last) = (&envelopes[0], envelopes.last().unwrap());
+    assert!(first.epoch() < last.epoch() && (first.tokens().as_slice().len(), open_tokens(last).len()) == (16, 5));
+    let windows = BTreeSet::from_iter(first.tokens().as_bytes().windows(6));
+    assert!(last.tokens().as_bytes().windows(6).all(|window| !windows.contains(window)));
+    let hints = BTreeSet::from_iter([first, last].into_iter().flat_map(open_tokens).map(|content| content.hint.0));
+    assert_eq!(hints.len(), 10);
+}
+
+/// The scripted relays fail the test if two envelopes have one nullifier.
+#[test]
+fn changed_recipients_take_another_id() {
+    let mut world = create_world(9, 8);
+    world.relays.default_verdict = Verdict::StoreWithoutAnswer;
+    let id = world.send("text");
+    for count in 1..4 {
+        world.run_for(Duration::from_secs(3));
+        world.core.add_push_addresses(world.time, CHANNEL, &list_addresses(count)).unwrap();
+        world.restart_phone();
+    }
+    world.relays.default_verdict = Verdict::Accept;
+    world.run_for(Duration::from_secs(5));
+    let nullifiers = BTreeSet::from_iter(list_envelopes(&world).iter().map(|envelope| envelope.ballot().nullifier));
+    assert_eq!((nullifiers.len(), world.list_accepted(&[id]).len(), world.take_texts().len()), (4, 1, 1));
+}
+
+#[test]
+fn follow_ups_wake_a_large_group_with_spare_ids_only() {
+    for (device_count, text_count, expected_woken_count, expected_id_count) in
+        [(64, 1, 64, 1), (200, 1, 200, 4), (1000, 1, 256, 4), (200, 12, 64, 12)]
+    {
+        let mut world = create_world(9, 9);
+        world.core.add_push_addresses(world.time, CHANNEL, &list_addresses(device_count)).unwrap();
+        world.send_many(text_count);
+        world.run_for(Duration::from_secs(20));
+        let envelopes = list_envelopes(&world);
+        let handles = BTreeSet::from_iter(envelopes.iter().flat_map(open_tokens).map(|content| content.handle));
+        assert_eq!((handles.len(), envelopes.len()), (expected_woken_count, expected_id_count));
+        assert!(list_addresses(expected_woken_count.min(128)).iter().all(|address| handles.contains(&address.handle)));
+        assert_eq!(world.take_texts().len(), text_count);
+    }
+}
+
+/// Several members, of which those in `handles` have push.
+struct PushPhones {
+    phones: Phones,
+    handles: BTreeMap<&'static str, Handle>,
+}
+
+impl PushPhones {
+    fn new(names: &[&'static str]) -> Self {
+        let mut this = Self { phones: Phones::in_world(create_world(9, 10)), handles: BTreeMap::new() };
+        names.iter().for_each(|name| this.register(name));
+        this
+    }
+
+    fn register(&mut self, name: &'static str) {
+        let handle = Handle(self.phones.world.rng.random());
+        self.handles.insert(name, handle);
+        register_device(self.phones.open(name), handle);
+    }
+
+    fn wake(&mut self, name: &'static str) -> PushResult {
+        let world = self.phones.open(name);
+        world.restart_phone();
+        world.core.suspend(world.time);
+        let wakes = list_wakes(world, self.handles[name]);
+        let result = handle_push(world, &wakes);
+        world.core.resume(world.time);
+        result
+    }
+
+    fn list_shown(&mut self, name: &'static str) -> Vec<String> {
+        let messages = self.wake(name).messages.into_iter();
+        messages
+            .map(|message| format!("{}: {}", message.channel, String::from_utf8(message.payload).unwrap()))
+            .collect()
+    }
+}
+
+#[test]
+fn direct_texts_wake_from_the_first_on_and_all_have_four_tokens() {
+    let mut all = PushPhones::new(&["alice", "bob"]);
+    let code = all.phones.invite("alice", "bob");
+    all.phones.accept("bob", "alice", &code);
+    all.phones.send("bob", "alice", "first");
+    all.phones.run(&["bob"]);
+    assert_eq!(all.list_shown("alice"), ["bob: first"]);
+    all.phones.send("alice", "bob", "reply");
+    all.phones.run(&["alice"]);
+    assert_eq!(all.list_shown("bob"), ["alice: reply"]);
+    all.phones.send("bob", "alice", "second");
+    all.phones.run(&["bob"]);
+    assert_eq!(all.list_shown("alice"), ["bob: second"]);
+
+    all.phones.connect("alice", "carol");
+    all.phones.send("alice", "carol", "no push");
+    all.phones.run(&["alice"]);
+    let counts = list_envelopes(&all.phones.world).into_iter().map(|envelope| envelope.tokens().as_slice().len());
+    assert_eq!(Vec::from_iter(counts.filter(|&count| count > 0)), [4; 4]);
+}
+
+#[test]
+fn blocked_contact_opens_no_connection_and_its_handle_is_replaced() {
+    let mut all = PushPhones::new(&["alice"]);
+    all.phones.connect("alice", "bob");
+    let world = all.phones.open("alice");
+    world.core.block_contact(world.time, "bob").unwrap();
+    let database =
+        rusqlite::Connection::open(selkie_client::find_database(world.home.path()).unwrap().unwrap()).unwrap();
+    let sql = "SELECT count(*), count(retirement_time_ms), has_unsent_handles FROM push_handles, push_device";
+    assert_eq!(database.query_row(sql, [], |row| row.try_into()), Ok((2, 1, true)));
+    all.phones.send("bob", "alice", "unwanted");
+    all.phones.run(&["bob"]);
+    assert_eq!((all.list_shown("alice").len(), all.phones.world.costs.frame_bytes), (0, 0));
+}
+
+#[test]
+fn new_device_wakes_the_contacts_whose_records_have_expired_from_the_network() {
+    let mut all = PushPhones::new(&["bob"]);
+    all.phones.connect("alice", "bob");
+    all.phones.world.skip_offline_time(200 * HOUR, &[]);
+    all.phones.add_device("alice", "laptop");
+    all.phones.send("laptop", "bob", "text");
+    all.phones.run(&["laptop"]);
+    assert_eq!(all.list_shown("bob"), ["alice: text"]);
+}
+
+#[test]
+fn text_that_leaves_before_the_catch_up_still_wakes_the_group() {
+    let mut all = PushPhones::new(&["alice", "bob"]);
+    let invite = all.phones.world.invite.clone().with_start_time(all.phones.world.time);
+    for name in ["alice", "bob"] {
+        let world = all.phones.open(name);
+        world.core.join_channel(world.time, CHANNEL, &invite).unwrap();
+    }
+    all.phones.run(&["bob"]);
+    all.phones.world.run_for(3 * EPOCH_DURATION);
+    let world = all.phones.open("alice");
+    world.relays.is_completion_blocked = true;
+    world.relays.other_side_envelope = Some(list_envelopes(world)[0].to_wire());
+    let id = world.send("early");
+    world.run_for(Duration::from_secs(3));
+    assert_eq!((world.list_accepted(&[id]).len(), list_wakes(world, all.handles["bob"]).len()), (1, 0));
+    (world.relays.other_side_envelope, world.relays.is_completion_blocked) = (None, false);
+    world.run_for(EPOCH_DURATION);
+    assert_eq!(all.list_shown("bob"), ["friends: early"]);
+}
