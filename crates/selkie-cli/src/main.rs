@@ -22,8 +22,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    ceremony, channel, chat, demo, devnet, gateway, identity, issuer, listen, member, message, network, push, relay,
-    roster, verify,
+    ceremony, channel, chat, contact, demo, devnet, gateway, identity, issuer, listen, member, message, network, push,
+    relay, roster, verify,
 };
 use crate::home::Home;
 use crate::output::Output;
@@ -56,11 +56,14 @@ enum Command {
     /// Create, join, list and leave channels
     #[command(subcommand)]
     Channel(channel::Command),
+    /// Invite, accept, list and block contacts, for direct chats
+    #[command(subcommand)]
+    Contact(contact::Command),
     /// Send a message, and wait until the network has accepted it
     Send(message::SendArguments),
-    /// Print a channel's unread messages, then new ones as they arrive
+    /// Print the unread messages of a channel or contact, then new ones as they arrive
     Listen(listen::Arguments),
-    /// Chat on a channel in the terminal
+    /// Chat on a channel or with a contact in the terminal
     Chat(chat::Arguments),
     /// Be woken through a push service, and mute chats
     #[command(subcommand)]
@@ -161,6 +164,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Devnet(arguments) => devnet::run_devnet(arguments).await,
         Command::Register(arguments) => member::register_member(arguments, home, output).await,
         Command::Channel(command) => channel::run_command(command, home, output),
+        Command::Contact(command) => contact::run_command(command, home, output).await,
         Command::Send(arguments) => message::send_message(arguments, home, output).await,
         Command::Listen(arguments) => listen::print_messages(arguments, home, output).await,
         Command::Chat(arguments) => {

@@ -3,6 +3,7 @@
 //!
 //! The wrappers in `bindings/` add what needs the foreign language: `create`, `receive`, and cancellation in Swift.
 
+mod contacts;
 mod continuation_queue;
 mod error;
 mod message_claim;
@@ -13,6 +14,7 @@ mod types;
 
 use std::time::SystemTime;
 
+pub use contacts::{Contact, ContactRequest, ContactState};
 pub use error::SelkieError;
 pub use message_claim::MessageClaim;
 pub use pending_client::PendingClient;

@@ -20,7 +20,7 @@ pub(crate) fn parse_id(id: &[u8]) -> Result<client::MessageUid> {
 pub struct Message {
     /// The 16 bytes that the sender's `send` returned.
     pub id: Vec<u8>,
-    /// This phone's name for the channel.
+    /// This phone's name for the channel or contact.
     pub channel: String,
     /// The minute, since 1970, in the sender's proof.
     pub epoch: u64,
@@ -51,7 +51,7 @@ impl TryFrom<Message> for client::Message {
 /// Epochs of a channel that the network deleted or lost before this phone had read them. They may have held messages.
 #[derive(uniffi::Record)]
 pub struct ExpiredPeriod {
-    /// This phone's name for the channel.
+    /// This phone's name for the channel or contact. It is empty for the period of all contacts.
     pub channel: String,
     /// The first minute, since 1970.
     pub first_epoch: u64,

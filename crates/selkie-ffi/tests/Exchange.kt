@@ -12,6 +12,7 @@ import kotlinx.coroutines.runBlocking
 import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeoutOrNull
 import selkie.Client
+import selkie.ContactState
 import selkie.Membership
 import selkie.Message
 import selkie.SelkieException
@@ -113,6 +114,12 @@ fun main(arguments: Array<String>) =
         receiver.receive("friends") { check(it.id.contentEquals(id) && it.payload.decodeToString() == "grüß dich") }
         checkCancelledReceives(sender, receiver)
         checkCancelledCreates("$directory/cancelled", networkFile)
+
+        receiver.acceptContact("alice", sender.inviteContact("bob"))
+        sender.send("bob", "direct".encodeToByteArray())
+        receiver.receive("alice") { check(it.channel == "alice" && it.payload.decodeToString() == "direct") }
+        sender.blockContact("bob")
+        check(sender.listContacts().single().state == ContactState.BLOCKED)
 
         check(receiver.handleAlarm() != null) { "a connected client needs an alarm" }
         val error = runCatching { sender.send("unknown", ByteArray(0)) }.exceptionOrNull()

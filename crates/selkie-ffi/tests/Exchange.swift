@@ -30,6 +30,13 @@ struct HandlerError: Error {}
         } catch SelkieError.Invalid {}
 
         try await checkCancelledCalls(sender: sender, receiver: receiver)
+        try receiver.acceptContact(name: "alice", code: sender.inviteContact(name: "bob"))
+        let directId = try sender.send(channel: "bob", payload: payload)
+        try await receiver.receive(channel: "alice") { precondition($0.id == directId && $0.channel == "alice") }
+        try sender.blockContact(name: "bob")
+        let states = try sender.listContacts().map(\.state)
+        precondition(states == [.blocked])
+
         let deadline = try await receiver.handleAlarm()
         precondition(deadline != nil, "a connected client needs an alarm")
     }

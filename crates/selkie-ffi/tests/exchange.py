@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from typing import cast
 
-from selkie import Client, DeviceLink, Membership, Message, SelkieError, SendState
+from selkie import Client, ContactState, DeviceLink, Membership, Message, SelkieError, SendState
 
 
 def expect_invalid(call: Callable[[], object], expected_text: str) -> None:
@@ -226,6 +226,29 @@ async def check_second_device(phone: Client, home: str, network_file: str) -> No
     laptop.go_offline()
 
 
+async def check_contacts(alice: Client, bob: Client) -> None:
+    """Check a direct chat that begins with an invite, and one that begins with a request."""
+    code = alice.invite_contact("bob")
+    expect_invalid(lambda: alice.accept_contact("me", code), "itself")
+    early_id = alice.send("bob", b"early")
+    bob.accept_contact("alice", code)
+    message = await bob.receive("alice")
+    assert (message.id, message.channel, message.is_own) == (early_id, "alice", False)
+    assert [(contact.name, contact.state) for contact in alice.list_contacts()] == [("bob", ContactState.ACTIVE)]
+    alice.block_contact("bob")
+    expect_invalid(lambda: alice.send("bob", b""), "blocked")
+    alice.remove_contact("bob")
+    alice.change_inbox()
+
+    await bob.wait_until_settled(bob.request_contact("alice again", alice.publish_address(), b"sorry"))
+    await alice.wait_until_caught_up()
+    [request] = alice.list_contact_requests()
+    alice.accept_contact_request(request.id, "bob")
+    assert request.text == (await alice.receive("bob")).payload == b"sorry"
+    alice.withdraw_address()
+    assert alice.get_published_address() is None
+
+
 async def exchange_messages(network_file: str, directory: str) -> None:
     """Deliver one message live and one to a phone that was offline."""
     sender = await Client.create(f"{directory}/sender", network_file)
@@ -264,6 +287,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_second_import(f"{directory}/reimported", network_file)
     await check_cancelled_creates(f"{directory}/cancelled", network_file)
     await check_second_device(receiver, f"{directory}/laptop", network_file)
+    await check_contacts(sender, receiver)
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")
     wide_view = cast(bytes, memoryview(bytearray(65540)).cast("I"))

@@ -12,6 +12,7 @@ use selkie_protocol::Epoch;
 use serde_json::json;
 use tokio::task::JoinSet;
 
+use super::contact::find_chat;
 use super::message::report_outages;
 use super::network_wait::{MIN_NETWORK_WAIT, wait_for_network};
 use super::outbox::flush_outbox;
@@ -27,7 +28,7 @@ const NOT_CURRENT: &str = "the network may hold messages that have not arrived";
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The channel
+    /// The channel or contact
     name: String,
     /// Exit after this many messages
     #[arg(long, value_name = "N")]
@@ -39,7 +40,7 @@ pub struct Arguments {
 
 pub async fn print_messages(arguments: Arguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
-    client.get_invite(&arguments.name)?;
+    find_chat(&client, &arguments.name).await?;
     let result = print_until_done(&client, arguments, output).await;
     flush_outbox(&client, None, None).await;
     result

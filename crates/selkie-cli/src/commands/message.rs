@@ -10,6 +10,7 @@ use selkie_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::json;
 use tokio::time::Instant;
 
+use super::contact::{find_chat, report_missing_acceptance};
 use super::member::{describe_membership, explain_membership};
 use super::network_wait::wait_for_network;
 use super::outbox::flush_outbox;
@@ -27,7 +28,7 @@ const NOTHING_QUEUED: &str = "nothing was queued";
 
 #[derive(clap::Args)]
 pub struct SendArguments {
-    /// The channel
+    /// The channel or contact
     name: String,
     /// The message, up to 65,536 bytes
     #[arg(allow_hyphen_values = true, required_unless_present = "stdin")]
@@ -62,10 +63,11 @@ impl SendArguments {
 pub async fn send_message(arguments: SendArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let payload = arguments.text.map_or_else(read_standard_input, |text| Ok(text.into_bytes()))?;
-    let (mut interruption, start_time) = (pin!(watch_signals()?), Instant::now());
+    let start_time = Instant::now();
+    find_chat(&client, &arguments.name).await?;
+    let mut interruption = pin!(watch_signals()?);
     let get_remaining_time = || arguments.timeout.map(|timeout| timeout.saturating_sub(start_time.elapsed()));
     if arguments.no_wait && client.get_status()?.membership == Membership::Active {
-        client.get_invite(&arguments.name)?;
         tokio::select! {
             result = refresh_quota(&client, get_remaining_time) => result.context(NOTHING_QUEUED)?,
             () = &mut interruption => return Err(anyhow!("interrupted").context(NOTHING_QUEUED)),
@@ -80,7 +82,11 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
     }
     let spinner = start_spinner("Sending");
     let wait = async {
-        let outcome = apply_timeout(get_remaining_time(), report_outages(&client, wait_for_outcome(&client, id))).await;
+        let outcome = apply_timeout(
+            get_remaining_time(),
+            report_outages(&client, wait_for_outcome(&client, &arguments.name, id)),
+        )
+        .await;
         Ok(outcome.map_err(|_| TimedOut(arguments.timeout.unwrap_or_default()))??)
     };
     let state = tokio::select! {
@@ -89,7 +95,9 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
     };
     drop(spinner);
     let state = state.map_err(|error| match error.downcast_ref() {
-        Some(Error::UnknownMessage) => anyhow!("its channel was left").context(MayBeDelivered::Unconfirmed(id)),
+        Some(Error::UnknownMessage) => {
+            anyhow!("its channel was left, or its contact removed").context(MayBeDelivered::Unconfirmed(id))
+        }
         Some(Error::HomeReplaced) => error.context(MayBeDelivered::Unconfirmed(id)),
         _ => error.context(MayBeDelivered::Queued(id)),
     });
@@ -113,13 +121,16 @@ async fn refresh_quota(client: &Client, get_remaining_time: impl Fn() -> Option<
     Ok(())
 }
 
-fn report_outcome(client: &Client, id: MessageUid, state: SendState, output: Output) -> Result<()> {
+pub fn report_outcome(client: &Client, id: MessageUid, state: SendState, output: Output) -> Result<()> {
     match state {
         SendState::Accepted { epoch } => {
             let json = json!({ "id": id.to_string(), "epoch": epoch.0 });
             Ok(output.print_result(format_args!("accepted {id} in epoch {epoch}"), json)?)
         }
         SendState::Rejected { code, detail } => bail!("message {id} was rejected ({}): {detail}", code.name()),
+        SendState::Unconfirmed if client.get_status()?.membership == Membership::Active => {
+            Err(anyhow!("its contact was blocked").context(MayBeDelivered::Unconfirmed(id)))
+        }
         SendState::Unconfirmed => {
             let membership = describe_membership(client.get_status()?.membership);
             Err(anyhow!("the membership is {membership}").context(MayBeDelivered::Unconfirmed(id)))
@@ -128,8 +139,9 @@ fn report_outcome(client: &Client, id: MessageUid, state: SendState, output: Out
     }
 }
 
-/// Waits until the message `id` is settled, and says on standard error when an overload has deferred it.
-async fn wait_for_outcome(client: &Client, id: MessageUid) -> selkie_client::Result<SendState> {
+/// Waits until the message `id` is settled, and says on standard error when an overload or the contact `name` holds it up.
+async fn wait_for_outcome(client: &Client, name: &str, id: MessageUid) -> selkie_client::Result<SendState> {
+    report_missing_acceptance(client, name).await?;
     if client.wait_until_answered(id).await? == SendState::Pending {
         print_notice("The network is overloaded; retrying");
     }

@@ -4,6 +4,7 @@ pub mod cells;
 pub mod ceremony;
 pub mod channel;
 pub mod chat;
+pub mod contact;
 mod declarations;
 pub mod demo;
 pub mod devnet;

@@ -26,7 +26,7 @@ pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: 
 
 async fn flush_texts(client: &Client, end_id: Option<MessageUid>, timeout: Option<Duration>) {
     let count_pending = || client.count_pending(end_id).unwrap_or_default();
-    if count_pending() == 0 {
+    if count_pending() == 0 && !client.has_due_updates().unwrap_or_default() {
         return;
     }
     let flush = async {

@@ -3,6 +3,7 @@
 mod cells;
 mod ceremony;
 mod commands;
+mod contacts;
 mod devices;
 mod first_start;
 mod forks;

@@ -80,6 +80,16 @@ impl Client {
         self.update_core(Request::Reload, |core, now| core.ignore_contact_request(now, id))
     }
 
+    /// Returns whether this home has exported or imported the identity, and so exchanges contacts with other devices.
+    pub fn has_other_devices(&self) -> Result<bool> {
+        self.read_store(Store::has_other_devices)
+    }
+
+    /// Returns whether silent messages can leave in this epoch, such as an acceptance or the copies for other devices.
+    pub fn has_due_updates(&self) -> Result<bool> {
+        self.shared.lock_state().core.has_due_updates(self.shared.get_time())
+    }
+
     /// See [`ClientCore::adopt_inbox`](crate::ClientCore::adopt_inbox).
     pub fn adopt_inbox(&self, key: &InboxKey, start_time: Timestamp) -> Result<()> {
         self.update_core(Request::Reload, |core, now| core.adopt_inbox(now, key, start_time))?;

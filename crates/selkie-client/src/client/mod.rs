@@ -380,7 +380,8 @@ impl Client {
     }
 
     /// Waits until each message that [`Self::count_pending`] counts is settled or needs the quota of a later epoch. The quota
-    /// counts as used up only while the phone is connected, and so knows the network time.
+    /// counts as used up only while the phone is connected, and so knows the network time. It also waits for the
+    /// [due updates](Self::has_due_updates).
     pub async fn wait_until_flushed(&self, end_id: Option<MessageUid>) -> Result<()> {
         self.wait_for(|state| {
             let (store, quota) = (state.core.store(), state.core.get_quota(self.shared.get_time())?);
@@ -389,7 +390,8 @@ impl Client {
             let (pending_count, bound_count) = store.count_earlier_pending(end_id, quota.epoch)?;
             // Without a connection, `quota` rests on a stored clock offset and registry state, which may be stale.
             let may_send_more = has_free_id || !state.connectivity.is_connected;
-            Ok((if may_send_more { pending_count } else { bound_count } == 0).then_some(()))
+            let has_updates = may_send_more && state.core.has_due_updates(self.shared.get_time())?;
+            Ok((if may_send_more { pending_count } else { bound_count } == 0 && !has_updates).then_some(()))
         })
         .await
     }

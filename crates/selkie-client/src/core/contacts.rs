@@ -5,6 +5,7 @@ use selkie_protocol::{InboxKey, Timestamp};
 use zeroize::Zeroizing;
 
 use super::ClientCore;
+use super::sender::TEXT_ID_COUNT;
 use crate::contact::code::{ADDRESS_LABEL, ContactCode, INVITE_LABEL};
 use crate::contact::record::{Role, Standing};
 use crate::{Contact, ContactRequest, Error, EstablishedContact, MAX_REQUEST_BYTES, MessageUid, Result};
@@ -104,6 +105,15 @@ impl ClientCore {
     /// an export or import. They use the channel of [`Identity::derive_device_channel`](crate::Identity::derive_device_channel).
     pub fn link_devices(&mut self, now: Timestamp, start_time: Timestamp) -> Result<()> {
         self.update_store(now, |store| store.link_devices(start_time))
+    }
+
+    /// Returns whether a silent message is pending, or can be queued in this epoch.
+    pub fn has_due_updates(&self, now: Timestamp) -> Result<bool> {
+        let (store, time) = (self.store(), self.store().estimate_network_time(now)?);
+        // In this order, an item that another process packs meanwhile is seen.
+        let is_item_due = store.find_item_due_time()?.is_some_and(|due_time| due_time <= time)
+            && usize::from(store.get_quota(time)?.remaining) > TEXT_ID_COUNT;
+        Ok((is_item_due || store.has_silent_message()?) && store.load_registered_member()?.get_membership().can_send())
     }
 
     fn draw_secret(&mut self) -> Zeroizing<[u8; 32]> {

@@ -128,6 +128,13 @@ impl Store {
         self.query_value("SELECT count(*) FROM outbox WHERE is_pending AND NOT is_waiting", [])
     }
 
+    pub(crate) fn has_silent_message(&self) -> Result<bool> {
+        self.query_value(
+            "SELECT EXISTS (SELECT 1 FROM outbox WHERE is_pending AND NOT is_waiting AND silent_length IS NOT NULL)",
+            [],
+        )
+    }
+
     pub(crate) fn count_pending(&self) -> Result<u64> {
         self.query_value("SELECT count(*) FROM outbox WHERE is_pending", [])
     }

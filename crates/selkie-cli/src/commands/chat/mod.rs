@@ -20,6 +20,7 @@ use tui_input::backend::crossterm::EventHandler;
 
 use self::screen::Screen;
 use self::terminal_io::{set_full_screen_mode, spawn_event_reader};
+use super::contact::find_chat;
 use super::outbox::flush_outbox;
 use crate::home::Home;
 use crate::terminal::TerminalGuard;
@@ -32,12 +33,13 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The channel
+    /// The channel or contact
     name: String,
 }
 
 pub async fn run_chat(arguments: Arguments, home: &Home) -> Result<()> {
     let client = home.open_client()?;
+    find_chat(&client, &arguments.name).await?;
     let history = client.list_history(&arguments.name, PAGE_MESSAGES)?;
     let screen = Screen::new(arguments.name, history, client.get_status()?);
     ensure!(io::stdin().is_terminal() && io::stdout().is_terminal(), "chat needs a terminal; use `send` and `listen`");

@@ -34,7 +34,7 @@ use crate::{Membership, NetworkView, Result};
 /// no others. Messages with a receipt come on top, because a long partition holds up all of them.
 const MAX_QUEUED_MESSAGES: usize = 128;
 /// A silent message is queued only while texts are left more ids of the epoch than this.
-const TEXT_ID_COUNT: usize = MESSAGE_LIMIT as usize / 2;
+pub const TEXT_ID_COUNT: usize = MESSAGE_LIMIT as usize / 2;
 /// How many silent messages are under way at once, apart from those that an outage holds up. This leaves texts a prover.
 const MAX_SILENT_MESSAGES: usize = 2;
 /// How long a call to `prepare` keeps a proof ready.

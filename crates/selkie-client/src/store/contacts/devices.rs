@@ -52,6 +52,10 @@ impl Store {
         Ok(self.query_channels("kind = 'devices'", [])?.pop())
     }
 
+    pub(crate) fn has_other_devices(&self) -> Result<bool> {
+        Ok(self.find_device_channel()?.is_some())
+    }
+
     /// Makes this device exchange updates and copies with the member's others, from `start_time` on.
     pub(crate) fn link_devices(&self, start_time: Timestamp) -> Result<()> {
         self.add_device_channel(InviteDate::new(Some(start_time), start_time)).map(drop)

@@ -1,0 +1,47 @@
+//! Direct chats.
+
+use rustix::process::Signal;
+
+use crate::harness::{Workspace, get_stdout, poll_until, reserve_machine};
+
+#[tokio::test]
+async fn contacts_chat_across_devices_a_block_and_a_change_of_the_inbox() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["alice", "bob", "carol"]).await;
+    let identity = workspace.run("--home alice identity export").await;
+    let import = "--home laptop identity import --network net/network.toml";
+    get_stdout(&workspace.run_with_input(import.split(' '), identity.as_bytes()).await);
+
+    let code = workspace.run("--home alice contact invite bob").await;
+    workspace.expect_failure(&format!("--home alice contact accept me {code}"), 1, "has made the code itself").await;
+    workspace.expect_failure("--home alice send bob early --timeout 1", 4, "is still queued").await;
+    workspace.run(&format!("--home bob contact accept alice {} {}", &code[..50], &code[50..])).await;
+    workspace.run("--home bob send alice hello").await;
+    assert_eq!(workspace.run("--home laptop listen bob --count 1").await, "hello");
+    workspace.run("--home laptop send bob from-laptop").await;
+    let texts = workspace.run("--home alice listen bob --count 2").await;
+    assert!(texts.contains("hello") && texts.contains("from-laptop"), "{texts}");
+    assert_eq!(workspace.run("--home alice contact list").await, "bob");
+    let texts = workspace.run("--home bob listen alice --count 2").await;
+    assert!(texts.contains("early") && texts.contains("from-laptop"), "{texts}");
+    workspace.expect_failure("--home alice channel invite bob", 1, "is a contact").await;
+
+    let address = workspace.run("--home bob contact publish").await;
+    workspace.run(&format!("--home carol contact request bob {address} \x1b[2Jhi")).await;
+    let request = workspace.run("--home bob contact requests").await;
+    let (id, text) = request.split_once(": ").unwrap();
+    assert_eq!(text, r"\u{1b}[2Jhi");
+    workspace.run(&format!("--home bob contact approve carol {id}")).await;
+    for line in ["contact unpublish", "contact block alice", "contact change-inbox"] {
+        workspace.run(&format!("--home bob {line}")).await;
+    }
+    workspace.expect_failure("--home bob send alice text", 1, "is blocked").await;
+    workspace.run("--home alice send bob blocked").await;
+    workspace.run("--home carol send bob moved").await;
+    poll_until(async || (workspace.run("--home bob contact list").await == "alice (blocked)\ncarol").then_some(()))
+        .await;
+    assert!(workspace.run("--home bob listen carol --count 2").await.contains("moved"));
+    assert_eq!(workspace.run_json("--home bob status").await["unread_count"], 0);
+    devnet.stop(Signal::TERM).await;
+}
