@@ -2,6 +2,7 @@
 
 mod command_line;
 mod issuer;
+mod push;
 mod simulator;
 mod tls;
 
@@ -93,6 +94,11 @@ define_decoders! {
     "relay-entry": |input| decode_text(input, command_line::decode_relay_entry), toml::to_string(&TEST.network.file.relays[0]).unwrap();
     "partition": |input| decode_text(input, simulator::decode_partition), "102..105:1,2";
     "payload": |input| decode_payload(input) != MessageKey::UNKNOWN, encode_payload(MessageKey(7), 64);
+    "token-batch": push::open_tokens, push::build_token_batch();
+    "push": |input| push::SECRET.open_push(input).is_ok(), push::build_web_push();
+    "push-plaintext": push::advance_cursor, push::build_push().encode();
+    "push-endpoint": push::encrypt_for_endpoint, push::SECRET.build_web_push_endpoint("u".into()).encode_to_vec();
+    "gateway-entry": push::decode_gateway_entry, push::build_gateway_entry();
     "segment-name": |input| decode_text(input, list_segment), SEGMENT.to_string();
 }
 

@@ -71,7 +71,7 @@ pub enum Push {
 
 impl Push {
     /// Pads the encoding, so that the push service cannot count the wake-ups.
-    pub(super) fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let mut buffer = Vec::with_capacity(PUSH_BYTES);
         match self {
             Self::Test { code } => {
@@ -91,7 +91,8 @@ impl Push {
         buffer
     }
 
-    pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
+    /// Decodes a plaintext.
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         match bytes.try_get_u8().ok()? {
             TEST_KIND => Some(Self::Test { code: *bytes.first_chunk()? }),
             WAKES_KIND => {
