@@ -7,6 +7,7 @@ mod contacts;
 mod devices;
 mod first_start;
 mod forks;
+mod gateway;
 mod harness;
 mod log_failure;
 mod operations;

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
+use selkie_protocol::push::Tokens;
 use selkie_protocol::wire::{client_frame, proxy_frame, registry_request, registry_response, reply};
 use selkie_protocol::{
     Directory, Envelope, Epoch, MESSAGE_LIMIT, Rejection, RelayId, RelayInfo, RequestKind, Tag, Timestamp,
@@ -224,11 +225,24 @@ impl Session {
         tag: Tag,
         payload: Bytes,
     ) -> Result<wire::Publish> {
+        self.build_publish_with_tokens(secret, path, epoch, message_id, (tag, payload, Tokens::default())).await
+    }
+
+    /// Like [`Self::build_publish`], for a message that wakes devices.
+    pub async fn build_publish_with_tokens(
+        &self,
+        secret: &IdentitySecret,
+        path: &MemberPath,
+        epoch: Epoch,
+        message_id: u16,
+        (tag, payload, tokens): (Tag, Bytes, Tokens),
+    ) -> Result<wire::Publish> {
         let external_nullifier = self.environment.network.id.derive_external_nullifier(epoch);
         let claim = Claim { root: path.root, external_nullifier, message_id, limit: MESSAGE_LIMIT };
-        let (nullifier, proof) =
-            self.prove(secret, path, claim, Envelope::compute_signal(epoch, &tag, &payload)).await?;
-        let envelope = Envelope::new(epoch, tag, payload, nullifier)?;
+        let (nullifier, proof) = self
+            .prove(secret, path, claim, Envelope::compute_signal_with_tokens(epoch, &tag, &payload, &tokens))
+            .await?;
+        let envelope = Envelope::with_tokens(epoch, tag, payload, tokens, nullifier)?;
         Ok(wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof), reservation: None })
     }
 

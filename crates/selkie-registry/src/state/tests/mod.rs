@@ -1,4 +1,5 @@
 mod checkpoints;
+mod gateways;
 mod members;
 mod relocation;
 mod restore;
