@@ -21,6 +21,10 @@ use selkie_protocol::{RelayKeys, Timestamp, hash_bytes, wire};
 use selkie_transport::{Connection, Endpoint, FrameLimits};
 use tokio::net::{TcpListener, TcpStream};
 
+/// That of the `selkie` program.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The stored endpoints name it.
 const SERVICE_ADDRESS: &str = "127.0.0.1:7590";

@@ -23,7 +23,10 @@ pub(super) struct KeyPair {
 
 impl KeyPair {
     pub fn from_scalar(scalar: &[u8]) -> Option<Self> {
-        let private_key = PrivateKey::from_private_key(&ECDH_P256, scalar).ok()?;
+        Self::from_private_key(PrivateKey::from_private_key(&ECDH_P256, scalar).ok()?)
+    }
+
+    fn from_private_key(private_key: PrivateKey) -> Option<Self> {
         Some(Self { public_key: private_key.compute_public_key().ok()?.as_ref().to_vec(), private_key })
     }
 
@@ -70,10 +73,11 @@ pub fn encrypt_web_push(
     plaintext: &[u8],
     rng: &mut impl CryptoRng,
 ) -> Result<Vec<u8>, Rejection> {
-    let (mut seed, mut salt) = ([0; 32], [0; SALT_BYTES]);
-    rng.fill_bytes(&mut seed);
+    let mut salt = [0; SALT_BYTES];
     rng.fill_bytes(&mut salt);
-    KeyPair::derive(&seed).encrypt(endpoint, &salt, plaintext).ok_or_else(|| {
+    // Unlike an imported key, a generated one is not validated, which saves a multiplication.
+    let key_pair = PrivateKey::generate(&ECDH_P256).ok().and_then(KeyPair::from_private_key);
+    key_pair.expect("the system has randomness").encrypt(endpoint, &salt, plaintext).ok_or_else(|| {
         Rejection::malformed("the endpoint needs an uncompressed P-256 public_key and an auth_secret of 16 bytes")
     })
 }
