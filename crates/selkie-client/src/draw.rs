@@ -7,9 +7,6 @@ use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, Role, WeightScale};
 
-/// A relay takes up to this multiple of its share for the sake of a shorter path.
-const MAX_LOAD_FACTOR: f64 = 2.0;
-
 fn get_scale(directory: &Directory, epoch: Epoch) -> Option<&WeightScale> {
     directory.get_roster(epoch).map(|roster| roster.get_weight_scale(Role::Forwarder))
 }
@@ -58,10 +55,9 @@ impl<'a> DrawKeys<'a> {
     }
 }
 
-/// Returns the share of the draws in which `relay` may win for being near. It is 1 from half of the median weight on.
+/// See [`WeightScale::get_candidate_share`].
 pub(crate) fn get_candidate_share(directory: &Directory, epoch: Epoch, relay: &RelayInfo) -> f64 {
-    let to_share = |scale: &WeightScale| MAX_LOAD_FACTOR * scale.get_weight(relay) as f64 / scale.median() as f64;
-    get_scale(directory, epoch).map_or(1.0, to_share).min(1.0)
+    get_scale(directory, epoch).map_or(1.0, |scale| scale.get_candidate_share(relay))
 }
 
 /// Draws the light relays that one call of [`draw_relay`] ranks behind more distant ones. A rank by distance would

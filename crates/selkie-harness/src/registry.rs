@@ -31,6 +31,8 @@ pub struct Registry {
     unpublished_slashings: Vec<IdentitySecret>,
     /// The new leaves of the next checkpoint, by index.
     pub leaf_changes: BTreeMap<u32, TreeNode>,
+    /// The marks of the next checkpoint.
+    pub marked_relay_ids: Vec<u32>,
     directory: wire::Directory,
     published_directory: Arc<Directory>,
     pub updates: Vec<wire::ChainUpdate>,
@@ -55,6 +57,7 @@ impl Registry {
             slashed: BTreeSet::new(),
             unpublished_slashings: Vec::new(),
             leaf_changes: BTreeMap::new(),
+            marked_relay_ids: Vec::new(),
             directory: prost::Message::decode(test.directory.encoded().clone()).expect("the directory is valid"),
             published_directory: test.directory.clone(),
             updates: Vec::new(),
@@ -99,8 +102,10 @@ impl Registry {
         }
         let is_directory_new = self.head.directory_hash[..] != hash_bytes(&directory);
         let lease_end_epoch = now.epoch().0 + self.lease_epochs + 1;
-        let has_changes =
-            is_directory_new || !self.leaf_changes.is_empty() || lease_end_epoch > self.head.lease_end_epoch;
+        let has_changes = is_directory_new
+            || self.marked_relay_ids != self.head.marked_relay_ids
+            || !self.leaf_changes.is_empty()
+            || lease_end_epoch > self.head.lease_end_epoch;
         if !has_changes || now < Timestamp(self.head.time_ms) + CHECKPOINT_INTERVAL {
             return None;
         }
@@ -115,6 +120,7 @@ impl Registry {
             lease_end_epoch,
             delta_hash: hash_bytes(&delta).to_vec().into(),
             slashed_secrets: slashings.iter().map(|secret| secret.expose_bytes().to_vec().into()).collect(),
+            marked_relay_ids: self.marked_relay_ids.clone(),
             ..wire::Checkpoint::default()
         };
         self.published_directory =

@@ -5,10 +5,11 @@
 
 use std::fmt;
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rejection, RelayInfo, wire};
+use crate::{Rejection, RelayInfo, Roster, wire};
 
 /// The period of a traffic limit. It covers every calendar month.
 pub const TRAFFIC_PERIOD_S: u64 = 31 * 86_400;
@@ -18,6 +19,13 @@ const MAX_CORE_COUNT: f64 = 1024.0;
 /// No relay has over one part in this many of a role's weight, unless half of the relays do. It is then in at most about half
 /// of the groups of stores, and so remains a possible proxy.
 const MIN_SHARE_DIVISOR: u64 = 14;
+/// A relay takes up to this multiple of its share for the sake of a shorter path.
+const MAX_LOAD_FACTOR: f64 = 2.0;
+/// How often a relay repeats a `LoadReport`.
+pub const LOAD_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+const MARKABLE_DIVISOR: usize = 5;
+/// Every checkpoint and view carries the marks.
+const MAX_MARKED_COUNT: usize = 100;
 
 /// A kind of work that is divided among the relays by weight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +65,17 @@ impl wire::Capacity {
         match self.list_resources().contains(&0) {
             true => Err(Rejection::malformed("a relay's cores, bandwidth and disk must be positive")),
             false => Ok(()),
+        }
+    }
+
+    /// Replaces each field that is not zero in `changes`.
+    pub fn apply_changes(self, changes: Self) -> Self {
+        let select = |old, new| if new == 0 { old } else { new };
+        Self {
+            millicores: select(self.millicores, changes.millicores),
+            bandwidth_kbit_s: select(self.bandwidth_kbit_s, changes.bandwidth_kbit_s),
+            disk_mb: select(self.disk_mb, changes.disk_mb),
+            monthly_traffic_gb: select(self.monthly_traffic_gb, changes.monthly_traffic_gb),
         }
     }
 
@@ -110,11 +129,35 @@ impl RelayInfo {
         self.capacity.unwrap_or(wire::Capacity::DEFAULT)
     }
 
+    /// The part of that which the registry trusts the relay with.
+    pub fn get_earned_capacity(&self) -> wire::Capacity {
+        let earned = self.credit.and_then(|credit| credit.earned);
+        earned.unwrap_or_else(|| self.get_declared_capacity().fold_traffic_limit())
+    }
+
+    /// The part that the relay's own configuration allows, as far as the registry knows.
+    pub fn get_own_limit(&self) -> wire::Capacity {
+        let own_limit = self.credit.and_then(|credit| credit.own_limit);
+        own_limit.unwrap_or_else(|| self.get_declared_capacity().fold_traffic_limit())
+    }
+
+    /// Returns the own limit of this relay if its configuration has `capacity`.
+    pub fn clamp_own_limit(&self, capacity: wire::Capacity) -> wire::Capacity {
+        self.get_declared_capacity().combine_resources(capacity, u32::min)
+    }
+
     /// The capacity from which the relay's weights follow.
     pub fn get_credited_capacity(&self) -> wire::Capacity {
-        let credited = self.credit.and_then(|credit| credit.capacity);
-        credited.unwrap_or_else(|| self.get_declared_capacity().fold_traffic_limit())
+        match self.credit {
+            Some(_) => self.get_earned_capacity().combine_resources(self.get_own_limit(), u32::min),
+            None => self.get_declared_capacity().fold_traffic_limit(),
+        }
     }
+}
+
+/// Returns how many relays a checkpoint marks at most. If more are slow, the whole network is overloaded.
+pub fn count_markable_relays(roster: &Roster) -> usize {
+    (roster.relays().len() / MARKABLE_DIVISOR).min(MAX_MARKED_COUNT)
 }
 
 /// How one role's weights are distributed over a roster.
@@ -151,6 +194,11 @@ impl WeightScale {
     /// The weight of the roster's median relay.
     pub fn median(&self) -> u64 {
         self.median
+    }
+
+    /// The share of the draws in which `relay` may win for being near. It is 1 from half of the median weight on.
+    pub fn get_candidate_share(&self, relay: &RelayInfo) -> f64 {
+        (MAX_LOAD_FACTOR * self.get_weight(relay) as f64 / self.median as f64).min(1.0)
     }
 }
 

@@ -67,6 +67,8 @@ pub struct Checkpoint {
     pub replica_set_version: u32,
     /// Set if it is the checkpoint of a restore.
     pub restore_kind: wire::RestoreKind,
+    /// The relays that are slow or keep failing.
+    pub marked_relay_ids: Vec<RelayId>,
 }
 
 impl Checkpoint {
@@ -86,6 +88,7 @@ impl Checkpoint {
             slashed_secrets: secrets.collect::<Result<_, _>>()?,
             replica_set_version: checkpoint.replica_set_version,
             restore_kind: checkpoint.restore_kind(),
+            marked_relay_ids: checkpoint.marked_relay_ids.iter().copied().map(RelayId).collect(),
         })
     }
 

@@ -62,7 +62,7 @@ pub mod wire {
 pub const WIRE_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
 pub use batch_signature::sign_batches;
-pub use capacity::{CapacitySection, Role, TRAFFIC_PERIOD_S, WeightScale};
+pub use capacity::{CapacitySection, LOAD_REPORT_INTERVAL, Role, TRAFFIC_PERIOD_S, WeightScale, count_markable_relays};
 pub use cells::{COORDINATOR_SEATS, CellsSection, ZoneSection};
 pub use certificate::{CertifiedMessage, UncheckedMessage};
 pub use checkpoint::{

@@ -150,7 +150,8 @@ impl Roster {
         self.owners.get_or_init(|| Owners::new(self.list_domains()))
     }
 
-    pub(crate) fn get_owner(&self, relay_id: RelayId) -> Option<u32> {
+    /// Returns a number that the members have in common which [share an owner](Self::shares_owner).
+    pub fn get_owner(&self, relay_id: RelayId) -> Option<u32> {
         self.indices.get(&relay_id).map(|&index| self.get_owners().numbers[index as usize])
     }
 

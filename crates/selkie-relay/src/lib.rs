@@ -21,6 +21,7 @@ pub use common::timers::TIMER_RESOLUTION;
 pub use config::{Config, ConfigError};
 pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_file};
 pub use network::clock::Now;
+pub use network::load_reporter::OwnLimits;
 pub use relay::{Relay, RelaySetup};
 #[cfg(any(test, feature = "testing"))]
 pub use roles::store::import_complete_epoch;

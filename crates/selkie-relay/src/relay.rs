@@ -21,6 +21,7 @@ use crate::common::stream::{SealedRequest, StreamKey};
 use crate::common::timers::{Timer, find_slot};
 use crate::network::clock::{ChainHead, ClockSample, EpochFloor, MAX_DISAGREEMENT_MS, NetworkClock};
 use crate::network::flow::Subject;
+use crate::network::load_reporter::{LoadReporter, OwnLimits};
 use crate::roles::Role;
 use crate::roles::coordinator::Coordinator;
 use crate::roles::fanout::Fanout;
@@ -54,6 +55,7 @@ pub struct Relay {
     clock_records: ClockRecords,
     local_time: Now,
     read_pacer: ReadPacer,
+    load_reporter: LoadReporter,
     /// As of the last flush.
     conditions: Conditions,
     status: Status,
@@ -101,6 +103,7 @@ impl Relay {
             clock_records,
             local_time: now,
             read_pacer: ReadPacer::default(),
+            load_reporter: LoadReporter::default(),
             conditions: Conditions::default(),
             proxy: Proxy::new(setup.max_member_connections, status.clone()),
             status,
@@ -159,6 +162,16 @@ impl Relay {
         if std::mem::replace(&mut self.status.has_replica_failed, has_failed) != has_failed {
             self.proxy.set_status(self.status.clone());
         }
+    }
+
+    /// Whether the newest checkpoint marks this relay as slow.
+    pub fn is_marked(&self) -> bool {
+        self.context.marked_ids.contains(&self.context.id)
+    }
+
+    /// Sets what the relay tells the registry about its limits.
+    pub fn set_own_limits(&mut self, limits: OwnLimits) {
+        self.load_reporter.own_limits = limits;
     }
 
     /// The number of epochs, frozen or open, for which the store lacks messages or cannot tell yet. It is zero only if
@@ -369,6 +382,7 @@ impl Relay {
     fn run_expired_timers(&mut self) {
         if self.context.take_timer(Timer::Clock) {
             self.update_clock();
+            self.report_load();
         }
         if self.context.take_timer(Timer::Peers) {
             self.detect_failures();
@@ -382,6 +396,7 @@ impl Relay {
         let (context, chain) = (&mut self.context, &mut self.chain);
         if std::mem::replace(&mut self.conditions, conditions) != conditions {
             context.timers.expire_all();
+            chain.list_marked_relays().clone_into(&mut context.marked_ids);
         }
         if context.take_timer(Timer::DeferredFrames) {
             context.send_overdue_frames();
@@ -406,6 +421,21 @@ impl Relay {
         }
         if has_store_status {
             self.update_status();
+        }
+    }
+
+    fn report_load(&mut self) {
+        let (context, directory) = (&mut self.context, self.chain.get_directory());
+        let Some((own_entry, roster)) = directory.get_relay(context.id).zip(directory.get_roster(context.now.epoch()))
+        else {
+            return;
+        };
+        let has_backlog = self.validator.get_spare_capacity() == 0;
+        if let Some(report) =
+            self.load_reporter.poll_report(context.uptime, (own_entry, roster), &context.peers, has_backlog)
+        {
+            let message = wire::RegistryMessage { body: Some(wire::registry_message::Body::LoadReport(report)) };
+            directory.replicas().ids().for_each(|replica| context.send(replica, Body::Registry(message.clone())));
         }
     }
 

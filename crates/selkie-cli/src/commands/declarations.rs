@@ -1,7 +1,9 @@
-//! The options that declare who controls and who hosts a relay.
+//! The options that declare who controls and who hosts a relay, and what it may use.
+
+use std::num::NonZeroU32;
 
 use anyhow::{Context, Result, ensure};
-use selkie_protocol::{RelayInfo, RelaySection};
+use selkie_protocol::{CapacitySection, RelayInfo, RelaySection, wire};
 
 /// The declarations of one relay.
 #[derive(clap::Args)]
@@ -36,6 +38,41 @@ impl Declarations {
             );
         }
         Ok(())
+    }
+}
+
+/// The parts of a relay's capacity to declare anew.
+#[derive(clap::Args)]
+pub struct CapacityChanges {
+    /// The cores that the relay takes load for
+    #[arg(long, value_name = "COUNT")]
+    cores: Option<f64>,
+    /// The rate at which it may send
+    #[arg(long, value_name = "MBIT_S")]
+    bandwidth_mbit_s: Option<NonZeroU32>,
+    /// The disk space that it may use
+    #[arg(long, value_name = "MB")]
+    disk_mb: Option<NonZeroU32>,
+    /// The most that it may send in any 31 days
+    #[arg(long, value_name = "GB")]
+    monthly_traffic_gb: Option<NonZeroU32>,
+}
+
+impl CapacityChanges {
+    /// Returns a capacity with zero for each absent option, or `None` if all are absent.
+    pub fn to_wire(&self) -> Result<Option<wire::Capacity>> {
+        let to_millicores =
+            |cores| CapacitySection { cores, ..CapacitySection::from_wire(wire::Capacity::DEFAULT) }.to_wire();
+        let [bandwidth_mbit_s, disk_mb, monthly_traffic_gb] =
+            [self.bandwidth_mbit_s, self.disk_mb, self.monthly_traffic_gb]
+                .map(|amount| amount.map_or(0, NonZeroU32::get));
+        let changes = wire::Capacity {
+            millicores: self.cores.map(to_millicores).transpose()?.map_or(0, |capacity| capacity.millicores),
+            bandwidth_kbit_s: bandwidth_mbit_s.saturating_mul(1000),
+            disk_mb,
+            monthly_traffic_gb,
+        };
+        Ok(Some(changes).filter(|&changes| changes != wire::Capacity::default()))
     }
 }
 

@@ -26,7 +26,7 @@ use self::replica_count::CountChange;
 pub use self::replica_count::describe_change;
 pub use self::standbys::describe_standbys;
 use crate::commands::cells::{describe_seats, read_cells_file};
-use crate::commands::declarations::Declarations;
+use crate::commands::declarations::{CapacityChanges, Declarations};
 use crate::commands::network::connect_to_network;
 use crate::commands::relay::read_entry_file;
 use crate::output::{Output, describe_epoch, start_spinner};
@@ -58,14 +58,16 @@ enum Command {
         #[command(flatten)]
         files: OperatorFiles,
     },
-    /// Set the owner or provider of admitted relays. Their seats change at the end of the current lease
-    #[command(group(clap::ArgGroup::new("label").args(["owner", "provider"]).required(true).multiple(true)))]
+    /// Set the owner, provider or capacity of admitted relays. Their seats change at the end of the current lease
+    #[command(group(clap::ArgGroup::new("label").args(["owner", "provider", "cores", "bandwidth_mbit_s", "disk_mb", "monthly_traffic_gb"]).required(true).multiple(true)))]
     Declare {
         /// The relays' names or ids
         #[arg(required = true, value_name = "RELAY")]
         relays: Vec<String>,
         #[command(flatten)]
         declarations: Declarations,
+        #[command(flatten)]
+        capacity: CapacityChanges,
         #[command(flatten)]
         files: OperatorFiles,
     },
@@ -210,8 +212,10 @@ async fn execute_command(command: Command) -> Result<Summary> {
             let entry = read_entry_file(&entry)?;
             CommandSigner::load(&files)?.admit_relay(entry, &declarations).await
         }
-        Command::Declare { relays, declarations, files } => {
-            CommandSigner::load(&files)?.declare_relays(&relays, &declarations).await
+        Command::Declare { relays, declarations, capacity, files } => {
+            let mut declaration = wire::Declaration { capacity: capacity.to_wire()?, ..Default::default() };
+            declarations.apply_to(&mut declaration.owner, &mut declaration.provider);
+            CommandSigner::load(&files)?.declare_relays(&relays, declaration).await
         }
         Command::Remove { relay, files } => CommandSigner::load(&files)?.remove_relay(&relay).await,
         Command::Leave { config } => {
@@ -280,39 +284,24 @@ impl CommandSigner {
         Ok((text, json!({ "id": id.to_string(), "first_epoch": first_epoch })))
     }
 
-    /// Admits each relay again with `declarations`.
-    async fn declare_relays(&self, labels: &[String], declarations: &Declarations) -> Result<Summary> {
-        let (directory, mut relays) = (self.fetch_directory().await?, Vec::new());
-        for label in labels {
-            let relay = resolve_label(&directory, label)?;
-            ensure!(relay.end_epoch.is_none(), "relay {label} is removed; `selkie roster admit` cancels that");
-            // The registry sets the epochs, and takes the choice to coordinate from the end of its lease.
-            let coordination_toggle_epochs = Vec::from_iter(relay.declines_coordination(Epoch(u64::MAX)).then_some(0));
-            let mut entry = wire::RelayEntry {
-                coordination_toggle_epochs,
-                former_domains: Vec::new(),
-                suspensions: Vec::new(),
-                ..relay.to_wire()
-            };
-            declarations.apply_to(&mut entry.owner, &mut entry.provider);
-            relays.push(RelayInfo::from_wire(entry)?);
-        }
+    async fn declare_relays(&self, labels: &[String], declaration: wire::Declaration) -> Result<Summary> {
+        let directory = self.fetch_directory().await?;
+        let relays = labels.iter().map(|label| resolve_label(&directory, label)).collect::<Result<Vec<_>>>()?;
         for relay in &relays {
-            self.submit_action(Action::AdmitRelay(relay.to_wire())).await?;
+            let public_key = relay.public_key.as_bytes().to_vec().into();
+            self.submit_action(Action::Declare(wire::Declaration { public_key, ..declaration.clone() })).await?;
         }
-        let get_first_epoch = |directory: &Directory| {
-            let mut first_epoch = Epoch(0);
-            for expected in &relays {
-                let relay = directory.get_relay(expected.id).filter(|relay| has_declarations(relay, expected))?;
-                let change_epoch =
-                    relay.former_domains.last().map_or(relay.first_epoch, |former| Epoch(former.end_epoch));
-                first_epoch = first_epoch.max(change_epoch);
-            }
-            Some(first_epoch)
+        let lease_end_epoch = Epoch(self.fetch_current_status().await?.lease_end_epoch);
+        let is_declared = |relay: &Arc<RelayInfo>| {
+            let capacity = declaration.capacity.map(|changes| relay.get_declared_capacity().apply_changes(changes));
+            let wire::Declaration { owner, provider, .. } = declaration.clone();
+            has_declarations(relay, &RelayInfo { owner, provider, capacity, ..RelayInfo::clone(relay) })
         };
-        let first_epoch = self.wait_for_directory(get_first_epoch).await?;
-        let text = format!("The seats follow this declaration from {}.", describe_epoch(first_epoch));
-        Ok((text, json!({ "first_epoch": first_epoch.0 })))
+        let is_published =
+            |directory: &Directory| relays.iter().all(|relay| directory.get_relay(relay.id).is_none_or(is_declared));
+        self.wait_for_directory(|directory| is_published(directory).then_some(())).await?;
+        let text = format!("The seats follow this declaration from {}.", describe_epoch(lease_end_epoch));
+        Ok((text, json!({ "first_epoch": lease_end_epoch.0 })))
     }
 
     async fn remove_relay(&self, label: &str) -> Result<Summary> {

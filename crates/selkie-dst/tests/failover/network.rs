@@ -13,7 +13,8 @@ use selkie_harness::{
 };
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{chain_message, client_frame, peer_frame::Body};
-use selkie_protocol::{Epoch, RequestKind, wire};
+use selkie_protocol::{CapacitySection, Epoch, RequestKind, wire};
+use selkie_registry::LoadReports;
 use selkie_relay::{Action, Event, Lane, Services};
 use selkie_rln::IdentitySecret;
 use selkie_sim::relay::{Liar, LieMode};
@@ -94,7 +95,9 @@ pub struct Network {
     pub bottlenecks: Bottlenecks,
     /// Messages take these lengths in turn.
     pub payload_lengths: Vec<usize>,
-    registry: Registry,
+    pub registry: Registry,
+    /// What any replica has received.
+    load_reports: LoadReports,
     disks: Vec<Arc<MemoryDisk>>,
     phones: Vec<Phone>,
     phone_cache: Arc<SharedCache>,
@@ -196,6 +199,9 @@ impl Model for Network {
 
     fn intercept_event(&mut self, relay: usize, event: Event) -> Option<Event> {
         if let Event::Frame(caller, wire::PeerFrame { body: Some(Body::Registry(message)) }) = event {
+            if let Some(wire::registry_message::Body::LoadReport(report)) = &message.body {
+                self.load_reports.record_report(self.harness.now(), self.test.roster(), caller, report.clone());
+            }
             for body in self.registry.handle_message(message, true) {
                 self.perform_action(relay, Action::Send(caller, build_chain_frame(body)));
             }
@@ -240,10 +246,21 @@ impl Network {
         seed: u64,
         home_directory: Option<TempDir>,
     ) -> Self {
+        Self::start_with_capacities(&vec![None; relay_count], phone_count, seed, home_directory)
+    }
+
+    /// The same, with one relay for each of the declared `capacities`.
+    pub fn start_with_capacities(
+        capacities: &[Option<CapacitySection>],
+        phone_count: usize,
+        seed: u64,
+        home_directory: Option<TempDir>,
+    ) -> Self {
+        let relay_count = capacities.len();
         let (mut streams, regions) = (RandomStreams::new(seed), apportion_regions(relay_count.max(phone_count)));
         let test = TestNetwork::with_edit(relay_count, |file| {
-            for (relay, &region) in file.relays.iter_mut().zip(&regions) {
-                relay.region = get_regions()[region].name.into();
+            for ((relay, &region), &capacity) in file.relays.iter_mut().zip(&regions).zip(capacities) {
+                (relay.region, relay.capacity) = (get_regions()[region].name.into(), capacity);
             }
             (file.first_epoch, file.cells) = (FIRST_EPOCH.0, Some(plan_cells(&regions[..relay_count])));
         });
@@ -252,6 +269,7 @@ impl Network {
         let mut network = Self {
             harness: Harness::new(test.list_relay_ids(), FIRST_EPOCH.start_time()),
             registry: Registry::new(&test, &secrets),
+            load_reports: LoadReports::default(),
             invites: (0..phone_count / CHANNEL_SIZE)
                 .map(|channel| Invite::generate(streams.get_rng("invite", channel)))
                 .collect(),
@@ -293,6 +311,8 @@ impl Network {
     /// Starts `relay` on its disk, and has it dial the others.
     pub fn start_relay(&mut self, relay: usize) {
         let (storage, verifier) = (Storage::new(self.disks[relay].clone()).unwrap(), Box::<HashVerifier>::default());
+        let disk_mb = self.test.network.file.relays[relay].capacity.map(|capacity| u64::from(capacity.disk_mb.get()));
+        let storage = disk_mb.into_iter().fold(storage, |storage, disk_mb| storage.with_budget(disk_mb * 1_000_000));
         let peers = Vec::from_iter((0..self.disks.len()).filter(|&peer| self.harness.is_running(peer)));
         let setup = create_setup(&self.test, relay, self.streams.get_rng("relay", relay).random());
         self.harness.start_relay(setup, Services { storage, verifier }).unwrap();
@@ -337,6 +357,8 @@ impl Network {
         if self.is_registry_down {
             return;
         }
+        let marked_ids = self.load_reports.update_marks(self.harness.now(), self.test.roster());
+        self.registry.marked_relay_ids = marked_ids.iter().map(|relay_id| relay_id.0).collect();
         let Some(update) = self.registry.make_checkpoint(&self.test, self.harness.get_time()) else { return };
         for relay in 0..self.disks.len() {
             self.harness.send_frame(relay, relay, build_chain_frame(chain_message::Body::Update(update.clone())));

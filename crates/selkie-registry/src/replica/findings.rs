@@ -26,6 +26,21 @@ impl Node {
             lost_relay_ids: encode_ids(lost_ids),
             returned_relay_ids: encode_ids(returned_ids),
             replacement: self.propose_replacement(registry, confirmations),
+            ..self.collect_load_findings(registry)
+        }
+    }
+
+    fn collect_load_findings(&self, registry: &Registry) -> wire::Findings {
+        let ((start_time, reports), directory) = (&self.load_reports, registry.get_directory());
+        let Some(roster) = directory.get_roster(self.host.get_time().epoch()) else { return wire::Findings::default() };
+        let (marked_ids, can_halve) = (registry.list_marked_relays(), |relay_id| registry.can_halve_credit(relay_id));
+        reports.lock().collect_findings(start_time.elapsed(), (directory, roster), marked_ids, can_halve)
+    }
+
+    pub fn record_load_report(&self, from: RelayId, report: wire::LoadReport) {
+        let ((start_time, reports), directory) = (&self.load_reports, self.host.directory.borrow().clone());
+        if let Some(roster) = directory.get_roster(self.host.get_time().epoch()) {
+            reports.lock().record_report(start_time.elapsed(), roster, from, report);
         }
     }
 

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::node::Node;
 use super::signer::CLOCK_TOLERANCE;
 use crate::raft::{Command, Entry, Raft};
-use crate::state::{AttestedOrder, URGENT_CHECKPOINT_INTERVAL};
+use crate::state::{AttestedOrder, CHECKPOINT_INTERVAL, Reports, URGENT_CHECKPOINT_INTERVAL};
 
 /// The leader also checks whenever an entry is applied.
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -83,13 +83,20 @@ impl Node {
         let (Some(now), signed_height) = (self.get_quorum_time(), self.get_signed_height()) else { return false };
         let confirmed_height =
             self.compute_heartbeat_floor(|heartbeat| heartbeat.observation.observation.confirmed_height);
+        let heartbeats = self.peers.list_reachable();
+        let findings = heartbeats.values().map(|heartbeat| &heartbeat.observation.observation.findings);
         self.read_registry(|registry| {
+            let reports = Reports::decode(findings, registry.get_directory().replicas().majority());
+            let are_marks_due =
+                elapsed >= CHECKPOINT_INTERVAL && registry.plan_marks(&reports) != registry.list_marked_relays();
             // Replicas sign an old checkpoint only together with a timely one after it.
             let is_signing_stalled = registry.get_checkpoints().back().is_some_and(|committed| {
                 committed.checkpoint.height > signed_height
                     && now.duration_since(committed.checkpoint.time).min(elapsed) > CLOCK_TOLERANCE / 2
             });
-            is_signing_stalled || registry.is_checkpoint_due(now, confirmed_height.unwrap_or(0), elapsed, is_new_leader)
+            is_signing_stalled
+                || are_marks_due
+                || registry.is_checkpoint_due(now, confirmed_height.unwrap_or(0), elapsed, is_new_leader)
         })
     }
 }

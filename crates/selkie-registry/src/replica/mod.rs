@@ -162,6 +162,7 @@ impl Replica {
                 self.host.record_invitation(from);
             }
             (Body::ConfirmedHeight(height), Some(node)) => node.record_confirmation(from, height),
+            (Body::LoadReport(report), Some(node)) => node.record_load_report(from, report),
             (Body::GetUpdatesAfter(height), Some(node)) if is_from_own_relay => node.send_updates_after(height),
             _ => {}
         }

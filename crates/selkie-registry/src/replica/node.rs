@@ -65,6 +65,8 @@ pub struct Node {
     pub failures: Mutex<Failures>,
     /// Of the last backup, or else of the start.
     pub backup_time: Mutex<Instant>,
+    /// With the instant from which their times count.
+    pub load_reports: (Instant, Mutex<crate::LoadReports>),
     pub progress: Mutex<Progress>,
     pub call_limiter: CallLimiter,
     broadcast_limiter: BroadcastLimiter,
@@ -99,6 +101,7 @@ impl Node {
             confirmations: Mutex::default(),
             failures: Mutex::default(),
             backup_time: Mutex::new(Instant::now()),
+            load_reports: (Instant::now(), Mutex::default()),
             progress: Mutex::default(),
             broadcast_limiter: BroadcastLimiter::new(),
             comparisons: Mutex::default(),

@@ -17,7 +17,7 @@ use crate::codec::to_invalid_data;
 /// Keeps a checkpoint, its delta and the directory within one frame.
 pub const MAX_CHANGES_PER_CHECKPOINT: usize = 4096;
 /// The least time between two checkpoints. `journal/checkpoint-signing.md` has the trade-off.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The same, for a slashing, a burst of changes or a new leader.
 pub const URGENT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(200);
 /// Signed checkpoints that the state keeps, in case a power cut comes before any relay has stored them.
@@ -176,6 +176,7 @@ impl Registry {
             self.directory = self.edit_directory().schedule_changes(self.compute_lease_end(time));
             self.close_uncertain_period(time);
         }
+        self.grow_credits(time.epoch());
         let parameters = *self.network.parameters();
         let first_retained_epoch =
             (time - parameters.retention().max(parameters.evidence_retention())).epoch().previous();
@@ -203,6 +204,13 @@ impl Registry {
             replica_set_version: self.directory.replicas().version(),
             version,
             restore_kind: restore_kind.into(),
+            marked_relay_ids: pending
+                .marked_ids
+                .as_deref()
+                .unwrap_or(self.list_marked_relays())
+                .iter()
+                .map(|id| id.0)
+                .collect(),
         }
         .encode_to_vec();
         let checkpoint = Checkpoint::decode(&encoded).map_err(to_invalid_data)?;

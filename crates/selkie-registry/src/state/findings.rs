@@ -49,6 +49,7 @@ impl Registry {
             log_suspensions(&self.directory, &directory);
             self.directory = directory;
         }
+        self.apply_load_findings(reports);
     }
 
     /// Whether suspensions and returns may start with the next checkpoint.

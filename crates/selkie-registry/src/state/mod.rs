@@ -30,7 +30,8 @@ use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, LEAF_COUNT, MerkleTree, TreeNode
 use selkie_voucher::OwnerPublicKey;
 use serde::{Deserialize, Serialize};
 
-pub use checkpoints::{CheckpointOrder, CommittedCheckpoint, URGENT_CHECKPOINT_INTERVAL};
+pub use checkpoints::{CHECKPOINT_INTERVAL, CheckpointOrder, CommittedCheckpoint, URGENT_CHECKPOINT_INTERVAL};
+pub use findings::Reports;
 use leaves::LeafAllocator;
 pub use members::MemberBlocks;
 use members::{Member, Members, MembersBuilder, Registration};
@@ -87,6 +88,9 @@ struct PendingChanges {
     /// Empty before the first checkpoint of version 2, from which on a snapshot ends with them.
     #[serde(skip)]
     registrations: Vec<Registration>,
+    /// Replaces the last checkpoint's marks. It is set only while an order is applied.
+    #[serde(skip)]
+    marked_ids: Option<Vec<RelayId>>,
 }
 
 impl Registry {

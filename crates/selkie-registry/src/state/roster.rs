@@ -59,6 +59,19 @@ impl DirectoryEditor<'_> {
         check_size(self.replace_relay(&relay))
     }
 
+    /// Changes the owner, provider or capacity of a relay, which may be leaving.
+    pub fn declare_relay(&self, declaration: &wire::Declaration) -> Result<Arc<Directory>, Rejection> {
+        let public_key = PublicKey::from_bytes(&declaration.public_key)?;
+        let known = self.directory.get_relay(public_key.relay_id()).filter(|relay| relay.public_key == public_key);
+        let known = known.ok_or_else(|| to_conflict(format!("relay {} is unknown", public_key.relay_id())))?;
+        let wire::Declaration { owner, provider, capacity, .. } = declaration.clone();
+        let capacity = capacity.map(|changes| known.get_declared_capacity().apply_changes(changes));
+        let mut relay = RelayInfo::from_wire(wire::RelayEntry { owner, provider, capacity, ..known.to_wire() })?;
+        self.keep_known_domains(known, &mut relay);
+        set_initial_credit(self.directory, Some(known), &mut relay);
+        check_size(self.replace_relay(&relay))
+    }
+
     /// Gives `relay` the domains of `known` in the leased epochs, whose departures have their successors from them, and
     /// each declaration that it lacks.
     fn keep_known_domains(&self, known: &RelayInfo, relay: &mut RelayInfo) {

@@ -151,6 +151,7 @@ mod tests {
             root: MerkleRoot::from_bytes(&[height; 32]).unwrap(),
             directory_hash: [0; 32],
             lease_end_epoch: Epoch(0),
+            marked_relay_ids: Vec::new(),
             restore_kind: Default::default(),
             delta_hash: [0; 32],
             slashed_secrets: Vec::new(),

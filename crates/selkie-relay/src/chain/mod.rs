@@ -130,6 +130,11 @@ impl Chain {
         self.follower.chain_state().map(|chain_state| chain_state.checkpoint().time).unwrap_or_default()
     }
 
+    /// The marks of the newest checkpoint.
+    pub fn list_marked_relays(&self) -> &[RelayId] {
+        self.follower.chain_state().map_or(&[], |chain_state| &chain_state.checkpoint().marked_relay_ids)
+    }
+
     /// The newest directory, or that of the network file.
     pub fn get_directory(&self) -> &Arc<Directory> {
         self.follower.get_directory()

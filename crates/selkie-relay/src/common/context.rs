@@ -83,6 +83,8 @@ pub(crate) struct Context {
     deferred: BTreeMap<RelayId, (Vec<Body>, Duration)>,
     pub timers: Timers,
     pub liars: ReadOnly<Liars>,
+    /// The marks of the newest checkpoint.
+    pub marked_ids: Vec<RelayId>,
     lateness: Lateness,
 }
 
@@ -107,6 +109,7 @@ impl Context {
             deferred: BTreeMap::new(),
             timers: Timers::new(),
             liars: ReadOnly(Liars::default()),
+            marked_ids: Vec::new(),
             lateness: Lateness::default(),
         }
     }
@@ -228,9 +231,11 @@ impl Context {
         self.lateness.record_failure(self.uptime, relay_id, duty);
     }
 
-    /// Whether `relay_id` is the last choice for `duty`, because it has lied or is often late.
+    /// Whether `relay_id` is the last choice for `duty`, because it has lied, is marked or is often late.
     pub fn is_demoted(&self, relay_id: RelayId, duty: Duty) -> bool {
-        self.has_lied(relay_id) || self.lateness.is_late(self.uptime, relay_id, duty)
+        self.has_lied(relay_id)
+            || self.marked_ids.contains(&relay_id)
+            || self.lateness.is_late(self.uptime, relay_id, duty)
     }
 
     /// Acts on a phone's connection.

@@ -3,4 +3,5 @@
 pub(crate) mod clock;
 pub(crate) mod disk_pressure;
 pub(crate) mod flow;
+pub(crate) mod load_reporter;
 pub(crate) mod peers;

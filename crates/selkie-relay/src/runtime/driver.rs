@@ -20,7 +20,7 @@ use super::phone_table::PhoneTable;
 use super::registry::RegistryHandle;
 use super::usage::USAGE_HALF_LIFE;
 use super::{RelayStatus, RunError, Shared};
-use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, Relay};
+use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, OwnLimits, Relay};
 
 /// How often the metrics are refreshed and closed connections are swept.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -270,6 +270,8 @@ impl Driver {
     }
 
     fn update_status(&mut self) {
+        let (capacity, is_exceeded) = (Some(self.shared.capacity), self.shared.send_limiter.is_overloaded());
+        self.relay.set_own_limits(OwnLimits { capacity, is_exceeded });
         self.relay.set_replica_failure(self.registry.has_failed());
         let is_dialable = *self.dial_back.dialability() == Dialability::Dialable;
         let (heartbeat, is_ready) = (self.relay.get_heartbeat(), self.relay.is_ready() && is_dialable);
@@ -301,6 +303,7 @@ impl Driver {
         let clock_offset_ms = self.shared.environment.get_wall_time().0 as f64 - now.0 as f64;
         metrics.over_budget.set(self.shared.send_limiter.is_overloaded().into());
         metrics.backup_age_seconds.set(self.registry.get_backup_age().unwrap_or_default().as_secs());
+        metrics.marked.set(self.relay.is_marked().into());
         metrics.record_counters(self.relay.get_counters());
         metrics.member_connections.set(member_count as u64);
         metrics.unauthenticated_connections.set(unauthenticated_count as u64);

@@ -56,6 +56,7 @@ define_metrics! {
     disk_shortfall_bytes: Gauge = "By how much the file system is too small for the disk budget",
     disk_pressure_ratio: Gauge<f64> = "How far writes are ahead of what the disk sustains; refusals start at 0.37",
     over_budget: Gauge = "1 if writes keep waiting for the bandwidth budget, or little of the monthly traffic is left",
+    marked: Gauge = "1 if the checkpoint marks the relay as slow, so that phones avoid it",
     clock_offset_seconds: Gauge<f64> = "The wall clock minus the network time",
     sent_bytes: Counter = "Bytes of frames to relays and phones",
     verified_proofs: Counter = "Message and admission proofs verified, valid or not",

@@ -47,6 +47,8 @@ pub(super) struct Shared {
     pub(super) relay_id: RelayId,
     pub(super) endpoint: Endpoint,
     pub(super) environment: Arc<dyn Environment>,
+    /// What the configuration allows.
+    pub(super) capacity: wire::Capacity,
     pub(super) send_limiter: Arc<SendLimiter>,
     pub(super) input_queues: InputQueues,
     pub(super) metrics: Metrics,
@@ -85,6 +87,7 @@ impl Shared {
             relay_id: keys.relay_id(),
             endpoint: Endpoint::new(keys.expose_seed()),
             send_limiter: Arc::new(SendLimiter::new(config, environment.get_link_rate())),
+            capacity,
             environment,
             input_queues,
             metrics: Metrics::new(),

@@ -1,5 +1,6 @@
 //! `selkie network`: the operator's commands.
 
+mod capacity;
 mod check;
 mod create;
 mod departures;

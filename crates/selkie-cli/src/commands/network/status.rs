@@ -12,6 +12,7 @@ use selkie_client::{Environment, Error, NetworkView, Session};
 use selkie_protocol::{Directory, EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire};
 use serde::{Serialize, Serializer};
 
+use super::capacity::{CapacityReport, render_capacities};
 use super::check::{CheckInput, check_network, describe_uncertain_period};
 use super::departures::{Departure, Handover, list_departures, render_departures};
 use super::placement::PlacementReport;
@@ -99,6 +100,7 @@ pub(super) struct RelayReport {
     /// As declared, like `provider`.
     owner: Option<String>,
     provider: Option<String>,
+    capacity: CapacityReport,
     /// `active`, `joining`, `leaving`, `suspended` or `returning`. All but `joining` include changes that have not begun.
     pub roster: &'static str,
     /// Whether the current roster lacks it.
@@ -195,7 +197,11 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     let queries = entries.into_iter().map(async |relay| {
         let is_replica = directory.replicas().contains(relay.id);
         let replica = is_replica.then(|| describe_replica(registry.as_ref(), relay.id));
-        RelayReport { replica, ..query_relay(environment, relay, epoch, redial_deadline).await }
+        RelayReport {
+            replica,
+            capacity: CapacityReport::new(relay, &checkpoint),
+            ..query_relay(environment, relay, epoch, redial_deadline).await
+        }
     });
     let relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
 
@@ -343,6 +349,7 @@ fn render_report(report: &Report) -> String {
     let rejections = if rejections.is_empty() { "none".into() } else { rejections.join(", ") };
     let standbys = describe_standbys(&report.directory);
     let mut tables = vec![render_relays(&report.relays)];
+    tables.extend(render_capacities(report.relays.iter().map(|relay| (relay.name.as_str(), &relay.capacity))));
     tables.extend((!report.departures.is_empty()).then(|| render_departures(&report.departures)));
     format!(
         "network     {name}, epoch {epoch}\n\

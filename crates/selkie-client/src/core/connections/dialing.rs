@@ -44,7 +44,8 @@ impl Connections {
         let needs_standby = has_failure || (self.is_admitted() && context.is_due(self.standby_time));
         let target_count = if needs_standby { TARGET_PROXY_COUNT } else { 1 };
         let target_count = target_count + usize::from(self.is_time_disputed());
-        let is_viable = |proxy: &&Proxy| proxy.view.is_some() || !proxy.is_overdue(context.now);
+        let is_viable =
+            |proxy: &&Proxy| (proxy.view.is_some() || !proxy.is_overdue(context.now)) && !self.is_newly_marked(proxy);
         let needs_home_proxy = self.needs_home_proxy(context);
         let is_needed = self.proxies.iter().filter(is_viable).count() < target_count
             || self.proxies.iter().all(|proxy| proxy.is_overdue(context.now))
@@ -203,7 +204,8 @@ impl Connections {
             let link_round_trip = connected.map(|proxy| proxy.round_trip.get_mean()).min();
             let round_trip = self.estimate_round_trip(&relay).max(link_round_trip.unwrap_or_default());
             let round_count = if link_round_trip.is_some() { 0 } else { self.failed_dial_count / MAX_PROXIES as u32 };
-            self.proxies.push(Proxy::dial(context, relay, round_trip, compute_backoff(round_count, CONNECT_TIMEOUTS)));
+            let (was_marked, timeout) = (self.is_marked(relay.id), compute_backoff(round_count, CONNECT_TIMEOUTS));
+            self.proxies.push_mut(Proxy::dial(context, relay, round_trip, timeout)).was_marked = was_marked;
         }
         Ok(())
     }

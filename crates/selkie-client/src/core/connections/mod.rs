@@ -4,6 +4,7 @@ mod admission;
 mod cover;
 mod dialing;
 mod frames;
+mod marks;
 mod minority;
 mod outage;
 mod proxy;
@@ -175,9 +176,9 @@ impl Connections {
             .map(|(_, proxy)| proxy)
     }
 
-    /// Whether `relay_id` is unreachable or has failed.
+    /// Whether `relay_id` is unreachable, has failed or is marked.
     pub fn is_avoided(&self, now: Timestamp, relay_id: RelayId) -> bool {
-        self.has_failed(now, relay_id) || self.is_unreachable(relay_id)
+        self.has_failed(now, relay_id) || self.is_unreachable(relay_id) || self.is_marked(relay_id)
     }
 
     /// Draws rank this last, because every reachable relay of a small roster may have failed at the start of a cut.
@@ -303,6 +304,7 @@ impl Connections {
             self.fail_proxy(context, failed.connection_id);
         }
         if self.purpose != Purpose::Wakeup {
+            self.leave_marked_proxy(context);
             self.advance_majority_search(context);
         }
         let proxy_count = self.proxies.len();

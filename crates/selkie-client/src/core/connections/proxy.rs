@@ -40,6 +40,8 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(400);
 pub struct Proxy {
     pub connection_id: ConnectionId,
     pub relay: Arc<RelayInfo>,
+    /// Whether the relay was marked when the phone dialed it.
+    pub was_marked: bool,
     pub view: Option<NetworkView>,
     pub admission: Admission,
     /// Set by the handshake, which precedes the admission.
@@ -109,6 +111,7 @@ impl Proxy {
         Self {
             connection_id,
             relay,
+            was_marked: false,
             view: None,
             admission: Admission::default(),
             exporter: TlsExporter([0; 32]),

@@ -90,6 +90,8 @@ struct Request {
     id: Option<RequestId>,
     /// The relay of the open or last attempt.
     target: Option<RelayId>,
+    /// Whether the checkpoint marked it then, so that there was no alternative.
+    was_marked: bool,
     /// The network time before which the relay should not get the request.
     release_time: Timestamp,
     retry_time: Timestamp,
@@ -222,6 +224,16 @@ impl Subscription {
             self.timeout_count += 1;
             self.fail_request(Role::Fanout, context, requests);
         }
+        if self.fanout.id.is_some()
+            && self
+                .fanout
+                .target
+                .is_some_and(|fanout| requests.connections.is_marked(fanout) && !self.fanout.was_marked)
+            && context.get_network_time() < self.epoch.end_time()
+            && context.try_failover()
+        {
+            self.fail_request(Role::Fanout, context, requests);
+        }
         !((self.fanout.is_unsent() || self.witness.is_unsent())
             && context.is_network_time_due(self.epoch.freeze_time()))
     }
@@ -328,7 +340,7 @@ impl Subscription {
         plaintext.inbox_signature = InboxSignature::encode_list(&signature);
         let (request, schedule) = (self.get_request(role), release_time.map_or(Schedule::Immediate, Schedule::Held));
         request.id = Some(requests.send_request(context, &route, RequestKind::Subscribe, &plaintext, schedule));
-        request.target = Some(route.target.id);
+        (request.target, request.was_marked) = (Some(route.target.id), requests.connections.is_marked(route.target.id));
         Some(())
     }
 

@@ -8,6 +8,7 @@ mod forks;
 mod formats;
 mod later_release;
 mod leader;
+mod load_reports;
 mod lying_follower;
 mod lying_leader;
 mod membership;

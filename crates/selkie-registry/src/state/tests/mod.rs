@@ -1,4 +1,5 @@
 mod checkpoints;
+mod credit;
 mod gateways;
 mod members;
 mod relocation;

@@ -110,7 +110,9 @@ impl ReservationRounds {
     ) {
         let group = roster.get_validators(reservation.key.locator());
         let mut unasked_ids = Vec::from_iter(group.ids().filter(|&relay_id| context.peers.is_reachable(relay_id)));
-        unasked_ids.sort_by_key(|&relay_id| (relay_id != context.id, context.peers.get_round_trip(relay_id)));
+        unasked_ids.sort_by_key(|&relay_id| {
+            (relay_id != context.id, context.marked_ids.contains(&relay_id), context.peers.get_round_trip(relay_id))
+        });
         let (hedge_time, request_times, grants, other_digests) = Default::default();
         // An id is in eight frames, so it is short. The signatures show an answer to another round.
         let mut request_ids = std::iter::repeat_with(|| u64::from(context.rng.next_u32()));

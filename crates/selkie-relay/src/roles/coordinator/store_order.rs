@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use selkie_protocol::{RelayId, Roster, TagPrefix};
+use selkie_protocol::{RelayId, Role, Roster, TagPrefix};
 
 use super::window::Windows;
 use crate::common::context::Context;
@@ -60,7 +60,14 @@ pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, b
         let backlog_distance = peers.get_standing_delay(id) + DISTANCE_PER_DELAYED_FRAME * frame_count as u32;
         peers.get_round_trip(id) + load_distance + backlog_distance + bias.tolerance.mul_f32(context.rng.random())
     });
-    stores.sort_by_key(|&id| context.is_demoted(id, Duty::EntryStore));
+    // The entry store sends several times as much as another, so a light one yields even to a distant one.
+    let scale = roster.get_weight_scale(Role::Forwarder);
+    let light_stores = roster.get_stores(prefix).members().filter(|relay| {
+        let share = scale.get_candidate_share(relay);
+        share < 1.0 && !context.rng.random_bool(share)
+    });
+    let light_ids = Vec::from_iter(light_stores.map(|relay| relay.id));
+    stores.sort_by_key(|&id| (context.is_demoted(id, Duty::EntryStore), light_ids.contains(&id)));
     // No delivery waits for the attester.
     if let [_, others @ ..] = &mut stores[..] {
         others.sort_by_key(|&id| (context.is_demoted(id, Duty::EntryStore), roster.is_coordinator(id)));

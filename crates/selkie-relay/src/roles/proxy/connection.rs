@@ -38,6 +38,8 @@ pub(super) struct Connection {
     /// By request id.
     pub(super) requests: BTreeMap<u64, OpenRequest>,
     pub(super) watch: wire::Watch,
+    /// The chain's height at the phone's last view, or at the last alert about marks.
+    pub(super) view_height: u64,
     tickets: SpentTickets,
     pub(super) alarm_time: Option<Timestamp>,
     pub(super) frame_count: usize,
@@ -59,6 +61,7 @@ impl Connection {
             backlog: None,
             requests: BTreeMap::new(),
             watch: wire::Watch::default(),
+            view_height: 0,
             tickets: SpentTickets::default(),
             alarm_time: None,
             frame_count: 0,

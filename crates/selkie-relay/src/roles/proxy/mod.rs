@@ -8,6 +8,7 @@ mod connection;
 mod forwarding;
 mod hop_timeouts;
 mod limits;
+mod marks;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -57,6 +58,7 @@ pub(crate) struct Proxy {
     held_requests: HeldRequests,
     hop_timeouts: HopTimeouts,
     quorum_alerts: view::QuorumAlerts,
+    mark_alerts: marks::MarkAlerts,
     status: Status,
     /// The `rollback_ranges` at the last sweep.
     alerted_ranges: Vec<wire::RollbackRange>,
@@ -128,7 +130,10 @@ impl Proxy {
                 | client_frame::Body::Forward(wire::Forward { ticket: Some(ref ticket), .. }),
             ) if !connection.spend_ticket(context, request_id, ticket) => return self.close_connection(context, id),
             Some(client_frame::Body::Ticket(_)) => return,
-            Some(client_frame::Body::GetView(request)) => self.send_view(context, chain, id, request_id, &request),
+            Some(client_frame::Body::GetView(request)) => {
+                connection.view_height = chain.get_height();
+                self.send_view(context, chain, id, request_id, &request)
+            }
             Some(client_frame::Body::GetStatistics(_)) => {
                 let statistics = self.totals.build_statistics(context, chain, &self.status);
                 return connection.send_frame(context, request_id, proxy_frame::Body::Statistics(statistics));
@@ -199,6 +204,7 @@ impl Role for Proxy {
             self.connections.values_mut().for_each(|connection| connection.send_due_alarm(context));
             self.send_reachability_alerts(context, chain);
             self.send_rollback_alerts(context);
+            self.send_mark_alerts(context, chain);
         }
     }
 

@@ -1,0 +1,103 @@
+//! What a relay tells the registry's replicas about its own load and its peers'.
+//!
+//! It names a peer only for what no third relay can cause: late pongs and lost links. A late vote can be an attester's fault.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selkie_protocol::{LOAD_REPORT_INTERVAL, RelayId, RelayInfo, Roster, count_markable_relays, wire};
+
+use super::disk_pressure::PRESSURE_LIMITS;
+use super::peers::Peers;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(900);
+/// A peer flaps if it has become unreachable twice within this period.
+const FLAPPING_PERIOD: Duration = Duration::from_secs(180);
+/// A slow peer is named for this long, so that the reports of relays that ping it rarely overlap.
+const SLOW_PEER_MEMORY: Duration = Duration::from_secs(3);
+/// Samples in a row with a full queue of proofs that make the relay overloaded.
+const MIN_BACKLOG_SAMPLES: u32 = 3;
+/// Large messages are refused below this pressure, so only a disk that is too small for its texts reaches it.
+const OVERLOAD_PRESSURE: u32 = PRESSURE_LIMITS[1];
+
+#[derive(Default)]
+struct PeerRecord {
+    was_reachable: bool,
+    loss_time: Option<Duration>,
+    /// It is named until this uptime.
+    end_time: Duration,
+}
+
+/// What the relay's runtime knows about its limits.
+#[derive(Clone, Copy, Default)]
+pub struct OwnLimits {
+    /// What its configuration allows.
+    pub capacity: Option<wire::Capacity>,
+    /// Whether its writes keep waiting for those limits.
+    pub is_exceeded: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct LoadReporter {
+    pub own_limits: OwnLimits,
+    peers: BTreeMap<RelayId, PeerRecord>,
+    backlog_sample_count: u32,
+    next_sample_time: Duration,
+    last_report: wire::LoadReport,
+    repeat_time: Duration,
+}
+
+impl LoadReporter {
+    /// Takes a sample if one is due, and returns the report if it has changed or must be repeated. A healthy relay among
+    /// healthy peers sends none.
+    pub fn poll_report(
+        &mut self,
+        uptime: Duration,
+        (own_entry, roster): (&RelayInfo, &Roster),
+        peers: &Peers,
+        has_proof_backlog: bool,
+    ) -> Option<wire::LoadReport> {
+        if uptime < self.next_sample_time {
+            return None;
+        }
+        self.next_sample_time = uptime + SAMPLE_INTERVAL;
+        self.backlog_sample_count = if has_proof_backlog { self.backlog_sample_count.saturating_add(1) } else { 0 };
+        let mut slow_relay_ids = self.sample_peers(uptime, own_entry.id, roster, peers);
+        let has_many_slow_peers = slow_relay_ids.len() > count_markable_relays(roster);
+        slow_relay_ids.retain(|_| !has_many_slow_peers);
+        let own_limit = self.own_limits.capacity.map(|capacity| own_entry.clamp_own_limit(capacity));
+        let report = wire::LoadReport {
+            slow_relay_ids,
+            has_many_slow_peers,
+            is_overloaded: self.own_limits.is_exceeded
+                || self.backlog_sample_count >= MIN_BACKLOG_SAMPLES
+                || peers.own_heartbeat.disk_pressure >= OVERLOAD_PRESSURE,
+            own_limit: own_limit.filter(|&limit| limit != own_entry.get_own_limit()),
+        };
+        if report == self.last_report && (uptime < self.repeat_time || report == wire::LoadReport::default()) {
+            return None;
+        }
+        (self.last_report, self.repeat_time) = (report.clone(), uptime + LOAD_REPORT_INTERVAL);
+        Some(report)
+    }
+
+    /// Returns the peers to name.
+    fn sample_peers(&mut self, uptime: Duration, own_id: RelayId, roster: &Roster, peers: &Peers) -> Vec<u32> {
+        self.peers.retain(|&relay_id, _| roster.contains(relay_id));
+        let is_named = |relay_id: &RelayId| {
+            let (record, is_reachable) = (self.peers.entry(*relay_id).or_default(), peers.is_reachable(*relay_id));
+            if std::mem::replace(&mut record.was_reachable, is_reachable)
+                && !is_reachable
+                && let Some(previous_time) = record.loss_time.replace(uptime)
+            {
+                record.end_time = record.end_time.max(previous_time + FLAPPING_PERIOD);
+            }
+            if is_reachable && peers.get_standing_delay(*relay_id) > Duration::ZERO {
+                record.end_time = record.end_time.max(uptime + SLOW_PEER_MEMORY);
+            }
+            uptime < record.end_time
+        };
+        let relay_ids = roster.relays().iter().map(|relay| relay.id).filter(|&relay_id| relay_id != own_id);
+        relay_ids.filter(is_named).map(|relay_id| relay_id.0).collect()
+    }
+}
