@@ -125,13 +125,17 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
     fs_err::create_dir_all(&arguments.dir)?;
     config.disk_budget_mb =
         arguments.disk_budget_mb.map_or_else(|| measurement::measure_disk_mb(&arguments.dir), Ok)?;
-    let capacity = *entry.capacity.insert(config.get_capacity());
+    let capacity = config.get_capacity();
     write_key_file(&key_file, &keys)?;
     if network.is_none() {
         create_first_start_file(&key_file)?;
     }
     fs_err::write(&config_file, config.to_toml())?;
-    fs_err::write(&entry_file, toml::to_string(&entry)?)?;
+    // The table is inline, so that a key which somebody appends belongs to the entry.
+    fs_err::write(
+        &entry_file,
+        format!("{}capacity = {}\n", toml::to_string(&entry)?, toml::Value::try_from(capacity)?),
+    )?;
     let retention = network.as_ref().map_or(Parameters::default(), |network| *network.parameters()).retention();
     let disk = DiskReport::measure(&arguments.dir, &config, retention)?;
     let next_step = match network {
