@@ -60,7 +60,7 @@ pub use self::contact::{
 };
 pub use self::content::{Content, Item, ItemKind, MAX_ITEMS};
 pub use self::core::{
-    Action, CallId, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter, WakeupState,
+    Action, ActivityMode, CallId, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter, WakeupState,
 };
 pub use self::device_link::DeviceLink;
 pub use self::environment::{Clock, DialFuture, Dialer, Environment, SharedCache, SystemClock, TcpDialer};

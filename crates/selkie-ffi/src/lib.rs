@@ -273,9 +273,20 @@ impl Client {
         Ok(deadline.map(|time| types::convert_time(time.0)))
     }
 
-    /// Waits until the phone can connect during the next 24 hours without computing a proof. Call it before `suspend`.
+    /// Waits until the phone can connect during the next 24 hours without computing a proof. Call it before `go_offline`.
     pub async fn prepare_admissions(&self) -> Result<()> {
-        Ok(self.0.prepare_admissions().await?)
+        self.run_in_background(async move |client| client.prepare_admissions().await).await
+    }
+
+    /// Tells the library whether the app is in the background, and whether pushes wake it there.
+    pub fn set_activity_mode(&self, mode: selkie_client::ActivityMode) {
+        self.0.set_activity_mode(mode);
+    }
+
+    /// Waits until the phone is subscribed and has read its time offline. The last 90 s can follow a moment later. Unlike
+    /// `wait_until_caught_up`, it sends no request of its own.
+    pub async fn wait_until_resumed(&self) -> Result<()> {
+        self.run_in_background(async move |client| client.wait_until_resumed().await).await
     }
 
     /// Reconnects at once. Call it when the device changes its network.

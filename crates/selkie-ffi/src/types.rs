@@ -1,5 +1,6 @@
 //! The client's values in the types that foreign languages have.
 
+use selkie_client::ActivityMode;
 use std::time::{Duration, SystemTime};
 
 use selkie_client as client;
@@ -124,6 +125,16 @@ pub enum CatchUpResult {
     Unconfirmed,
     Incomplete,
     Unknown,
+}
+
+/// Decides between fast failover and a quiet radio.
+#[uniffi::remote(Enum)]
+pub enum ActivityMode {
+    Foreground,
+    /// Messages arrive at once, but the phone probes its proxies only every five minutes.
+    Background,
+    /// For a phone that pushes wake. It connects only to send, when asked to, and once an hour.
+    Push,
 }
 
 /// How far a sent message has come.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use data_encoding::BASE64;
 use futures_util::FutureExt;
-use selkie_client::{CatchUpResult, ClaimedMessage, Client, Error, ExpiredPeriod, Message};
+use selkie_client::{ActivityMode, CatchUpResult, ClaimedMessage, Client, Error, ExpiredPeriod, Message};
 use selkie_protocol::Epoch;
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -36,11 +36,17 @@ pub struct Arguments {
     /// Exit after this long, or after up to 15 s of catching up; with status 4 if --count was not reached or the output is blocked, and else with 5 if the network has not answered
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
+    /// Keep the radio quiet: probe the relays only every five minutes, which can delay a message as long if they fall silent
+    #[arg(long)]
+    background: bool,
 }
 
 pub async fn print_messages(arguments: Arguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     find_chat(&client, &arguments.name).await?;
+    if arguments.background {
+        client.set_activity_mode(ActivityMode::Background);
+    }
     let result = print_until_done(&client, arguments, output).await;
     flush_outbox(&client, None, None).await;
     result
@@ -48,7 +54,7 @@ pub async fn print_messages(arguments: Arguments, home: &Home, output: Output) -
 
 async fn print_until_done(
     client: &Client,
-    Arguments { name, count, timeout }: Arguments,
+    Arguments { name, count, timeout, .. }: Arguments,
     output: Output,
 ) -> Result<()> {
     let (mut printed_count, mut write) = (0, JoinSet::new());
@@ -216,7 +222,7 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(1900)).await;
                 insert_messages(home.path(), 1, ["earlier".into()]);
             };
-            let arguments = Arguments { name: "chat".into(), count: Some(1), timeout };
+            let arguments = Arguments { name: "chat".into(), count: Some(1), timeout, background: false };
             tokio::join!(print_until_done(&client, arguments, Output { is_json: false }), insert_earlier).0.unwrap();
             let unread = client.claim_message(None).await.unwrap();
             assert_eq!(String::from_utf8_lossy(&unread.message().payload), "later", "timeout = {timeout:?}");
@@ -231,7 +237,8 @@ mod tests {
         // The timeout can pass before or after a message is marked as read.
         for run_index in 0..10 {
             insert_messages(home.path(), 1, (0..10).map(|index| format!("{run_index}.{index}")));
-            let arguments = Arguments { name: "chat".into(), count: None, timeout: Some(Duration::ZERO) };
+            let arguments =
+                Arguments { name: "chat".into(), count: None, timeout: Some(Duration::ZERO), background: false };
             let error = print_until_done(&client, arguments, Output { is_json: false }).await.unwrap_err();
             assert!(matches!(error.downcast_ref(), Some(Error::Membership(_))), "{error:#}");
             assert_eq!(client.get_status().unwrap().unread_count, 0);

@@ -444,6 +444,12 @@ impl Client {
         self.wait_for_connectivity(|state| state.connectivity.is_connected.then_some(())).await
     }
 
+    /// Waits until every channel is subscribed and the stores were asked for the time offline. The messages of the last
+    /// 90 s can follow a moment later. It sends no request of its own, so use it after an ordinary [`Self::resume`].
+    pub async fn wait_until_resumed(&self) -> Result<()> {
+        self.wait_for_connectivity(|state| state.connectivity.is_caught_up.then_some(())).await
+    }
+
     /// Waits until every channel is subscribed, and the phone has every message that was accepted before the call. It keeps
     /// waiting while too few stores answer to tell. The result says whether enough have answered to rule out a
     /// lie, or that a period is lost, has expired or is unknown. Each call reads the open epochs from the stores, so do not poll with it.

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Client, Role};
 use crate::home::ownership::Request;
-use crate::{Clock, Result};
+use crate::{ActivityMode, Clock, Result};
 
 /// If the wall clock and the monotonic clock drift apart by more between two wake-ups, the device has slept or its
 /// clock was set.
@@ -55,6 +55,12 @@ impl ClockReading {
 }
 
 impl Client {
+    /// Tells the library whether the application is in the background, and whether pushes wake it there. Of several
+    /// processes on one home, the mode of the one that holds the connections applies.
+    pub fn set_activity_mode(&self, mode: ActivityMode) {
+        self.update_state(|state, now| state.core.set_activity_mode(now, mode));
+    }
+
     /// Computes the proofs with which the phone connects during the next 24 hours, and waits until they are stored. With
     /// push enabled the library keeps 23 hours covered by itself, and this adds the last one. Call it before a suspension.
     pub async fn prepare_admissions(&self) -> Result<()> {

@@ -11,7 +11,7 @@ use selkie_rln::IdentitySecret;
 
 use super::failover::FailoverBudget;
 use super::preparation::PreparationGoal;
-use super::{Action, ProofId};
+use super::{Action, ActivityMode, ProofId};
 use crate::proof::Claim;
 use crate::timing::{MAX_TIMEOUT_EXTENSION, compute_backoff};
 use crate::view::ClockOffset;
@@ -19,6 +19,8 @@ use crate::{Environment, MemberPath, PreparedProof, Result, Store};
 
 /// A phone that has neither sent nor received for this long is idle, and then wakes as rarely as it can.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Its replacement outside the foreground, where only sent messages count.
+const BACKGROUND_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// For this long after a refusal as overload, a late answer is more likely queued than lost.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
 /// How long an answer is then awaited before its request is hedged.
@@ -46,7 +48,11 @@ pub struct Context {
     pub actions: VecDeque<Action>,
     /// The earliest time that [`Self::is_due`] was asked about in the last pass and found in the future.
     pub deadline: Option<Timestamp>,
+    pub mode: ActivityMode,
+    /// Of the last message in either direction, or change of the channels.
     pub last_activity_time: Timestamp,
+    /// When the application last queued or announced a message.
+    pub last_send_time: Timestamp,
     /// When a relay last refused a message as overload.
     pub overload_time: Timestamp,
     pub busy_period: BusyPeriod,
@@ -98,7 +104,19 @@ impl Context {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.now >= self.last_activity_time + IDLE_TIMEOUT
+        self.now >= self.get_idle_time()
+    }
+
+    /// Returns when the phone becomes idle, unless there is further activity.
+    pub fn get_idle_time(&self) -> Timestamp {
+        match self.mode {
+            ActivityMode::Foreground => self.last_activity_time + IDLE_TIMEOUT,
+            ActivityMode::Background | ActivityMode::Push => self.last_send_time + BACKGROUND_IDLE_TIMEOUT,
+        }
+    }
+
+    pub fn record_send(&mut self) {
+        (self.last_activity_time, self.last_send_time) = (self.now, self.now);
     }
 
     /// Whether a message was recently deferred for overload.

@@ -12,6 +12,7 @@
 //!   bursts, and then in one every 10 s.
 //! - Repeats of partly stored messages leave eight ids to new messages until the epoch's last seconds.
 
+mod activity;
 mod catch_up;
 mod connections;
 mod contacts;
@@ -45,6 +46,8 @@ use rand::rngs::StdRng;
 use selkie_protocol::{ADMISSION_LIMIT, Directory, Network, Rejection, RelayInfo, Timestamp, wire};
 use selkie_rln::Witness;
 
+pub use self::activity::ActivityMode;
+use self::activity::PollState;
 use self::catch_up::RequestProgress;
 use self::context::Context;
 pub use self::membership::CallId;
@@ -149,6 +152,7 @@ pub struct ClientCore {
     online: Option<Online>,
     connectivity: Connectivity,
     is_suspended: bool,
+    poll_state: PollState,
     /// Whether the application has asked for a connection, although it may have no channel and no message.
     is_connection_requested: bool,
     /// The channels of the calls to `prepare` that the sender has not taken yet.
@@ -176,7 +180,9 @@ impl ClientCore {
             now,
             actions: VecDeque::new(),
             deadline: None,
+            mode: ActivityMode::default(),
             last_activity_time: now,
+            last_send_time: Timestamp(0),
             overload_time: Timestamp(0),
             failover_budget: Default::default(),
             busy_period: Default::default(),
@@ -198,6 +204,7 @@ impl ClientCore {
             online: None,
             connectivity: Connectivity::default(),
             is_suspended: false,
+            poll_state: PollState::default(),
             is_connection_requested: false,
             prepared_destinations: Vec::new(),
             needs_reload: true,
@@ -253,7 +260,9 @@ impl ClientCore {
                 .as_ref()
                 .map(|online| online.get_connectivity(&self.context, &self.receive_state))
                 .unwrap_or_default();
-            self.context.revision += u64::from(std::mem::replace(&mut self.connectivity, connectivity) != connectivity);
+            let has_changed = std::mem::replace(&mut self.connectivity, connectivity) != connectivity;
+            self.context.revision += u64::from(has_changed);
+            self.needs_pass |= self.context.mode == ActivityMode::Push && self.is_poll_finished();
         }
         self.context.actions.pop_front()
     }
@@ -266,7 +275,9 @@ impl ClientCore {
     /// Returns until when the device may sleep. Unlike [`Self::get_deadline`], this leaves out the routine probes of a phone
     /// that has nothing to send or to catch up on.
     pub fn get_sleep_deadline(&self) -> Result<Option<Timestamp>> {
-        let is_quiet = self.connectivity.is_caught_up && self.context.store.count_sendable()? == 0;
+        let is_quiet = self.context.mode != ActivityMode::Push
+            && self.connectivity.is_caught_up
+            && self.context.store.count_sendable()? == 0;
         let online = self.online.as_ref().filter(|online| is_quiet && online.requests.connections.is_settled());
         let plan_time = online.and_then(|online| online.subscriber.get_plan_time());
         Ok(plan_time.map(|time| self.context.clock_offset.to_local_time(time)).or(self.context.deadline))
@@ -309,7 +320,7 @@ impl ClientCore {
 
     /// Reconnects and catches up after [`Self::suspend`].
     pub fn resume(&mut self, now: Timestamp) {
-        self.is_suspended = false;
+        (self.is_suspended, self.poll_state) = (false, PollState::Working);
         self.reload(now);
     }
 
@@ -394,6 +405,9 @@ impl ClientCore {
         }
         if std::mem::take(&mut self.needs_reload) {
             self.load_state()?;
+        }
+        if self.advance_poll() {
+            return Ok(());
         }
         let Some((member, roots)) = &mut self.member else { return Ok(()) };
         if let Some(online) = &self.online {

@@ -6,6 +6,7 @@ use rand::RngExt;
 use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, Shortfall, Timestamp, get_size_class};
 use selkie_voucher::{IssuerError, Voucher};
 
+use super::activity::PollState;
 use super::catch_up::get_readable_epochs;
 use super::preparation::RELAYS_PER_HOUR;
 use super::{CallId, ClientCore, Goal, Outcome};
@@ -86,7 +87,7 @@ impl ClientCore {
     /// Goes online even without a channel or a pending message.
     pub fn request_connection(&mut self, now: Timestamp) {
         self.set_time(now);
-        self.is_connection_requested = true;
+        (self.is_connection_requested, self.poll_state) = (true, PollState::Working);
     }
 
     /// Sets whether the phone proves its admissions for the next 23 to 24 hours whenever it is online. The home keeps this.
@@ -130,7 +131,7 @@ impl ClientCore {
 
     fn announce_message(&mut self, now: Timestamp, destination: Option<Destination>) {
         self.request_connection(now);
-        self.context.last_activity_time = now;
+        self.context.record_send();
         if self.online.is_none() {
             self.prepared_destinations.clear();
         }

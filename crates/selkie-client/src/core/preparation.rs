@@ -46,6 +46,11 @@ impl Preparation {
         self.job.as_mut()?.proof.as_mut()
     }
 
+    /// Whether the store has every proof that `context` asks for.
+    pub fn is_complete(&self, context: &Context) -> bool {
+        context.preparation_goal.get_horizon(context) <= self.covered.map(|(horizon, _)| horizon)
+    }
+
     /// Computes one proof at a time, and starts none while another runs. It sets no timer, so that it wakes no radio.
     pub fn advance(
         &mut self,

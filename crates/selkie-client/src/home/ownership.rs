@@ -267,15 +267,17 @@ impl Ownership {
     }
 
     pub fn publish_connectivity(&self, connectivity: Connectivity) {
-        let level = u8::from(connectivity.is_connected) + u8::from(connectivity.is_subscribed);
+        let level = u8::from(connectivity.is_connected)
+            + u8::from(connectivity.is_subscribed)
+            + u8::from(connectivity.is_caught_up);
         self.lock_handle().write_bytes(&[level], 0);
     }
 
-    /// The result is never `is_caught_up`: only [`Self::wait_for_catch_up`] can tell since when that holds.
+    /// Only [`Self::wait_for_catch_up`] can tell since when `is_caught_up` has held.
     pub fn read_connectivity(&self) -> Connectivity {
         let mut content = [0];
         let level = self.lock_handle().file.read_exact_at(&mut content, 0).map_or(0, |()| content[0]);
-        Connectivity { is_connected: level > 0, is_subscribed: level > 1, is_caught_up: false }
+        Connectivity { is_connected: level > 0, is_subscribed: level > 1, is_caught_up: level > 2 }
     }
 }
 

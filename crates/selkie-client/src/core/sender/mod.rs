@@ -388,7 +388,8 @@ impl Sender {
             let is_own =
                 |announcement: &Announcement| announcement.destination.as_ref() == Some(&sending.outgoing.destination);
             self.announcements.remove(self.announcements.iter().position(is_own).unwrap_or(0));
-            (self.last_use_time, context.last_activity_time) = (Some(context.now), context.now);
+            self.last_use_time = Some(context.now);
+            context.record_send();
         }
         Ok(())
     }

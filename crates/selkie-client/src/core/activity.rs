@@ -1,0 +1,95 @@
+//! How much of the radio the phone uses while nobody looks at it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_protocol::Timestamp;
+
+use super::ClientCore;
+
+/// How long [`ActivityMode::Push`] stays disconnected. A fixed interval would link a phone's returns.
+const POLL_INTERVALS: Range<Duration> = Duration::from_secs(45 * 60)..Duration::from_secs(60 * 60);
+/// How long it stays connected once its work is done, for the fanouts' replays and for callers that wait for that state.
+const LINGER_TIME: Duration = Duration::from_secs(3);
+
+/// What the application is doing, which decides between fast failover and a quiet radio.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ActivityMode {
+    /// For five minutes after each message, the phone probes its proxies and holds spare ones.
+    #[default]
+    Foreground,
+    /// Messages still arrive at once, but the phone probes only when it renews its subscriptions, every five minutes. If both
+    /// of its proxies fall silent, messages wait until then.
+    Background,
+    /// For a phone that pushes wake. It connects only to send, when asked to, and once an hour for the messages that had no push.
+    Push,
+}
+
+/// Where [`ActivityMode::Push`] is in its cycle.
+#[derive(Clone, Copy, Default)]
+pub(super) enum PollState {
+    #[default]
+    Working,
+    Lingering {
+        end_time: Timestamp,
+    },
+    Disconnected {
+        poll_time: Timestamp,
+    },
+}
+
+impl ClientCore {
+    /// See [`crate::Client::set_activity_mode`].
+    pub fn set_activity_mode(&mut self, now: Timestamp, mode: ActivityMode) {
+        self.set_time(now);
+        if std::mem::replace(&mut self.context.mode, mode) != mode {
+            (self.poll_state, self.context.last_activity_time) = (PollState::Working, now);
+        }
+    }
+
+    /// Whether the phone is [`PollState::Working`], and has nothing left to do.
+    pub(super) fn is_poll_finished(&self) -> bool {
+        matches!(self.poll_state, PollState::Working)
+            && self.connectivity.is_caught_up
+            && self.online.as_ref().is_some_and(|online| online.preparation.is_complete(&self.context))
+            && !self.has_requested_work()
+    }
+
+    /// A failing store counts as work, so that the pass reports it.
+    fn has_requested_work(&self) -> bool {
+        self.context.is_catch_up_requested || !matches!(self.context.store.count_sendable(), Ok(0))
+    }
+
+    /// Returns whether the phone is to stay disconnected in this pass, and disconnects it if it has just become so.
+    pub(super) fn advance_poll(&mut self) -> bool {
+        if self.context.mode != ActivityMode::Push {
+            return false;
+        }
+        let (has_work, is_finished) = (self.has_requested_work(), self.is_poll_finished());
+        let context = &mut self.context;
+        self.poll_state = match self.poll_state {
+            _ if has_work => PollState::Working,
+            PollState::Working if is_finished => PollState::Lingering { end_time: context.now + LINGER_TIME },
+            PollState::Lingering { end_time } if context.now >= end_time && context.is_idle() => {
+                PollState::Disconnected { poll_time: context.now + context.draw_duration(POLL_INTERVALS) }
+            }
+            // The second condition covers a clock that was set back.
+            PollState::Disconnected { poll_time }
+                if context.now >= poll_time || context.now + POLL_INTERVALS.end < poll_time =>
+            {
+                PollState::Working
+            }
+            state => state,
+        };
+        match self.poll_state {
+            PollState::Working => {}
+            PollState::Lingering { end_time } => context.wake_at(end_time.max(context.get_idle_time())),
+            PollState::Disconnected { poll_time } => {
+                context.wake_at(poll_time);
+                self.go_offline();
+                return true;
+            }
+        }
+        false
+    }
+}
