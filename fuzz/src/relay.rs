@@ -131,6 +131,10 @@ impl Script<'_> {
                 self.send_request(target, RequestKind::Read, &read)?;
             }
             4 => self.send_request(target, RequestKind::Tree, &wire::GetTree::default())?,
+            5 if self.mutator.input.arbitrary()? => {
+                let request = wire::PassRequest { relay_id: get_relay_id(PROXY).0, sealed_admit: vec![1; 300].into() };
+                self.send_request(target, RequestKind::Pass, &request)?;
+            }
             5 => self.send_request(target, RequestKind::Registry, &wire::RegistryRequest::default())?,
             6 => {
                 let (id, frame) =

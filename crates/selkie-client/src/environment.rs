@@ -8,7 +8,7 @@ use std::sync::{Arc, Once};
 use std::time::SystemTime;
 
 use quick_cache::sync::Cache;
-use selkie_protocol::{Checkpoint, Directory, Hash, Network, RelayId, RelayInfo, SignatureChecker, Timestamp};
+use selkie_protocol::{Checkpoint, Directory, Hash, Network, Pass, RelayId, RelayInfo, SignatureChecker, Timestamp};
 use selkie_rln::Bucket;
 use selkie_transport::{BoxedStream, Connection, FrameLimits, TransportError, connect_with_fallback};
 
@@ -76,13 +76,14 @@ impl Environment {
     pub(crate) async fn connect(
         &self,
         relay: &RelayInfo,
+        pass: Option<Pass>,
         redial_policy: RedialPolicy,
         redial_budget: &RedialBudget,
     ) -> Result<ProxyConnection, TransportError> {
         let read_flag = &ReadFlag::default();
         let dial = |address| async move {
             let stream = read_flag.watch_stream(self.dialer.dial(relay.id, address).await?);
-            selkie_transport::connect_as_phone(stream, relay.public_key.as_bytes()).await
+            selkie_transport::connect_with_pass(stream, relay.public_key.as_bytes(), pass).await
         };
         let connect = |address| redial_policy.connect(redial_budget, move || dial(address));
         let result = connect_with_fallback(&relay.address, self.network.genesis.get_address(relay.id), connect).await;

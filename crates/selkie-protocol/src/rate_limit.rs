@@ -32,6 +32,14 @@ impl NetworkId {
     }
 }
 
+/// A secret that puts one connection into the members' tier of a relay that has verified its admission ahead.
+pub type Pass = [u8; 8];
+
+/// Returns the pass of an admission's `nullifier`.
+pub fn derive_pass(nullifier: &[u8]) -> Pass {
+    crate::take_prefix(&hash_parts("selkie pass v1", &[nullifier]))
+}
+
 /// Both values are fixed for a relay and an hour, so an admission nullifier never has a second share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AdmissionScope {

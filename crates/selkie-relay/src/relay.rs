@@ -25,7 +25,7 @@ use crate::network::load_reporter::{LoadReporter, OwnLimits};
 use crate::roles::Role;
 use crate::roles::coordinator::Coordinator;
 use crate::roles::fanout::Fanout;
-use crate::roles::proxy::Proxy;
+use crate::roles::proxy::{Proxy, carry_pass_request};
 use crate::roles::second_hop::SecondHop;
 use crate::roles::shared::forwarding::Priority;
 use crate::roles::shared::status::Status;
@@ -519,6 +519,7 @@ impl Relay {
                     self.proxy.handle_stream_reply(context, peer, reply);
                 }
             }
+            Body::SealedAdmit(sealed) => log_refused_frame(self.proxy.passes.handle_admit(context, chain, &sealed)),
             Body::Validation(message) => log_refused_frame(self.handle_validation(peer, message)),
             Body::Write(write) => log_refused_frame(self.store.handle_write(context, chain, peer, write)),
             Body::WriteResult(result) => log_refused_frame(self.coordinator.handle_write_result(context, peer, result)),
@@ -532,6 +533,11 @@ impl Relay {
             // The runtime passes these to the registry replica, or handles them.
             Body::Registry(_) | Body::Tokens(_) | Body::DialBack(_) | Body::DialBackResult(_) => {}
         }
+    }
+
+    /// Takes the passes that have been verified since the last call, each with its hour.
+    pub fn take_passes(&mut self) -> Vec<(u64, selkie_protocol::Pass)> {
+        self.proxy.passes.take_verified()
     }
 
     fn handle_validation(&mut self, peer: RelayId, message: wire::ValidationMessage) -> Result<(), Rejection> {
@@ -576,6 +582,7 @@ impl Relay {
             RequestKind::Subscribe => self.fanout.handle_request(context, request),
             RequestKind::Read => self.store.handle_request(context, request),
             RequestKind::Tree | RequestKind::Registry => chain.handle_request(context, request),
+            RequestKind::Pass => carry_pass_request(context, request),
             RequestKind::Unspecified => request.refuse(context, Rejection::malformed("request kind is unknown")),
         }
     }

@@ -2,8 +2,19 @@
 
 use std::ops::RangeInclusive;
 
+use selkie_protocol::Pass;
+
 /// Every dialer offers this too. A relay selects it to tell the dialer that all its versions are too old.
 pub(crate) const UPGRADE_ALPN: &[u8] = b"selkie-upgrade";
+
+/// A phone offers its pass as a further name: this prefix, and then the pass's bytes.
+pub(crate) const PASS_PREFIX: &[u8] = b"selkie-pass/";
+
+/// Returns the pass in the first bytes of a connection, without parsing them as a ClientHello.
+pub fn find_pass(client_hello: &[u8]) -> Option<Pass> {
+    let offset = client_hello.windows(PASS_PREFIX.len()).position(|window| window == PASS_PREFIX)?;
+    client_hello[offset + PASS_PREFIX.len()..].first_chunk().copied()
+}
 
 /// What a connection to a relay is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -18,13 +18,13 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use selkie_protocol::get_supported_versions;
+use selkie_protocol::{Pass, get_supported_versions};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::{
     PublicKey, TransportError,
-    alpn::{Protocol, UPGRADE_ALPN},
+    alpn::{PASS_PREFIX, Protocol, UPGRADE_ALPN},
     raw_key::{RawKeyVerifier, create_certified_key, parse_public_key},
 };
 
@@ -59,7 +59,17 @@ pub async fn connect_as_phone<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
     relay_key: &PublicKey,
 ) -> Result<ClientStream<S>, TransportError> {
+    connect_with_pass(stream, relay_key, None).await
+}
+
+/// Like [`connect_as_phone`], with `pass` in the clear in the ClientHello. Offer each pass only until one handshake completes.
+pub async fn connect_with_pass<S: AsyncRead + AsyncWrite + Unpin>(
+    stream: S,
+    relay_key: &PublicKey,
+    pass: Option<Pass>,
+) -> Result<ClientStream<S>, TransportError> {
     let mut config = create_client_config(relay_key, Protocol::Phone.list_offers(get_supported_versions()));
+    config.alpn_protocols.extend(pass.map(|pass| [PASS_PREFIX, &pass].concat()));
     config.max_fragment_size = Some(MAX_PHONE_RECORD_BYTES);
     run_client_handshake(stream, config).await
 }

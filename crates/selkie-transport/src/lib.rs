@@ -18,12 +18,13 @@ mod send_queue;
 mod socket;
 
 pub use address::{AddressError, PublicAddress, connect_tcp, connect_with_fallback};
-pub use alpn::Protocol;
+pub use alpn::{Protocol, find_pass};
 pub use connection::Connection;
 pub use error::TransportError;
 pub use frame::{FrameDecoder, FrameLimits, encode_frame};
 pub use handshake::{
-    ClientStream, Endpoint, Remote, ServerStream, connect_as_phone, derive_exporter, get_negotiated_version,
+    ClientStream, Endpoint, Remote, ServerStream, connect_as_phone, connect_with_pass, derive_exporter,
+    get_negotiated_version,
 };
 pub use raw_key::PublicKey;
 pub use resolver::{apply_dial_timeout, wait_for_lookup};

@@ -89,6 +89,7 @@ define_decoders! {
     "member-certificate": |input| StatusStatement::REFUNDED.verify_certificate(&TEST.network, &TEST.network.genesis, input).is_ok(), TEST.certify_status(StatusStatement::REFUNDED, &[1; 32], 3);
     "history": simulator::decode_history, simulator::read_history_content();
     "report": |input| decode_text(input, simulator::render_report), simulator::build_report();
+    "pass": |input| selkie_transport::find_pass(input).is_some(), "selkie-pass/12345678";
     "tls-key": tls::present_key, tls::build_key_info();
     "seconds": |input| decode_text(input, command_line::apply_seconds), "1.5";
     "relay-entry": |input| decode_text(input, command_line::decode_relay_entry), toml::to_string(&TEST.network.file.relays[0]).unwrap();

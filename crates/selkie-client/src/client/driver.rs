@@ -5,7 +5,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{RelayInfo, Timestamp};
+use selkie_protocol::{Pass, RelayInfo, Timestamp};
 use selkie_transport::{FrameSender, wait_for_lookup};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
@@ -251,7 +251,9 @@ impl Driver {
                 // A failing store stops the core, which reports it.
                 _ = self.redial_budget.synchronize(state.core.store());
                 let budget = self.redial_budget.clone();
-                let task = run_connection(environment, connection_id, relay, redial_policy, budget, inputs.clone());
+                let pass = state.core.find_pass(relay.id);
+                let task =
+                    run_connection(environment, connection_id, (relay, pass), redial_policy, budget, inputs.clone());
                 self.connections.insert(connection_id, (self.tasks.spawn(task), None));
             }
             Action::Send(connection_id, frame) => {
@@ -289,7 +291,7 @@ async fn propagate_panics(tasks: &mut JoinSet<()>) {
 async fn run_connection(
     environment: Environment,
     connection_id: ConnectionId,
-    relay: Arc<RelayInfo>,
+    (relay, pass): (Arc<RelayInfo>, Option<Pass>),
     redial_policy: RedialPolicy,
     redial_budget: RedialBudget,
     inputs: mpsc::Sender<Input>,
@@ -303,7 +305,7 @@ async fn run_connection(
     };
     let result = tokio::select! {
         biased;
-        result = Box::pin(environment.connect(&relay, redial_policy, &redial_budget)) => result,
+        result = Box::pin(environment.connect(&relay, pass, redial_policy, &redial_budget)) => result,
         never = report_lookup => never,
     };
     let mut connection = match result {

@@ -105,7 +105,7 @@ impl Online {
                     self.push_sharing.advance(context, self.catch_up.has_finished_round)?;
             }
             self.sender.advance(context, &mut self.requests, roots)?;
-            self.preparation.advance(context, &self.requests.connections, roots, &self.secret)?;
+            self.preparation.advance(context, &mut self.requests, roots, &self.secret)?;
             roots.advance(context, &mut self.requests);
             self.subscriber.advance(context, &mut self.requests, receive_state);
             self.catch_up.advance(context, &mut self.requests, receive_state, &self.subscriber)?;
@@ -153,6 +153,7 @@ impl Online {
                 RequestKind::Tree => roots.handle_reply(context, requests, reply)?,
                 RequestKind::Subscribe => self.subscriber.handle_reply(context, requests, receive_state, reply),
                 RequestKind::Read => self.catch_up.handle_reply(context, requests, receive_state, reply),
+                RequestKind::Pass => {}
                 RequestKind::Registry | RequestKind::Unspecified => {
                     unreachable!("a member connection carries no such request")
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, Shortfall, Timestamp, get_size_class};
+use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, Pass, RelayId, Shortfall, Timestamp, get_size_class};
 use selkie_voucher::{IssuerError, Voucher};
 
 use super::activity::PollState;
@@ -99,6 +99,11 @@ impl ClientCore {
     pub fn prepare_admissions(&mut self, now: Timestamp) {
         self.request_connection(now);
         self.context.preparation_goal.request_time = Some(now);
+    }
+
+    /// Returns the unspent pass for a dial of `relay_id`. A failing store stops the core, which reports it.
+    pub fn find_pass(&self, relay_id: RelayId) -> Option<Pass> {
+        self.store().load_pass(relay_id, self.context.get_network_time().hour()).unwrap_or_default()
     }
 
     /// Whether the call to [`Self::prepare_admissions`] at `request_time` has finished, in any process.

@@ -4,14 +4,17 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{ADMISSION_ROOT_AGE, DomainKind, Hash, RelayId, Timestamp};
+use selkie_protocol::{
+    ADMISSION_ROOT_AGE, DomainKind, Hash, RelayId, RequestKind, Timestamp, derive_pass, seal_request, wire,
+};
 use selkie_rln::IdentitySecret;
 
 use super::connections::{AdmissionJob, Connections};
 use super::context::{Context, ProofJob};
+use super::requests::{Requests, Schedule};
 use super::roots::Roots;
 use crate::Result;
-use crate::draw::draw_relay;
+use crate::draw::{draw_relay, draw_skipped_relays};
 
 /// The second one serves if the first is down.
 pub const RELAYS_PER_HOUR: usize = 2;
@@ -55,14 +58,20 @@ impl Preparation {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        connections: &Connections,
+        requests: &mut Requests,
         roots: &mut Roots,
         secret: &IdentitySecret,
     ) -> Result<()> {
         let Some(horizon) = context.preparation_goal.get_horizon(context) else { return Ok(()) };
-        let goal = Some((horizon, *connections.view.directory().hash()));
+        let goal = Some((horizon, *requests.view().directory().hash()));
         loop {
-            AdmissionJob::finish(&mut self.job, context, secret)?;
+            let relay_id = self.job.as_ref().map(|job| job.relay_id);
+            if let Some((relay_id, admit)) = relay_id.zip(AdmissionJob::finish(&mut self.job, context, secret)?)
+                && request_pass(context, requests, relay_id, &admit).is_some()
+            {
+                context.store.save_pass(relay_id, admit.hour, Some(derive_pass(&admit.nullifier)))?;
+            }
+            let connections = &requests.connections;
             if self.covered == goal || context.running_proof_count > 0 || !connections.is_admitted() {
                 return Ok(());
             }
@@ -77,6 +86,20 @@ impl Preparation {
             }
         }
     }
+}
+
+/// Shows `admit` to its relay through a third one. A present proxy gets none, because it could tell the sender by the time.
+fn request_pass(context: &mut Context, requests: &mut Requests, relay_id: RelayId, admit: &wire::Admit) -> Option<()> {
+    if admit.hour <= context.get_network_time().hour() || requests.connections.is_proxy(relay_id) {
+        return None;
+    }
+    let proxy = requests.connections.choose_proxy(context.now, |proxy| proxy.is_admitted().then_some(()))?;
+    let route = requests.draw_route(context, proxy, false, |carrier_id| carrier_id == relay_id)?;
+    let key = &requests.view().directory().get_relay(relay_id).filter(|_| route.target.id != relay_id)?.sealing_key;
+    let (sealed_admit, _) = seal_request(key, RequestKind::Pass, admit, &mut context.rng).ok()?;
+    let request = wire::PassRequest { relay_id: relay_id.0, sealed_admit };
+    requests.send_request(context, &route, RequestKind::Pass, &request, Schedule::Immediate);
+    Some(())
 }
 
 /// Returns a further relay for the first hour before `horizon` that has too few, and the last instant to cover in it.
@@ -96,12 +119,14 @@ fn draw_missing_admission(
             continue;
         }
         let roster = directory.get_roster(time.epoch());
+        let light_ids = draw_skipped_relays(directory, time.epoch(), &mut context.rng);
         let relay = draw_relay(directory, time.epoch(), &mut context.rng, |relay| {
             let shares_domain = |kind| {
                 roster.is_some_and(|roster| held.iter().any(|other| roster.shares_domain(kind, relay.id, other.id)))
             };
             let overlap = [DomainKind::Owner, DomainKind::Provider].map(shares_domain);
-            (!held_ids.contains(&relay.id)).then(|| (connections.rank_relay(now, relay), overlap))
+            let (is_avoided, distance) = connections.rank_relay(now, relay);
+            (!held_ids.contains(&relay.id)).then(|| (is_avoided, light_ids.contains(&relay.id), distance, overlap))
         });
         if let Some(relay) = relay {
             return Ok(Some((relay.id, time)));

@@ -319,8 +319,11 @@ impl Requests {
             if has_ended && kind == RequestKind::Subscribe && matches!(opened, Ok(reply::Body::Delivery(_))) {
                 proxy.request_failure_time = Some(context.now);
             }
-            proxy.unsealed_refusal_count =
-                if opened.is_ok() { 0 } else { proxy.unsealed_refusal_count + u32::from(kind != RequestKind::Read) };
+            proxy.unsealed_refusal_count = if opened.is_ok() {
+                0
+            } else {
+                proxy.unsealed_refusal_count + u32::from(!matches!(kind, RequestKind::Read | RequestKind::Pass))
+            };
         }
         let forwarder = self.connections.find_proxy_mut(connection_id).filter(|_| opened.is_err()).map(|proxy| {
             proxy.request_failure_time = Some(context.now);

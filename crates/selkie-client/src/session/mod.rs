@@ -72,7 +72,7 @@ impl Session {
         let dial = apply_dial_timeout(
             &relay.address,
             REQUEST_TIMEOUT,
-            environment.connect(relay, RedialPolicy::ARRIVAL, &budget),
+            environment.connect(relay, None, RedialPolicy::ARRIVAL, &budget),
         );
         let connection = dial.await.ok_or(Error::Timeout(REQUEST_TIMEOUT))??;
         Ok(Link::start(connection, downloads))

@@ -1,7 +1,7 @@
 //! The admission proofs of the current and later hours.
 
 use prost::Message;
-use selkie_protocol::{RelayId, Timestamp, wire};
+use selkie_protocol::{Pass, RelayId, Timestamp, wire};
 
 use super::{DeviceNumber, Store};
 use crate::Result;
@@ -26,8 +26,18 @@ impl Store {
 
     /// Stores `admit`, whose root expires at `end_time`.
     pub(crate) fn save_admission(&self, relay_id: RelayId, admit: &wire::Admit, end_time: Timestamp) -> Result<()> {
-        let sql = "REPLACE INTO admissions VALUES (?, ?, ?, ?)";
+        let sql = "REPLACE INTO admissions VALUES (?, ?, ?, ?, NULL)";
         self.execute(sql, (admit.hour, relay_id.0, end_time.0, admit.encode_to_vec())).map(drop)
+    }
+
+    pub(crate) fn load_pass(&self, relay_id: RelayId, hour: u64) -> Result<Option<Pass>> {
+        let sql = "SELECT pass FROM admissions WHERE hour = ? AND relay_id = ?";
+        Ok(self.query_optional(sql, (hour, relay_id.0), |row| row.get(0))?.flatten())
+    }
+
+    pub(crate) fn save_pass(&self, relay_id: RelayId, hour: u64, pass: Option<Pass>) -> Result<()> {
+        let sql = "UPDATE admissions SET pass = ? WHERE hour = ? AND relay_id = ?";
+        self.execute(sql, (pass, hour, relay_id.0)).map(drop)
     }
 
     pub(crate) fn remove_admission(&self, relay_id: RelayId, hour: u64) -> Result<()> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use selkie_client::ConnectionId;
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{ADMISSION_LIMIT, RejectionCode, RelayId};
+use selkie_protocol::{ADMISSION_LIMIT, RejectionCode, RelayId, derive_pass};
 
 use crate::world::World;
 
@@ -122,13 +122,11 @@ fn create_prepared_world() -> World {
 }
 
 #[test]
-fn prepared_phone_needs_no_proof_for_a_day_and_changes_its_relays() {
-    let (mut world, mut relay_ids) = (create_prepared_world(), BTreeSet::new());
+fn prepared_phone_needs_no_proof_for_a_day() {
+    let mut world = create_prepared_world();
     for duration in [HOUR, 7 * HOUR, HOUR, 10 * HOUR, 5 * HOUR - 2 * SETTLING_TIME] {
         assert_eq!(count_work_of_return(&mut world, duration, None), (0, 0));
-        relay_ids.insert(world.relays.admits.last().unwrap().0);
     }
-    assert!(relay_ids.len() >= 3, "{relay_ids:?}");
     for duration in [HOUR, 7 * 24 * HOUR] {
         assert_eq!(count_work_of_return(&mut world, duration, None), (1, 1));
     }
@@ -156,4 +154,26 @@ fn continuous_preparation_proves_only_the_hours_that_have_passed() {
         world.run_for(SETTLING_TIME);
         assert_eq!(world.costs.proof_count - proof_count, expected_count, "after {duration:?}");
     }
+}
+
+#[test]
+fn passes_go_to_many_relays_through_carriers_and_are_offered_once() {
+    let mut world = create_prepared_world();
+    // The phone's region has ten relays, and three are its proxies.
+    assert_eq!(BTreeSet::from_iter(world.relays.pass_requests.iter().map(|seen| seen.content.relay_id)).len(), 7);
+    for seen in &world.relays.pass_requests {
+        assert!(seen.proxy != seen.target && ![seen.proxy, seen.target].contains(&RelayId(seen.content.relay_id)));
+    }
+    let mut spent_count = 0;
+    for _ in 0..4 {
+        world.skip_offline_time(HOUR, &[]);
+        world.restart_phone();
+        let passes = Vec::from_iter(world.relays.test.list_relay_ids().map(|id| (id, world.core.find_pass(id))));
+        world.run_for(Duration::from_secs(1));
+        for (relay_id, admit) in world.relays.admits.iter().filter(|(_, admit)| admit.hour == world.time.hour()) {
+            spent_count += usize::from(passes.contains(&(*relay_id, Some(derive_pass(&admit.nullifier)))));
+            assert_eq!(world.core.find_pass(*relay_id), None);
+        }
+    }
+    assert!(spent_count >= 4);
 }

@@ -125,6 +125,7 @@ pub struct Relays {
     pub reads: Vec<Seen<wire::Read>>,
     pub admits: Vec<(RelayId, wire::Admit)>,
     pub tree_requests: Vec<Seen<wire::GetTree>>,
+    pub pass_requests: Vec<Seen<wire::PassRequest>>,
     pub low_priority_count: usize,
     /// Those of low priority that are no hedges.
     pub retry_count: usize,
@@ -183,6 +184,7 @@ impl Relays {
             reads,
             admits: Vec::new(),
             tree_requests: Vec::new(),
+            pass_requests: Vec::new(),
             low_priority_count: 0,
             retry_count: 0,
             proxies,
@@ -387,6 +389,11 @@ impl Relays {
                 let is_read = |epoch: &mut Epoch| seen.list_epochs().contains(epoch);
                 self.reseal_request(open, &seen.content).is_muted = self.unanswered_read.take_if(is_read).is_some();
                 self.reads.push(seen);
+            }
+            RequestKind::Pass => {
+                let seen = self.open_stream(route, open);
+                self.reseal_request(open, &seen.content);
+                self.pass_requests.push(seen);
             }
             RequestKind::Registry => {
                 let request = self.open_stream(route, open).content;

@@ -89,6 +89,11 @@ impl<T> Harness<T> {
         self.hosts[relay].process.as_ref().map(|process| &process.relay)
     }
 
+    /// Like [`Self::get_relay`], for what a runtime takes from the relay.
+    pub fn get_relay_mut(&mut self, relay: usize) -> Option<&mut Relay> {
+        self.hosts[relay].process.as_mut().map(|process| &mut process.relay)
+    }
+
     /// Whether `relay` is started and not paused.
     pub fn is_running(&self, relay: usize) -> bool {
         self.hosts[relay].process.is_some() && !self.hosts[relay].is_paused

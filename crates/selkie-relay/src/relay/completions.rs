@@ -9,6 +9,7 @@ use crate::roles::{proxy, store, validator};
 impl TaskResult for store::Completion {}
 impl TaskResult for validator::Completion {}
 impl TaskResult for proxy::Completion {}
+impl TaskResult for proxy::VerifiedPasses {}
 impl TaskResult for chain::Completion {}
 impl TaskResult for clock_records::Completion {}
 
@@ -18,6 +19,7 @@ impl Relay {
         let routed = (result.downcast().map(|result| self.store.handle_completion(context, chain, *result)))
             .or_else(|other| other.downcast().map(|result| self.validator.handle_completion(context, chain, *result)))
             .or_else(|other| other.downcast().map(|result| self.proxy.handle_completion(context, chain, *result)))
+            .or_else(|other| other.downcast().map(|result| self.proxy.passes.handle_completion(*result)))
             .or_else(|other| other.downcast().map(|result| chain.handle_completion(context, *result)))
             .or_else(|other| {
                 other.downcast::<clock_records::Completion>().map(|_| self.clock_records.finish_write(context))

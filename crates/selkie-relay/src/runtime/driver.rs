@@ -239,6 +239,7 @@ impl Driver {
         if let Some(relay_id) = self.dial_back.poll_request(uptime, self.mesh.list_linked_relays()) {
             self.mesh.send_frame(relay_id, &PeerFrame { body: Some(peer_frame::Body::DialBack(DialBack {})) });
         }
+        self.shared.passes.lock().update(self.relay.get_time().hour(), self.relay.take_passes());
         self.status.linked_peer_count = self.mesh.count_links();
         self.update_status();
         if self.is_due(SWEEP_INTERVAL) {

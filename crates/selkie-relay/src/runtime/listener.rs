@@ -123,7 +123,21 @@ fn enqueue_socket(shared: &Shared, stream: std::net::TcpStream, address: IpAddr)
     let tier = assign_tier(shared, address, source);
     let score = shared.usage.lock().record_connection(source);
     shared.metrics.accepted_connections.inc();
-    if tier.cpu_gate.enqueue(score, Arrival { stream, source, score }).is_some() {
+    let enqueue = |tier: &Tier, arrival: Arrival| tier.cpu_gate.enqueue(arrival.score, arrival);
+    let mut shed = Some(Arrival { stream, source, score });
+    let is_public = std::ptr::eq(tier, &*shared.public_tier);
+    let has_pass = |arrival: &mut Arrival| is_public && shared.passes.lock().take_pass(&arrival.stream);
+    // The ClientHello can arrive after the accept, so a socket gets a second look before it is shed.
+    let mut promoted = shed.take_if(has_pass);
+    if let Some(arrival) = shed {
+        shed = enqueue(tier, arrival);
+        promoted = shed.take_if(has_pass);
+    }
+    if let Some(arrival) = promoted {
+        shared.metrics.credited_connections.inc();
+        shed = enqueue(&shared.member_tier, arrival);
+    }
+    if shed.is_some() {
         shared.metrics.shed_connections.inc();
     }
 }
@@ -192,7 +206,7 @@ mod tests {
 
     use super::*;
     use crate::runtime::input_queue::create_input_queues;
-    use crate::runtime::tier::MAX_CORE_BACKLOG;
+    use crate::runtime::tier::{MAX_CORE_BACKLOG, MAX_WAITING_SOCKETS};
 
     #[tokio::test]
     async fn handshakes_pause_while_the_backlog_of_the_core_is_full() {
@@ -212,6 +226,40 @@ mod tests {
         let algorithms = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_available_congestion_control").unwrap();
         assert_eq!(SockRef::from(&accepted).tcp_congestion().unwrap().starts_with(b"bbr"), algorithms.contains("bbr"));
         assert!(accepted.nodelay().unwrap());
+    }
+
+    #[tokio::test]
+    async fn pass_enters_the_tier_of_members_once_even_if_it_arrives_after_the_accept() {
+        let test = TestNetwork::new(5);
+        let shared = Shared::with_defaults(&test.relay_keys[0], create_input_queues().0);
+        shared.passes.lock().update(7, vec![(7, [1; 8]), (7, [2; 8]), (8, [3; 8])]);
+        let (listener, key) = (bind_listener(([127, 0, 0, 1], 0).into()).unwrap(), shared.endpoint.public_key());
+        let connect = async || {
+            let dialed = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            (dialed, listener.accept().await.unwrap().0)
+        };
+        let send_hello = async |dialed: &mut TcpStream, pass| {
+            dialed.writable().await.unwrap();
+            assert!(selkie_transport::connect_with_pass(dialed, &key, Some(pass)).now_or_never().is_none());
+        };
+        let enqueue =
+            |accepted: TcpStream| enqueue_socket(&shared, accepted.into_std().unwrap(), [192, 0, 2, 1].into());
+        for (pass, expected_count) in [([9; 8], 0), ([3; 8], 0), ([1; 8], 1), ([1; 8], 1)] {
+            let (mut dialed, accepted) = connect().await;
+            send_hello(&mut dialed, pass).await;
+            accepted.readable().await.unwrap();
+            enqueue(accepted);
+            assert_eq!(shared.metrics.credited_connections.get(), expected_count);
+        }
+
+        let (mut dialed, accepted) = connect().await;
+        enqueue(accepted);
+        send_hello(&mut dialed, [2; 8]).await;
+        // Its address has the highest score, so it is among the first to be evicted.
+        for index in 0..MAX_WAITING_SOCKETS as u8 + 8 {
+            enqueue_socket(&shared, connect().await.1.into_std().unwrap(), [10, index, 0, 1].into());
+        }
+        assert_eq!(shared.metrics.credited_connections.get(), 2);
     }
 
     #[test]

@@ -26,6 +26,7 @@ mod member_credits;
 mod mesh;
 mod metrics;
 mod metrics_server;
+mod pass_table;
 mod phone;
 mod phone_table;
 mod registry;

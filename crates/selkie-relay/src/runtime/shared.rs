@@ -19,6 +19,7 @@ use super::input_queue::InputQueues;
 use super::known_relays::KnownRelays;
 use super::member_credits::MemberCredits;
 use super::metrics::Metrics;
+use super::pass_table::PassTable;
 use super::score_queue::ScoreQueue;
 use super::send_limiter::SendLimiter;
 use super::tier::Tier;
@@ -58,6 +59,7 @@ pub(super) struct Shared {
     pub(super) dialability: Mutex<Dialability>,
     pub(super) usage: Mutex<UsageTable>,
     pub(super) member_credits: Mutex<MemberCredits>,
+    pub(super) passes: Mutex<PassTable>,
     pub(super) public_tier: Arc<Tier>,
     pub(super) member_tier: Arc<Tier>,
     pub(super) relay_tier: Arc<Tier>,
@@ -96,6 +98,7 @@ impl Shared {
             dialability: Mutex::default(),
             usage: Mutex::new(UsageTable::new()),
             member_credits: Mutex::default(),
+            passes: Mutex::default(),
             public_tier: Tier::new(),
             member_tier: Tier::new(),
             relay_tier: Tier::new(),

@@ -11,7 +11,7 @@ use super::{gate::Gate, score_queue::ScoreQueue, usage::Source};
 /// CPU seconds that one tier's connections may use before they are authenticated.
 const CPU_BUDGET: Rate = Rate { per_second: 0.2, burst: 0.03 };
 /// Accepted sockets of one tier that wait for their handshake. A phone redials only once it has left this queue.
-const MAX_WAITING_SOCKETS: usize = 128;
+pub(super) const MAX_WAITING_SOCKETS: usize = 128;
 /// Connections of one tier that have had their turn and are not authenticated yet.
 pub(super) const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 2048;
 /// Connections of one tier that wait for the core, to be opened or for the verdict on their admission. Beyond it no

@@ -18,6 +18,7 @@ pub fn reseal_request<R: CryptoRng>(
         RequestKind::Subscribe => reseal_plaintext::<wire::Subscribe, R>,
         RequestKind::Read => reseal_plaintext::<wire::Read, R>,
         RequestKind::Tree => reseal_plaintext::<wire::GetTree, R>,
+        RequestKind::Pass => reseal_plaintext::<wire::PassRequest, R>,
         RequestKind::Registry | RequestKind::Unspecified => reseal_plaintext::<wire::RegistryRequest, R>,
     };
     reseal(keys, kind, sealed, rng)

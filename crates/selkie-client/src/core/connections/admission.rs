@@ -53,7 +53,7 @@ struct AdmitRequest {
 /// An admission proof that is being computed.
 pub struct AdmissionJob {
     pub proof: Option<ProofJob>,
-    relay_id: RelayId,
+    pub relay_id: RelayId,
     hour: u64,
     /// When its root expires.
     end_time: Timestamp,

@@ -33,15 +33,25 @@ impl Connections {
         let (directory, purpose) = (self.view.directory().clone(), self.purpose);
         let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
         proxy.handle_connected(context.now, exporter);
-        proxy.send_probe(context, Some(directory));
-        if purpose == Purpose::Registry {
-            proxy.admission = Admission::waive();
-            return Ok(());
+        let hour = context.get_network_time().hour();
+        if context.store.load_pass(proxy.relay.id, hour)?.is_some() {
+            // A second use would show an observer that two connections are one phone's.
+            context.store.save_pass(proxy.relay.id, hour, None)?;
         }
-        proxy.admission.is_wakeup = purpose == Purpose::Wakeup;
-        if !proxy.send_stored_admission(context)? && purpose == Purpose::Wakeup {
-            // The hour has ended during the dial.
-            self.close_proxy(context, connection_id);
+        if purpose == Purpose::Wakeup {
+            // Behind the admission, the view does not compete with bots for the unauthenticated share of bandwidth.
+            proxy.admission.is_wakeup = true;
+            if !proxy.send_stored_admission(context)? {
+                // The hour has ended during the dial.
+                self.close_proxy(context, connection_id);
+                return Ok(());
+            }
+        }
+        proxy.send_probe(context, Some(directory));
+        match purpose {
+            Purpose::Member => _ = proxy.send_stored_admission(context)?,
+            Purpose::Wakeup => {}
+            Purpose::Registry => proxy.admission = Admission::waive(),
         }
         Ok(())
     }

@@ -299,7 +299,8 @@ impl Connections {
         while let Some(failed) = self.proxies.iter().find(|proxy| {
             proxy.get_failure_time().is_some_and(|time| context.is_due(time))
                 || proxy.unsealed_refusal_count >= MAX_UNSEALED_REFUSALS
-                || proxy.admission.has_failed(context, proxy.round_trip)
+                // A refused wake-up awaits its view, whose time can correct the hour for the next relay.
+                || (!(proxy.admission.is_wakeup && proxy.view.is_none()) && proxy.admission.has_failed(context, proxy.round_trip))
         }) {
             self.fail_proxy(context, failed.connection_id);
         }

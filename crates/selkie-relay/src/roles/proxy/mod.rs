@@ -9,6 +9,7 @@ mod forwarding;
 mod hop_timeouts;
 mod limits;
 mod marks;
+mod passes;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ use crate::roles::Role;
 use crate::roles::shared::status::Status;
 
 pub(crate) use self::admission::Completion;
+pub(crate) use self::passes::{VerifiedPasses, carry_pass_request};
 
 /// How often expired connections, streams and member records are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -50,6 +52,7 @@ pub(crate) struct Proxy {
     /// By admission nullifier. A record exists only once its proof has verified.
     members: BTreeMap<Nullifier, Member>,
     admission_queue: VecDeque<PendingAdmission>,
+    pub passes: passes::PassVerifier,
     is_verifying: bool,
     /// Whether the last batch of admission proofs had a forged one.
     has_forged_admissions: bool,
@@ -205,6 +208,7 @@ impl Role for Proxy {
             self.send_reachability_alerts(context, chain);
             self.send_rollback_alerts(context);
             self.send_mark_alerts(context, chain);
+            self.passes.start_batch(context);
         }
     }
 

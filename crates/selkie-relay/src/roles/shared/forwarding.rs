@@ -51,6 +51,7 @@ pub(crate) fn get_request_limits(kind: RequestKind) -> RequestLimits {
         RequestKind::Read => (MAX_OPEN_READS, 60, 20.0, 24_000.0, true),
         RequestKind::Tree => (32, 30, 2.0, 120.0, false),
         RequestKind::Registry => (8, 60, 2.0, 60.0, false),
+        RequestKind::Pass => (64, 10, 0.02, 100.0, true),
         RequestKind::Unspecified => (0, 0, 0.0, 0.0, true),
     };
     RequestLimits {

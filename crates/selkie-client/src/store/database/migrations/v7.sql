@@ -42,9 +42,11 @@ CREATE TABLE admissions (
     relay_id INTEGER NOT NULL,
     end_time_ms INTEGER NOT NULL,
     admit BLOB NOT NULL,
+    -- Set while the relay expects it.
+    pass BLOB,
     PRIMARY KEY (hour, relay_id)
 ) STRICT;
-INSERT INTO admissions SELECT hour, relay_id, (hour + 1) * 3600000, admit FROM hourly_admissions;
+INSERT INTO admissions SELECT hour, relay_id, (hour + 1) * 3600000, admit, NULL FROM hourly_admissions;
 DROP TABLE hourly_admissions;
 ALTER TABLE device ADD COLUMN prepares_admissions INTEGER NOT NULL DEFAULT FALSE;
 

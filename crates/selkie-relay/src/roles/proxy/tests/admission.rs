@@ -139,6 +139,23 @@ fn fifty_wakeups_in_a_row_cost_one_verification() {
 }
 
 #[test]
+fn only_a_valid_proof_of_a_later_hour_yields_a_pass() {
+    let mut harness = Harness::new();
+    let (key, rng) = (harness.network.relay_keys[PROXY].sealing_key(), &mut ChaCha12Rng::seed_from_u64(1));
+    for (index, hour) in [(1, HOUR + 24), (2, HOUR), (3, HOUR + 25), (4, HOUR + 1)] {
+        let client_frame::Body::Admit(mut admit) = make_admit(index, |admit| admit.hour = hour) else { unreachable!() };
+        if index == 4 {
+            forge_proof(&mut admit);
+        }
+        let (sealed, _) = selkie_protocol::seal_request(&key, RequestKind::Pass, &admit, rng).unwrap();
+        harness.receive_peer_frame(harness.get_target(), peer_frame::Body::SealedAdmit(sealed));
+    }
+    harness.run_for(Duration::from_secs(5));
+    let passes = harness.inner.get_relay_mut(PROXY).unwrap().take_passes();
+    assert_eq!(passes, [(HOUR + 24, selkie_protocol::derive_pass(&[1; 32]))]);
+}
+
+#[test]
 fn frames_behind_an_admit_wait_for_its_verdict() {
     let mut harness = Harness::new();
     for (admit, expected_stream_count) in [(make_admit(1, forge_proof), 0), (make_admit(1, |_| {}), 1)] {
