@@ -38,6 +38,12 @@ enum Command {
         #[arg(long)]
         conditions: String,
     },
+    /// The push gateway of a run
+    #[command(hide = true)]
+    Gateway {
+        #[arg(long)]
+        config: PathBuf,
+    },
 }
 
 fn main() -> ExitCode {
@@ -61,6 +67,7 @@ fn execute_command(command: Command) -> Result<ExitCode> {
         Command::CatchUp(arguments) => commands::catch_up::run_catch_up(arguments).map(|()| ExitCode::SUCCESS),
         Command::Render(arguments) => commands::render::render_report(arguments).map(|()| ExitCode::SUCCESS),
         Command::PlotLoad(arguments) => commands::render::write_load_plot(arguments).map(|()| ExitCode::SUCCESS),
+        Command::Gateway { config } => selkie_sim::fleet::run_gateway(&config).map(|()| ExitCode::SUCCESS),
         Command::Relay { config, conditions } => {
             selkie_sim::relay::run_relay(&config, &conditions, tap.expect("a relay has a tap"))
                 .map(|()| ExitCode::SUCCESS)

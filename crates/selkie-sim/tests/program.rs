@@ -280,3 +280,37 @@ fn unknown_key_is_refused_by_name() {
     let output = build_command(directory.path(), "run workload.toml").output().unwrap();
     assert!(expect_status(output, 2).contains("colour"));
 }
+
+#[test]
+fn suspended_phones_get_each_message_once_although_pushes_are_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = "
+        name = 'test'
+        duration_s = 8
+        network = { relays = 7 }
+        [members]
+        registered = 100
+        online = 12
+        suspended = 20
+        push_loss_percent = 20
+        reconnects_per_s = 0.5
+        offline_s = 2
+        absences = [[900, 1.0]]
+        [traffic]
+        phases = [{ messages_per_s = 6 }]
+        channel_classes = [
+            { name = 'direct', kind = 'contact', channels = 9, subscribers = 2, share = 0.3 },
+            { name = 'absent', kind = 'contact', channels = 2, subscribers = 1, share = 0.1 },
+            { name = 'asleep', kind = 'contact', channels = 9, subscribers = 1, suspended_subscribers = 1, share = 0.3 },
+            { name = 'group', channels = 4, subscribers = 3, suspended_subscribers = 2, share = 0.3 },
+        ]";
+    std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let report = run_to_report(directory.path(), "run workload.toml", 0);
+    assert!(report.traffic.offered > 20 && report.traffic.accepted == report.traffic.offered);
+    let wake_ups = &report.wake_ups;
+    assert!(wake_ups.wake_delivery_ms.count > 20 && wake_ups.wake_request_ms.count > 5, "{wake_ups:?}");
+    assert!(wake_ups.wake_bytes.max > 0 && report.return_bytes.max > 0);
+    for name in ["delivered_to_all", "delivered_once", "stored_on_three"] {
+        assert_eq!(get_status(&report, name), CheckStatus::Kept, "{name}");
+    }
+}

@@ -73,7 +73,7 @@ pub use tap::Tap;
 use tokio::task::{JoinHandle, spawn_blocking};
 pub use verdict::{PrivacyFigures, judge_samples};
 
-use crate::history::{ChannelIndex, RelayIndex};
+use crate::history::RelayIndex;
 use crate::run::Run;
 use crate::testbed::Testbed;
 
@@ -132,8 +132,8 @@ fn inspect_relays(testbed: &Testbed, subjects: &Subjects, metrics: Vec<Option<St
         anyhow::Ok((ballots, Vec::from_iter(entries.iter().filter_map(Entry::find_forwarded_publish))))
     };
     let (ballots, publishes): (Vec<_>, Vec<_>) = relays.par_iter().map(index_entries).collect::<Result<_>>()?;
-    let channels = (0..testbed.plan.topology.subscribers.len() as ChannelIndex)
-        .map(|channel| (channel, testbed.keys.derive_invite(channel)));
+    let channels =
+        (testbed.plan.topology.list_shared_channels()).map(|channel| (channel, testbed.keys.derive_invite(channel)));
     let mut inspector = Inspector::new(subjects, &Vec::from_iter(channels), ballots.into_iter().flatten());
     inspector.publish_proxies.extend(publishes.into_iter().flatten());
     let inspect_relay = |(relay, metrics): (RelayIndex, Option<String>)| {

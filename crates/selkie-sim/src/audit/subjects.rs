@@ -72,8 +72,8 @@ impl Subjects {
         };
         // A nullifier does not tell which of two devices has used it.
         let members = (0..plan.members.device_pairs.0.start.min(MAX_MEMBERS)).map(build_member).collect();
-        let channel_count = plan.topology.subscribers.len();
-        let channels = (0..channel_count as ChannelIndex).step_by(channel_count.div_ceil(MAX_CHANNELS));
+        let channel_count = plan.topology.list_shared_channels().count();
+        let channels = plan.topology.list_shared_channels().step_by(channel_count.div_ceil(MAX_CHANNELS));
         let channels = channels.map(|channel| (channel, keys.derive_invite(channel))).collect();
         let relays = keys.relays.iter().map(|keys| keys.relay_id()).zip(plan.relay_regions.clone()).collect();
         let end_time = start_time + Duration::from_secs_f64(plan.workload.duration_s);

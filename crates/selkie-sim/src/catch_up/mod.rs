@@ -32,6 +32,7 @@ pub async fn measure_catch_up(
 ) -> Result<()> {
     let workload = &plan.workload;
     ensure!(workload.faults.is_empty() && workload.attacks.is_empty(), "catch-up takes no faults and no attacks");
+    ensure!(plan.topology.contact_chats.is_empty(), "catch-up takes no contact chats; use `run` with `absences`");
     let end_epoch = Timestamp::from(SystemTime::now()).first_unfrozen_epoch();
     let start_time = end_epoch.start_time() - Duration::from_secs_f64(workload.duration_s);
     let schedule = plan.build_schedule(start_time.0);

@@ -60,7 +60,7 @@ pub(super) async fn measure_return(
     let client = Client::open_with(Some(home.path()), environment)?;
     client.suspend();
     let plan = &testbed.plan;
-    client.adopt_identity(testbed.keys.derive_identity(member), plan.members.get_leaf_index(member))?;
+    testbed.adopt_identity(&client, member)?;
     let channels = (0..).zip(&plan.topology.subscribers).filter(|(_, subscribers)| subscribers.contains(&member));
     let channels: BTreeSet<_> = channels.map(|(channel, _)| channel).collect();
     for channel in &channels {

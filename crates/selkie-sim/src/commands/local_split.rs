@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use selkie_devnet::PortReservations;
 use selkie_protocol::Timestamp;
 use selkie_sim::plan::Plan;
-use selkie_sim::testbed::MAX_SETUP_DURATION;
+use selkie_sim::testbed::{MAX_SETUP_DURATION, PushAddresses};
 use tokio::process::Command;
 
 /// The connections per second that one process of bots makes without running out of file descriptors.
@@ -29,7 +29,8 @@ pub async fn run_processes(
     let machines = 0..=phone_process_count + bot_process_count;
     fs_err::write(&workload_file, toml::to_string(&plan.workload)?)?;
     fs_err::write(&hosts_file, "127.0.0.1\n".repeat(machines.clone().count()))?;
-    let (base_port, _ports) = PortReservations::reserve_range(plan.relay_regions.len() as u16)?;
+    let port_count = PushAddresses::count_ports(plan, machines.clone().count() as u32);
+    let (base_port, _ports) = PortReservations::reserve_range(port_count as u16)?;
     let setup = estimate_setup_duration(plan);
     let start_s = (Timestamp::from(SystemTime::now()) + setup).0 / 1_000;
     eprintln!("the phones run in {phone_process_count} processes, which get {} s to connect", setup.as_secs());
@@ -64,6 +65,7 @@ pub async fn run_processes(
 
 /// Allows about twice what loading the members and connecting the phones takes.
 fn estimate_setup_duration(plan: &Plan) -> Duration {
-    let seconds = 20 + plan.members.loaded_count / 30_000 + plan.members.online.end / 150;
+    let phone_count = plan.members.online.end + plan.list_woken_phones().len() as u32;
+    let seconds = 20 + plan.members.loaded_count / 30_000 + phone_count / 150;
     Duration::from_secs(seconds.into()).min(MAX_SETUP_DURATION)
 }

@@ -106,15 +106,22 @@ impl Topology {
         self.contact_chats.iter().any(|chats| chats.contains(&channel))
     }
 
-    /// Returns whether `phone` is due to receive `send`. A channel returns a message to its sender, and an inbox does not.
+    /// Returns the channels that are no contact chats.
+    pub fn list_shared_channels(&self) -> impl Iterator<Item = ChannelIndex> {
+        (0..self.subscribers.len() as ChannelIndex).filter(|channel| !self.is_contact_chat(*channel))
+    }
+
+    /// Returns whether `phone` may receive `send`. A channel returns a message to its sender, and an inbox does not.
     pub fn is_recipient(&self, send: &SentMessage, phone: MemberIndex) -> bool {
         self.subscribers[send.channel as usize].binary_search(&phone).is_ok()
             && (phone != send.member || !self.is_contact_chat(send.channel))
     }
 
-    /// Returns the phones that are due to receive `send`.
+    /// Returns the phones that are due to receive `send`. Only a scheduled message has the tokens that wake phones.
     pub fn list_recipients(&self, send: &SentMessage) -> impl Iterator<Item = MemberIndex> {
-        self.subscribers[send.channel as usize].iter().copied().filter(move |phone| self.is_recipient(send, *phone))
+        let is_awake = move |phone: &MemberIndex| send.key.is_scheduled() || !self.suspended_phones.contains(phone);
+        let subscribers = self.subscribers[send.channel as usize].iter().copied();
+        subscribers.filter(move |phone| is_awake(phone) && self.is_recipient(send, *phone))
     }
 
     /// Returns whether `phone` is a connected recipient that `send` travels to directly. The sender's other device

@@ -2,12 +2,14 @@
 
 mod delay;
 mod path;
+mod pipe;
 mod stamp;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use delay::{delay_link, delay_reads};
 pub use path::{Path, SYN_INTERVAL};
+pub use pipe::delay_both_ways;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{MemberIndex, RelayIndex};

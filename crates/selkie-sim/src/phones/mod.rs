@@ -1,8 +1,9 @@
-//! Honest members, on the real client library: subscribers and their traffic, new members, and withdrawing ones.
+//! Honest members, on the real client library: subscribers and their traffic, suspended phones, new members, and withdrawing ones.
 
 mod chats;
 mod joiner;
 mod raw;
+mod sleepers;
 mod subscribers;
 mod traffic;
 mod withdrawer;
@@ -12,11 +13,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 pub use raw::{RawMember, RawMessage, build_registration, describe_error};
-use selkie_client::{Client, Error, MessageUid, SendState};
+use selkie_client::{Client, Error, Message, MessageUid, SendState};
+pub use sleepers::Sleepers;
 pub use subscribers::{Subscribers, record_cursors};
 
-use crate::history::{ChannelIndex, Event, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
-use crate::payload::encode_payload;
+use crate::history::{ChannelIndex, Delivery, Event, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
+use crate::payload::{decode_payload, encode_payload};
 use crate::run::Run;
 
 /// How long a simulated app waits before it repeats a call that failed.
@@ -26,6 +28,7 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 pub fn start_phones(run: &Arc<Run>) -> Result<()> {
     let (members, shard) = (&run.get_plan().members, &run.testbed.shard);
     subscribers::start_subscribers(run);
+    sleepers::start_sleepers(run);
     run.spawn_task(traffic::send_schedule(run.clone()));
     for &(member, time_ms) in members.withdrawals.iter().filter(|(member, _)| shard.has_phone(*member)) {
         run.spawn_task(withdrawer::withdraw_and_keep_sending(run.clone(), member, time_ms));
@@ -37,6 +40,12 @@ pub fn start_phones(run: &Arc<Run>) -> Result<()> {
         run.spawn_task(joiner::join_network(run.clone(), member, time_ms));
     }
     Ok(())
+}
+
+/// Records that the app of `member` has `message`.
+fn record_delivery(run: &Run, member: MemberIndex, message: &Message) {
+    let (time_ms, epoch) = (run.clock.get_time_ms(), message.epoch.0 as u32);
+    run.recorder.record_delivery(Delivery { key: decode_payload(&message.payload), member, time_ms, epoch });
 }
 
 /// Repeats `attempt` until it succeeds.
@@ -65,8 +74,7 @@ impl HonestMessage {
         let send =
             SentMessage { key, member, channel, origin: Origin::Honest, scheduled_ms, outcome: Outcome::Unresolved };
         let handle = run.recorder.record_send(send);
-        let reason = match client.send_to(&run.testbed.keys.derive_invite(channel), &encode_payload(key, size as usize))
-        {
+        let reason = match chats::send_message(&run.testbed, client, channel, &encode_payload(key, size as usize)) {
             Ok(id) => match wait_for_outcome(run, client, key, id).await? {
                 SendState::Rejected { code, .. } => Some(code.name()),
                 SendState::Unconfirmed => anyhow::bail!("the member was removed while its message was unanswered"),

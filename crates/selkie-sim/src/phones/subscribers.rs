@@ -11,8 +11,7 @@ use selkie_client::Client;
 use selkie_protocol::Timestamp;
 
 use super::chats::Chats;
-use crate::history::{Delivery, Event, MemberIndex, RelayIndex, TimeMs};
-use crate::payload::decode_payload;
+use crate::history::{Event, MemberIndex, RelayIndex, TimeMs};
 use crate::plan::Absence;
 use crate::run::Run;
 use crate::testbed::{PhoneDialer, Testbed};
@@ -39,8 +38,7 @@ pub struct Subscribers {
 impl Subscribers {
     /// Opens each phone, and waits until all have subscribed to their channels.
     pub async fn connect(testbed: &Arc<Testbed>) -> Result<Self> {
-        let members = testbed.plan.members.online.clone().filter(|member| testbed.shard.has_phone(*member));
-        let chats = Chats::collect(testbed, members);
+        let chats = Chats::collect(testbed, testbed.plan.members.online.clone());
         eprintln!("connecting {} phones", chats.len());
         let start = Instant::now();
         let connections = stream::iter(chats).map(|(member, chats)| {
@@ -66,7 +64,7 @@ impl Subscribers {
 async fn connect_phone(testbed: Arc<Testbed>, member: MemberIndex, chats: Chats) -> Result<Phone> {
     let (client, dialer) = testbed.open_client(member)?;
     let join_time = client.environment().clock.get_time();
-    chats.read_from(&testbed, &client, join_time)?;
+    chats.add_to_client(&testbed, &client, join_time)?;
     client.wait_until_caught_up().await?;
     Ok(Phone { client, dialer, chats, join_time, is_online: AtomicBool::new(true), typing_count: AtomicU16::new(0) })
 }
@@ -118,9 +116,7 @@ async fn record_tree_data(run: Arc<Run>) -> Result<()> {
 async fn receive_messages(run: Arc<Run>, member: MemberIndex) -> Result<()> {
     let client = &run.subscribers.phones[&member].client;
     loop {
-        let message = client.receive(None).await?;
-        let (time_ms, epoch) = (run.clock.get_time_ms(), message.epoch.0 as u32);
-        run.recorder.record_delivery(Delivery { key: decode_payload(&message.payload), member, time_ms, epoch });
+        super::record_delivery(&run, member, &client.receive(None).await?);
     }
 }
 

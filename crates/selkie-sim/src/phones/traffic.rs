@@ -8,6 +8,7 @@ use anyhow::Result;
 use selkie_client::Quota;
 
 use super::HonestMessage;
+use super::chats::prepare_message;
 use super::subscribers::Phone;
 use crate::history::{ChannelIndex, Event, GeneratorTotals, KeySpace, MemberIndex, MessageKey, TimeMs};
 use crate::plan::PlannedMessage;
@@ -44,7 +45,7 @@ pub(super) async fn send_schedule(run: Arc<Run>) -> Result<()> {
                 if run.clock.get_time_ms() < message.time_ms - TYPING_MS {
                     run.clock.sleep_until(message.time_ms - TYPING_MS).await;
                 }
-                run.spawn_task(send_message(tally.clone(), index, sender));
+                run.spawn_task(send_scheduled(tally.clone(), index, sender));
             }
             None if run.testbed.shard.has_phone(index) => tally.edit_totals(|totals| totals.not_offered += 1),
             _ => {}
@@ -53,7 +54,7 @@ pub(super) async fn send_schedule(run: Arc<Run>) -> Result<()> {
     Ok(())
 }
 
-async fn send_message(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex) -> Result<()> {
+async fn send_scheduled(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex) -> Result<()> {
     let run = tally.0.clone();
     let PlannedMessage { time_ms: scheduled_ms, channel, size, .. } = run.schedule[index as usize];
     let typing_duration = Duration::from_millis((scheduled_ms - run.clock.get_time_ms()).max(0) as u64);
@@ -63,7 +64,7 @@ async fn send_message(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex
     let typist = select_sender(&run, planned_sender, channel, has_later_quota)?.unwrap_or(planned_sender);
     let Phone { client, typing_count, .. } = &run.subscribers.phones[&typist];
     if run.get_plan().workload.traffic.is_prepared(index) {
-        client.prepare_to(&run.testbed.keys.derive_invite(channel));
+        prepare_message(&run.testbed, client, channel)?;
     }
     typing_count.fetch_add(1, Ordering::Relaxed);
     run.clock.sleep_until(scheduled_ms).await;
@@ -97,7 +98,7 @@ fn select_sender(
     }
     let subscribers = plan.list_online_subscribers(channel).iter().filter_map(|member| phones.get_key_value(member));
     let others = phones.range(rand::random_range(plan.members.online.clone())..).chain(phones);
-    let other_count = if plan.topology.is_contact_chat(channel) { 0 } else { MAX_SUBSTITUTE_COUNT };
+    let other_count = if plan.is_private(channel) { 0 } else { MAX_SUBSTITUTE_COUNT };
     for (member, phone) in subscribers.take(MAX_SUBSTITUTE_COUNT).chain(others.take(other_count)) {
         if phone.is_online.load(Ordering::Relaxed) && has_quota(phone, phone.client.get_quota()?) {
             return Ok(Some(*member));

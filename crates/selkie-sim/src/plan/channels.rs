@@ -63,8 +63,7 @@ impl ChannelSampler {
             weights.extend(zipf_weights.map(|weight| share * weight / total));
         }
         if !weights.iter().any(|weight| *weight > 0.0) {
-            let mut channels = 0..topology.subscribers.len() as ChannelIndex;
-            let channel = channels.find(|channel| !topology.is_contact_chat(*channel)).expect("one is no contact chat");
+            let channel = topology.list_shared_channels().next().expect("one channel is no contact chat");
             weights = vec![0.0; channel as usize];
             weights.push(1.0);
         }

@@ -1,5 +1,7 @@
 //! The open-loop message schedule.
 
+use std::collections::BTreeSet;
+
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt};
 
@@ -38,13 +40,39 @@ impl Plan {
             for time_ms in draw_arrivals(arrival_rng, phase.messages_per_s, phase.at_s..end_s) {
                 let channel = self.chats.draw_channel(&mut message_rng);
                 let size = traffic.payload_bytes[message_rng.sample(&sizes)].0;
-                let (subscribers, is_private) =
-                    (self.list_online_subscribers(channel), self.topology.is_contact_chat(channel));
+                let (subscribers, is_private) = (self.list_online_subscribers(channel), self.is_private(channel));
                 let sender = senders.take_sender(time_ms, subscribers, is_private, &mut sender_rng);
                 schedule.push(PlannedMessage { time_ms, channel, sender, size });
             }
         }
         schedule
+    }
+
+    /// Returns whether only its subscribers send the scheduled messages of `channel`. Others could not wake its phones.
+    pub fn is_private(&self, channel: ChannelIndex) -> bool {
+        self.topology.is_contact_chat(channel) || !self.list_suspended_subscribers(channel).is_empty()
+    }
+
+    /// Returns the channels that have a scheduled message.
+    pub fn list_active_channels(&self) -> BTreeSet<ChannelIndex> {
+        // The start time decides only who sends.
+        self.build_schedule(0).iter().map(|message| message.channel).collect()
+    }
+
+    /// Returns the suspended phones that have a scheduled message.
+    pub fn list_woken_phones(&self) -> BTreeSet<MemberIndex> {
+        if self.members.suspended.is_empty() {
+            return BTreeSet::new();
+        }
+        self.list_active_channels()
+            .into_iter()
+            .flat_map(|channel| self.list_suspended_subscribers(channel))
+            .copied()
+            .collect()
+    }
+
+    fn list_suspended_subscribers(&self, channel: ChannelIndex) -> &[MemberIndex] {
+        &self.topology.subscribers[channel as usize][self.list_online_subscribers(channel).len()..]
     }
 
     /// Returns the subscribers of `channel` that are not suspended.

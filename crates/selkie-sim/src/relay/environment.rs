@@ -51,6 +51,11 @@ impl FaultEnvironment {
             start_time: Instant::now(),
         })
     }
+
+    fn build_cut_test(&self, sender: RelayIndex, receiver: RelayIndex) -> impl Fn() -> bool + use<> {
+        let (conditions, sender, receiver) = (self.conditions.clone(), Node::Relay(sender), Node::Relay(receiver));
+        move || conditions.read(|conditions| conditions.partitions.values().any(|cut| cut.is_cut(sender, receiver)))
+    }
 }
 
 impl Environment for FaultEnvironment {
@@ -72,13 +77,17 @@ impl Environment for FaultEnvironment {
         let RelaySettings { index: local, network, relays, .. } = &self.settings;
         let remote = relays.iter().position(|(id, _)| *id == remote_id.0).expect("every relay is in the plan");
         let path = Path::new(network, (relays[remote].1, relays[*local as usize].1));
-        let (local, remote, conditions) = (*local, remote as RelayIndex, self.conditions.clone());
-        link::delay_link(plaintext, path, move || {
-            conditions.read(|conditions| {
-                let mut partitions = conditions.partitions.values();
-                partitions.any(|cut| cut.is_cut(Node::Relay(remote), Node::Relay(local)))
-            })
-        })
+        link::delay_link(plaintext, path, self.build_cut_test(remote as RelayIndex, *local))
+    }
+
+    /// The gateway is beside relay 0, on its side of each partition.
+    fn wrap_gateway_link(&self, plaintext: BoxedStream) -> BoxedStream {
+        let RelaySettings { index, network, relays, .. } = &self.settings;
+        let path = Path::new(network, (relays[0].1, relays[*index as usize].1));
+        let (stream, transfer) =
+            link::delay_both_ways(plaintext, path, self.build_cut_test(*index, 0), self.build_cut_test(0, *index));
+        tokio::spawn(transfer);
+        stream
     }
 
     fn intercept_event(&self, event: Event, extra_actions: &mut Vec<Action>) -> Option<Event> {

@@ -5,12 +5,12 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::percentiles::Percentiles;
-use crate::history::{Event, History, MemberIndex, Origin, TimeMs, Topology};
+use crate::history::{Event, History, MemberIndex, TimeMs, Topology};
 
 /// A push can be for any message that was sent to its phone this shortly before.
 const AMBIGUITY_MS: TimeMs = 3_000;
 
-/// The figures of honest messages to suspended phones.
+/// The figures of scheduled messages to suspended phones.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default)]
 pub struct WakeUpFigures {
@@ -28,7 +28,7 @@ impl WakeUpFigures {
     pub(super) fn new(history: &History, topology: &Topology) -> Self {
         let mut send_times: HashMap<MemberIndex, Vec<TimeMs>> = HashMap::new();
         let mut delivery_delays = Vec::new();
-        for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
+        for send in history.sends.iter().filter(|send| send.key.is_scheduled()) {
             let deliveries = history.get_deliveries(send.key).iter();
             for delivery in deliveries.filter(|delivery| topology.suspended_phones.contains(&delivery.member)) {
                 delivery_delays.push(delivery.time_ms - send.scheduled_ms);

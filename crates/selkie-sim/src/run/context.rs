@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::RunClock;
 use crate::fleet::Fleet;
 use crate::history::{Event, Recorder, TimeMs};
-use crate::phones::Subscribers;
+use crate::phones::{Sleepers, Subscribers};
 use crate::plan::{Plan, PlannedMessage};
 use crate::probes::Observations;
 use crate::testbed::Testbed;
@@ -23,6 +23,7 @@ pub struct Run {
     pub recorder: Recorder,
     pub fleet: Fleet,
     pub subscribers: Subscribers,
+    pub sleepers: Sleepers,
     pub schedule: Vec<PlannedMessage>,
     pub observations: Observations,
     pub(super) errors: mpsc::Sender<Error>,

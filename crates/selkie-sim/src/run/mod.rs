@@ -52,7 +52,7 @@ pub async fn execute_run(testbed: Arc<Testbed>, options: &RunOptions) -> Result<
 }
 
 async fn set_up_and_drive(testbed: Arc<Testbed>, options: &RunOptions) -> Result<(History, Timestamp)> {
-    let Setup { fleet, subscribers, observations } = Setup::start(&testbed, options).await?;
+    let Setup { fleet, subscribers, sleepers, observations } = Setup::start(&testbed, options).await?;
     let start_time = options.split.as_ref().map_or(get_wall_time() + START_DELAY, |split| split.start_time);
     let (errors, mut error_receiver) = mpsc::channel(1);
     let run = Arc::new(Run {
@@ -64,6 +64,7 @@ async fn set_up_and_drive(testbed: Arc<Testbed>, options: &RunOptions) -> Result
         testbed,
         fleet,
         subscribers,
+        sleepers,
         observations,
         errors,
     });

@@ -28,6 +28,7 @@ pub(super) async fn watch_relays(run: Arc<Run>) -> Result<()> {
                 run.record_now(|time_ms| Event::RelayCrashed { relay, time_ms, detail });
             }
         }
+        run.fleet.check_gateway().await?;
         tokio::time::sleep(SAMPLE_INTERVAL).await;
     }
 }

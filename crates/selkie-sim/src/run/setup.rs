@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 
 use super::{RunOptions, get_wall_time};
 use crate::fleet::Fleet;
-use crate::phones::Subscribers;
+use crate::phones::{Sleepers, Subscribers};
 use crate::probes::Observations;
 use crate::testbed::{MAX_SETUP_DURATION, Testbed};
 use crate::workload::FaultAction;
@@ -15,6 +15,7 @@ use crate::workload::FaultAction;
 pub(super) struct Setup {
     pub fleet: Fleet,
     pub subscribers: Subscribers,
+    pub sleepers: Sleepers,
     pub observations: Observations,
 }
 
@@ -42,6 +43,8 @@ impl Setup {
         }
         *stage = "the registry has not loaded the members";
         let observations = Observations::start(testbed).await;
+        *stage = "the suspended phones are not prepared";
+        let sleepers = Sleepers::prepare(testbed).await?;
         *stage = "the phones have not connected";
         let subscribers = Subscribers::connect(testbed).await?;
         if testbed.plan.workload.has_fault(&[FaultAction::Rollback]) {
@@ -49,6 +52,6 @@ impl Setup {
                 fleet.lock_host(relay).await.take_snapshot()?;
             }
         }
-        Ok(Self { fleet, subscribers, observations })
+        Ok(Self { fleet, subscribers, sleepers, observations })
     }
 }

@@ -16,8 +16,6 @@ use crate::history::{MemberIndex, RelayIndex};
 use crate::link::{self, Node, Path, SYN_INTERVAL};
 use crate::world::RegionIndex;
 
-const PIPE_BYTES: usize = 64 << 10;
-
 /// Connects from the phone's own loopback address, with its region's latency, on its side of each partition.
 pub struct PhoneDialer {
     testbed: Arc<Testbed>,
@@ -96,15 +94,10 @@ impl Dialer for PhoneDialer {
             }
             let handshake_delay = path.draw_handshake_delay(&mut rand::rng());
             tokio::time::sleep(handshake_delay).await;
-            let socket = link::delay_reads(
-                Box::new(connect_from(source, resolve_address(&address).await?).await?),
-                path,
-                is_downstream_cut,
-            );
-            let (near_end, far_end) = tokio::io::duplex(PIPE_BYTES);
-            let far_end = link::delay_reads(Box::new(far_end), path, is_upstream_cut);
+            let socket = Box::new(connect_from(source, resolve_address(&address).await?).await?);
+            let (near_end, transfer) = link::delay_both_ways(socket, path, is_upstream_cut, is_downstream_cut);
             tokio::spawn(async move {
-                join_streams(far_end, socket).await;
+                transfer.await;
                 drop(registration);
             });
             Ok(Box::new(InspectReader::new(InspectWriter::new(near_end, count_sent), count_received)) as BoxedStream)
@@ -125,14 +118,4 @@ pub async fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<T
         socket.bind((source, 0).into())?;
     }
     socket.connect(address).await
-}
-
-/// Copies in both directions until either stream ends.
-async fn join_streams(left: BoxedStream, right: BoxedStream) {
-    let ((mut left_reader, mut left_writer), (mut right_reader, mut right_writer)) =
-        (tokio::io::split(left), tokio::io::split(right));
-    tokio::select! {
-        _ = tokio::io::copy(&mut left_reader, &mut right_writer) => {}
-        _ = tokio::io::copy(&mut right_reader, &mut left_writer) => {}
-    }
 }

@@ -5,6 +5,7 @@ mod dialer;
 mod file_limit;
 mod keys;
 mod proofs;
+mod push;
 mod shard;
 
 use std::collections::HashMap;
@@ -22,6 +23,7 @@ use file_limit::FileLimitMonitor;
 pub use keys::Keys;
 pub use proofs::ProofCounts;
 use proofs::{CountingProver, TrapdoorSource};
+pub use push::PushAddresses;
 use selkie_client::{Client, Environment, TcpDialer};
 use selkie_devnet::{Blueprint, Layout, PortReservations, RelayBlueprint};
 use selkie_protocol::{Network, Parameters, RelayId, RelayInfo, Timestamp};
@@ -49,6 +51,8 @@ pub struct Testbed {
     pub network: Arc<Network>,
     /// Every relay of the plan, by index.
     pub relays: Vec<RelayBlueprint>,
+    /// `None` in a run without suspended phones.
+    pub push_addresses: Option<PushAddresses>,
     /// The environment of probes and operator commands: trapdoor proofs, no latency and no partitions.
     pub observer: Environment,
     pub proof_counts: Arc<ProofCounts>,
@@ -105,6 +109,8 @@ impl Testbed {
         if let Some(retention_s) = plan.workload.network.retention_s {
             (parameters.retention_s, parameters.evidence_retention_s) = (retention_s, retention_s);
         }
+        let has_push = !plan.members.suspended.is_empty();
+        let push_addresses = has_push.then(|| PushAddresses::new(&plan, split, &mut ports)).transpose()?;
         let blueprint = Blueprint {
             cells: world::plan_cells(&plan.relay_regions[..plan.topology.relay_count as usize]),
             name: &plan.workload.name,
@@ -117,7 +123,7 @@ impl Testbed {
             // Simulated phones sign their own vouchers with the issuer's key.
             issuer_url: "http://issuer.invalid".into(),
             relays: &relays[..plan.topology.relay_count as usize],
-            gateways: Vec::new(),
+            gateways: push_addresses.iter().map(|addresses| addresses.to_section(&keys)).collect(),
         };
         let network = Arc::new(blueprint.write_files(&layout)?);
         let proofs = Arc::new(TrapdoorSource { trapdoor: keys.trapdoor.clone(), counts: Arc::default() });
@@ -131,6 +137,7 @@ impl Testbed {
             partitions: RwLock::default(),
             _ports: ports,
             file_limit,
+            push_addresses,
             plan,
             keys,
             layout,
@@ -138,6 +145,7 @@ impl Testbed {
             relays,
         };
         testbed.write_relay_files()?;
+        testbed.write_gateway_files()?;
         Ok(testbed)
     }
 
@@ -226,9 +234,14 @@ impl Testbed {
         let (environment, dialer) = self.build_environment(member);
         let client = Client::open_with(None, environment)?;
         if member <= self.plan.members.probe {
-            client.adopt_identity(self.keys.derive_identity(member), self.plan.members.get_leaf_index(member))?;
+            self.adopt_identity(&client, member)?;
         }
         Ok((client, dialer))
+    }
+
+    /// Gives `client` the identity of the bulk-loaded `member`.
+    pub fn adopt_identity(&self, client: &Client, member: MemberIndex) -> Result<()> {
+        Ok(client.adopt_identity(self.keys.derive_identity(member), self.plan.members.get_leaf_index(member))?)
     }
 
     /// Reads the active partitions.
@@ -245,12 +258,16 @@ impl Testbed {
 /// Lets a machine that lost power write all its files again. Key files are never overwritten.
 fn remove_key_files(layout: &Layout, relay_count: usize) -> Result<()> {
     let relay_key_files = (0..relay_count).map(|index| layout.get_relay(index).key_file);
-    let key_files = relay_key_files.chain([layout.get_operator_key_file(), layout.get_issuer_key_file()]);
+    let key_files = relay_key_files.chain([
+        layout.get_operator_key_file(),
+        layout.get_issuer_key_file(),
+        layout.get_gateway().key_file,
+    ]);
     Ok(key_files.filter(|path| path.exists()).try_for_each(fs_err::remove_file)?)
 }
 
 /// A relay with a loopback address listens only there. Any other listens on all interfaces.
-fn get_listen_address(address: &str) -> Result<SocketAddr> {
+pub(crate) fn get_listen_address(address: &str) -> Result<SocketAddr> {
     let (host, port) = address.rsplit_once(':').expect("the testbed's addresses have ports");
     let loopback = host.parse().ok().filter(IpAddr::is_loopback);
     Ok(SocketAddr::new(loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port.parse()?))

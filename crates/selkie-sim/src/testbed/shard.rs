@@ -59,19 +59,24 @@ impl Shard {
         self.locate_relay(relay).0 == self.machine
     }
 
+    /// Returns the machine that runs the phone of `member`.
+    pub fn locate_phone(&self, member: MemberIndex) -> u32 {
+        select_machine(&self.phone_machines, member)
+    }
+
     /// Returns whether this machine runs the phone of `member`.
     pub fn has_phone(&self, member: MemberIndex) -> bool {
-        self.has_share(&self.phone_machines, member)
+        self.locate_phone(member) == self.machine
     }
 
     /// Returns whether this machine runs the source at `source_index` of each attack without stake.
     pub fn has_bot(&self, source_index: u32) -> bool {
-        self.has_share(&self.bot_machines, source_index)
+        select_machine(&self.bot_machines, source_index) == self.machine
     }
+}
 
-    fn has_share(&self, machines: &Range<u32>, index: u32) -> bool {
-        machines.start + index % machines.len() as u32 == self.machine
-    }
+fn select_machine(machines: &Range<u32>, index: u32) -> u32 {
+    machines.start + index % machines.len() as u32
 }
 
 /// What the machines of a split run agree on, in place of a control channel.
