@@ -6,6 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selkie_protocol::push::GatewayId;
 use selkie_protocol::{Network, RelayKeys, Timestamp};
 use selkie_transport::Endpoint;
@@ -63,6 +64,8 @@ impl Threads {
 }
 
 /// Runs a gateway with `keys` on threads of its own until `shutdown` resolves. Any Tokio runtime will do.
+///
+/// It raises the process's soft limit on open files.
 pub async fn run(config: Config, keys: RelayKeys, shutdown: impl Future<Output = ()>) -> Result<()> {
     let (stop_sender, stop_signal) = oneshot::channel();
     let mut thread = tokio::task::spawn_blocking(move || run_threads(&config, keys, stop_signal));
@@ -78,6 +81,10 @@ pub async fn run(config: Config, keys: RelayKeys, shutdown: impl Future<Output =
 fn run_threads(config: &Config, keys: RelayKeys, stop_signal: oneshot::Receiver<()>) -> Result<()> {
     let network = Arc::new(Network::load(&config.network_file)?);
     let _lock = lock_directory(&config.data_directory)?;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
     let thread_count = config.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
     let (errors, mut error_receiver) = mpsc::unbounded_channel();

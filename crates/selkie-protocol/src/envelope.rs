@@ -150,7 +150,12 @@ impl Envelope {
     /// What a hedge adds for the payload: the time in which an entry store sends 8 copies at 2 Mbit/s. Without it, a slow
     /// link makes every hedge due, and each sends all the copies again.
     pub fn estimate_transfer_time(&self) -> Duration {
-        Duration::from_micros(32 * self.payload.len() as u64)
+        Duration::from_micros(32 * self.count_bytes() as u64)
+    }
+
+    /// The bytes of the payload and the tokens.
+    pub fn count_bytes(&self) -> usize {
+        self.payload.len() + self.tokens.as_bytes().len()
     }
 
     /// Returns an envelope without tokens. Refuses a `payload` whose length is not a size class.

@@ -7,8 +7,8 @@ use rustix::process::Signal;
 use selkie_client::{Client, Error, Invite, MessageUid, Session};
 use selkie_devnet::PortReservations;
 use selkie_gateway::{Config, derive_handle, import_devices};
-use selkie_protocol::RejectionCode;
-use selkie_protocol::push::{DeviceSecret, HintKey, Push, PushAddress, Tokens};
+use selkie_protocol::push::{DeviceSecret, HintKey, MAX_TOKENS, Push, PushAddress, Tokens};
+use selkie_protocol::{MAX_PAYLOAD_BYTES, RejectionCode};
 use tokio::sync::mpsc;
 
 use crate::harness::{Workspace, finish, poll_until, reserve_machine};
@@ -50,6 +50,9 @@ async fn listed_gateway_pushes_for_each_message_also_for_one_sent_while_it_was_d
     let operator = "--network net/network.toml --key net/operator.key";
     workspace.run(&format!("roster add-gateway vendor/entry.toml {operator}")).await;
 
+    let status = workspace.run_json("network status --network net/network.toml").await;
+    assert_eq!(status["gateways"][0]["name"], "devnet");
+
     let client = Client::open(&workspace.join("alice")).unwrap();
     let ((identity, leaf_index), hint_key) = (client.get_identity().unwrap(), HintKey::derive(b"chat"));
     let open_session = async || {
@@ -59,11 +62,13 @@ async fn listed_gateway_pushes_for_each_message_also_for_one_sent_while_it_was_d
         session.admit(&identity.secret, &path, 1).await.ok().map(|()| (session, path))
     };
     let (session, path) = poll_until(open_session).await;
-    let send_text = async |message_id: u16| {
+    let send_text = async |message_id: u16, text: &str, token_count| {
         let (epoch, uid, directory) =
             (session.get_time().epoch(), [message_id as u8; 16], session.get_view().directory);
-        let tokens = Tokens::seal(&directory, &[push_address], 0, epoch, &hint_key, &uid, &mut rand::rng()).unwrap();
-        let content = (invite.derive_tag(epoch), invite.encrypt(epoch, MessageUid(uid), b"hello").unwrap(), tokens);
+        let tokens =
+            Tokens::seal(&directory, &[push_address], token_count, epoch, &hint_key, &uid, &mut rand::rng()).unwrap();
+        let content =
+            (invite.derive_tag(epoch), invite.encrypt(epoch, MessageUid(uid), text.as_bytes()).unwrap(), tokens);
         let publish =
             session.build_publish_with_tokens(&identity.secret, &path, epoch, message_id, content).await.unwrap();
         let mut stripped = publish.clone();
@@ -74,9 +79,9 @@ async fn listed_gateway_pushes_for_each_message_also_for_one_sent_while_it_was_d
         hint_key.create_hint(epoch, &uid, &push_address.handle)
     };
     let mut listener = workspace.spawn("--json --home bob listen chat");
-    for number in 1..=2 {
-        let hint = send_text(number).await;
-        assert_eq!(listener.read_json().await["text"], "hello");
+    for (number, text, token_count) in [(1, "hello".into(), 0), (2, "a".repeat(MAX_PAYLOAD_BYTES), MAX_TOKENS)] {
+        let hint = send_text(number, &text, token_count).await;
+        assert_eq!(listener.read_json().await["text"], text);
         // Dropping it sends SIGKILL, after which it can repeat its last push.
         let _gateway = workspace.spawn("gateway --config vendor/gateway.toml");
         let receive_list = async || match secret.open_push(&finish(bodies.recv()).await.unwrap()).unwrap() {

@@ -12,7 +12,7 @@ use super::context::Context;
 use crate::network::flow::Subject;
 
 /// Above the largest Publish. Only lists of tags, prefixes and ids make a request larger.
-pub(crate) const MAX_REGULAR_REQUEST_BYTES: usize = 68 << 10;
+pub(crate) const MAX_REGULAR_REQUEST_BYTES: usize = 72 << 10;
 
 /// Identifies a request. It names the proxy, so it stays in this relay's memory and cannot be printed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use data_encoding::HEXLOWER;
 use futures_util::{StreamExt, stream};
 use selkie_client::{Environment, Error, NetworkView, Session};
+use selkie_protocol::push::GatewayInfo;
 use selkie_protocol::{Directory, EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire};
 use serde::{Serialize, Serializer};
 
@@ -77,8 +78,16 @@ struct Report {
     rejections: BTreeMap<String, u64>,
     relays: Vec<RelayReport>,
     departures: Vec<Departure>,
+    gateways: Vec<GatewayReport>,
     #[serde(skip)]
     directory: Arc<Directory>,
+}
+
+#[derive(Serialize)]
+struct GatewayReport {
+    name: String,
+    id: String,
+    address: String,
 }
 
 /// The relays' names, or the id of one that has left the directory.
@@ -240,6 +249,9 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
             .collect(),
         registry_problems: list_registry_problems(checkpoint.time, view_time, registry.as_ref(), &relays),
         departures,
+        gateways: (directory.gateways().iter().cloned())
+            .map(|GatewayInfo { name, id, address, .. }| GatewayReport { name, id: id.to_string(), address })
+            .collect(),
         standbys: directory.standby_ids().iter().map(|id| get_name(id.0)).collect(),
         name: environment.network.file.name.clone(),
         epoch: epoch.0,
@@ -348,6 +360,9 @@ fn render_report(report: &Report) -> String {
     let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();
     let rejections = if rejections.is_empty() { "none".into() } else { rejections.join(", ") };
     let standbys = describe_standbys(&report.directory);
+    let describe_gateway = |GatewayReport { name, id, address }: &_| format!("{name} ({id}) at {address}");
+    let gateways = report.gateways.iter().map(describe_gateway).reduce(|left, right| format!("{left}, {right}"));
+    let gateways = gateways.as_deref().unwrap_or("none");
     let mut tables = vec![render_relays(&report.relays)];
     tables.extend(render_capacities(report.relays.iter().map(|relay| (relay.name.as_str(), &relay.capacity))));
     tables.extend((!report.departures.is_empty()).then(|| render_departures(&report.departures)));
@@ -355,6 +370,7 @@ fn render_report(report: &Report) -> String {
         "network     {name}, epoch {epoch}\n\
          registry    {registry}\n\
          standbys    {standbys}\n\
+         gateways    {gateways}\n\
          checkpoint  {height} of {checkpoint_time}; the roster is fixed for {} more epochs\n\
          root        {root}\n\
          protocol    {protocol}\n\

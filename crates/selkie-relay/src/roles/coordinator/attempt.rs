@@ -79,7 +79,7 @@ impl Attempt {
 
     /// The payload's size if its frames are large, and otherwise 0.
     pub fn count_large_bytes(&self) -> usize {
-        Some(self.envelope.payload().len()).filter(|&byte_count| byte_count >= MIN_LARGE_BYTES).unwrap_or(0)
+        Some(self.envelope.count_bytes()).filter(|&byte_count| byte_count >= MIN_LARGE_BYTES).unwrap_or(0)
     }
 
     /// Keeps waiting for a copy that is queued on its way to `store` or from there, and tells the phone.

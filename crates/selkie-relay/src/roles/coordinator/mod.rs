@@ -169,7 +169,7 @@ impl Coordinator {
         attempt.responders.push(responder);
         self.windows.add_attempt(attempt.priority);
         self.byte_window.add_attempt(attempt.count_large_bytes());
-        self.attempt_payload_bytes += attempt.envelope.payload().len();
+        self.attempt_payload_bytes += attempt.envelope.count_bytes();
         self.timeouts.insert((attempt.get_timeout(), message_id));
         self.attempts.insert(message_id, Box::new(attempt));
         true
@@ -255,7 +255,7 @@ impl Coordinator {
         let Some(attempt) = self.attempts.remove(&message_id) else { return };
         self.windows.remove_attempt(attempt.priority);
         self.byte_window.remove_attempt(attempt.count_large_bytes(), context.uptime - attempt.start_time);
-        self.attempt_payload_bytes -= attempt.envelope.payload().len();
+        self.attempt_payload_bytes -= attempt.envelope.count_bytes();
         let Ballot { epoch, nullifier, .. } = *attempt.envelope.ballot();
         for voter in attempt.settled_voters {
             self.notices.entry((voter, epoch)).or_default().extend(nullifier.as_bytes());
@@ -292,7 +292,7 @@ fn plan_attempt(
     busy_tags.check_spare_rate(context, &roster, &envelope)?;
     let stores = roster.get_stores(envelope.tag().prefix());
     let backlogged_count = stores.ids().filter(|&store| context.peers.is_backlogged(store)).count();
-    if backlogged_count > stores.size() - WRITE_QUORUM && envelope.payload().len() < MIN_LARGE_BYTES {
+    if backlogged_count > stores.size() - WRITE_QUORUM && envelope.count_bytes() < MIN_LARGE_BYTES {
         return Err(Rejection::new(RejectionCode::Overloaded, "the links to the stores have a backlog"));
     }
     Ok((Attempt::new(context, roster, envelope, priority, rate_share), proof))
