@@ -3,7 +3,7 @@
 use selkie_client as client;
 pub use selkie_client::{PushEndpoint, PushState, PushStatus};
 
-use crate::{Client, Message, Result};
+use crate::{Client, ContactRequest, Message, Result};
 
 /// Where the device's push service takes its pushes.
 #[uniffi::remote(Enum)]
@@ -47,13 +47,16 @@ pub struct PushStatus {
 pub struct PushResult {
     /// The messages to show, oldest first. They stay unread, and no later push returns them.
     pub messages: Vec<Message>,
+    /// The same for requests to the published address.
+    pub requests: Vec<ContactRequest>,
     /// If false, more messages may be waiting, which the next push or catch-up fetches.
     pub is_complete: bool,
 }
 
 impl From<client::PushResult> for PushResult {
-    fn from(client::PushResult { messages, is_complete, .. }: client::PushResult) -> Self {
-        Self { messages: messages.into_iter().map(Into::into).collect(), is_complete }
+    fn from(client::PushResult { messages, requests, is_complete }: client::PushResult) -> Self {
+        let messages = messages.into_iter().map(Into::into).collect();
+        Self { messages, requests: requests.into_iter().map(Into::into).collect(), is_complete }
     }
 }
 
@@ -86,7 +89,8 @@ impl Client {
         Ok(self.0.get_push_status()?)
     }
 
-    /// Waits until the gateway and every chat know how to wake this device. About ten chats a minute are told.
+    /// Waits until the gateway and every chat know how to wake this device, and its latest texts have woken all that they
+    /// can. It needs a connection, and tells about ten chats a minute.
     pub async fn wait_until_push_flushed(&self) -> Result<()> {
         self.run_in_background(async move |client| client.wait_until_push_flushed().await).await
     }

@@ -15,6 +15,7 @@ import selkie.Client
 import selkie.ContactState
 import selkie.Membership
 import selkie.Message
+import selkie.PushState
 import selkie.SelkieException
 import selkie.SendState
 
@@ -120,6 +121,12 @@ fun main(arguments: Array<String>) =
         receiver.receive("alice") { check(it.channel == "alice" && it.payload.decodeToString() == "direct") }
         sender.blockContact("bob")
         check(sender.listContacts().single().state == ContactState.BLOCKED)
+
+        receiver.setMuted("friends", true)
+        Client.openOffline("$directory/receiver", mayProve = false).use { extension ->
+            check(extension.getPushStatus().let { it.state == PushState.DISABLED && it.mutedChats == listOf("friends") })
+            check(runCatching { extension.handlePush(ByteArray(9)) }.exceptionOrNull() is SelkieException.Invalid)
+        }
 
         check(receiver.handleAlarm() != null) { "a connected client needs an alarm" }
         val error = runCatching { sender.send("unknown", ByteArray(0)) }.exceptionOrNull()

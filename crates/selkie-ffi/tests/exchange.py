@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from typing import cast
 
-from selkie import Client, ContactState, DeviceLink, Membership, Message, SelkieError, SendState
+from selkie import Client, ContactState, DeviceLink, Membership, Message, PushEndpoint, PushState, SelkieError, SendState
 
 
 def expect_invalid(call: Callable[[], object], expected_text: str) -> None:
@@ -249,6 +249,33 @@ async def check_contacts(alice: Client, bob: Client) -> None:
     assert alice.get_published_address() is None
 
 
+async def check_push(sender: Client, receiver: Client, home: str) -> None:
+    """Register at the devnet's gateway, go offline, and show a text from a second client that computes no proof."""
+    bodies: asyncio.Queue[bytes] = asyncio.Queue()
+
+    async def take_push(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        header = (await reader.readuntil(b"\r\n\r\n")).lower()
+        bodies.put_nowait(await reader.readexactly(int(header.split(b"content-length:")[1].split()[0])))
+        writer.write(b"HTTP/1.1 201 Created\r\nconnection: close\r\ncontent-length: 0\r\n\r\n")
+        writer.close()
+
+    async with await asyncio.start_server(take_push, "127.0.0.1", 0) as server:
+        endpoint = cast(PushEndpoint, PushEndpoint.WEB_PUSH(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/"))
+        assert await receiver.enable_push("devnet", endpoint) == PushState.TESTING
+        await receiver.handle_push(await bodies.get())
+        await receiver.wait_until_push_flushed()
+        receiver.go_offline()
+        sender.send("friends", b"wake up")
+        extension, body = await Client.open_offline(home, may_prove=False), await bodies.get()
+        result = await extension.handle_push(body)
+        assert result.is_complete and [message.payload for message in result.messages] == [b"wake up"]
+        assert (await receiver.handle_push(body)).messages == []
+        receiver.set_muted("friends", True)
+        assert receiver.get_push_status().muted_chats == ["friends"]
+        await receiver.disable_push()
+        assert receiver.get_push_status().state == PushState.DISABLED
+
+
 async def exchange_messages(network_file: str, directory: str) -> None:
     """Deliver one message live and one to a phone that was offline."""
     sender = await Client.create(f"{directory}/sender", network_file)
@@ -288,6 +315,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_cancelled_creates(f"{directory}/cancelled", network_file)
     await check_second_device(receiver, f"{directory}/laptop", network_file)
     await check_contacts(sender, receiver)
+    await check_push(sender, receiver, f"{directory}/receiver")
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")
     wide_view = cast(bytes, memoryview(bytearray(65540)).cast("I"))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_client::{Client, MessageUid};
+use selkie_client::{Client, MessageUid, PushState};
 
 use super::network_wait::wait_for_network;
 use crate::output::print_notice;
@@ -18,7 +18,8 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(3);
 /// standard error how many remain.
 pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: Option<Duration>) {
     flush_texts(client, end_id, timeout).await;
-    if client.get_status().is_ok_and(|status| status.is_connected) {
+    let has_push = client.get_push_status().is_ok_and(|status| status.state == PushState::Enabled);
+    if has_push || client.get_status().is_ok_and(|status| status.is_connected) {
         _ = tokio::time::timeout(timeout.unwrap_or(PUSH_TIMEOUT).min(PUSH_TIMEOUT), client.wait_until_push_flushed())
             .await;
     }

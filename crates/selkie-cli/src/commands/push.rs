@@ -124,6 +124,11 @@ async fn handle_push(payload: Option<String>, no_proof: bool, home: &Home, outpu
         json["chat"] = message.channel.as_str().into();
         output.print_result(format_args!("{}: {text}", escape_controls(&message.channel)), json)?;
     }
+    for request in &result.requests {
+        let text = String::from_utf8_lossy(&request.text);
+        let json = json!({ "request": request.id, "epoch": request.epoch.0, "text": text });
+        output.print_result(format_args!("request {}: {}", request.id, escape_controls(&text)), json)?;
+    }
     if result.is_complete { Ok(()) } else { Err(IncompletePush.into()) }
 }
 

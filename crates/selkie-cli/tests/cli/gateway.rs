@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use crate::harness::{Workspace, finish, poll_until, reserve_machine};
 
 /// Returns the address of a push service, and the bodies that it receives.
-async fn start_push_service() -> (SocketAddr, mpsc::UnboundedReceiver<Bytes>) {
+pub async fn start_push_service() -> (SocketAddr, mpsc::UnboundedReceiver<Bytes>) {
     let (listener, (sender, bodies)) =
         (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::unbounded_channel());
     let (address, router) =

@@ -12,6 +12,7 @@ mod harness;
 mod log_failure;
 mod operations;
 mod promises;
+mod push;
 mod restore;
 mod roster;
 mod shared_home;

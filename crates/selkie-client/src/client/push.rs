@@ -6,9 +6,9 @@ use std::time::Duration;
 use selkie_protocol::push::{Push, PushAddress, WakeList};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Client, Role};
+use super::{Client, Role, State};
 use crate::home::ownership::Request;
-use crate::{Environment, Error, PushResult, PushState, PushStatus, Result, Store, WakeupState};
+use crate::{ClientCore, Environment, Error, PushResult, PushState, PushStatus, Result, Store, WakeupState};
 
 /// iOS gives a notification extension 30 s.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(25);
@@ -116,7 +116,7 @@ impl Client {
     /// Waits until the gateway and every chat know how to wake this device, and this device's latest texts have woken all
     /// that they can. It needs a connection, and tells about ten chats a minute.
     pub async fn wait_until_push_flushed(&self) -> Result<()> {
-        self.wait_for(|state| {
+        let check = |state: &mut State| {
             let store = state.core.store();
             let time = store.estimate_network_time(self.shared.get_time())?;
             // The catch-up can bring the record of a device that a text has missed.
@@ -126,8 +126,11 @@ impl Client {
                 || store.has_pending_follow_up()?
                 || store.count_unshared_chats(time)? > 0;
             Ok((!is_pending).then_some(()))
-        })
-        .await
+        };
+        if check(&mut self.shared.lock_state())?.is_none() {
+            self.update_core(Request::Connect, ClientCore::request_connection);
+        }
+        self.wait_for(check).await
     }
 
     /// Makes this member's texts in `chat` wake the devices with `addresses`, which were learned outside the chat.

@@ -119,7 +119,11 @@ impl Store {
         self.add_contact(&record)?;
         self.announce_address(&record, now)?;
         self.acknowledge_address(&record)?;
-        self.retry_held_messages(now)
+        self.retry_held_messages(now)?;
+        // The requester repeats its text, which a push would then show a second time.
+        let sql =
+            "UPDATE received SET is_notified = TRUE WHERE channel_id = (SELECT channel_id FROM contacts WHERE id = ?)";
+        self.execute(sql, [record.id]).map(drop)
     }
 
     /// Deletes a request, and drops its repetitions. Its sender is not told.
