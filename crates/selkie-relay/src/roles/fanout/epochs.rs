@@ -104,14 +104,24 @@ impl Epochs {
             let max_store_count = if is_first_round { COMPLETE_STORE_QUORUM } else { usize::MAX };
             let incomplete = state.subscriptions.list_channels().filter(|(_, channel)| !channel.is_complete());
             let incomplete = incomplete.map(|(prefix, channel)| (prefix, &channel.confirming_stores[..]));
-            for (prefix, confirming_stores) in incomplete.chain(state.witness.list_undecided()) {
-                let custodians = chain.get_directory().get_custodians(epoch, prefix, context.now.epoch());
-                let mut stores: Vec<_> = (custodians.into_iter().map(|relay| relay.id))
-                    .filter(|&store| context.peers.is_reachable(store) && !confirming_stores.contains(&store))
-                    .collect();
+            let Some(roster) = chain.get_directory().get_roster(epoch) else { continue };
+            let mut groups = Vec::from_iter(roster.list_store_groups().map(|group| (group, Vec::new())));
+            for query @ (prefix, _) in incomplete.chain(state.witness.list_undecided()) {
+                groups[roster.get_stores(prefix).id().0 as usize].1.push(query);
+            }
+            for (group, queries) in groups.into_iter().filter(|(_, queries)| !queries.is_empty()) {
+                let custodians = chain.get_directory().get_group_custodians(epoch, group, context.now.epoch());
+                let mut stores = Vec::from_iter(custodians.into_iter().map(|relay| relay.id));
+                stores.retain(|&store| context.peers.is_reachable(store));
                 stores.sort_by_cached_key(|&store| context.peers.get_round_trip(store));
+                // No store has confirmed anything before the first round.
                 for store in stores.into_iter().take(max_store_count) {
-                    listings.entry((epoch, store)).or_default().push(prefix);
+                    let unconfirmed =
+                        queries.iter().filter(|(_, confirming_stores)| !confirming_stores.contains(&store));
+                    let mut prefixes = unconfirmed.map(|&(prefix, _)| prefix).peekable();
+                    if prefixes.peek().is_some() {
+                        listings.entry((epoch, store)).or_default().extend(prefixes);
+                    }
                 }
             }
         }

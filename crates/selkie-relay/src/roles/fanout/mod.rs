@@ -290,10 +290,8 @@ impl Role for Fanout {
     fn handle_link_up(&mut self, context: &mut Context, chain: &Chain, store: RelayId) {
         for (epoch, subscriptions) in self.epochs.list_subscriptions() {
             let Ok(roster) = chain.get_roster(epoch) else { continue };
-            for (prefix, _) in subscriptions.list_channels() {
-                if roster.get_stores(prefix).contains(store) {
-                    self.registrar.queue_prefix(context, epoch, store, prefix);
-                }
+            for prefix in subscriptions.select_prefixes(roster, |group| group.contains(store)) {
+                self.registrar.queue_prefix(context, epoch, store, prefix);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Epoch, InboxSignature, RelayId, TagPrefix, Timestamp};
+use selkie_protocol::{Epoch, Group, InboxSignature, RelayId, TagPrefix, Timestamp};
 
 use super::epochs::Epochs;
 use crate::chain::Chain;
@@ -99,14 +99,17 @@ impl Registrar {
             if !previous_epochs.contains(&epoch) || !(epoch.open_time()..epoch.freeze_time()).contains(&context.now) {
                 continue;
             }
-            for prefix in Vec::from_iter(subscriptions.list_channels().map(|(prefix, _)| prefix)) {
+            let is_degraded = |group: Group| {
+                group.ids().filter(|&store| !context.peers.is_reachable(store)).count() >= NOTIFYING_STORE_COUNT
+            };
+            for prefix in subscriptions.select_prefixes(roster, is_degraded) {
                 let group = roster.get_stores(prefix);
                 let stores = Vec::from_iter(group.ids().filter(|&store| context.peers.is_reachable(store)));
                 if !group.intersects_write_quorums(stores.len()) {
                     subscriptions.report_missing_stores(context, prefix);
                 }
                 let is_backfilling = group.contains(context.id) && context.peers.is_storing(context.id);
-                if !is_backfilling && !stores.is_empty() && stores.len() + NOTIFYING_STORE_COUNT <= group.size() {
+                if !is_backfilling && !stores.is_empty() {
                     self.queue_prefix(context, epoch, stores[poll_index % stores.len()], prefix);
                 }
             }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    COMPLETE_STORE_QUORUM, CertifiedMessage, InboxSignature, MessageId, Rejection, RejectionCode, RelayId, Roster, Tag,
-    TagPrefix, UncheckedMessage, take_prefix,
+    COMPLETE_STORE_QUORUM, CertifiedMessage, Group, InboxSignature, MessageId, Rejection, RejectionCode, RelayId,
+    Roster, Tag, TagPrefix, UncheckedMessage, take_prefix,
 };
+use smallvec::SmallVec;
 
 use super::SignedInbox;
-use super::shares::{Demand, Shares, compute_demand};
+use super::shares::{Demand, Shares};
 use crate::common::context::Context;
 use crate::common::entry::Entry;
 use crate::common::stream::{Responder, StreamKey};
@@ -51,13 +52,14 @@ struct Delivery {
     unconfirmed: Option<(RelayId, ShortDigest)>,
 }
 
-/// The subscriptions to one prefix.
+/// The subscriptions to one prefix. Most have one subscriber and no message, and then need no allocation.
+#[derive(Default)]
 pub(super) struct Channel {
     /// In ascending order.
-    subscribers: Vec<SequenceNumber>,
-    deliveries: HashMap<MessageId, Delivery>,
+    subscribers: SmallVec<[SequenceNumber; 2]>,
+    deliveries: BTreeMap<MessageId, Delivery>,
     /// The complete stores whose every message has been delivered.
-    pub confirming_stores: Vec<RelayId>,
+    pub confirming_stores: SmallVec<[RelayId; COMPLETE_STORE_QUORUM]>,
     inbox_signature: Option<Box<InboxSignature>>,
 }
 
@@ -114,9 +116,21 @@ impl Subscriptions {
         self.by_stream.is_empty()
     }
 
-    /// Sorted by prefix.
+    /// In no fixed order.
     pub fn list_channels(&self) -> impl Iterator<Item = (TagPrefix, &Channel)> {
-        BTreeMap::from_iter(self.by_prefix.iter().map(|(&prefix, channel)| (prefix, channel))).into_iter()
+        self.by_prefix.iter().map(|(&prefix, channel)| (prefix, channel))
+    }
+
+    /// Returns the sorted prefixes of the groups of `roster` for which `is_selected` holds. It is asked once per group.
+    pub fn select_prefixes(&self, roster: &Roster, is_selected: impl FnMut(Group) -> bool) -> Vec<TagPrefix> {
+        let selection = Vec::from_iter(roster.list_store_groups().map(is_selected));
+        if !selection.contains(&true) {
+            return Vec::new();
+        }
+        let is_in_selection = |prefix: &TagPrefix| selection[roster.get_stores(*prefix).id().0 as usize];
+        let mut prefixes = Vec::from_iter(self.by_prefix.keys().copied().filter(is_in_selection));
+        prefixes.sort_unstable();
+        prefixes
     }
 
     pub fn get_inbox_signature(&self, prefix: TagPrefix) -> Option<&InboxSignature> {
@@ -147,12 +161,13 @@ impl Subscriptions {
         tags.dedup();
         self.check_capacity(proxy, &tags)?;
         self.roster = Some(roster.clone());
-        let demand = compute_demand(roster, list_prefixes(&tags));
+        let demand = Demand::compute(roster, list_prefixes(&tags));
         while let Some(store) = self.shares.find_full_store(roster, &demand) {
             let detail = format!("the fanout has used its share of the registrations at store {store}");
             let rejection = Rejection::new(RejectionCode::Overloaded, detail);
-            let larger = self.by_number.iter().filter(|(_, other)| other.demand.get(&store) > demand.get(&store));
-            let largest = larger.max_by_key(|&(number, other)| (other.demand.get(&store), number));
+            let larger =
+                self.by_number.iter().filter(|(_, other)| other.demand.get_count(store) > demand.get_count(store));
+            let largest = larger.max_by_key(|&(number, other)| (other.demand.get_count(store), number));
             match largest.map(|(_, other)| other.responder.key).and_then(|key| self.remove(key)) {
                 Some(responder) => responder.refuse(context, rejection),
                 None => return Err(rejection),
@@ -187,10 +202,8 @@ impl Subscriptions {
         for prefix in list_prefixes(&tags) {
             self.set_used(prefix, true);
             let channel = self.by_prefix.entry(prefix).or_insert_with(|| Channel {
-                subscribers: Vec::new(),
-                deliveries: HashMap::new(),
-                confirming_stores: Vec::new(),
                 inbox_signature: inbox.take_if(|_| prefix.is_inbox()).map(|inbox| inbox.signature),
+                ..Channel::default()
             });
             register(prefix, channel.subscribers.is_empty());
             channel.subscribers.push(self.last_number);
@@ -221,7 +234,7 @@ impl Subscriptions {
         self.shares.remove_demand(&demand);
         for prefix in list_prefixes(&tags) {
             let Some(channel) = self.by_prefix.get_mut(&prefix) else { continue };
-            channel.subscribers.retain(|&subscriber| subscriber != number);
+            channel.subscribers.retain(|subscriber| *subscriber != number);
             if channel.subscribers.is_empty() {
                 self.by_prefix.remove(&prefix);
                 // A subscription completes after the freeze, when nothing is registered any more.

@@ -3,7 +3,7 @@
 //!
 //! The work is per prefix, however many phones ask for it, and shares the fanout's listings.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
@@ -25,14 +25,21 @@ const MAX_PREFIX_IDS: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Witness {
-    requests: BTreeMap<StreamKey, (Responder, Vec<TagPrefix>)>,
+    requests: BTreeMap<StreamKey, Request>,
     /// For each requested prefix, the hash of the ids that each complete store has listed.
-    reports: BTreeMap<TagPrefix, Reports>,
+    reports: HashMap<TagPrefix, Reports>,
     /// For each store, the prefix in which its last page ended, and that prefix's ids so far.
     truncated_prefixes: BTreeMap<RelayId, (TagPrefix, BTreeSet<MessageId>)>,
     /// What each proxy has taken of [`MAX_EPOCH_PREFIXES`].
     proxy_prefix_counts: BTreeMap<RelayId, usize>,
     has_new_reports: bool,
+}
+
+struct Request {
+    responder: Responder,
+    prefixes: Vec<TagPrefix>,
+    /// The agreed hashes of the first prefixes.
+    hashes: Vec<Hash>,
 }
 
 #[derive(Default)]
@@ -80,7 +87,7 @@ impl Witness {
         if let Some(SignedInbox { tag, signature }) = inbox {
             self.reports.entry(tag.prefix()).or_default().inbox_signature = Some(signature);
         }
-        self.requests.insert(responder.key, (responder, prefixes));
+        self.requests.insert(responder.key, Request { responder, prefixes, hashes: Vec::new() });
     }
 
     pub fn get_inbox_signature(&self, prefix: TagPrefix) -> Option<&InboxSignature> {
@@ -88,7 +95,7 @@ impl Witness {
     }
 
     pub fn remove(&mut self, key: StreamKey) -> Option<Responder> {
-        let (responder, prefixes) = self.requests.remove(&key)?;
+        let Request { responder, prefixes, .. } = self.requests.remove(&key)?;
         *self.proxy_prefix_counts.entry(key.proxy).or_default() -= prefixes.len().max(MIN_COUNTED_PREFIXES);
         for prefix in prefixes {
             let reports = self.reports.entry(prefix).or_default();
@@ -107,10 +114,10 @@ impl Witness {
     }
 
     pub fn refuse_all(self, context: &mut Context, rejection: &Rejection) {
-        self.requests.into_values().for_each(|(responder, _)| responder.refuse(context, rejection.clone()));
+        self.requests.into_values().for_each(|request| request.responder.refuse(context, rejection.clone()));
     }
 
-    /// Returns each prefix on which no two stores agree yet, with the stores that have reported.
+    /// Returns each prefix on which no two stores agree yet, with the stores that have reported, in no fixed order.
     pub fn list_undecided(&self) -> impl Iterator<Item = (TagPrefix, &[RelayId])> {
         let undecided = self.reports.iter().filter(|(_, reports)| reports.find_agreed_hash().is_none());
         undecided.map(|(&prefix, reports)| (prefix, &reports.stores[..]))
@@ -155,10 +162,9 @@ impl Witness {
         if !std::mem::take(&mut self.has_new_reports) {
             return;
         }
-        let digests = self.requests.iter().filter_map(|(&key, (_, prefixes))| {
-            let hashes: Option<Vec<_>> =
-                prefixes.iter().map(|prefix| self.reports[prefix].find_agreed_hash()).collect();
-            Some((key, compute_epoch_digest(hashes?)))
+        let digests = self.requests.iter_mut().filter_map(|(&key, Request { prefixes, hashes, .. })| {
+            hashes.extend(prefixes[hashes.len()..].iter().map_while(|prefix| self.reports[prefix].find_agreed_hash()));
+            (hashes.len() == prefixes.len()).then(|| (key, compute_epoch_digest(hashes.iter().copied())))
         });
         for (key, digest) in Vec::from_iter(digests) {
             if let Some(responder) = self.remove(key) {

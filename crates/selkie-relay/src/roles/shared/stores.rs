@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{InboxSignature, Rejection, RejectionCode, RelayId, WRITE_QUORUM};
+use selkie_protocol::{
+    InboxSignature, MIN_RELAY_COUNT, Rejection, RejectionCode, RelayId, Roster, STORE_GROUP_SIZE, WRITE_QUORUM,
+};
 
 use crate::common::context::Context;
 use crate::common::entry::check_count;
@@ -22,15 +24,23 @@ pub(crate) const MAX_SHORT_READ_BYTES: usize = 4096;
 /// The tags in one `BusyTags`: more than a store can write at their limit.
 pub(crate) const MAX_NOTICE_TAGS: usize = 64;
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Registrations in one epoch. Each relay of the roster gets an equal share.
+/// Registrations in one epoch at a store with the mean number of seats. Each relay of the roster gets an equal share.
 const MAX_EPOCH_REGISTRATIONS: usize = 1 << 20;
+/// The share at a store that has no roster of the epoch yet, which no roster exceeds.
+pub(crate) const MAX_UNLEASED_REGISTRATIONS: usize = MAX_EPOCH_REGISTRATIONS / MIN_RELAY_COUNT;
+/// In a large roster, a fifth of the relays are an epoch's fanouts. With 1,100 phones per relay and 17 tags each, one of
+/// them needs 600 registrations at each store, and one with three times the weight three times that.
+pub(crate) const MIN_REGISTRATION_SHARE: usize = 2048;
 
 /// The start of [`selkie_protocol::UncheckedMessage::compute_digest`].
 pub(crate) type ShortDigest = [u8; 16];
 
-/// How many prefixes one fanout may register at one store in an epoch whose roster has `relay_count` relays.
-pub(crate) fn get_registration_share(relay_count: usize) -> usize {
-    MAX_EPOCH_REGISTRATIONS / relay_count
+/// How many prefixes one fanout may register at `store` in an epoch of `roster`. More seats than the mean raise it.
+pub(crate) fn get_registration_share(roster: &Roster, store: RelayId) -> usize {
+    let relay_count = roster.relays().len();
+    let share = (MAX_EPOCH_REGISTRATIONS / relay_count).max(MIN_REGISTRATION_SHARE);
+    let seat_count = roster.list_store_groups().len() * STORE_GROUP_SIZE.min(relay_count);
+    share.max(share * roster.list_store_groups_of(store).count() * relay_count / seat_count)
 }
 
 pub(crate) fn decode_inbox_signatures(bytes: &[u8]) -> Result<Vec<InboxSignature>, Rejection> {

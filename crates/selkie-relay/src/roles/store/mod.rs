@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Epoch, MIN_RELAY_COUNT, RelayId, Timestamp};
+use selkie_protocol::{Epoch, RelayId, Timestamp};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use self::archive::{LogHistory, RepairPlan};
@@ -75,7 +75,7 @@ use crate::network::clock::EpochFloor;
 use crate::network::flow::Subject;
 use crate::roles::Role;
 use crate::roles::shared::status::StoreStatus;
-use crate::roles::shared::stores::MAX_FUTURE_EPOCHS;
+use crate::roles::shared::stores::{MAX_FUTURE_EPOCHS, MAX_UNLEASED_REGISTRATIONS, get_registration_share};
 
 /// An intact store's reconciliation of an epoch counts as repair only from this long after the freeze.
 const ROUTINE_MERGE_TIME: Duration = Duration::from_secs(10);
@@ -85,7 +85,7 @@ const CUSTODY_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) enum Completion {
     BatchWritten(BatchResult, Option<StorageError>),
     CapacityMeasured(Result<u64, StorageError>),
-    PhoneSliceRead(Box<Lookup>, Option<(Epoch, StorageError)>),
+    PhoneSliceRead(Vec<Lookup>, Option<(Epoch, StorageError)>),
     PeerSliceRead(PeerRead, Option<(Epoch, StorageError)>),
     RepairPlanned { epoch: Epoch, was_damaged: bool, result: Result<RepairPlan, StorageError> },
     MessagesCopied { epoch: Epoch, result: Result<usize, StorageError> },
@@ -251,8 +251,9 @@ impl Store {
         let epoch = Epoch(request.epoch);
         if can_register(context, epoch) {
             let roster = chain.get_directory().get_roster(epoch);
-            let relay_count = roster.map_or(MIN_RELAY_COUNT, |roster| roster.relays().len());
-            let result = self.notifier.register_prefixes(context, &self.writer.indexes, peer, request, relay_count);
+            let max_count =
+                roster.map_or(MAX_UNLEASED_REGISTRATIONS, |roster| get_registration_share(roster, context.id));
+            let result = self.notifier.register_prefixes(context, &self.writer.indexes, peer, request, max_count);
             if let Err(rejection) = result {
                 tracing::debug!(%rejection, "registration ignored");
             }
@@ -313,8 +314,8 @@ impl Store {
             Completion::LengthsChecked(Err(error)) => tracing::warn!(%error, "cannot check the lengths of the files"),
             Completion::CapacityMeasured(Ok(capacity_bytes)) => self.capacity.capacity_bytes = capacity_bytes,
             Completion::CapacityMeasured(Err(error)) => tracing::warn!(%error, "the store keeps its last capacity"),
-            Completion::PhoneSliceRead(lookup, failure) => {
-                self.phone_reads.finish_slice(context, lookup);
+            Completion::PhoneSliceRead(lookups, failure) => {
+                self.phone_reads.finish_slice(context, lookups);
                 if let Some((epoch, error)) = failure {
                     self.handle_disk_error(context, epoch, &error);
                 }

@@ -23,7 +23,7 @@ use crate::roles::store::provenance::RollbackNotices;
 use crate::roles::store::repair::epoch_states::DefectsSnapshot;
 
 /// The index headers and prefixes that one slice looks up.
-const SLICE_STEPS: usize = 256;
+pub(super) const SLICE_STEPS: usize = 256;
 
 /// Identifies this store's logs. It changes whenever they may have lost records, which invalidates all cursors.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,6 +125,16 @@ impl Lookup {
     pub fn add_inboxes(&mut self, epoch: Epoch, prefixes: Vec<TagPrefix>) {
         self.queries.extend(prefixes.into_iter().map(|prefix| (epoch, prefix)));
         self.complete.resize(self.queries.len().div_ceil(8), 0);
+    }
+
+    /// Returns the steps that remain if each prefix has another epoch.
+    pub fn count_max_steps(&self) -> usize {
+        2 * (self.queries.len() - self.next_index)
+    }
+
+    /// Returns the size of the page's messages so far.
+    pub fn count_message_bytes(&self) -> usize {
+        self.message_bytes
     }
 
     pub fn is_finished(&self) -> bool {

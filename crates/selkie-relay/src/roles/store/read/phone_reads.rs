@@ -4,9 +4,10 @@
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId};
 
-use super::lookup::{LogGeneration, Lookup, StoreView};
+use super::lookup::{LogGeneration, Lookup, SLICE_STEPS, StoreView};
 use crate::Lane;
 use crate::common::context::Context;
+use crate::common::entry::MAX_PAGE_BYTES;
 use crate::common::fair_queue::FairQueue;
 use crate::common::stream::{Responder, SealedRequest, StreamKey};
 use crate::roles::shared::stores::MAX_SHORT_READ_BYTES;
@@ -16,6 +17,9 @@ use crate::roles::store::Completion;
 const MAX_QUEUED_READS: usize = 256;
 /// Bounds the queue's memory.
 const MAX_QUEUED_LARGE_READS: usize = MAX_QUEUED_READS / 4;
+/// Most reads name a few prefixes, and one slice for each would cost more than their lookups. Each takes the event loop
+/// a decryption and perhaps a signature.
+const MAX_SLICE_READS: usize = 16;
 const MAX_REGULAR_READ_BYTES: usize = 64 * 1024;
 
 /// Each proxy has one queue for each class.
@@ -62,13 +66,13 @@ fn classify_request(request: &SealedRequest) -> ReadClass {
 
 pub(crate) struct PhoneReads {
     queue: FairQueue<(RelayId, ReadClass), QueuedRead>,
-    /// Whether a slice is running, and its request and next position unless that was cancelled.
-    running: Option<Option<(Responder, QueuePosition)>>,
+    /// For each read of the running slice, its request and next position unless that was cancelled.
+    running: Vec<Option<(Responder, QueuePosition)>>,
 }
 
 impl PhoneReads {
     pub fn new() -> Self {
-        Self { queue: FairQueue::new(MAX_QUEUED_READS), running: None }
+        Self { queue: FairQueue::new(MAX_QUEUED_READS), running: Vec::new() }
     }
 
     pub fn queue_request(&mut self, context: &mut Context, request: SealedRequest) {
@@ -101,30 +105,49 @@ impl PhoneReads {
 
     /// Starts the next slice unless one is running.
     pub fn start_slice(&mut self, context: &mut Context, generation: LogGeneration, get_view: impl Fn() -> StoreView) {
-        while self.running.is_none()
+        if !self.running.is_empty() {
+            return;
+        }
+        let (mut lookups, mut step_count) = (Vec::new(), 0);
+        while lookups.len() < MAX_SLICE_READS
+            && step_count < SLICE_STEPS
             && let Some(read) = self.queue.pop()
         {
             let position = read.get_next_position();
-            let Some((responder, mut lookup)) = open_read(context, read, generation) else { continue };
-            self.running = Some(Some((responder, position)));
-            let view = get_view();
-            context.spawn(Lane::Reads, move |services| {
-                let error = lookup.run_slice(&services.storage, &view).err();
-                Completion::PhoneSliceRead(lookup, error)
-            });
+            let Some((responder, lookup)) = open_read(context, read, generation) else { continue };
+            step_count += lookup.count_max_steps();
+            self.running.push(Some((responder, position)));
+            lookups.push(*lookup);
         }
+        if lookups.is_empty() {
+            return;
+        }
+        let view = get_view();
+        context.spawn(Lane::Reads, move |services| {
+            let (mut message_bytes, mut failure) = (0, None);
+            for lookup in &mut lookups {
+                failure = lookup.run_slice(&services.storage, &view).err();
+                message_bytes += lookup.count_message_bytes();
+                if failure.is_some() || message_bytes >= MAX_PAGE_BYTES {
+                    break;
+                }
+            }
+            Completion::PhoneSliceRead(lookups, failure)
+        });
     }
 
-    pub fn finish_slice(&mut self, context: &mut Context, mut lookup: Box<Lookup>) {
-        let Some((mut responder, position)) = self.running.take().flatten() else { return };
-        for message in lookup.take_messages() {
-            responder.send(context, reply::Body::Delivery(message));
-        }
-        if lookup.is_finished() {
-            responder.finish(context, reply::Body::Listing(lookup.into_listing()));
-        } else {
-            let source = (responder.key.proxy, position.class);
-            self.queue_read(context, source, QueuedRead::Started(responder, position, lookup));
+    pub fn finish_slice(&mut self, context: &mut Context, lookups: Vec<Lookup>) {
+        for (running, mut lookup) in std::mem::take(&mut self.running).into_iter().zip(lookups) {
+            let Some((mut responder, position)) = running else { continue };
+            for message in lookup.take_messages() {
+                responder.send(context, reply::Body::Delivery(message));
+            }
+            if lookup.is_finished() {
+                responder.finish(context, reply::Body::Listing(lookup.into_listing()));
+            } else {
+                let source = (responder.key.proxy, position.class);
+                self.queue_read(context, source, QueuedRead::Started(responder, position, Box::new(lookup)));
+            }
         }
     }
 
@@ -138,7 +161,7 @@ impl PhoneReads {
         for class in [ReadClass::Large, ReadClass::Regular, ReadClass::Short] {
             self.queue.retain_from((proxy, class), is_kept);
         }
-        if let Some(running) = &mut self.running {
+        for running in &mut self.running {
             running.take_if(|(responder, _)| responder.key.proxy == proxy && is_cancelled(responder.key));
         }
     }

@@ -15,7 +15,7 @@ use crate::common::context::Context;
 use crate::common::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use crate::common::timers::Timer;
 use crate::network::flow::{MIN_LARGE_BYTES, Subject};
-use crate::roles::shared::stores::{ShortDigest, decode_inbox_signatures, get_registration_share};
+use crate::roles::shared::stores::{ShortDigest, decode_inbox_signatures};
 use crate::roles::store::open_index::OpenIndexes;
 
 /// Epochs with registrations of one fanout: two open ones, three ahead, and slack for clocks.
@@ -115,14 +115,14 @@ fn continue_replay(
 }
 
 impl Notifier {
-    /// Records the fanout's prefixes and starts their replay. `relay_count` is the size of the roster.
+    /// Records the fanout's prefixes and starts their replay. `max_count` is its share.
     pub fn register_prefixes(
         &mut self,
         context: &mut Context,
         indexes: &OpenIndexes,
         fanout: RelayId,
         request: wire::RegisterPrefixes,
-        relay_count: usize,
+        max_count: usize,
     ) -> Result<(), Rejection> {
         let epoch = Epoch(request.epoch);
         let mut prefixes = TagPrefix::decode_list(&request.prefixes)?;
@@ -142,7 +142,6 @@ impl Notifier {
         let registrations = self.registrations.entry(epoch).or_default();
         registrations.release_prefixes(fanout, released_prefixes);
         let count = registrations.counts.entry(fanout).or_default();
-        let max_count = get_registration_share(relay_count);
         let mut replay = BTreeMap::new();
         for prefix in prefixes {
             if *count >= max_count && !registrations.fanouts.contains_key(&prefix) {
