@@ -21,6 +21,7 @@ pub enum Category {
     Registration,
     Publish,
     ForwardedPublish,
+    DirectRead,
     OtherRequest,
     /// Any other frames.
     Sampled,
@@ -54,6 +55,8 @@ pub enum Content {
         proxy_id: u32,
         sealed_prefix: SealedPrefix,
     },
+    /// The relay, as a proxy, sent this read to its store without a second hop.
+    DirectRead(SealedPrefix),
 }
 
 /// The start of a sealed request, which is random and the same on each of its links.
@@ -64,6 +67,10 @@ impl Entry {
     pub fn find_forwarded_publish(&self) -> Option<(SealedPrefix, RelayId)> {
         let Content::ForwardedPublish { proxy_id, sealed_prefix } = self.content else { return None };
         Some((sealed_prefix, RelayId(proxy_id)))
+    }
+
+    pub fn find_direct_read(&self) -> Option<SealedPrefix> {
+        if let Content::DirectRead(sealed_prefix) = self.content { Some(sealed_prefix) } else { None }
     }
 
     /// Returns the ballot of a sent vote request or vote.

@@ -5,14 +5,14 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use prost::Message;
 use selkie_client::Invite;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
-use selkie_protocol::{Ballot, Epoch, RelayId, RelayKeys, RequestKind, Tag, open_request};
+use selkie_protocol::{Ballot, Epoch, InboxSignature, RelayId, RelayKeys, RequestKind, Tag, open_request};
 
 use super::capture::{Content, Entry, SealedPrefix, get_nullifier};
 use super::fields::list_fields;
 use super::sample::{Arrival, Evidence, Mention, MessageSlot, Sample, Trace};
 use super::scanner::{Hit, Scanner};
 use super::subjects::{Subjects, TagIndex, get_prefix, index_tags};
-use crate::history::{ChannelIndex, RelayIndex, TimeMs};
+use crate::history::{ChannelIndex, MemberIndex, RelayIndex, TimeMs};
 
 /// A long field is compared in pieces this far apart: one for each coordinate of a proof.
 const PIECE_STRIDE: usize = 48;
@@ -43,6 +43,8 @@ pub struct Inspector<'a> {
     text_scanner: Scanner,
     /// The proxy of each publish that a second hop has received.
     pub publish_proxies: HashMap<SealedPrefix, RelayId>,
+    /// The reads that a proxy has sent to their store itself.
+    pub direct_reads: HashSet<SealedPrefix>,
 }
 
 impl<'a> Inspector<'a> {
@@ -59,6 +61,7 @@ impl<'a> Inspector<'a> {
             binary_scanner,
             text_scanner,
             publish_proxies: HashMap::new(),
+            direct_reads: HashSet::new(),
         }
     }
 
@@ -90,8 +93,8 @@ struct Inspection<'a> {
     sample: Sample,
     /// In order of time.
     logged_mentions: Vec<(TimeMs, Mention)>,
-    /// The proxy, epoch and channels of each request that the relay got as a fanout or witness.
-    subscriptions: HashSet<(RelayId, Epoch, BTreeSet<ChannelIndex>)>,
+    /// The proxy, epoch, channels and followed inbox of each request that the relay got as a fanout or witness.
+    subscriptions: HashSet<(RelayId, Epoch, BTreeSet<ChannelIndex>, Option<MemberIndex>)>,
 }
 
 impl Inspection<'_> {
@@ -105,7 +108,7 @@ impl Inspection<'_> {
             }
             Content::SentFrame(bytes) => self.inspect_frame(bytes, time_ms),
             Content::Request { proxy_id, request } => _ = self.inspect_request(RelayId(*proxy_id), request, keys),
-            Content::ForwardedPublish { .. } => {}
+            Content::ForwardedPublish { .. } | Content::DirectRead(_) => {}
             Content::ReceivedWrite(nullifier) => {
                 if let Some(slot) = self.inspector.subjects.find_slot(nullifier) {
                     let relay = self.relay;
@@ -137,10 +140,13 @@ impl Inspection<'_> {
     /// Binary data may hold commitments, or messages, but not both, and never a key or an address.
     fn inspect_data(&mut self, evidence: Evidence, name: &str, data: &[u8]) -> Vec<(usize, Hit)> {
         let hits = self.inspector.binary_scanner.find_hits(data);
-        let has_message =
-            hits.iter().any(|(_, hit)| matches!(hit, Hit::Message(_) | Hit::Reservation(_) | Hit::Tag(_)));
+        let has_message = hits
+            .iter()
+            .any(|(_, hit)| matches!(hit, Hit::Message(_) | Hit::Reservation(_) | Hit::Tag(_) | Hit::InboxTag(_)));
         let leak = hits.iter().find_map(|(_, hit)| match hit {
-            Hit::Secret(_) | Hit::ChannelKey(_) | Hit::Address(_) => Some(format!("{} is in {name}", hit.describe())),
+            Hit::Secret(_) | Hit::ChannelKey(_) | Hit::InboxKey(_) | Hit::Address(_) => {
+                Some(format!("{} is in {name}", hit.describe()))
+            }
             Hit::Commitment(_) if has_message => Some(format!("{} is beside a message in {name}", hit.describe())),
             _ => None,
         });
@@ -231,6 +237,16 @@ impl Inspection<'_> {
             }
             RequestKind::Read => {
                 let read: wire::Read = open_plaintext(keys, &request)?;
+                if let Some(inbox) = &read.inbox {
+                    let has_second_hop = !self.inspector.direct_reads.contains(request.sealed.first_chunk()?);
+                    let finding =
+                        [(!has_second_hop, "shows its proxy"), (!read.prefixes.is_empty(), "names other tags")]
+                            .into_iter()
+                            .find_map(|(is_found, leak)| {
+                                is_found.then(|| format!("a read of an inbox in epoch {} {leak}", inbox.epoch))
+                            });
+                    self.record_case(Evidence::InboxRead, finding);
+                }
                 let queries = read.decode_queries(keys.relay_id()).ok()?;
                 let tags = queries.iter().filter_map(|(_, prefix)| subjects.tags.get(prefix.as_bytes()));
                 self.sample.reads.push(tags.map(|(channel, epoch)| (*channel, epoch.0)).collect());
@@ -257,7 +273,9 @@ impl Inspection<'_> {
         for (_, hit) in self.inspector.binary_scanner.find_hits(&bytes) {
             match hit {
                 Hit::Reservation(slot) => self.record_fields(slot, "Reservation", &bytes),
-                Hit::Message(_) | Hit::Tag(_) => finding = Some(format!("{} is in a reservation", hit.describe())),
+                Hit::Message(_) | Hit::Tag(_) | Hit::InboxTag(_) => {
+                    finding = Some(format!("{} is in a reservation", hit.describe()))
+                }
                 _ => {}
             }
         }
@@ -268,19 +286,25 @@ impl Inspection<'_> {
     fn inspect_subscription(&mut self, proxy_id: RelayId, request: &wire::Subscribe) {
         let prefixes = request.tags.chunks(Tag::BYTES).filter_map(get_prefix);
         let prefixes = prefixes.chain(request.witness_prefixes.as_chunks().0.iter().copied());
-        let (channels, epochs): (BTreeSet<_>, BTreeSet<_>) =
+        let (channels, mut epochs): (BTreeSet<_>, BTreeSet<_>) =
             prefixes.filter_map(|prefix| self.inspector.tags.get(&prefix).copied()).unzip();
+        let (epoch, signature) =
+            (Epoch(request.epoch), InboxSignature::decode_optional(&request.inbox_signature).ok().flatten());
+        let inbox = signature.and_then(|signature| {
+            self.inspector.subjects.inbox_tags.get(&signature.compute_claimed_tag(epoch)).copied()
+        });
+        epochs.extend(inbox.map(|_| epoch));
         if epochs.len() > 1 {
             self.record_case(Evidence::Frame, Some(format!("a subscription has tags of {} epochs", epochs.len())));
         }
-        self.subscriptions.extend(epochs.first().map(|&epoch| (proxy_id, epoch, channels)));
+        self.subscriptions.extend(epochs.first().map(|&epoch| (proxy_id, epoch, channels, inbox)));
     }
 
     fn count_subscriptions(&mut self) {
         let subscriptions = std::mem::take(&mut self.subscriptions);
-        for (proxy_id, epoch, channels) in &subscriptions {
+        for (proxy_id, epoch, channels, inbox) in &subscriptions {
             self.record_case(Evidence::Subscription, None);
-            if subscriptions.contains(&(*proxy_id, epoch.previous(), channels.clone())) {
+            if subscriptions.contains(&(*proxy_id, epoch.previous(), channels.clone(), *inbox)) {
                 self.record_case(Evidence::RepeatedSubscription, None);
             }
         }

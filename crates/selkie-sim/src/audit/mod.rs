@@ -24,6 +24,7 @@
 //! - `private_disks` and `private_frames`: a file, frame or request holds a secret, routing key or address, or a
 //!   commitment as well as a message or tag. Or a fanout or witness request has tags of two epochs, or a reservation holds
 //!   a nullifier, signal or tag.
+//! - `private_inbox_reads`: a store gets a read of an inbox from the reader's proxy, or together with other tags.
 //! - `no_sender_beside`: a member's leaf index or address is beside most of its messages, and not beside as many of the
 //!   others of that time and size: in a frame, in a file as the nearest message on one side within 512 bytes, or in the
 //!   coordinator's log within 250 ms. Addresses are tested only on loopback.
@@ -36,6 +37,8 @@
 //! with the member's proxies, coordinator, `message_id`, the first `message_id`, relay ids beside the message, and the clock offset. A
 //! feature fails if chance gives its result with a probability below 10⁻¹⁰, such as 607 right of 1,000. A weaker bias
 //! passes. Partitions and the 75 s after them are left out, and so are a phone's roots for 75 s after it returns.
+//!
+//! An inbox's secret and address count as routing keys, and its blinded keys as tags.
 //!
 //! The last three checks need a run that spans two epochs. The tests plant a leak for each check and feature.
 
@@ -129,13 +132,16 @@ fn inspect_relays(testbed: &Testbed, subjects: &Subjects, metrics: Vec<Option<St
     let index_entries = |(relay, _): &(RelayIndex, _)| {
         let entries = load_entries(*relay)?;
         let ballots = Vec::from_iter(entries.iter().filter_map(Entry::find_ballot));
-        anyhow::Ok((ballots, Vec::from_iter(entries.iter().filter_map(Entry::find_forwarded_publish))))
+        let publishes = Vec::from_iter(entries.iter().filter_map(Entry::find_forwarded_publish));
+        anyhow::Ok((ballots, (publishes, Vec::from_iter(entries.iter().filter_map(Entry::find_direct_read)))))
     };
-    let (ballots, publishes): (Vec<_>, Vec<_>) = relays.par_iter().map(index_entries).collect::<Result<_>>()?;
+    let (ballots, (publishes, direct_reads)): (Vec<_>, (Vec<_>, Vec<_>)) =
+        relays.par_iter().map(index_entries).collect::<Result<_>>()?;
     let channels =
         (testbed.plan.topology.list_shared_channels()).map(|channel| (channel, testbed.keys.derive_invite(channel)));
     let mut inspector = Inspector::new(subjects, &Vec::from_iter(channels), ballots.into_iter().flatten());
     inspector.publish_proxies.extend(publishes.into_iter().flatten());
+    inspector.direct_reads.extend(direct_reads.into_iter().flatten());
     let inspect_relay = |(relay, metrics): (RelayIndex, Option<String>)| {
         let layout = testbed.layout.get_relay(relay as usize);
         let evidence = RelayEvidence {

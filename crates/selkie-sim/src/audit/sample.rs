@@ -78,10 +78,12 @@ pub enum Evidence {
     MetricsLine,
     File,
     Frame,
-    /// A request to a fanout or witness that names a channel. These are only counted.
+    /// A request to a fanout or witness that names a channel or a followed inbox. These are only counted.
     Subscription,
     /// One of them whose relay got the same channels from the same proxy for the previous epoch.
     RepeatedSubscription,
+    /// A read of an inbox.
+    InboxRead,
 }
 
 /// The result of searching one kind of evidence for private values.

@@ -3,7 +3,7 @@
 use aho_corasick::AhoCorasick;
 use bytes::Bytes;
 use data_encoding::{BASE64, HEXLOWER};
-use selkie_protocol::Ballot;
+use selkie_protocol::{Ballot, InboxSignature, RelayId};
 
 use super::sample::{Mention, MessageSlot};
 use super::subjects::Subjects;
@@ -21,6 +21,10 @@ pub enum Hit {
     Address(MemberIndex),
     ChannelKey(ChannelIndex),
     Tag(ChannelIndex),
+    /// The secret or address of a member's inbox.
+    InboxKey(MemberIndex),
+    /// Its tag or key of one epoch.
+    InboxTag(MemberIndex),
     /// A message's nullifier, signal or id.
     Message(MessageSlot),
     /// The key that reserves a message's id.
@@ -39,6 +43,8 @@ impl Hit {
             }
             Self::ChannelKey(channel) => format!("the secret or routing key of channel {channel}"),
             Self::Tag(channel) => format!("a tag of channel {channel}"),
+            Self::InboxKey(member) => format!("the secret or address of the inbox of member {member}"),
+            Self::InboxTag(member) => format!("a tag or blinded key of the inbox of member {member}"),
             Self::Message(slot) => format!("an identifier of a message of member {}", slot.member),
             Self::Reservation(slot) => format!("a reservation key of member {}", slot.member),
             Self::Mention(Mention::LeafIndex(member)) => format!("the leaf index of member {member}"),
@@ -105,6 +111,16 @@ fn list_values(subjects: &Subjects, ballots: impl IntoIterator<Item = Ballot>) -
     for (index, member) in (0..).zip(&subjects.members) {
         values.push((member.secret.expose_bytes().into(), Hit::Secret(index)));
         values.push((member.secret.compute_commitment().as_bytes().into(), Hit::Commitment(index)));
+        let inbox = &member.inbox;
+        values
+            .extend([inbox.expose_secret(), inbox.address().as_bytes()].map(|key| (key.into(), Hit::InboxKey(index))));
+        for &epoch in &subjects.epochs {
+            // A signature starts with the blinded key.
+            let signature = InboxSignature::encode_list([&inbox.sign_request(epoch, RelayId::default())]);
+            values.extend(
+                [&signature[..], inbox.derive_tag(epoch).as_bytes()].map(|value| (value.into(), Hit::InboxTag(index))),
+            );
+        }
     }
     for (channel, invite) in &subjects.channels {
         values.extend(

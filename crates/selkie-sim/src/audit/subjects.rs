@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use selkie_client::Invite;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, NetworkId, OwnedKey, RelayId, ReservationKey, Roster, Timestamp};
+use selkie_protocol::{
+    Epoch, InboxKey, MESSAGE_LIMIT, NetworkId, OwnedKey, RelayId, ReservationKey, Roster, Tag, Timestamp,
+};
 use selkie_rln::{IdentitySecret, Nullifier};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +46,7 @@ pub struct Member {
     pub secret: IdentitySecret,
     pub address: Ipv4Addr,
     pub leaf_index: u32,
+    pub inbox: InboxKey,
 }
 
 /// Everything that the audit knows and a relay does not.
@@ -59,6 +62,7 @@ pub struct Subjects {
     pub reservation_keys: HashMap<Prefix, (ReservationKey, MessageSlot)>,
     pub epochs: Vec<Epoch>,
     pub tags: TagIndex,
+    pub inbox_tags: HashMap<Tag, MemberIndex>,
 }
 
 impl Subjects {
@@ -69,6 +73,7 @@ impl Subjects {
             secret: keys.derive_secret(member),
             address: PhoneDialer::get_source_address(member),
             leaf_index: plan.members.get_leaf_index(member),
+            inbox: keys.derive_inbox_key(member),
         };
         // A nullifier does not tell which of two devices has used it.
         let members = (0..plan.members.device_pairs.0.start.min(MAX_MEMBERS)).map(build_member).collect();
@@ -109,7 +114,21 @@ impl Subjects {
         };
         let reservation_keys = nullifiers.par_iter().map(derive_key).collect();
         let tags = index_tags(&channels, &epochs);
-        Self { start_time: period.start, members, channels, relays, nullifiers, reservation_keys, epochs, tags }
+        let inboxes = (0..).zip(&members);
+        let inbox_tags = inboxes
+            .flat_map(|(index, member)| epochs.iter().map(move |&epoch| (member.inbox.derive_tag(epoch), index)))
+            .collect();
+        Self {
+            inbox_tags,
+            start_time: period.start,
+            members,
+            channels,
+            relays,
+            nullifiers,
+            reservation_keys,
+            epochs,
+            tags,
+        }
     }
 
     /// Returns whose `nullifier` this is, if a followed member's.

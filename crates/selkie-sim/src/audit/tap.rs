@@ -4,7 +4,7 @@
 //! of frame, ever more sparsely, so that rare kinds are all seen and frequent ones cost next to nothing.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::mem::{Discriminant, discriminant};
 use std::path::{Path, PathBuf};
@@ -24,7 +24,7 @@ use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::format::FmtSpan;
 use tracing_subscriber::registry::LookupSpan;
 
-use super::capture::{CaptureWriter, Category, Content, Entry, get_nullifier};
+use super::capture::{CaptureWriter, Category, Content, Entry, SealedPrefix, get_nullifier};
 use super::subjects::Watchlist;
 
 const MAX_LINE_BYTES: usize = 16 << 10;
@@ -84,6 +84,13 @@ impl Source {
     }
 }
 
+/// Identifies a read on its way to a second hop if `is_to_hop`, and else to its store.
+fn find_read(frame: &wire::PeerFrame, is_to_hop: bool) -> Option<SealedPrefix> {
+    let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return None };
+    let is_match = request.kind() == RequestKind::Read && request.next_relay_id.is_some() == is_to_hop;
+    request.sealed.first_chunk().copied().filter(|_| is_match)
+}
+
 /// Captures what one relay process logs, sends and is asked.
 #[derive(Clone)]
 pub struct Tap(Arc<Mutex<State>>);
@@ -96,6 +103,8 @@ struct State {
     /// A frame that goes to a whole group is captured once.
     last_watched_frame: wire::PeerFrame,
     reassembler: Reassembler<Link>,
+    /// The reads that the relay has got as a second hop, and not passed on yet.
+    hop_reads: HashSet<SealedPrefix>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -141,6 +150,7 @@ impl Tap {
             counts: HashMap::new(),
             last_watched_frame: wire::PeerFrame::default(),
             reassembler: Reassembler::new(FrameLimits::PEER.max_inbound_frame_bytes),
+            hop_reads: HashSet::new(),
         }))))
     }
 
@@ -170,6 +180,9 @@ impl Tap {
         {
             state.append_content(Category::Registration, Content::Registration(registration.prefixes.to_vec()));
         }
+        if let Some(sealed_prefix) = find_read(frame, false).filter(|prefix| !state.hop_reads.remove(prefix)) {
+            state.append_content(Category::DirectRead, Content::DirectRead(sealed_prefix));
+        }
         if state.draw_sample(Source::from_frame(frame)) {
             state.append_content(Category::Sampled, Content::SentFrame(frame.encode_to_vec()));
         }
@@ -185,6 +198,7 @@ impl Tap {
         {
             state.append_content(Category::Watched, Content::ReceivedWrite(nullifier.to_vec()));
         }
+        state.hop_reads.extend(find_read(frame, true));
         let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return };
         if request.next_relay_id.is_some()
             && request.kind() == RequestKind::Publish

@@ -50,6 +50,7 @@ pub fn judge_samples(history: &History) -> Option<(Vec<Event>, PrivacyFigures)> 
         ("private_metrics", get_search(Evidence::MetricsLine)),
         ("private_disks", get_search(Evidence::File)),
         ("private_frames", get_search(Evidence::Frame)),
+        ("private_inbox_reads", get_search(Evidence::InboxRead)),
         ("no_sender_beside", find_sender_mentions(&sample)),
         ("no_shared_value", find_shared_values(&sample)),
         ("no_personal_root", find_personal_roots(&messages)),

@@ -10,7 +10,9 @@ use rand::seq::index;
 use selkie_client::Invite;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
-use selkie_protocol::{EPOCH_DURATION, Epoch, NetworkId, RelayKeys, RequestKind, Tag, seal_request};
+use selkie_protocol::{
+    EPOCH_DURATION, Epoch, InboxKey, NetworkId, RelayKeys, RequestKind, Tag, hash_bytes, seal_request,
+};
 use selkie_rln::IdentitySecret;
 
 use crate::audit::capture::{Content, Entry};
@@ -30,10 +32,11 @@ static RELAY_KEYS: LazyLock<Vec<RelayKeys>> =
 
 pub static SUBJECTS: LazyLock<Subjects> = LazyLock::new(|| {
     let rng = &mut derive_rng(0, "subjects", 0);
-    let build_member = |index| Member {
+    let build_member = |index: u32| Member {
         secret: IdentitySecret::generate(rng),
         address: Ipv4Addr::new(127, 1 + index as u8, 0, 1),
         leaf_index: index * 1_000,
+        inbox: InboxKey::from_bytes(hash_bytes(&index.to_le_bytes())),
     };
     let members = (0..MEMBER_COUNT).map(build_member).collect();
     let channels = (0..4).map(|channel| (channel, Invite::generate(rng))).collect();
@@ -137,6 +140,7 @@ impl Model {
                 }
             }
         }
+        model.record_request(1, 0, RequestKind::Read, &build_inbox_read(0));
         model.relays.iter_mut().for_each(|relay| relay.entries.sort_by_key(|entry| entry.time_ms));
         model
     }
@@ -210,9 +214,19 @@ impl Model {
 
     /// Inspects each relay by itself, as the machines of a split run do.
     pub fn build_history(&self) -> History {
-        let events = self.relays.iter().map(|relay| Event::AuditSample(Box::new(INSPECTOR.inspect_relay(relay))));
+        self.inspect_relays(&INSPECTOR)
+    }
+
+    pub fn inspect_relays(&self, inspector: &Inspector) -> History {
+        let events = self.relays.iter().map(|relay| Event::AuditSample(Box::new(inspector.inspect_relay(relay))));
         History { events: events.collect(), ..History::default() }
     }
+}
+
+/// Returns the first member's read of its inbox at the relay with `store_index`.
+pub fn build_inbox_read(store_index: usize) -> wire::Read {
+    let signature = SUBJECTS.members[0].inbox.sign_request(FIRST_EPOCH, SUBJECTS.relays[store_index].0);
+    wire::Read::for_inbox(FIRST_EPOCH, &signature)
 }
 
 pub fn wrap_validation(body: validation_message::Body) -> peer_frame::Body {

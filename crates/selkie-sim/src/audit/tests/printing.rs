@@ -4,7 +4,7 @@ use std::fmt::{Debug, Display};
 use std::marker::PhantomData;
 
 use selkie_client::{Identity, Invite};
-use selkie_protocol::{Envelope, Epoch, MessageId, Tag, TagPrefix, wire};
+use selkie_protocol::{Envelope, Epoch, InboxAddress, InboxKey, InboxSignature, MessageId, Tag, TagPrefix, wire};
 use selkie_rln::{Commitment, ExternalNullifier, IdentitySecret, MerkleTree, Nullifier, Signal, TreeNode, Witness};
 
 use crate::plan::derive_rng;
@@ -40,7 +40,7 @@ fn private_types_lack_the_formatting_traits() {
         wire::Admit, wire::Subscribe, wire::Read, wire::GetTree, wire::Register, wire::Registered, wire::NodeChange);
     assert_eq!(with_debug, ["Epoch"]);
     let with_display = list_types_with!(HAS_DISPLAY: Epoch, IdentitySecret, Commitment, Nullifier, Signal, TreeNode, Tag,
-        TagPrefix, MessageId, Invite, Identity);
+        TagPrefix, MessageId, Invite, Identity, InboxKey, InboxAddress, InboxSignature);
     assert_eq!(with_display, ["Epoch"]);
 }
 

@@ -7,7 +7,7 @@ use super::model::{SUBJECTS, wrap_validation};
 use crate::audit::Tap;
 use crate::audit::capture::{Content, load_entries};
 
-fn capture_contents(observe: impl FnOnce(&Tap)) -> Vec<Content> {
+pub fn capture_contents(observe: impl FnOnce(&Tap)) -> Vec<Content> {
     let directory = tempfile::tempdir().unwrap();
     let relay_directory = directory.path().join("relay-0");
     let tap = Tap::create(&relay_directory.join("relay.toml")).unwrap();
