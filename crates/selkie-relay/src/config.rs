@@ -14,7 +14,6 @@ const DEFAULT_METRICS_PORT: u16 = 9740;
 /// Holds a week of one relay's share, among 400, of a third of 20,000 messages/s.
 pub(crate) const DEFAULT_DISK_BUDGET_MB: NonZeroU32 = NonZeroU32::new(160_000).unwrap();
 const DEFAULT_BANDWIDTH_BUDGET_MBIT_S: NonZeroU32 = NonZeroU32::new(100).unwrap();
-const DEFAULT_MAX_MEMBER_CONNECTIONS: usize = 4096;
 
 /// An operator's settings for one relay.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,8 +48,10 @@ pub struct Config {
     pub monthly_traffic_gb: Option<NonZeroU32>,
     /// The cores for which it takes load. Unset: all that are available to it.
     pub cores: Option<f64>,
-    #[serde(default = "get_default_max_member_connections")]
-    pub max_member_connections: usize,
+    /// The memory that it may use, such as a container's limit. Unset: the machine's.
+    pub memory_mb: Option<NonZeroU32>,
+    /// Admitted connections of phones. Unset: as many as `cores`, `memory_mb` and the limit on open files allow.
+    pub max_member_connections: Option<usize>,
     /// Threads that verify members' proofs. Unset: one less than the available cores, from 1 to 4.
     pub verifier_threads: Option<NonZeroUsize>,
 }
@@ -89,7 +90,8 @@ impl Config {
             bandwidth_budget_mbit_s: DEFAULT_BANDWIDTH_BUDGET_MBIT_S,
             monthly_traffic_gb: None,
             cores: None,
-            max_member_connections: DEFAULT_MAX_MEMBER_CONNECTIONS,
+            memory_mb: None,
+            max_member_connections: None,
             verifier_threads: None,
         }
     }
@@ -147,10 +149,6 @@ fn get_default_disk_budget_mb() -> NonZeroU32 {
 
 fn get_default_bandwidth_budget_mbit_s() -> NonZeroU32 {
     DEFAULT_BANDWIDTH_BUDGET_MBIT_S
-}
-
-fn get_default_max_member_connections() -> usize {
-    DEFAULT_MAX_MEMBER_CONNECTIONS
 }
 
 #[cfg(test)]

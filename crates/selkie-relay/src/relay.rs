@@ -111,7 +111,7 @@ impl Relay {
             validator,
             store,
             fanout: Fanout::new(),
-            second_hop: SecondHop::default(),
+            second_hop: SecondHop::new(setup.max_member_connections),
             chain,
             context,
         })

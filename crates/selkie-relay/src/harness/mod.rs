@@ -189,7 +189,7 @@ pub fn create_setup(test: &TestNetwork, index: usize, seed: u64) -> RelaySetup {
         keys: Arc::new(test.relay_keys[index].clone()),
         random_seed: hash_bytes([seed, index as u64].map(u64::to_le_bytes).as_flattened()),
         verifier_threads: 1,
-        max_member_connections: usize::MAX,
+        max_member_connections: 4096,
     }
 }
 

@@ -23,8 +23,8 @@ use crate::roles::shared::forwarding::{
     MIN_COUNTED_REPLY_BYTES, Priority, cancel_stream, check_backlog, get_request_limits,
 };
 
-/// Of the open streams of one kind. Those of a target can have as much as remains free, and those of a proxy half of that.
-const MAX_OPEN_WEIGHT: usize = 4096;
+/// The least limit on the weight of the open streams of one kind.
+const MIN_OPEN_WEIGHT: usize = 4096;
 /// The small reads that one proxy gets through all second hops together.
 const NETWORK_READ_RATE: Rate = Rate { per_second: 5000.0, burst: 64_000.0 };
 /// The small messages of a throttled [`FlowKey`] through all second hops together.
@@ -36,18 +36,30 @@ const MIN_OPEN_MESSAGES: usize = 4;
 /// A throttle lasts this long after the coordinator's last refusal.
 const THROTTLE_DURATION: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub(crate) struct SecondHop {
     /// By the proxy's key.
     streams: BTreeMap<StreamKey, Stream>,
     /// The proxy's key for each target and stream id.
     proxy_keys: BTreeMap<(RelayId, u64), StreamKey>,
+    /// The sums over `streams`, without those of zero.
+    loads: BTreeMap<Load, usize>,
+    /// For the streams of one kind. Those of a target can have as much as remains free, and those of a proxy half of that.
+    max_open_weight: usize,
     read_quotas: BTreeMap<RelayId, TokenBucket>,
     throttles: BTreeMap<FlowKey, Throttle>,
 }
 
 /// A proxy, a coordinator and a priority.
 type FlowKey = (RelayId, RelayId, Priority);
+
+/// A set of open streams. A flow counts them, and the others add their weights.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Load {
+    Total(RequestKind),
+    Proxy(RequestKind, RelayId),
+    Target(RequestKind, RelayId),
+    Flow(RequestKind, FlowKey),
+}
 
 struct Throttle {
     quota: TokenBucket,
@@ -66,7 +78,27 @@ struct Stream {
     reply_bytes: usize,
 }
 
+impl Stream {
+    fn list_loads(&self, proxy: RelayId) -> [(Load, usize); 4] {
+        let &Self { kind, target, priority, weight, .. } = self;
+        let flow = Load::Flow(kind, (proxy, target, priority));
+        [
+            (Load::Total(kind), weight),
+            (Load::Proxy(kind, proxy), weight),
+            (Load::Target(kind, target), weight),
+            (flow, 1),
+        ]
+    }
+}
+
 impl SecondHop {
+    /// A machine with room for `max_member_connections` can hold as many small streams of each kind.
+    pub fn new(max_member_connections: usize) -> Self {
+        let (streams, proxy_keys, loads, read_quotas, throttles) = Default::default();
+        let max_open_weight = max_member_connections.max(MIN_OPEN_WEIGHT);
+        Self { streams, proxy_keys, loads, max_open_weight, read_quotas, throttles }
+    }
+
     pub fn handle_request(
         &mut self,
         context: &mut Context,
@@ -83,8 +115,11 @@ impl SecondHop {
         }
         let (stream_id, kind, weight) = (context.rng.next_u64(), request.kind, compute_weight(&request));
         let deadline = context.uptime + get_request_limits(kind).timeout;
-        self.streams
-            .insert(request.key, Stream { target, stream_id, kind, priority, weight, deadline, reply_bytes: 0 });
+        let stream = Stream { target, stream_id, kind, priority, weight, deadline, reply_bytes: 0 };
+        for (load, amount) in stream.list_loads(request.key.proxy) {
+            *self.loads.entry(load).or_default() += amount;
+        }
+        self.streams.insert(request.key, stream);
         self.proxy_keys.insert((target, stream_id), request.key);
         let open = wire::StreamOpen {
             stream_id,
@@ -177,31 +212,36 @@ impl SecondHop {
         Ok(())
     }
 
+    fn get_load(&self, load: Load) -> usize {
+        self.loads.get(&load).copied().unwrap_or(0)
+    }
+
     fn has_capacity(&self, kind: RequestKind, proxy: RelayId, target: RelayId) -> bool {
-        let (mut total_weight, mut proxy_weight, mut target_weight) = (0, 0, 0);
-        for (key, stream) in self.streams.iter().filter(|(_, stream)| stream.kind == kind) {
-            total_weight += stream.weight;
-            proxy_weight += if key.proxy == proxy { stream.weight } else { 0 };
-            target_weight += if stream.target == target { stream.weight } else { 0 };
-        }
         // A proxy's weight counts twice, so that it cannot use up a target's share alone.
-        total_weight + target_weight.max(2 * proxy_weight) < MAX_OPEN_WEIGHT
+        let own_weight = self.get_load(Load::Target(kind, target)).max(2 * self.get_load(Load::Proxy(kind, proxy)));
+        self.get_load(Load::Total(kind)) + own_weight < self.max_open_weight
     }
 
     fn has_flow_capacity(&self, context: &Context, flow_key: FlowKey) -> bool {
-        let messages = self.streams.iter().filter(|(key, stream)| {
-            stream.kind == RequestKind::Publish && (key.proxy, stream.target, stream.priority) == flow_key
-        });
-        messages.count() < (NETWORK_OPEN_MESSAGES / context.peers.count_reachable().max(1)).max(MIN_OPEN_MESSAGES)
+        let max_count = (NETWORK_OPEN_MESSAGES / context.peers.count_reachable().max(1)).max(MIN_OPEN_MESSAGES);
+        self.get_load(Load::Flow(RequestKind::Publish, flow_key)) < max_count
     }
 
-    fn remove_stream(&mut self, key: StreamKey) -> Option<Stream> {
-        self.streams.remove(&key).inspect(|stream| _ = self.proxy_keys.remove(&(stream.target, stream.stream_id)))
+    fn remove_stream(&mut self, key: StreamKey) {
+        let Some(stream) = self.streams.remove(&key) else { return };
+        self.proxy_keys.remove(&(stream.target, stream.stream_id));
+        for (load, amount) in stream.list_loads(key.proxy) {
+            match self.get_load(load) - amount {
+                0 => self.loads.remove(&load),
+                rest => self.loads.insert(load, rest),
+            };
+        }
     }
 
     fn fail_streams(&mut self, context: &mut Context, problem: &str, has_failed: impl Fn(&Stream) -> bool) {
-        for (key, Stream { target, stream_id, .. }) in self.streams.extract_if(.., |_, stream| has_failed(stream)) {
-            self.proxy_keys.remove(&(target, stream_id));
+        let failed = self.streams.iter().filter(|(_, stream)| has_failed(stream)).map(|(&key, &stream)| (key, stream));
+        for (key, Stream { target, stream_id, .. }) in Vec::from_iter(failed) {
+            self.remove_stream(key);
             cancel_stream(context, target, stream_id);
             key.refuse_openly(context, Rejection::new(RejectionCode::Unreachable, format!("relay {target} {problem}")));
         }
@@ -273,7 +313,7 @@ mod tests {
 
     #[test]
     fn subscriptions_do_not_pass_and_each_proxy_has_its_own_read_quota() {
-        let (mut hop, context) = (SecondHop::default(), &mut create_context());
+        let (mut hop, context) = (SecondHop::new(0), &mut create_context());
         (0..1000).for_each(|stream_id| send_request(&mut hop, context, RelayId(2), stream_id, RequestKind::Read));
         send_request(&mut hop, context, RelayId(3), 0, RequestKind::Read);
         send_request(&mut hop, context, RelayId(3), 1, RequestKind::Subscribe);
@@ -284,7 +324,7 @@ mod tests {
 
     #[test]
     fn refusal_as_overload_throttles_only_its_proxy_even_after_a_cancel() {
-        let (mut hop, context) = (SecondHop::default(), &mut create_context());
+        let (mut hop, context) = (SecondHop::new(0), &mut create_context());
         send_request(&mut hop, context, RelayId(2), 0, RequestKind::Publish);
         hop.handle_cancel(context, StreamKey { proxy: RelayId(2), stream_id: 0 });
         let &(_, stream_id) = hop.proxy_keys.keys().next().unwrap();
@@ -300,7 +340,7 @@ mod tests {
 
     #[test]
     fn burst_of_a_proxy_is_limited_until_its_coordinator_answers() {
-        let (mut hop, context) = (SecondHop::default(), &mut create_context());
+        let (mut hop, context) = (SecondHop::new(0), &mut create_context());
         let mut stream_ids = 0..;
         let mut send_burst = |hop: &mut SecondHop, context: &mut Context| {
             let previous_count = hop.streams.len();
@@ -321,11 +361,11 @@ mod tests {
     #[test]
     fn flooding_proxy_or_silent_coordinator_leaves_capacity_to_the_others() {
         for proxy_count in [1, 50] {
-            let (mut hop, context) = (SecondHop::default(), &mut create_context());
-            for index in 0..MAX_OPEN_WEIGHT as u32 {
+            let (mut hop, context) = (SecondHop::new(0), &mut create_context());
+            for index in 0..MIN_OPEN_WEIGHT as u32 {
                 send_request(&mut hop, context, RelayId(2 + index % proxy_count), index.into(), RequestKind::Publish);
             }
-            assert!(hop.streams.len() <= MAX_OPEN_WEIGHT / 2);
+            assert!(hop.streams.len() <= MIN_OPEN_WEIGHT / 2);
             let target = if proxy_count == 1 { STORE } else { RelayId(99) };
             assert!(hop.has_capacity(RequestKind::Publish, RelayId(100), target));
             assert!(hop.has_capacity(RequestKind::Read, RelayId(2), STORE));
@@ -335,7 +375,7 @@ mod tests {
     #[test]
     fn only_a_message_is_confirmed_to_its_proxy() {
         for (kind, expected) in [(RequestKind::Publish, true), (RequestKind::Read, false)] {
-            let (mut hop, context) = (SecondHop::default(), &mut create_context());
+            let (mut hop, context) = (SecondHop::new(0), &mut create_context());
             send_request(&mut hop, context, RelayId(2), 7, kind);
             let confirmation = Some(Body::StreamReply(wire::StreamReply { stream_id: 7, ..Default::default() }));
             let is_confirmation =
@@ -346,7 +386,7 @@ mod tests {
 
     #[test]
     fn stream_takes_a_bounded_number_of_replies_and_only_from_its_store() {
-        let (mut hop, context) = (SecondHop::default(), &mut create_context());
+        let (mut hop, context) = (SecondHop::new(0), &mut create_context());
         send_request(&mut hop, context, RelayId(2), 0, RequestKind::Read);
         let &(_, stream_id) = hop.proxy_keys.keys().next().unwrap();
         let sealed = wire::SealedReply { ciphertext: vec![0; 400_000].into(), ..Default::default() };

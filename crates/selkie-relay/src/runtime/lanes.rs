@@ -44,7 +44,9 @@ fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, service
     for task in tasks {
         let run_task = || catch_unwind(AssertUnwindSafe(|| task(services)));
         let result = match lane {
-            Lane::AdmissionProofs => meter_work(run_task, |cost| shared.public_tier.cpu_gate.charge(cost)),
+            Lane::AdmissionProofs => {
+                meter_work(run_task, |cost| shared.public_tier.cpu_gate.charge(cost / shared.useful_core_count))
+            }
             _ => run_task(),
         };
         _ = shared.input_queues.local.send(result.map_or(Input::TaskPanicked(lane), Input::Completed));

@@ -6,6 +6,7 @@
 mod chain_probe;
 #[cfg(target_os = "linux")]
 mod congestion;
+mod connection_limit;
 mod cpu_meter;
 mod data_owner;
 mod dial_back;
@@ -43,7 +44,6 @@ use std::num::NonZeroUsize;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selkie_protocol::Network;
 use selkie_storage::{FileDisk, Storage, StorageError};
 use tokio::net::TcpListener;
@@ -57,7 +57,6 @@ use self::input_queue::{Input, create_input_queues};
 use self::lanes::Lanes;
 use self::registry::RegistryHost;
 use self::shared::Shared;
-use self::tier::MAX_UNAUTHENTICATED_SOCKETS;
 use crate::chain::install_restore;
 use crate::common::task::Groth16Verifiers;
 use crate::{Config, Relay, RelaySetup, Services, read_key_file};
@@ -69,8 +68,6 @@ pub use self::first_start::create_first_start_file;
 pub use self::send_limiter::create_link_rate;
 
 const MAX_DEFAULT_VERIFIER_THREADS: usize = 4;
-/// File descriptors for links and segments.
-const RESERVED_FILE_DESCRIPTORS: usize = 2048;
 
 /// Runs a relay on threads of its own until `shutdown` resolves. Any Tokio runtime will do.
 ///
@@ -109,7 +106,6 @@ async fn run_event_loop(
     }
     (install_restore(&setup.network, setup.keys.relay_id(), &storage).await)
         .map_err(|cause| RunError::RestoreFile { path: config.data_directory.clone(), cause })?;
-    raise_file_limit(&config);
 
     let (input_queues, receivers) = create_input_queues();
     let shared = Arc::new(Shared::new(&setup.keys, environment, input_queues, &config));
@@ -186,24 +182,13 @@ fn load_setup(config: &Config) -> Result<RelaySetup, RunError> {
         keys: Arc::new(read_key_file(&config.key_file).map_err(RunError::KeyFile)?),
         random_seed: rand::random(),
         verifier_threads: config.verifier_threads.map_or(default_verifier_threads, NonZeroUsize::get),
-        max_member_connections: config.max_member_connections,
+        max_member_connections: connection_limit::reserve_connections(config),
     })
 }
 
 fn open_storage(config: &Config, environment: &dyn Environment) -> Result<Storage, StorageError> {
     let disk = environment.wrap_disk(Arc::new(FileDisk::open(&config.data_directory)?));
     Ok(Storage::new(disk)?.with_budget(u64::from(config.disk_budget_mb.get()) * 1_000_000))
-}
-
-fn raise_file_limit(config: &Config) {
-    let required =
-        config.max_member_connections.saturating_add(MAX_UNAUTHENTICATED_SOCKETS + RESERVED_FILE_DESCRIPTORS) as u64;
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let attainable = required.min(maximum.unwrap_or(u64::MAX));
-    let raised = Rlimit { current: current.map(|current| current.max(attainable)), maximum };
-    if setrlimit(Resource::Nofile, raised).is_err() || attainable < required {
-        warn!(required, "the limit on open files is too low for max_member_connections; a flood can exhaust it");
-    }
 }
 
 /// Returns the listener for phones and relays, and the one for metrics.

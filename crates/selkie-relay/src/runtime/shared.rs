@@ -13,6 +13,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
 use super::Environment;
+use super::connection_limit::MAX_USEFUL_CORES;
 use super::dial_back::Dialability;
 use super::gate::Gate;
 use super::input_queue::InputQueues;
@@ -46,6 +47,8 @@ fn read_boot_time() -> Duration {
 
 pub(super) struct Shared {
     pub(super) relay_id: RelayId,
+    /// Divides what the verification of admissions costs the public tier. With several cores it runs beside the sockets.
+    pub(super) useful_core_count: f64,
     pub(super) endpoint: Endpoint,
     pub(super) environment: Arc<dyn Environment>,
     /// What the configuration allows.
@@ -87,6 +90,7 @@ impl Shared {
         let per_second = f64::from(bandwidth_kbit_s) * 1e3 / 8.0 * UNAUTHENTICATED_BANDWIDTH_SHARE;
         Self {
             relay_id: keys.relay_id(),
+            useful_core_count: config.get_capacity().cores.clamp(1.0, MAX_USEFUL_CORES),
             endpoint: Endpoint::new(keys.expose_seed()),
             send_limiter: Arc::new(SendLimiter::new(config, environment.get_link_rate())),
             capacity,

@@ -171,7 +171,7 @@ impl Testbed {
                 // Without a class, the run measures what a relay can carry.
                 config.bandwidth_budget_mbit_s = NonZeroU32::new(10_000).expect("the budget is not zero");
                 config.disk_budget_mb = self.plan.workload.network.disk_budget_mb.unwrap_or(config.disk_budget_mb);
-                config.max_member_connections = config.max_member_connections.max(self.plan.members.online.len());
+                config.max_member_connections = Some(self.plan.members.online.len()).filter(|&count| count > 8192);
                 config.verifier_threads = NonZeroUsize::new(core_count.saturating_sub(1).max(1));
             })?;
             // Consecutive ports are unique on a host. Random ones spread concurrent runs over the cores.

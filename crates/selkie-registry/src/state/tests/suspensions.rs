@@ -3,7 +3,7 @@ use std::time::Duration;
 use prost::Message;
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
-use selkie_protocol::{Directory, Epoch, RejectionCode, RelayId, wire};
+use selkie_protocol::{Directory, DirectoryHistory, Epoch, RejectionCode, RelayId, compress_directory, wire};
 
 use super::Fixture;
 use crate::state::Registry;
@@ -95,6 +95,7 @@ fn relay_that_release_0_3_0_has_dropped_is_admitted_with_its_key_two_days_later(
 fn simulate_churn(relay_count: usize, day_count: u64) -> usize {
     let (mut fixture, mut rng) = (Fixture::new(relay_count), ChaCha20Rng::seed_from_u64(1));
     let (mut absences, mut max_bytes) = (Vec::new(), 0);
+    let (mut history, mut bases) = (DirectoryHistory::new(fixture.registry.get_directory()), Vec::new());
     for minute in 0..day_count * 1440 {
         let index = rng.random_range(0..relay_count);
         if rng.random_bool(0.14 * relay_count as f64 / 1440.0) && absences.iter().all(|&(other, _, _)| other != index) {
@@ -117,7 +118,18 @@ fn simulate_churn(relay_count: usize, day_count: u64) -> usize {
             assert_eq!(old, new, "minute {minute}");
         }
         max_bytes = max_bytes.max(next.encoded().len());
+        history.append_version(next);
+        let age_minutes = day_count * 1440 - minute;
+        bases.extend([15, 60, 8 * 60, 1440, 7 * 1440].contains(&age_minutes).then_some((age_minutes, directory)));
     }
+    let newest = fixture.registry.get_directory().encoded();
+    for (age_minutes, base) in bases {
+        let delta = history.build_delta(base.hash()).unwrap();
+        assert_eq!(delta.apply_to(base.encoded()).unwrap(), newest);
+        println!("delta after {age_minutes} minutes: {} bytes", delta.encoded_len());
+    }
+    let [compressed_bytes, history_bytes] = [compress_directory(newest).len(), history.to_wire().encoded_len()];
+    println!("{} bytes at the end, {compressed_bytes} compressed, history of {history_bytes}", newest.len());
     let directory = decode_directory(fixture.registry.get_directory());
     let suspensions = directory.relays.iter().flat_map(|relay| &relay.suspensions);
     let revision_bytes: usize = directory.seat_revisions.iter().map(Message::encoded_len).sum();

@@ -11,8 +11,8 @@ use selkie_rln::{Nullifier, Proof, PublicInputs};
 use super::forwarding::Path;
 use super::limits::{
     ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, BAN_ACCUSER_COUNT, MAX_ADMISSION_BATCH, MAX_ADMISSION_BATCH_DELAY,
-    MAX_MEMBER_RECORDS, MAX_QUEUED_ADMISSIONS, MAX_WAKEUP_CONNECTIONS, MIN_FORGED_ADMISSION_BATCH, Quotas,
-    WAKEUP_DURATION, create_quota_rejection,
+    MAX_QUEUED_ADMISSIONS, MAX_WAKEUP_CONNECTIONS, MEMBER_RECORDS_PER_CONNECTION, MIN_FORGED_ADMISSION_BATCH,
+    MIN_MEMBER_RECORDS, Quotas, UNUSED_RECORD_LIFETIME, WAKEUP_DURATION, create_quota_rejection,
 };
 use super::{ConnectionId, Proxy};
 use crate::Lane;
@@ -29,6 +29,8 @@ pub(super) struct Member {
     /// The path of each report of an invalid proof. They are disjoint, and get no further message of this admission.
     accusers: Vec<Path>,
     hour: u64,
+    /// When its last connection ended.
+    last_use_time: Duration,
     /// Hash of the last Admit that verified. The same bytes are admitted again without a verification.
     admit_hash: Hash,
 }
@@ -39,11 +41,18 @@ impl Member {
         path.into_iter().find(|relay_id| self.accusers.as_flattened().contains(relay_id))
     }
 
-    pub(super) fn is_expired(&self, now: Timestamp) -> bool {
-        self.list_connections().next().is_none() && self.hour < (now - ADMISSION_HOUR_SLACK).hour()
+    pub(super) fn is_expired(&self, &Context { now, uptime, .. }: &Context) -> bool {
+        let is_unused = || {
+            uptime > self.last_use_time + UNUSED_RECORD_LIFETIME
+                && !self.is_banned
+                && self.accusers.is_empty()
+                && self.quotas.are_full(uptime)
+        };
+        self.list_connections().next().is_none() && (self.hour < (now - ADMISSION_HOUR_SLACK).hour() || is_unused())
     }
 
-    pub(super) fn remove_connection(&mut self, id: ConnectionId) {
+    pub(super) fn remove_connection(&mut self, uptime: Duration, id: ConnectionId) {
+        self.last_use_time = uptime;
         self.connection.take_if(|other_id| *other_id == id);
         self.wakeup_connections.retain(|&other_id| other_id != id);
     }
@@ -194,7 +203,7 @@ impl Proxy {
     }
 
     pub(super) fn get_member_mut(&mut self, id: ConnectionId) -> Option<&mut Member> {
-        self.members.get_mut(self.connections.get(&id)?.member.as_ref()?)
+        self.members.get_mut(self.connections.get(&id)?.member.as_ref()?).map(Box::as_mut)
     }
 
     fn check_eligibility(&self, chain: &Chain, claim: &Claim) -> Result<(), Rejection> {
@@ -205,8 +214,10 @@ impl Proxy {
         if member.is_some_and(|member| member.is_banned) {
             return Err(Rejection::new(RejectionCode::Banned, "the admission is banned for the rest of its hour"));
         }
-        if member.is_none() && self.members.len() >= MAX_MEMBER_RECORDS {
-            return Err(create_overload(MAX_MEMBER_RECORDS, "admissions in one hour"));
+        let max_records =
+            self.max_member_connections.saturating_mul(MEMBER_RECORDS_PER_CONNECTION).max(MIN_MEMBER_RECORDS);
+        if member.is_none() && self.members.len() >= max_records {
+            return Err(create_overload(max_records, "remembered admissions"));
         }
         let replaces_connection = member.is_some_and(|member| member.find_replaced_connection(claim).is_some());
         // A device keeps its proof for the hour, so only its own reconnection has the same bytes.
@@ -223,14 +234,17 @@ impl Proxy {
     /// Binds the verified claim's nullifier to its connection, and closes the connection that had it.
     fn admit_member(&mut self, context: &mut Context, claim: &Claim) -> Result<(), Rejection> {
         let &Claim { id, request_id, nullifier, hour, admit_hash, is_wakeup, .. } = claim;
-        let create_member = || Member {
-            quotas: Quotas::new(),
-            connection: None,
-            wakeup_connections: Vec::new(),
-            is_banned: false,
-            accusers: Vec::new(),
-            hour,
-            admit_hash,
+        let create_member = || {
+            Box::new(Member {
+                quotas: Quotas::new(),
+                connection: None,
+                wakeup_connections: Vec::new(),
+                is_banned: false,
+                accusers: Vec::new(),
+                hour,
+                last_use_time: context.uptime,
+                admit_hash,
+            })
         };
         let member = self.members.entry(nullifier).or_insert_with(create_member);
         if !member.quotas.admissions.try_take(context.uptime, 1.0) {

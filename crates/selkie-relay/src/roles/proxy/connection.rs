@@ -8,7 +8,9 @@ use selkie_protocol::wire::proxy_frame::Body;
 use selkie_protocol::{Rejection, RelayId, RequestKind, Ticket, Timestamp, wire};
 use selkie_rln::Nullifier;
 
-use super::limits::{MAX_DEFERRED_BYTES, MAX_UNAUTHENTICATED_AGE, MEMBER_IDLE_TIMEOUT, UNAUTHENTICATED_IDLE_TIMEOUT};
+use super::limits::{
+    KIND_COUNT, MAX_DEFERRED_BYTES, MAX_UNAUTHENTICATED_AGE, MEMBER_IDLE_TIMEOUT, UNAUTHENTICATED_IDLE_TIMEOUT,
+};
 use super::tickets::SpentTickets;
 use super::{ClientAction, ConnectionId};
 use crate::common::context::Context;
@@ -25,6 +27,33 @@ pub(super) struct OpenRequest {
     pub(super) route: Route,
 }
 
+/// A connection's open requests by id, and their number of each kind.
+#[derive(Default)]
+pub(super) struct OpenRequests {
+    by_id: BTreeMap<u64, OpenRequest>,
+    counts: [u16; KIND_COUNT],
+}
+
+impl OpenRequests {
+    pub(super) fn insert(&mut self, request_id: u64, request: OpenRequest) {
+        self.remove(request_id);
+        self.counts[request.kind as usize] += 1;
+        self.by_id.insert(request_id, request);
+    }
+
+    pub(super) fn remove(&mut self, request_id: u64) -> Option<OpenRequest> {
+        self.by_id.remove(&request_id).inspect(|request| self.counts[request.kind as usize] -= 1)
+    }
+
+    pub(super) fn count_kind(&self, kind: RequestKind) -> usize {
+        self.counts[kind as usize].into()
+    }
+
+    pub(super) fn by_id(&self) -> &BTreeMap<u64, OpenRequest> {
+        &self.by_id
+    }
+}
+
 pub(super) struct Connection {
     id: ConnectionId,
     /// The admission nullifier, once it is verified.
@@ -35,8 +64,7 @@ pub(super) struct Connection {
     pub(super) admission_end_time: Timestamp,
     /// While an admission proof is being verified, the frames that arrived behind it.
     pub(super) backlog: Option<Vec<wire::ClientFrame>>,
-    /// By request id.
-    pub(super) requests: BTreeMap<u64, OpenRequest>,
+    pub(super) requests: OpenRequests,
     pub(super) watch: wire::Watch,
     /// The chain's height at the phone's last view, or at the last alert about marks.
     pub(super) view_height: u64,
@@ -59,7 +87,7 @@ impl Connection {
             is_wakeup: false,
             admission_end_time: Timestamp(0),
             backlog: None,
-            requests: BTreeMap::new(),
+            requests: OpenRequests::default(),
             watch: wire::Watch::default(),
             view_height: 0,
             tickets: SpentTickets::default(),
@@ -77,7 +105,7 @@ impl Connection {
         let (age, idle_duration) = (uptime - self.open_time, uptime - self.last_activity_time);
         match self.member {
             Some(_) => now >= self.admission_end_time || idle_duration > MEMBER_IDLE_TIMEOUT,
-            None if self.requests.is_empty() && idle_duration > UNAUTHENTICATED_IDLE_TIMEOUT => true,
+            None if self.requests.by_id.is_empty() && idle_duration > UNAUTHENTICATED_IDLE_TIMEOUT => true,
             None => age > MAX_UNAUTHENTICATED_AGE,
         }
     }

@@ -12,8 +12,8 @@ use selkie_rln::Nullifier;
 
 use super::connection::{OpenRequest, Route};
 use super::limits::{
-    MAX_CHARGED_DELIVERY_BYTES, MAX_HELD_BYTES, MAX_HELD_REQUEST_BYTES, MAX_HOLD_DURATION,
-    MAX_UNAUTHENTICATED_REQUESTS, create_quota_rejection,
+    HELD_BYTES_PER_CONNECTION, MAX_CHARGED_DELIVERY_BYTES, MAX_HELD_REQUEST_BYTES, MAX_HOLD_DURATION,
+    MAX_UNAUTHENTICATED_REQUESTS, MIN_HELD_BYTES, create_quota_rejection,
 };
 use super::{ConnectionId, Proxy};
 use crate::chain::Chain;
@@ -69,6 +69,7 @@ impl HeldRequests {
     fn insert(
         &mut self,
         now: Timestamp,
+        max_bytes: usize,
         id: ConnectionId,
         request_id: u64,
         mut forward: wire::Forward,
@@ -80,8 +81,8 @@ impl HeldRequests {
                  {MAX_HOLD_DURATION:?} ahead"
             )));
         }
-        if self.sealed_bytes + length > MAX_HELD_BYTES {
-            let detail = format!("the relay holds its maximum of {MAX_HELD_BYTES} bytes of subscriptions");
+        if self.sealed_bytes + length > max_bytes {
+            let detail = format!("the relay holds its maximum of {max_bytes} bytes of subscriptions");
             return Err(Rejection::new(RejectionCode::Overloaded, detail));
         }
         // The copy lets go of the frame, which unknown fields can make larger than `sealed`.
@@ -137,7 +138,8 @@ impl Proxy {
             }
         }
         if is_held {
-            self.held_requests.insert(context.now, id, request_id, forward)?;
+            let max_bytes = self.max_member_connections.saturating_mul(HELD_BYTES_PER_CONNECTION).max(MIN_HELD_BYTES);
+            self.held_requests.insert(context.now, max_bytes, id, request_id, forward)?;
             self.set_route(id, request_id, kind, Route::Held { release_time });
         } else {
             self.open_stream(context, id, request_id, forward);
@@ -210,7 +212,7 @@ impl Proxy {
     }
 
     pub(super) fn cancel_request(&mut self, context: &mut Context, id: ConnectionId, request_id: u64) {
-        let request = self.connections.get_mut(&id).and_then(|connection| connection.requests.remove(&request_id));
+        let request = self.connections.get_mut(&id).and_then(|connection| connection.requests.remove(request_id));
         if let Some(request) = request {
             self.abandon_request(context, id, request_id, &request);
         }
@@ -312,7 +314,7 @@ impl Proxy {
             }
             None => MAX_UNAUTHENTICATED_REQUESTS,
         };
-        if connection.requests.values().filter(|request| request.kind == kind).count() >= max_open {
+        if connection.requests.count_kind(kind) >= max_open {
             return Err(create_quota_rejection(format!("the connection has {max_open} open {kind:?} requests")));
         }
         Ok(())
@@ -391,7 +393,7 @@ impl Proxy {
         }
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if reply.is_last {
-            connection.requests.remove(&request_id);
+            connection.requests.remove(request_id);
         }
         if connection.member.is_none() {
             connection.last_activity_time = context.uptime;
@@ -414,7 +416,7 @@ impl Proxy {
         if let Some((id, request_id)) = stream.requester
             && let Some(connection) = self.connections.get_mut(&id)
         {
-            connection.requests.remove(&request_id);
+            connection.requests.remove(request_id);
             connection.send_frame(context, request_id, proxy_frame::Body::Refusal(rejection.into()));
         }
         if is_bad_proof && let Some(nullifier) = stream.member {

@@ -43,8 +43,13 @@ pub(super) const MAX_ADMISSION_BATCH: usize = 32;
 /// After a batch with a forged proof, the next one waits for this many proofs, or for `MAX_ADMISSION_BATCH_DELAY`.
 pub(super) const MIN_FORGED_ADMISSION_BATCH: usize = 8;
 pub(super) const MAX_ADMISSION_BATCH_DELAY: Duration = Duration::from_millis(50);
-/// Admission nullifiers whose quotas and bans are remembered.
-pub(super) const MAX_MEMBER_RECORDS: usize = 65_536;
+/// Admission nullifiers whose quotas and bans are remembered, for each connection that the relay has room for.
+pub(super) const MEMBER_RECORDS_PER_CONNECTION: usize = 8;
+pub(super) const MIN_MEMBER_RECORDS: usize = 65_536;
+/// A record with full quotas and no accusation only saves a verification. It is dropped this long after its last connection.
+pub(super) const UNUSED_RECORD_LIFETIME: Duration = Duration::from_secs(10 * 60);
+/// How often the records are checked for that.
+pub(super) const RECORD_SWEEP_INTERVAL: Duration = Duration::from_secs(20);
 
 /// An admission is banned once this many disjoint paths have reported an invalid message proof. The proxy cannot check a
 /// report, so fewer could be liars.
@@ -53,8 +58,9 @@ pub(super) const BAN_ACCUSER_COUNT: usize = 3;
 /// How far ahead a subscription's release time may be.
 pub(super) const MAX_HOLD_DURATION: Duration = Duration::from_secs(3600);
 pub(super) const MAX_HELD_REQUEST_BYTES: usize = 64 * KIB;
-/// Held subscriptions of all connections together.
-pub(super) const MAX_HELD_BYTES: usize = 32 * MIB;
+/// Held subscriptions of all connections together, for each that the relay has room for. An idle phone with 16 tags holds 4 KB.
+pub(super) const HELD_BYTES_PER_CONNECTION: usize = 4 * KIB;
+pub(super) const MIN_HELD_BYTES: usize = 32 * MIB;
 /// A connection's deferred replies are sent once they exceed this size.
 pub(super) const MAX_DEFERRED_BYTES: usize = 8 * KIB;
 
@@ -99,6 +105,12 @@ impl Quotas {
             requests: std::array::from_fn(|index| TokenBucket::new(get_rate(index))),
             coordinator_shares: BTreeMap::new(),
         }
+    }
+
+    /// Whether these are as new ones.
+    pub(super) fn are_full(&self, now: Duration) -> bool {
+        let buckets = [&self.frames, &self.admissions, &self.bytes, &self.deliveries].into_iter().chain(&self.requests);
+        buckets.chain(self.coordinator_shares.values()).all(|bucket| bucket.is_full(now))
     }
 
     /// Charges a publish request to the share of `coordinator`, which is one of `coordinator_count`, and returns whether

@@ -55,7 +55,7 @@ impl Proxy {
             }
             let is_awake = context.uptime < connection.last_activity_time + AWAKE_PERIOD;
             let mut subscriptions =
-                connection.requests.values().filter(|request| request.kind == RequestKind::Subscribe);
+                connection.requests.by_id().values().filter(|request| request.kind == RequestKind::Subscribe);
             let is_affected = subscriptions.any(|request| {
                 is_marked(context.id) || matches!(request.route, Route::Forwarded { target, .. } if is_marked(target))
             });

@@ -29,7 +29,7 @@ use self::admission::{Member, PendingAdmission};
 use self::connection::Connection;
 use self::forwarding::{HeldRequests, Stream};
 use self::hop_timeouts::HopTimeouts;
-use self::limits::{MAX_UNAUTHENTICATED_FRAMES, create_quota_rejection};
+use self::limits::{MAX_UNAUTHENTICATED_FRAMES, RECORD_SWEEP_INTERVAL, create_quota_rejection};
 use self::statistics::EpochTotals;
 use self::watch::Alerts;
 use crate::chain::Chain;
@@ -41,7 +41,7 @@ use crate::roles::shared::status::Status;
 pub(crate) use self::admission::Completion;
 pub(crate) use self::passes::{VerifiedPasses, carry_pass_request};
 
-/// How often expired connections, streams and member records are removed.
+/// How often expired connections and streams are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -50,7 +50,7 @@ pub(crate) struct Proxy {
     member_connection_count: usize,
     connections: BTreeMap<ConnectionId, Connection>,
     /// By admission nullifier. A record exists only once its proof has verified.
-    members: BTreeMap<Nullifier, Member>,
+    members: BTreeMap<Nullifier, Box<Member>>,
     admission_queue: VecDeque<PendingAdmission>,
     pub passes: passes::PassVerifier,
     is_verifying: bool,
@@ -72,6 +72,7 @@ pub(crate) struct Proxy {
     alerts: Alerts,
     totals: EpochTotals,
     next_sweep_time: Duration,
+    next_record_sweep_time: Duration,
 }
 
 impl Proxy {
@@ -127,7 +128,7 @@ impl Proxy {
                 return connection.alarm_time = (time_ms > 0).then_some(Timestamp(time_ms));
             }
             // A refusal would seem to end the open request with this id.
-            _ if connection.requests.contains_key(&request_id) => return self.close_connection(context, id),
+            _ if connection.requests.by_id().contains_key(&request_id) => return self.close_connection(context, id),
             Some(
                 client_frame::Body::Ticket(ref ticket)
                 | client_frame::Body::Forward(wire::Forward { ticket: Some(ref ticket), .. }),
@@ -161,7 +162,7 @@ impl Proxy {
     fn refuse_request(&mut self, context: &mut Context, id: ConnectionId, request_id: u64, rejection: Rejection) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let is_bad_proof = rejection.code == RejectionCode::BadProof;
-        connection.requests.remove(&request_id);
+        connection.requests.remove(request_id);
         connection.send_refusal(context, request_id, rejection);
         if is_bad_proof {
             self.close_connection(context, id);
@@ -179,11 +180,11 @@ impl Proxy {
     fn remove_connection(&mut self, context: &mut Context, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
         if let Some(member) = connection.member.and_then(|nullifier| self.members.get_mut(&nullifier)) {
-            member.remove_connection(id);
+            member.remove_connection(context.uptime, id);
             self.member_connection_count -= 1;
         }
-        for (request_id, request) in connection.requests {
-            self.abandon_request(context, id, request_id, &request);
+        for (&request_id, request) in connection.requests.by_id() {
+            self.abandon_request(context, id, request_id, request);
         }
     }
 
@@ -193,7 +194,10 @@ impl Proxy {
             self.close_connection(context, id);
         }
         self.end_expired_streams(context);
-        self.members.retain(|_, member| !member.is_expired(context.now));
+        if context.uptime >= self.next_record_sweep_time {
+            self.next_record_sweep_time = context.uptime + RECORD_SWEEP_INTERVAL;
+            self.members.retain(|_, member| !member.is_expired(context));
+        }
     }
 }
 

@@ -156,6 +156,21 @@ fn only_a_valid_proof_of_a_later_hour_yields_a_pass() {
 }
 
 #[test]
+fn record_is_dropped_only_once_its_quotas_are_full_and_nobody_has_accused_it() {
+    let mut harness = Harness::new();
+    let [unused, spender, accused] = [1, 2, 3].map(|member_index| harness.connect_member(member_index));
+    (0..30).for_each(|_| _ = harness.forward_request(spender, RequestKind::Pass));
+    harness.forward_request(accused, RequestKind::Publish);
+    harness.refuse_stream(harness.get_target(), RejectionCode::BadProof);
+    [unused, spender, accused].into_iter().for_each(|id| harness.disconnect_phone(id));
+    harness.run_for(Duration::from_secs(700));
+    for (member_index, expected_count) in [(3, 3), (2, 3), (1, 4)] {
+        harness.connect_member(member_index);
+        assert_eq!(harness.get_relay().get_counters().verified_proofs, expected_count);
+    }
+}
+
+#[test]
 fn frames_behind_an_admit_wait_for_its_verdict() {
     let mut harness = Harness::new();
     for (admit, expected_stream_count) in [(make_admit(1, forge_proof), 0), (make_admit(1, |_| {}), 1)] {
