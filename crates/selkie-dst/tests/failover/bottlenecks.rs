@@ -42,6 +42,8 @@ impl Queue {
 pub struct Bottlenecks {
     /// `None` for links without a limit.
     bytes_per_ms: Option<u32>,
+    /// The links of single relays, in place of `bytes_per_ms`.
+    relay_bytes_per_ms: BTreeMap<Node, f64>,
     /// Otherwise only a relay's frames to other relays are limited.
     limits_all_packets: bool,
     queues: BTreeMap<(Node, Direction), Queue>,
@@ -53,6 +55,8 @@ pub struct Bottlenecks {
     pub undelayed_relays: Vec<Node>,
     /// Of the limited packets.
     pub sent_bytes: usize,
+    /// The same by sender.
+    pub sender_bytes: BTreeMap<Node, usize>,
     pub reservation_meter: ReservationMeter,
     /// Of a frame between relays.
     pub max_delay: Duration,
@@ -67,6 +71,13 @@ impl Bottlenecks {
     /// Limits all that each relay sends, and all that it receives.
     pub fn limit_links(mbit_per_s: u32) -> Self {
         Self { limits_all_packets: true, ..Self::limit_uplinks(125 * mbit_per_s) }
+    }
+
+    /// Like [`Self::limit_links`], with each relay's own rate.
+    pub fn limit_each_link(mbit_per_s: impl IntoIterator<Item = f64>) -> Self {
+        let rates =
+            mbit_per_s.into_iter().enumerate().map(|(relay, mbit_per_s)| (Node::Relay(relay), 125.0 * mbit_per_s));
+        Self { relay_bytes_per_ms: rates.collect(), ..Self::limit_links(1) }
     }
 
     /// Returns the delay that the queues add to `packet`, which is sent at `now`.
@@ -92,10 +103,14 @@ impl Bottlenecks {
         let downlink = self.limits_all_packets.then_some((route.receiver, Direction::Down));
         for key in downlink.into_iter().chain([(route.sender, Direction::Up)]) {
             if let (Node::Relay(_), _) = key {
+                let own_rate = self.relay_bytes_per_ms.get(&key.0);
+                let duration =
+                    own_rate.map_or(duration, |&rate| Duration::from_millis(byte_count as u64).div_f64(rate));
                 delay = delay.max(self.queues.entry(key).or_default().push_packet(now, duration, is_between_relays));
             }
         }
         self.sent_bytes += byte_count;
+        *self.sender_bytes.entry(route.sender).or_default() += byte_count;
         self.reservation_meter.record_packet(route, packet, byte_count);
         if is_between_relays {
             self.max_delay = self.max_delay.max(delay);

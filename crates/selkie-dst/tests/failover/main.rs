@@ -7,6 +7,7 @@ mod scripted_faults;
 mod seeds;
 mod slow_links;
 mod trace;
+mod unequal_relays;
 
 use rand::seq::index::sample;
 use selkie_client::ClientCore;

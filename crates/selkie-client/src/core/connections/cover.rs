@@ -17,8 +17,8 @@ pub struct Candidate {
     /// Whether the phone has no admission proof for it yet.
     pub needs_proof: bool,
     pub distance: Duration,
-    /// Whether it is too light to be chosen for its distance.
-    pub is_skipped: bool,
+    /// Such a relay has few seats, so it would complete the proxies of every phone.
+    pub is_light: bool,
     /// Whether it is outside the region of the oldest proxy.
     pub is_in_other_region: bool,
 }
@@ -38,7 +38,7 @@ impl GroupPair<'_> {
 struct Cost {
     /// The blocked pairs beyond those that [`MAX_BLOCKED_SHARE`] allows, and one more for a missing second region.
     excess_count: usize,
-    skipped_count: usize,
+    light_count: usize,
     proxy_count: usize,
     proof_count: usize,
     total_distance: Duration,
@@ -77,9 +77,10 @@ impl<'a> BlockedPairs<'a> {
     /// Returns at most `max_count` of `candidates`: the cheapest set that the search finds. Earlier ones win ties.
     pub fn find_cover(&self, candidates: &[Candidate], max_count: usize) -> Vec<Candidate> {
         let mut best = (self.compute_cost(&[]), Vec::new());
-        // A larger set that needs no proof is better than a smaller one that does.
-        let proven: Vec<_> = candidates.iter().copied().filter(|candidate| !candidate.needs_proof).collect();
-        for candidates in [&proven, candidates] {
+        // A larger set without a light relay or a new proof is better than a smaller one with it.
+        let heavy: Vec<_> = candidates.iter().copied().filter(|candidate| !candidate.is_light).collect();
+        let proven: Vec<_> = heavy.iter().copied().filter(|candidate| !candidate.needs_proof).collect();
+        for candidates in [&proven[..], &heavy, if heavy.len() < candidates.len() { candidates } else { &[] }] {
             for depth in 1..=max_count {
                 if best.0.excess_count > 0 {
                     self.search_cover(candidates, depth, &mut Vec::new(), &mut best);
@@ -130,7 +131,7 @@ impl<'a> BlockedPairs<'a> {
     fn compute_cost(&self, chosen: &[Candidate]) -> Cost {
         Cost {
             excess_count: self.count_excess(),
-            skipped_count: chosen.iter().filter(|candidate| candidate.is_skipped).count(),
+            light_count: chosen.iter().filter(|candidate| candidate.is_light).count(),
             proxy_count: chosen.len(),
             proof_count: chosen.iter().filter(|candidate| candidate.needs_proof).count(),
             total_distance: chosen.iter().map(|candidate| candidate.distance).sum(),
@@ -157,7 +158,7 @@ mod tests {
     fn list_candidates(roster: &Roster) -> Vec<Candidate> {
         let create_candidate = |position: usize| {
             let (id, distance) = (roster.relays()[position].id, Duration::from_millis(position as u64));
-            Candidate { id, needs_proof: true, distance, is_skipped: false, is_in_other_region: position >= 50 }
+            Candidate { id, needs_proof: true, distance, is_light: false, is_in_other_region: position >= 50 }
         };
         (0..roster.relays().len()).map(create_candidate).collect()
     }

@@ -15,7 +15,7 @@ use super::dialing::{MAX_PROXIES, TARGET_PROXY_COUNT};
 use super::{Connections, Proxy};
 use crate::Result;
 use crate::core::context::Context;
-use crate::draw::{draw_skipped_relays, shuffle_relays};
+use crate::draw::{get_candidate_share, shuffle_relays};
 
 /// With a tenth of the relays down, 1% of the phones would lose both of two proxies, and get no alert.
 const MIN_ACTIVE_PROXIES: usize = 3;
@@ -76,13 +76,13 @@ impl Connections {
         let admitting_ids = context.store.list_admitting_relays(network_time)?;
         let mut relays = Vec::from_iter(roster.relays().iter().filter(is_usable));
         shuffle_relays(self.view.directory(), network_time.epoch(), &mut context.rng, &mut relays);
-        let skipped_ids = draw_skipped_relays(self.view.directory(), network_time.epoch(), &mut context.rng);
         let mut candidates: Vec<_> = (relays.into_iter())
             .map(|relay| Candidate {
                 id: relay.id,
                 needs_proof: !self.is_proxy(relay.id) && !admitting_ids.contains(&relay.id),
                 distance: self.estimate_round_trip(relay),
-                is_skipped: !self.is_proxy(relay.id) && skipped_ids.contains(&relay.id),
+                is_light: !self.is_proxy(relay.id)
+                    && get_candidate_share(self.view.directory(), network_time.epoch(), relay) < 1.0,
                 is_in_other_region: is_in_other_region(relay),
             })
             .collect();
