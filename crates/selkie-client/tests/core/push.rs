@@ -8,7 +8,7 @@ use selkie_client::{PushResult, WakeupState};
 use selkie_protocol::push::{
     DeviceSecret, GatewaySection, Handle, HintKey, MAX_PUSH_WAKES, PushAddress, TokenContent, Wake, WakeList,
 };
-use selkie_protocol::{EPOCH_DURATION, Envelope, RelayKeys, wire};
+use selkie_protocol::{EPOCH_DURATION, Envelope, RejectionCode, RelayKeys, wire};
 
 use crate::contacts::Phones;
 use crate::relays::Verdict;
@@ -174,11 +174,12 @@ fn no_single_relay_hides_the_text_of_a_push() {
     let mut world = create_sleeper(9, 4);
     let mut wakes = Vec::new();
     for relay_id in Vec::from_iter(world.relays.test.list_relay_ids()) {
-        for fault in ["hiding", "silent", "withholding"] {
+        for fault in ["hiding", "silent", "refusing", "withholding"] {
             wakes.push(publish_text(&mut world, fault));
             match fault {
                 "hiding" => _ = world.relays.hiding.insert(relay_id),
                 "silent" => _ = world.relays.paused.insert(relay_id),
+                "refusing" => world.relays.withholding_proxy = Some((relay_id, Some(RejectionCode::Overloaded))),
                 _ => world.relays.withholding_proxy = Some((relay_id, None)),
             }
             let start_time = world.time;
@@ -187,6 +188,17 @@ fn no_single_relay_hides_the_text_of_a_push() {
             (world.relays.hiding, world.relays.paused, world.relays.withholding_proxy) = Default::default();
         }
     }
+}
+
+#[test]
+fn hint_for_a_text_that_no_store_has_is_read_for_only_once() {
+    let mut world = create_sleeper(9, 11);
+    let message = world.certify_text(&world.invite.clone(), world.time.epoch(), "never sent");
+    let mut wakes = vec![create_wake(&world, &message)];
+    assert_eq!(handle_push(&mut world, &wakes), PushResult::default());
+    assert!(world.costs.frame_bytes < 10_000, "{:?}", world.costs);
+    wakes.push(publish_text(&mut world, "text"));
+    assert_eq!(receive_push(&mut world, &wakes), ["text"]);
 }
 
 #[test]

@@ -1,4 +1,6 @@
 //! The reads of a wake-up: one for each tag that holds a missing text.
+//!
+//! A *round* asks the stores through one proxy. That proxy may withhold or refuse the replies, so each round takes another.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,20 +14,29 @@ use crate::core::requests::Requests;
 use crate::core::tag_read::TagRead;
 use crate::store::{ChannelId, Target};
 
-/// A push can leave once one store has the text, so a read that finds it at none is repeated once.
-const MAX_ROUNDS: u32 = 2;
-const ROUND_DELAY: Duration = Duration::from_millis(500);
+/// A push can leave once one store has the text, so it counts as missing only after stores have answered in two rounds.
+const MAX_ANSWERED_ROUNDS: u32 = 2;
+const ROUND_DELAY: Duration = Duration::from_millis(300);
+/// The first round ends if no store answers for this long. Each further one waits this much longer.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Reads {
     /// The indexes of the targets whose texts have not arrived.
     missing_indexes: Vec<usize>,
     /// The core's revision when that was checked.
     checked_revision: Option<u64>,
-    /// Loaded once the network time is known.
-    receive_state: Option<ReceiveState>,
-    reads: BTreeMap<(Epoch, ChannelId), TagRead>,
+    round: Option<Round>,
     round_count: u32,
+    answered_count: u32,
     next_round_time: Timestamp,
+}
+
+struct Round {
+    receive_state: ReceiveState,
+    reads: BTreeMap<(Epoch, ChannelId), TagRead>,
+    start_time: Timestamp,
+    /// When a store last answered.
+    answer_time: Option<Timestamp>,
 }
 
 impl Reads {
@@ -33,26 +44,26 @@ impl Reads {
         Self {
             missing_indexes: (0..targets.len()).filter(|&index| !targets[index].reader_ids.is_empty()).collect(),
             checked_revision: None,
-            receive_state: None,
-            reads: BTreeMap::new(),
+            round: None,
             round_count: 0,
+            answered_count: 0,
             next_round_time: Timestamp(0),
         }
     }
 
-    /// Whether every text has arrived, by any connection, or the stores were asked for it often enough.
+    /// Whether every text has arrived, by any connection, or the stores have answered often enough without it.
     pub fn is_finished(&mut self, context: &Context, targets: &[Target]) -> Result<bool> {
         if self.checked_revision.replace(context.revision) != Some(context.revision) {
             for index in std::mem::take(&mut self.missing_indexes) {
                 self.missing_indexes.extend((!context.store.has_target(&targets[index])?).then_some(index));
             }
         }
-        Ok(self.missing_indexes.is_empty() || (self.reads.is_empty() && self.round_count == MAX_ROUNDS))
+        Ok(self.missing_indexes.is_empty() || self.answered_count == MAX_ANSWERED_ROUNDS)
     }
 
-    /// Makes the next connection start with the first round.
+    /// Call it when the connections are closed.
     pub fn forget_requests(&mut self) {
-        (self.reads, self.round_count) = (BTreeMap::new(), 0);
+        self.round = None;
     }
 
     pub fn advance(&mut self, context: &mut Context, requests: &mut Requests, targets: &[Target]) -> Result<()> {
@@ -60,11 +71,11 @@ impl Reads {
             requests.fail_orphaned_requests();
             requests.start_pass(context);
             self.save_replies(context, requests)?;
+            if !self.is_finished(context, targets)? && requests.connections.is_admitted() {
+                self.advance_round(context, requests, targets)?;
+            }
             if self.is_finished(context, targets)? {
                 return Ok(());
-            }
-            if requests.connections.is_admitted() {
-                self.advance_round(context, requests, targets)?;
             }
             requests.connections.advance(context)?;
             requests.fail_orphaned_requests();
@@ -75,39 +86,51 @@ impl Reads {
     }
 
     fn save_replies(&mut self, context: &mut Context, requests: &mut Requests) -> Result<()> {
-        let Some(receive_state) = &mut self.receive_state else { return Ok(()) };
         while let Some(reply) = requests.poll_reply() {
-            let read = self.reads.iter_mut().find(|(_, read)| read.has_request(reply.request_id));
-            if let Some((&(_, channel_id), read)) = read
-                && let Some(message) = read.handle_reply(context, requests, reply)
-            {
-                receive_state.accept_message(channel_id, &message);
+            let Some(round) = &mut self.round else { continue };
+            let mut reads = round.reads.iter_mut();
+            let Some((&(_, channel_id), read)) = reads.find(|(_, read)| read.has_request(reply.request_id)) else {
+                continue;
+            };
+            if reply.body.is_ok() {
+                round.answer_time = Some(context.now);
+            }
+            if let Some(message) = read.handle_reply(context, requests, reply) {
+                round.receive_state.accept_message(channel_id, &message);
             }
         }
-        receive_state.save(context).map(drop)
+        self.round.as_mut().map_or(Ok(()), |round| round.receive_state.save(context).map(drop))
     }
 
     fn advance_round(&mut self, context: &mut Context, requests: &mut Requests, targets: &[Target]) -> Result<()> {
         let missing = self.missing_indexes.iter().map(|&index| &targets[index]);
         let keys = Vec::from_iter(missing.flat_map(|target| target.reader_ids.iter().map(|&id| (target.epoch, id))));
-        if self.reads.is_empty() && context.is_due(self.next_round_time) {
-            let receive_state = self.receive_state.insert(ReceiveState::load_for_wakeup(context)?);
-            for &key @ (epoch, channel_id) in &keys {
-                let Some(channel) = receive_state.channels.get(&channel_id) else { continue };
-                let known_ids = receive_state.list_known_ids([key].into_iter());
-                self.reads.insert(key, TagRead::new(channel.get_reader_key(), epoch, known_ids));
-            }
+        if self.round.is_none() && context.is_due(self.next_round_time) {
+            self.round = Some(Round::new(context, &keys)?);
             self.round_count += 1;
-        } else if self.reads.is_empty() {
-            return Ok(());
         }
-        self.reads.retain(|key, read| read.advance(context, requests, !keys.contains(key)));
-        if self.reads.is_empty() {
-            self.next_round_time = context.now + ROUND_DELAY;
+        let Some(round) = &mut self.round else { return Ok(()) };
+        round.reads.retain(|key, read| read.advance(context, requests, !keys.contains(key)));
+        let deadline = round.answer_time.unwrap_or(round.start_time) + self.round_count * SILENCE_TIMEOUT;
+        if round.reads.is_empty() || context.is_timed_out(deadline) {
+            self.answered_count += u32::from(round.reads.is_empty() && round.answer_time.is_some());
+            (self.round, self.next_round_time) = (None, context.now + ROUND_DELAY);
             context.wake_at(self.next_round_time);
-            // The proxy may have withheld the replies.
-            requests.connections.request_standby(context);
+            for connection_id in Vec::from_iter(requests.connections.list_proxies().map(|proxy| proxy.connection_id)) {
+                requests.connections.fail_proxy(context, connection_id);
+            }
         }
         Ok(())
+    }
+}
+
+impl Round {
+    fn new(context: &Context, keys: &[(Epoch, ChannelId)]) -> Result<Self> {
+        let receive_state = ReceiveState::load_for_wakeup(context)?;
+        let reads = keys.iter().filter_map(|&key @ (epoch, channel_id)| {
+            let reader_key = receive_state.channels.get(&channel_id)?.get_reader_key();
+            Some((key, TagRead::new(reader_key, epoch, receive_state.list_known_ids([key].into_iter()))))
+        });
+        Ok(Self { reads: reads.collect(), receive_state, start_time: context.now, answer_time: None })
     }
 }
