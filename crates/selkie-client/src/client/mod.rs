@@ -111,7 +111,7 @@ enum Role {
     Owner,
 }
 
-/// The locked [`State`]. A suspended client's database is open only as long as this.
+/// The locked [`State`]. A suspended client's database is open only as long as this, or as a push is being handled.
 struct StateGuard<'a>(MutexGuard<'a, State>);
 
 impl Deref for StateGuard<'_> {
@@ -130,7 +130,7 @@ impl DerefMut for StateGuard<'_> {
 
 impl Drop for StateGuard<'_> {
     fn drop(&mut self) {
-        if self.role == Role::Suspended {
+        if self.role == Role::Suspended && !self.core.has_wakeup() {
             self.core.store_mut().close();
         }
     }

@@ -131,7 +131,7 @@ mod tests {
     use crate::device_state::DeviceState;
     use crate::store::Member;
     use crate::store::tests::{TIME, create_store_with_channel};
-    use crate::{Identity, SendState};
+    use crate::{Identity, MAX_PENDING_MESSAGES, SendState};
 
     #[test]
     fn replaced_item_is_not_sent_and_silent_message_is_not_in_the_history() {
@@ -146,5 +146,18 @@ mod tests {
         assert_eq!(pending[0].content.items, [Item { kind: ItemKind(200), uid, content: b"new".into() }]);
         assert_eq!(store.get_send_state(uid).unwrap(), SendState::Pending);
         assert_eq!(store.list_history("friends", None, 9).unwrap(), []);
+    }
+
+    #[test]
+    fn full_outbox_still_takes_a_silent_message() {
+        let (store, channel) = create_store_with_channel();
+        store.save_member(&Member::new(Identity::generate(&mut rand::rng()), DeviceState::Active, 0)).unwrap();
+        for index in 0..MAX_PENDING_MESSAGES as u128 {
+            store.enqueue_message(MessageUid(index.to_le_bytes()), &channel.invite, b"", TIME).unwrap();
+        }
+        let item = NewItem { kind: ItemKind(200), content: b"", due_time: TIME, replacement_key: None };
+        store.enqueue_item(&channel.invite, item, [1; 16]).unwrap();
+        store.enqueue_silent_message(TIME).unwrap();
+        assert_eq!(store.find_item_due_time().unwrap(), None);
     }
 }

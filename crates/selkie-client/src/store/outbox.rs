@@ -57,7 +57,8 @@ impl Store {
         self.run_transaction(|| {
             let is_waiting = self.lacks_address(invite, text.is_none())?;
             let sql = "SELECT count(*) FROM outbox WHERE is_pending AND is_waiting = ?";
-            if self.query_value::<usize>(sql, [is_waiting])? >= MAX_PENDING_MESSAGES {
+            // The sender limits the silent messages, and an error would stop it.
+            if text.is_some() && self.query_value::<usize>(sql, [is_waiting])? >= MAX_PENDING_MESSAGES {
                 return Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", limit: MAX_PENDING_MESSAGES });
             }
             // The history is ordered by this time, and the phone's clock may have been set back.

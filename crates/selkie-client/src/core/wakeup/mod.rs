@@ -103,6 +103,10 @@ impl ClientCore {
         }
     }
 
+    pub(crate) fn has_wakeup(&self) -> bool {
+        self.wakeup.is_some()
+    }
+
     /// Handles `event` if it concerns the wake-up, and otherwise returns it.
     pub(super) fn offer_to_wakeup(&mut self, event: Event) -> Option<Event> {
         let (Some(wakeup), context) = (&mut self.wakeup, &mut self.context) else { return Some(event) };
