@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::batch_tree::{MAX_LEAF_COUNT, build_tree};
-use crate::ed25519::{SignedDigest, verify_with_tables};
+use crate::ed25519::{LIVE_TABLES, SignedDigest, verify_with_tables};
 use crate::{Hash, PublicKey, RelayKeys, hash_parts, wire};
 
 /// What a signature is on. A vote is a batch of one, whose root is its statement.
@@ -27,7 +27,9 @@ impl wire::SignedBatch {
         let tree = (1..=MAX_LEAF_COUNT).contains(&statements.len()).then(|| build_tree(statements));
         let is_signed = |root| {
             let create_claim = |signature| SignedDigest { signer, digest: hash_root(&root), signature };
-            self.signature[..].try_into().is_ok_and(|signature| verify_with_tables(&[&create_claim(signature)]))
+            self.signature[..]
+                .try_into()
+                .is_ok_and(|signature| verify_with_tables(&LIVE_TABLES, &[&create_claim(signature)]))
         };
         let Some((_, paths)) = tree.filter(|(root, _)| is_signed(*root)) else {
             return Vec::new();

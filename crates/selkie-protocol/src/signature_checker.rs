@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use parking_lot::Mutex;
 
 use crate::Hash;
-use crate::ed25519::{SignedDigest, verify_signatures, verify_with_tables};
+use crate::ed25519::{ARCHIVE_TABLES, LIVE_TABLES, SharedTables, SignedDigest, verify_signatures, verify_with_tables};
 
 /// The checker remembers between one and two times this many signatures.
 const GENERATION_SIZE: usize = 14_000;
@@ -16,17 +16,22 @@ fn compute_cache_key(claim: &SignedDigest) -> Hash {
 }
 
 /// Verifies signatures, and remembers the recent ones so that each batch costs one Ed25519 verification.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct SignatureChecker {
     /// The current generation of verified signatures, then the previous one.
     generations: Mutex<[HashSet<Hash>; 2]>,
-    uses_tables: bool,
+    tables: Option<&'static SharedTables>,
 }
 
 impl SignatureChecker {
     /// Creates a checker that is several times as fast, for up to 15 MiB of tables in the process.
     pub fn with_tables() -> Self {
-        Self { uses_tables: true, ..Self::default() }
+        Self { tables: Some(&LIVE_TABLES), ..Self::default() }
+    }
+
+    /// The same with another 15 MiB, for old messages.
+    pub fn with_archive_tables() -> Self {
+        Self { tables: Some(&ARCHIVE_TABLES), ..Self::default() }
     }
 
     /// Whether all `claims` are valid. They cost less together than one by one.
@@ -38,8 +43,8 @@ impl SignatureChecker {
         if claims.is_empty() {
             return true;
         }
-        let verify = if self.uses_tables { verify_with_tables } else { verify_signatures };
-        if !verify(&Vec::from_iter(claims.iter().map(|(_, claim)| claim))) {
+        let unknown = Vec::from_iter(claims.iter().map(|(_, claim)| claim));
+        if !self.tables.map_or_else(|| verify_signatures(&unknown), |tables| verify_with_tables(tables, &unknown)) {
             return false;
         }
         let mut generations = self.generations.lock();

@@ -12,6 +12,7 @@ mod tables;
 use aws_lc_rs::digest::{SHA512, digest};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 
+pub(crate) use self::tables::{ARCHIVE_TABLES, LIVE_TABLES, SharedTables};
 use crate::{Hash, PublicKey, take_prefix};
 
 pub(crate) const SIGNATURE_BYTES: usize = 64;
@@ -50,9 +51,9 @@ pub(crate) fn verify_signatures(claims: &[&SignedDigest]) -> bool {
     })
 }
 
-/// Like [`verify_signatures`], and faster for signers that recur. The process keeps up to 15 MiB of tables.
-pub(crate) fn verify_with_tables(claims: &[&SignedDigest]) -> bool {
-    tables::verify_signatures(claims, tables::compute_sums).unwrap_or_else(|| verify_signatures(claims))
+/// Like [`verify_signatures`], and faster for signers that recur. `cache` keeps up to 15 MiB of tables.
+pub(crate) fn verify_with_tables(cache: &SharedTables, claims: &[&SignedDigest]) -> bool {
+    tables::verify_signatures(cache, claims, tables::compute_sums).unwrap_or_else(|| verify_signatures(claims))
 }
 
 #[cfg(test)]
@@ -82,8 +83,8 @@ mod tests {
             // Each lane gets its turn, beside up to ten valid claims.
             let mut batch = Vec::from_iter(valid.iter().copied().cycle().skip(index).take(index % 11));
             batch.insert(index / 11 % (batch.len() + 1), claim);
-            let portable_verdict = tables::verify_signatures(&batch, comb::compute_sums::<u64>).unwrap();
-            let verdicts = [verify_signatures(&batch), verify_with_tables(&batch), portable_verdict];
+            let portable_verdict = tables::verify_signatures(&LIVE_TABLES, &batch, comb::compute_sums::<u64>).unwrap();
+            let verdicts = [verify_signatures(&batch), verify_with_tables(&LIVE_TABLES, &batch), portable_verdict];
             assert_eq!(verdicts, [expected[index]; 3], "{index}");
         }
         expected.into_iter().filter(|&is_valid| is_valid).count()

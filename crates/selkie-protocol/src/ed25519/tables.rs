@@ -16,9 +16,15 @@ const MAX_TABLE_COUNT: usize = 512;
 const MISSES_PER_REPLACEMENT: u64 = 256;
 
 static BASEPOINT_TABLE: LazyLock<Table> = LazyLock::new(|| Table::new(ED25519_BASEPOINT_COMPRESSED.as_bytes()));
-static CACHE: LazyLock<Mutex<TableCache>> = LazyLock::new(|| Mutex::new(TableCache::new()));
 
-struct TableCache {
+/// The process's tables for the messages of open epochs.
+pub static LIVE_TABLES: SharedTables = LazyLock::new(|| Mutex::new(TableCache::new()));
+/// Those for repairs. The validators of old epochs evict no current ones, and a thread of low priority holds no lock that a vote needs.
+pub static ARCHIVE_TABLES: SharedTables = LazyLock::new(|| Mutex::new(TableCache::new()));
+
+pub type SharedTables = LazyLock<Mutex<TableCache>>;
+
+pub struct TableCache {
     /// Of the negated keys.
     tables: LruCache<[u8; 32], Arc<Table>>,
     miss_count: u64,
@@ -52,8 +58,12 @@ pub fn compute_sums(sums: &[Terms]) -> Vec<Point> {
 }
 
 /// Returns whether all `claims` are valid, or `None` if the cache has no room for a signer's table.
-pub fn verify_signatures(claims: &[&SignedDigest], compute_sums: fn(&[Terms]) -> Vec<Point>) -> Option<bool> {
-    let tables: Vec<_> = claims.iter().map(|claim| CACHE.lock().get_table(claim.signer)).collect::<Option<_>>()?;
+pub fn verify_signatures(
+    cache: &SharedTables,
+    claims: &[&SignedDigest],
+    compute_sums: fn(&[Terms]) -> Vec<Point>,
+) -> Option<bool> {
+    let tables: Vec<_> = claims.iter().map(|claim| cache.lock().get_table(claim.signer)).collect::<Option<_>>()?;
     let sums = claims.iter().zip(&tables).map(|(claim, table)| {
         claim.decode_scalars().map(|(s, k)| [(&*BASEPOINT_TABLE, s.to_bytes()), (&**table, k.to_bytes())])
     });

@@ -47,7 +47,7 @@ pub struct Services {
     pub verifier: Box<dyn ProofVerifier>,
 }
 
-/// A queue of tasks. Lanes never wait for each other, and each but `MessageProofs` runs one task at a time, in order.
+/// A queue of tasks. Lanes never wait for each other, and each but `MessageProofs` and `Repair` runs one task at a time, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     /// Verifies members' messages, on up to [`crate::RelaySetup::verifier_threads`] threads.
@@ -64,11 +64,13 @@ pub enum Lane {
     Chain,
     /// Reads of old segments.
     Reads,
+    /// Verifies the copies of old messages, on every core and at the lowest priority.
+    Repair,
 }
 
 impl Lane {
     /// Every lane.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::MessageProofs,
         Self::AdmissionProofs,
         Self::Records,
@@ -76,6 +78,7 @@ impl Lane {
         Self::Archive,
         Self::Chain,
         Self::Reads,
+        Self::Repair,
     ];
 }
 

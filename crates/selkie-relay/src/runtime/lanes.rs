@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle, Thread};
@@ -9,6 +10,9 @@ use std::thread::{self, JoinHandle, Thread};
 use super::cpu_meter::meter_work;
 use super::{Input, Shared};
 use crate::{Lane, Services, Task};
+
+/// So many verify over 1 Gbit/s of texts.
+const MAX_REPAIR_THREADS: usize = 8;
 
 /// One queue for each lane. The roles bound them, by the number of tasks that they have in flight.
 pub(super) struct Lanes(BTreeMap<Lane, flume::Sender<Task>>);
@@ -24,7 +28,12 @@ impl Lanes {
         for lane in Lane::ALL {
             let (queue, tasks) = flume::unbounded();
             queues.insert(lane, queue);
-            for _ in 0..if lane == Lane::MessageProofs { verifier_threads } else { 1 } {
+            let thread_count = match lane {
+                Lane::MessageProofs => verifier_threads,
+                Lane::Repair => thread::available_parallelism().map_or(1, NonZeroUsize::get).min(MAX_REPAIR_THREADS),
+                _ => 1,
+            };
+            for _ in 0..thread_count {
                 let (shared, services, tasks) = (shared.clone(), services.clone(), tasks.clone());
                 let builder = thread::Builder::new().name(format!("{lane:?}"));
                 let event_loop = thread::current();
@@ -41,6 +50,13 @@ impl Lanes {
 }
 
 fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, services: &Services, event_loop: &Thread) {
+    // Only Linux has a nice value for each thread.
+    #[cfg(target_os = "linux")]
+    if lane == Lane::Repair
+        && let Err(error) = rustix::process::nice(19)
+    {
+        tracing::warn!(%error, "cannot lower the priority of repairs");
+    }
     for task in tasks {
         let run_task = || catch_unwind(AssertUnwindSafe(|| task(services)));
         let result = match lane {

@@ -19,6 +19,11 @@ use crate::roles::shared::stores::CLOCK_SLACK;
 /// By this long after the clock check, peers have told a relay whether its disk lacks an earlier start.
 const FIRST_START_DELAY: Duration = Duration::from_secs(5);
 
+/// Whether `epoch` precedes the one frozen last. No delivery waits for its repair, which gets only what texts leave free.
+pub(super) fn is_old_epoch(epoch: Epoch, now: Timestamp) -> bool {
+    epoch < now.first_unfrozen_epoch().previous()
+}
+
 pub(super) struct Lifecycle {
     start_uptime: Duration,
     /// The last time to which the clock has jumped without the wall clock, or 0. The network can have stood still there.

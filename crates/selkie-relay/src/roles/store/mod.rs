@@ -377,7 +377,7 @@ impl Store {
                 |message| self.queue_write(context, roster, &message, Notice::Except(Default::default()), None).ok();
             taken_count = messages.into_iter().filter_map(queue_write).count();
         }
-        self.fetcher.finish_request(context.uptime, &request, is_sufficient && taken_count > 0);
+        self.fetcher.finish_verification(context.uptime, &request, is_sufficient && taken_count > 0);
     }
 
     /// See [`crate::Relay::get_repair_backlog`]. An epoch that was open at the start counts until it is complete: only

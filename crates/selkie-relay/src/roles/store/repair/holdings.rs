@@ -39,6 +39,10 @@ impl Destination for Holdings<'_> {
         self.writer.has_short_id(epoch, short_id)
     }
 
+    fn count_running_appends(&self) -> usize {
+        self.reconciler.count_running_appends()
+    }
+
     fn can_take(&self, Listing { epoch, group_id }: Listing, entry: &Entry) -> bool {
         group_id.is_some() || (!self.writer.contains(epoch, entry.id) && self.writer.check_capacity(true).is_ok())
     }

@@ -354,6 +354,10 @@ impl Reconciler {
         }
     }
 
+    pub fn count_running_appends(&self) -> usize {
+        self.jobs.values().map(|job| job.running_append_count).sum()
+    }
+
     pub fn finish_append(&mut self, epoch: Epoch, has_succeeded: bool) {
         if let Some(job) = self.jobs.get_mut(&epoch) {
             job.running_append_count -= 1;

@@ -7,7 +7,6 @@ mod transfer;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +25,7 @@ use crate::common::timers::Timer;
 use crate::network::flow::Subject;
 use crate::roles::shared::stores::send_to_store;
 use crate::roles::store::Completion;
+use crate::roles::store::lifecycle::is_old_epoch;
 
 /// A transfer that has brought no message for this long counts as failed, and a request as lost. The largest message
 /// takes this long at 4.4 kbit/s, which is less than a relay's heartbeats need.
@@ -42,6 +42,9 @@ const QUEUED_CLAIM_TIMEOUT: Duration = Duration::from_secs(8);
 const MIN_QUEUED_FETCH_ENTRIES: usize = 8;
 /// A source with this many listed messages that are still missing is asked for no further page.
 const MAX_MISSING_ENTRIES: usize = 2 * MAX_PAGE_ENTRIES;
+
+/// No old message is fetched while so many responses wait for their verification or their append: up to 20 MB.
+const MAX_UNSTORED_RESPONSES: usize = 64;
 
 /// A request and the entries that it fetches. A list request has none.
 pub(crate) struct Request {
@@ -70,13 +73,20 @@ struct Source {
     fetch_time: Duration,
 }
 
+#[derive(Clone, Copy)]
+struct Claim {
+    request_id: u64,
+    /// The uptime of the request. `None` once its response is being verified, however long that takes.
+    send_time: Option<Duration>,
+}
+
 /// Keeps the sources from fetching the same messages, and from overloading this relay's link together.
 #[derive(Default)]
 struct Claims {
-    /// The id and uptime of the last request for each message that is being fetched.
-    messages: HashMap<MessageId, (u64, Duration)>,
+    /// The last request for each message that is being fetched.
+    messages: HashMap<MessageId, Claim>,
     /// The same for the one fetch that may exceed its source's window, which a single message does on a slow link.
-    oversized_fetch: Option<(u64, Duration)>,
+    oversized_fetch: Option<Claim>,
     timeout: Duration,
 }
 
@@ -87,27 +97,38 @@ pub(crate) struct Fetcher {
     changed_sources: BTreeSet<RelayId>,
     claims: Claims,
     request_count: u64,
-    /// Separate from the relay's, whose recent signatures old messages would evict.
-    checker: Arc<SignatureChecker>,
+    /// The responses that are being verified.
+    verification_count: usize,
 }
 
 impl Claims {
-    fn is_free(&self, claim: Option<&(u64, Duration)>, context: &Context) -> bool {
-        claim.is_none_or(|&(request_id, claim_time)| {
-            context.uptime >= claim_time + self.timeout && !context.is_in_transit(Subject::Response(request_id))
+    fn is_free(&self, claim: Option<&Claim>, context: &Context) -> bool {
+        claim.is_none_or(|&Claim { request_id, send_time }| {
+            send_time.is_some_and(|time| context.uptime >= time + self.timeout)
+                && !context.is_in_transit(Subject::Response(request_id))
         })
     }
 
     /// The unanswered oversized fetch counts too, because no other one can finish while it waits.
     fn are_responses_queued(&self, uptime: Duration) -> bool {
-        let wait_time = self.oversized_fetch.map_or(Duration::ZERO, |(_, claim_time)| uptime - claim_time);
+        let wait_time =
+            self.oversized_fetch.and_then(|claim| claim.send_time).map_or(Duration::ZERO, |time| uptime - time);
         self.timeout.max(MIN_CLAIM_TIMEOUT + 2 * wait_time) > QUEUED_CLAIM_TIMEOUT
     }
 
-    fn release_request(&mut self, request: &Request) {
-        self.oversized_fetch.take_if(|(request_id, _)| *request_id == request.request_id);
+    fn hold_request(&mut self, request: &Request) {
         for entry in &request.entries {
-            if self.messages.get(&entry.id).is_some_and(|&(request_id, _)| request_id == request.request_id) {
+            if let Some(claim) = self.messages.get_mut(&entry.id).filter(|claim| claim.request_id == request.request_id)
+            {
+                claim.send_time = None;
+            }
+        }
+    }
+
+    fn release_request(&mut self, request: &Request) {
+        self.oversized_fetch.take_if(|claim| claim.request_id == request.request_id);
+        for entry in &request.entries {
+            if self.messages.get(&entry.id).is_some_and(|claim| claim.request_id == request.request_id) {
                 self.messages.remove(&entry.id);
             }
         }
@@ -178,6 +199,7 @@ impl Fetcher {
         let is_flow_controlled = context.peers.are_links_slow() && claims.are_responses_queued(uptime);
         let is_oversized = !is_flow_controlled && !source.window.can_carry(message_bytes);
         let is_reachable = context.peers.is_reachable(source_id);
+        let has_room = self.verification_count + destination.count_running_appends() < MAX_UNSTORED_RESPONSES;
         let missing_count: usize = source.transfers.values().map(|transfer| transfer.missing.len()).sum();
         for (&listing, transfer) in source.transfers.iter_mut().rev() {
             if transfer.request_id.is_some() {
@@ -191,6 +213,7 @@ impl Fetcher {
             let Some(desired_bytes) = transfer.get_desired_bytes(message_bytes) else { continue };
             let Some(max_bytes) = source.window.get_allowance(desired_bytes, is_flow_controlled) else { break };
             let can_fetch = uptime >= source.fetch_time
+                && (has_room || !is_old_epoch(listing.epoch, context.now))
                 && (!is_oversized || (allows_oversized && claims.is_free(claims.oversized_fetch.as_ref(), context)));
             let min_count = if is_flow_controlled { MIN_QUEUED_FETCH_ENTRIES } else { 1 };
             let max_count =
@@ -218,9 +241,10 @@ impl Fetcher {
                 transfer.make_list_request(listing, destination.get_digest(listing))
             } else {
                 source.fetch_time = uptime;
-                claims.messages.extend(entries.iter().map(|entry| (entry.id, (request_id, uptime))));
+                let claim = Claim { request_id, send_time: Some(uptime) };
+                claims.messages.extend(entries.iter().map(|entry| (entry.id, claim)));
                 if is_oversized {
-                    claims.oversized_fetch = Some((request_id, uptime));
+                    claims.oversized_fetch = Some(claim);
                 }
                 store_request::Body::Fetch(wire::FetchMessages { entries: Entry::encode_list(&entries) })
             };
@@ -271,8 +295,13 @@ impl Fetcher {
                 source.fetch_duration = uptime - send_time;
                 let is_full = messages.iter().map(Bytes::len).sum::<usize>() >= max_bytes;
                 let expected_count = if is_full { messages.len() } else { request.entries.len() };
-                let (roster, checker) = (roster.clone(), self.checker.clone());
-                context.spawn(Lane::Archive, move |_| {
+                let (roster, is_old) = (roster.clone(), is_old_epoch(epoch, context.now));
+                self.verification_count += 1;
+                self.claims.hold_request(&request);
+                context.spawn(if is_old { Lane::Repair } else { Lane::Archive }, move |_| {
+                    // The relay's checker would lose its recent signatures to these.
+                    let checker =
+                        if is_old { SignatureChecker::with_archive_tables() } else { SignatureChecker::with_tables() };
                     let messages: Vec<_> =
                         verify_messages(epoch, &roster, &checker, &request.entries, messages).collect();
                     Completion::Fetched(Fetched { request, is_sufficient: messages.len() == expected_count, messages })
@@ -282,8 +311,14 @@ impl Fetcher {
         }
     }
 
-    /// Continues the transfer of `request`, or restarts it. The destination must have taken any fetched messages.
-    pub fn finish_request(&mut self, uptime: Duration, request: &Request, has_succeeded: bool) {
+    /// Takes the request of a [`Completion::Fetched`], whose messages the destination must have taken.
+    pub fn finish_verification(&mut self, uptime: Duration, request: &Request, has_succeeded: bool) {
+        self.verification_count -= 1;
+        self.finish_request(uptime, request, has_succeeded);
+    }
+
+    /// Continues the transfer of `request`, or restarts it.
+    fn finish_request(&mut self, uptime: Duration, request: &Request, has_succeeded: bool) {
         self.claims.release_request(request);
         let Some(source) = self.sources.get_mut(&request.source_id) else { return };
         self.changed_sources.insert(request.source_id);

@@ -32,6 +32,8 @@ pub(crate) trait Destination {
     fn has_message(&self, listing: Listing, entry: &Entry) -> bool;
     /// Whether a message with [`Entry::get_short_id`] equal to `short_id` is in the log of the open `epoch`.
     fn has_short_id(&self, epoch: Epoch, short_id: u64) -> bool;
+    /// The fetched pages that are being written.
+    fn count_running_appends(&self) -> usize;
     /// Whether a missing message could be taken now.
     fn can_take(&self, listing: Listing, entry: &Entry) -> bool;
 }
