@@ -64,13 +64,15 @@ pub enum Lane {
     Chain,
     /// Reads of old segments.
     Reads,
-    /// Verifies the copies of old messages, on every core and at the lowest priority.
+    /// Verifies the copies of old messages, on all cores, with the CPU time that other work leaves free.
     Repair,
+    /// Reads old messages for another store, as far as the bandwidth that other work leaves free allows.
+    RepairReads,
 }
 
 impl Lane {
     /// Every lane.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::MessageProofs,
         Self::AdmissionProofs,
         Self::Records,
@@ -79,6 +81,7 @@ impl Lane {
         Self::Chain,
         Self::Reads,
         Self::Repair,
+        Self::RepairReads,
     ];
 }
 

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle, Thread};
 
+use parking_lot::Mutex;
+
 use super::cpu_meter::meter_work;
+use super::repair_pacer::{CpuBudget, sample_cpu_time, wait_for_turn};
 use super::{Input, Shared};
 use crate::{Lane, Services, Task};
 
@@ -23,21 +25,25 @@ impl Lanes {
         shared: &Arc<Shared>,
         services: Services,
         verifier_threads: usize,
+        cores: f64,
     ) -> io::Result<(Self, Vec<JoinHandle<()>>)> {
         let (services, mut queues, mut threads) = (Arc::new(services), BTreeMap::new(), Vec::new());
+        let cpu_budget = Arc::new(Mutex::new(CpuBudget::new(cores, sample_cpu_time())));
         for lane in Lane::ALL {
             let (queue, tasks) = flume::unbounded();
             queues.insert(lane, queue);
             let thread_count = match lane {
                 Lane::MessageProofs => verifier_threads,
-                Lane::Repair => thread::available_parallelism().map_or(1, NonZeroUsize::get).min(MAX_REPAIR_THREADS),
+                Lane::Repair => (cores.ceil() as usize).clamp(1, MAX_REPAIR_THREADS),
                 _ => 1,
             };
             for _ in 0..thread_count {
                 let (shared, services, tasks) = (shared.clone(), services.clone(), tasks.clone());
                 let builder = thread::Builder::new().name(format!("{lane:?}"));
-                let event_loop = thread::current();
-                threads.push(builder.spawn(move || run_tasks(lane, &tasks, &shared, &services, &event_loop))?);
+                let (event_loop, cpu_budget) = (thread::current(), cpu_budget.clone());
+                threads.push(
+                    builder.spawn(move || run_tasks(lane, &tasks, &shared, &services, &event_loop, &cpu_budget))?,
+                );
             }
         }
         Ok((Self(queues), threads))
@@ -49,7 +55,14 @@ impl Lanes {
     }
 }
 
-fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, services: &Services, event_loop: &Thread) {
+fn run_tasks(
+    lane: Lane,
+    tasks: &flume::Receiver<Task>,
+    shared: &Shared,
+    services: &Services,
+    event_loop: &Thread,
+    cpu_budget: &Mutex<CpuBudget>,
+) {
     // Only Linux has a nice value for each thread.
     #[cfg(target_os = "linux")]
     if lane == Lane::Repair
@@ -57,7 +70,13 @@ fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, service
     {
         tracing::warn!(%error, "cannot lower the priority of repairs");
     }
+    let has_spare_capacity = || match lane {
+        Lane::Repair => cpu_budget.lock().has_spare_time(sample_cpu_time()),
+        Lane::RepairReads => shared.send_limiter.has_spare_bytes(),
+        _ => true,
+    };
     for task in tasks {
+        wait_for_turn(|| has_spare_capacity() || tasks.is_disconnected());
         let run_task = || catch_unwind(AssertUnwindSafe(|| task(services)));
         let result = match lane {
             Lane::AdmissionProofs => {

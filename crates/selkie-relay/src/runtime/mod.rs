@@ -31,6 +31,7 @@ mod pass_table;
 mod phone;
 mod phone_table;
 mod registry;
+mod repair_pacer;
 mod score_queue;
 mod send_limiter;
 mod shared;
@@ -124,7 +125,8 @@ async fn run_event_loop(
     let listeners = bind_listeners(&config, &shared).await?;
     let services =
         Services { storage: storage.clone(), verifier: Box::new(Groth16Verifiers::new(&network.verifying_key)) };
-    let (lanes, workers) = Lanes::start(&shared, services, verifier_threads).map_err(RunError::Thread)?;
+    let (lanes, workers) =
+        Lanes::start(&shared, services, verifier_threads, config.get_capacity().cores).map_err(RunError::Thread)?;
     let first_start_file = FirstStartFile::find(&config.key_file);
     let is_first_start = first_start_file.is_some() && relay.get_chain_height() == 0;
     let is_replica = network.genesis.replicas().contains(shared.relay_id);

@@ -28,6 +28,8 @@ const BANDWIDTH_BURST_S: f64 = 0.5;
 const TRAFFIC_BURST_SHARE: f64 = 0.125;
 /// With less than this part of that burst left, the relay sheds load before its writes have to wait.
 const LOW_TRAFFIC_SHARE: f64 = 0.1;
+/// A repair leaves this part of each burst to other traffic.
+const RESERVED_BURST_SHARE: f64 = 0.5;
 /// Waits that are less than this apart are one saturation.
 const SATURATION_GAP: Duration = Duration::from_secs(1);
 /// A shorter saturation is one burst, and no reason for phones to avoid the relay.
@@ -62,6 +64,7 @@ struct State {
 /// The limits that all sockets of a relay share.
 pub(super) struct SendLimiter {
     start_time: Instant,
+    bandwidth_rate: Rate,
     traffic_rate: Option<Rate>,
     state: Mutex<State>,
 }
@@ -69,14 +72,15 @@ pub(super) struct SendLimiter {
 impl SendLimiter {
     pub fn new(config: &Config, link_rate: Option<Rate>) -> Self {
         let traffic_rate = config.monthly_traffic_gb.map(|limit| create_traffic_rate(limit.get()));
+        let bandwidth_rate = create_link_rate(config.bandwidth_budget_mbit_s.get().into());
         let state = State {
-            bandwidth: TokenBucket::new(create_link_rate(config.bandwidth_budget_mbit_s.get().into())),
+            bandwidth: TokenBucket::new(bandwidth_rate),
             traffic: traffic_rate.map(TokenBucket::new),
             link: link_rate.map(TokenBucket::new),
             sent_bytes: 0,
             saturation: None,
         };
-        Self { start_time: Instant::now(), traffic_rate, state: Mutex::new(state) }
+        Self { start_time: Instant::now(), bandwidth_rate, traffic_rate, state: Mutex::new(state) }
     }
 
     pub fn wrap_stream<S>(self: &Arc<Self>, stream: S) -> LimitedStream<S> {
@@ -121,6 +125,15 @@ impl SendLimiter {
     pub fn is_overloaded(&self) -> bool {
         let is_traffic_low = |(rate, balance): (Rate, f64)| balance < LOW_TRAFFIC_SHARE * rate.burst;
         self.get_saturation_duration() >= Some(MIN_OVERLOAD_DURATION) || self.get_traffic().is_some_and(is_traffic_low)
+    }
+
+    /// Whether a repair may send more without delaying other writes, now or later in the month.
+    pub fn has_spare_bytes(&self) -> bool {
+        let bandwidth = (self.bandwidth_rate, self.state.lock().bandwidth.get_balance(self.start_time.elapsed()));
+        self.get_traffic()
+            .into_iter()
+            .chain([bandwidth])
+            .all(|(rate, balance)| balance > RESERVED_BURST_SHARE * rate.burst)
     }
 
     /// The rate of the monthly traffic and the bytes that it allows now, if there is a limit.

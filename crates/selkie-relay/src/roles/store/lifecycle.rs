@@ -19,7 +19,7 @@ use crate::roles::shared::stores::CLOCK_SLACK;
 /// By this long after the clock check, peers have told a relay whether its disk lacks an earlier start.
 const FIRST_START_DELAY: Duration = Duration::from_secs(5);
 
-/// Whether `epoch` precedes the one frozen last. No delivery waits for its repair, which gets only what texts leave free.
+/// Whether `epoch` precedes the one frozen last. Its repair gets only the CPU time and bandwidth that texts leave free.
 pub(super) fn is_old_epoch(epoch: Epoch, now: Timestamp) -> bool {
     epoch < now.first_unfrozen_epoch().previous()
 }

@@ -1,5 +1,6 @@
 //! Serves the requests of fanouts and other stores, fairly among relays.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use crate::common::fair_queue::FairQueue;
 use crate::network::flow::Subject;
 use crate::roles::shared::stores::{decode_inbox_signatures, wrap_store_message};
 use crate::roles::store::index::{IndexReader, read_index};
+use crate::roles::store::lifecycle::is_old_epoch;
 use crate::roles::store::provenance::Provenance;
 use crate::roles::store::write::notifier::wrap_fanout_message;
 use crate::roles::store::{Completion, log};
@@ -41,6 +43,7 @@ pub(crate) struct PeerRead {
     /// Verified by the first slice.
     inbox_signatures: Option<Vec<InboxSignature>>,
     operation: Operation,
+    lane: Lane,
 }
 
 #[derive(Clone, Copy)]
@@ -76,7 +79,11 @@ struct LogListing {
 }
 
 pub(crate) struct PeerReads {
-    queue: FairQueue<RelayId, PeerRead>,
+    lanes: BTreeMap<Lane, LaneQueue>,
+}
+
+struct LaneQueue {
+    reads: FairQueue<RelayId, PeerRead>,
     is_running: bool,
 }
 
@@ -135,7 +142,12 @@ fn make_refusal(code: RejectionCode, detail: String) -> store_response::Body {
 
 impl PeerReads {
     pub fn new() -> Self {
-        Self { queue: FairQueue::new(MAX_QUEUED_REQUESTS), is_running: false }
+        let create_queue = |lane| (lane, LaneQueue { reads: FairQueue::new(MAX_QUEUED_REQUESTS), is_running: false });
+        Self { lanes: [Lane::Reads, Lane::RepairReads].map(create_queue).into() }
+    }
+
+    fn get_queue(&mut self, lane: Lane) -> &mut LaneQueue {
+        self.lanes.get_mut(&lane).expect("a read has one of the two lanes")
     }
 
     pub fn queue_request(
@@ -152,7 +164,10 @@ impl PeerReads {
             request.max_bytes.map_or(MAX_PAGE_BYTES, |bytes| (bytes as usize).clamp(Entry::BYTES, MAX_PAGE_BYTES));
         let read = decode_inbox_signatures(&request.inbox_signatures).and_then(|signatures| {
             let operation = validate_request(context, chain, relay_id, request, generation)?;
-            Ok(PeerRead { requester, epoch, max_bytes, inbox_signatures: Some(signatures), operation })
+            let is_repair = matches!((role, &operation), (RequesterRole::Store, Operation::Fetch(_)))
+                && is_old_epoch(epoch, context.now);
+            let lane = if is_repair { Lane::RepairReads } else { Lane::Reads };
+            Ok(PeerRead { requester, epoch, max_bytes, inbox_signatures: Some(signatures), operation, lane })
         });
         match read {
             Ok(read) => self.queue_read(context, read),
@@ -161,20 +176,19 @@ impl PeerReads {
     }
 
     fn queue_read(&mut self, context: &mut Context, read: PeerRead) {
-        if let Some(shed) = self.queue.push(read.requester.relay_id, read) {
+        if let Some(shed) = self.get_queue(read.lane).reads.push(read.requester.relay_id, read) {
             let detail = format!("{MAX_QUEUED_REQUESTS} store requests are queued");
             shed.requester.respond(context, make_refusal(RejectionCode::Overloaded, detail));
         }
     }
 
-    /// Starts the next slice unless one is running.
-    pub fn start_slice(&mut self, context: &mut Context, get_view: impl FnOnce() -> StoreView) {
-        if !self.is_running
-            && let Some(read) = self.queue.pop()
-        {
-            self.is_running = true;
+    /// Starts the next slice of each lane, unless one is running there.
+    pub fn start_slice(&mut self, context: &mut Context, get_view: impl Fn() -> StoreView) {
+        for queue in self.lanes.values_mut().filter(|queue| !queue.is_running) {
+            let Some(read) = queue.reads.pop() else { continue };
+            queue.is_running = true;
             let view = get_view();
-            context.spawn(Lane::Reads, move |services| {
+            context.spawn(read.lane, move |services| {
                 let (read, error) = read.run_slice(&services.storage, &view);
                 let failure = error.map(|error| (read.epoch, error));
                 Completion::PeerSliceRead(read, failure)
@@ -184,7 +198,7 @@ impl PeerReads {
 
     /// Returns the epoch of a fetch that has failed.
     pub fn finish_slice(&mut self, context: &mut Context, read: PeerRead) -> Option<Epoch> {
-        self.is_running = false;
+        self.get_queue(read.lane).is_running = false;
         match read.operation {
             Operation::Respond(body) => read.requester.respond(context, body),
             Operation::RefuseFetch => {
@@ -198,7 +212,7 @@ impl PeerReads {
     }
 
     pub fn remove_peer(&mut self, peer: RelayId) {
-        self.queue.remove_source(peer);
+        self.lanes.values_mut().for_each(|queue| queue.reads.remove_source(peer));
     }
 }
 
