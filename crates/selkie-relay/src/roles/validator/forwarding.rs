@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Evidence, Group, Rate, RelayId, RelayInfo, TokenBucket, wire};
+use selkie_protocol::{Epoch, Evidence, Group, Rate, RelayId, TokenBucket, wire};
 use selkie_storage::compute_reread_delay;
 
 use super::Completion;
 use super::epoch_records::EpochRecords;
-use super::idle_peers::IdlePeers;
+use super::idle_peers::{IdlePeers, is_out_of_open_epochs};
 use super::records::{ForwardingProgress, MAX_PAGE_RECORDS, Record, RecordLog};
 use crate::Lane;
 use crate::chain::Chain;
@@ -533,12 +533,6 @@ impl ShareForwarding {
 fn has_closed_last_epoch(context: &Context, chain: &Chain) -> bool {
     let own_entry = chain.get_directory().get_relay(context.id);
     own_entry.is_some_and(|relay| is_out_of_open_epochs(context, relay))
-}
-
-/// Whether `relay` has departed before the open epochs, and returns in none of them.
-pub(super) fn is_out_of_open_epochs(context: &Context, relay: &RelayInfo) -> bool {
-    let epochs = context.now.open_epochs();
-    epochs.start().through(*epochs.end()).all(|epoch| relay.has_departed(epoch))
 }
 
 /// The members, departed ones included, of those of this relay's groups in which a certificate can have fewer than

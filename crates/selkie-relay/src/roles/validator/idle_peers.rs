@@ -5,10 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use selkie_protocol::RelayId;
+use selkie_protocol::{RelayId, RelayInfo};
 use selkie_storage::{SegmentId, Storage};
 
-use super::forwarding::is_out_of_open_epochs;
 use super::{Completion, log_failure};
 use crate::Lane;
 use crate::chain::Chain;
@@ -22,6 +21,12 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 pub fn load_idle_ids(storage: &Storage) -> BTreeSet<RelayId> {
     let records = log_failure(storage.scan_intact(SEGMENT)).unwrap_or_default();
     records.iter().filter_map(|(_, record)| Some(RelayId(u32::from_le_bytes(*record.first_chunk()?)))).collect()
+}
+
+/// Whether `relay` has departed before the open epochs, and returns in none of them.
+pub fn is_out_of_open_epochs(context: &Context, relay: &RelayInfo) -> bool {
+    let epochs = context.now.open_epochs();
+    epochs.start().through(*epochs.end()).all(|epoch| relay.has_departed(epoch))
 }
 
 #[derive(Default)]
