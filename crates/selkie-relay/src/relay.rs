@@ -137,6 +137,11 @@ impl Relay {
         self.clock.trust_wall_clock(self.local_time);
     }
 
+    /// Says that this relay has never held a checkpoint, so that a recovering registry does not take it for a wiped one.
+    pub fn mark_first_start(&mut self) {
+        self.chain.mark_first_start();
+    }
+
     /// The newest directory. The driver keeps a link to each of its relays.
     pub fn get_directory(&self) -> &Arc<Directory> {
         self.chain.get_directory()

@@ -25,7 +25,7 @@ pub struct ForkGuard {
     head: Mutex<Option<Checkpoint>>,
     /// The last height that each relay of the directory has confirmed.
     heights: Mutex<BTreeMap<RelayId, u64>>,
-    /// The relays that have confirmed height 0. They may since have copied the chain from a rolled-back replica.
+    /// The relays that have lost their chain. They may since have copied the chain from a rolled-back replica.
     empty_relay_ids: Mutex<BTreeSet<RelayId>>,
     /// The last checkpoint that the replica's own relay has reported as blocking a restore.
     pub blocking_checkpoint: Mutex<Option<Checkpoint>>,
@@ -38,10 +38,10 @@ impl ForkGuard {
         *self.head.lock() = Some(head);
     }
 
-    pub fn record_height(&self, directory: &Directory, relay_id: RelayId, height: u64) {
+    pub fn record_height(&self, directory: &Directory, relay_id: RelayId, height: u64, is_first_start: bool) {
         if directory.get_relay(relay_id).is_some() {
             self.heights.lock().insert(relay_id, height);
-            self.empty_relay_ids.lock().extend((height == 0).then_some(relay_id));
+            self.empty_relay_ids.lock().extend((height == 0 && !is_first_start).then_some(relay_id));
         }
     }
 

@@ -139,13 +139,17 @@ impl Replica {
     /// Takes a message from the relay `from`, whose link is authenticated. Returns without waiting.
     pub fn handle_message(&self, from: RelayId, message: wire::RegistryMessage) {
         use registry_message::Body;
-        let Some(body) = message.body else { return };
+        let (body, is_first_start) = match message.body {
+            Some(Body::FirstStart(_)) => (Body::ConfirmedHeight(0), true),
+            Some(body) => (body, false),
+            None => return,
+        };
         let is_from_own_relay = from == self.host.id;
         if is_from_own_relay {
             self.host.observe_message(&body);
         }
         if let Body::ConfirmedHeight(height) = body {
-            self.host.fork_guard.record_height(&self.host.directory.borrow(), from, height);
+            self.host.fork_guard.record_height(&self.host.directory.borrow(), from, height, is_first_start);
         }
         match (body, self.node.get()) {
             (Body::Call(call), Some(node)) => node.handle_call(from, call),

@@ -57,6 +57,8 @@ pub struct Follower {
     has_seen_fresh_update: bool,
     /// Whether the head is the checkpoint of a restore, and this relay has held no chain that could have blocked it.
     has_only_restore: bool,
+    /// Whether the relay had never held a checkpoint when this process started.
+    pub is_first_start: bool,
     /// Set until a fresh update is on disk.
     damage: Option<ChainDamage>,
     /// Checkpoints with slashings that [`Follower::take_slashings`] has not returned yet.
@@ -88,6 +90,7 @@ impl Follower {
             durable_height: 0,
             has_seen_fresh_update: false,
             has_only_restore: false,
+            is_first_start: false,
             damage,
             slashings: Vec::new(),
             ask_times: BTreeMap::new(),
@@ -574,7 +577,11 @@ impl Follower {
         let is_damaged = self.writer.has_unread_backups() || self.damage == Some(ChainDamage::WrongBytes);
         if self.has_seen_fresh_update || !(is_damaged || is_merge_unwritten) {
             let height = if self.has_only_restore { 0 } else { self.durable_height };
-            send_registry_message(context, replica, registry_message::Body::ConfirmedHeight(height));
+            let body = match self.is_first_start && self.durable_height == 0 && !self.has_only_restore {
+                true => registry_message::Body::FirstStart(true),
+                false => registry_message::Body::ConfirmedHeight(height),
+            };
+            send_registry_message(context, replica, body);
         }
     }
 

@@ -110,6 +110,10 @@ impl Chain {
         self.follower.get_height()
     }
 
+    pub fn mark_first_start(&mut self) {
+        self.follower.is_first_start = true;
+    }
+
     /// The height of a signed checkpoint that this relay's chain cannot have, as of the last flush.
     pub fn get_conflict_height(&self) -> Option<u64> {
         self.conflict_height

@@ -149,7 +149,10 @@ impl Driver {
             Some(peer_frame::Body::Registry(message)) => {
                 // The replica's start waits for the heights that relays confirm as they link, which need no clock.
                 if self.may_replica_reach(from)
-                    || matches!(message.body, Some(registry_message::Body::ConfirmedHeight(_)))
+                    || matches!(
+                        message.body,
+                        Some(registry_message::Body::ConfirmedHeight(_) | registry_message::Body::FirstStart(_))
+                    )
                 {
                     self.registry.handle_message(from, message);
                 }

@@ -129,6 +129,9 @@ async fn run_event_loop(
         Lanes::start(&shared, services, verifier_threads, config.get_capacity().cores).map_err(RunError::Thread)?;
     let first_start_file = FirstStartFile::find(&config.key_file);
     let is_first_start = first_start_file.is_some() && relay.get_chain_height() == 0;
+    if is_first_start {
+        relay.mark_first_start();
+    }
     let is_replica = network.genesis.replicas().contains(shared.relay_id);
     let owner = data_owner::encode_owner(&network.id, &keys.public_key());
     let registry = RegistryHost::start(&shared, replica_network, keys, storage.clone(), &config, is_first_start)

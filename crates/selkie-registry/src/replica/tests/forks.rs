@@ -93,20 +93,17 @@ async fn rolled_back_replicas_count_no_wiped_or_leaving_relay_and_round_the_half
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the first start needs force-recovery")]
-async fn known_issue_first_start_resumes_if_only_the_replicas_have_stored_the_first_checkpoint() {
+async fn first_start_resumes_if_only_the_replicas_have_stored_the_first_checkpoint() {
     let cluster = Cluster::start().await;
     cluster.wait_until("the first checkpoint", || cluster.get_chain().len() == 1).await;
     sleep(Duration::from_secs(1)).await;
     restart_cut_off(&cluster, (0..5).map(|index| cluster.copy_disk(index)).collect()).await;
-    for (from, height) in (5..9).flat_map(|from| [(from, 0), (from, 1)]) {
-        (0..5).for_each(|to| send_body(&cluster, from, to, registry_message::Body::ConfirmedHeight(height)));
+    for (from, to) in (5..9).flat_map(|from| (0..5).map(move |to| (from, to))) {
+        send_body(&cluster, from, to, registry_message::Body::FirstStart(true));
+        send_body(&cluster, from, to, registry_message::Body::ConfirmedHeight(1));
     }
     sleep(SETTLE_TIME).await;
-    let has_resumed = cluster.is_running(0);
-    force_recovery(&cluster, 0).await;
-    cluster.wait_until_running(0..5).await;
-    assert!(has_resumed, "known issue: the first start needs force-recovery");
+    assert!((0..5).all(|index| cluster.is_running(index)));
 }
 
 #[tokio::test(start_paused = true)]
