@@ -49,6 +49,7 @@ tests:
       - { series: 'selkie_standby_replicas', values: 2x9 0x30 }
       - { series: 'selkie_registry_leader', values: 1x40 }
       - { series: 'selkie_backup_age_seconds', values: 20x9 60+60x30 }
+      - { series: 'selkie_undialable', values: 0x9 1x30 }
       - { series: 'selkie_upgrade_due', values: 0x9 1x30 }
       - { series: 'selkie_lost_epochs', values: 0x9 1x30 }
       - { series: 'selkie_disk_used_bytes', values: 80x9 95x30 }
@@ -70,6 +71,7 @@ tests:
           - { labels: '{alertname="SelkieReplicaDown"}', value: 1 }
           - { labels: '{alertname="SelkieNoStandby"}', value: 1 }
           - { labels: '{alertname="SelkieBackupOld"}', value: 1 }
+          - { labels: '{alertname="SelkieRelayUndialable"}', value: 1 }
           - { labels: '{alertname="SelkieChainStalled"}', value: 1 }
           - { labels: '{alertname="SelkieUpgradeDue"}', value: 1 }
           - { labels: '{alertname="SelkieEpochsLost"}', value: 1 }

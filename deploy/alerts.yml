@@ -15,6 +15,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The relay has no checkpoint, or refuses to vote or to store.
+      - alert: SelkieRelayUndialable
+        expr: selkie_undialable == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Other relays cannot dial this one, so phones cannot either. Check its firewall, port and address.
       - alert: SelkieRelayDeparted
         expr: selkie_departed == 1
         for: 5m

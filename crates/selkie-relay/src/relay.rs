@@ -91,7 +91,7 @@ impl Relay {
         let validator = Validator::load(&mut context, storage, setup.verifier_threads)?;
         let store = Store::load(&mut context, storage)?;
         let (clock_records, lease) = (ClockRecords::load(context.id, storage), setup.network.parameters().lease());
-        let status = Status { store: store.get_status().clone(), has_replica_failed: false };
+        let status = Status { store: store.get_status().clone(), ..Status::default() };
         Ok(Self {
             clock: NetworkClock::new(
                 context.id,
@@ -167,6 +167,11 @@ impl Relay {
         if std::mem::replace(&mut self.status.has_replica_failed, has_failed) != has_failed {
             self.proxy.set_status(self.status.clone());
         }
+    }
+
+    /// Records whether other relays fail to dial this one. Its heartbeats tell them, and they tell the operator.
+    pub fn set_undialable(&mut self, is_undialable: bool) {
+        self.status.is_undialable = is_undialable;
     }
 
     /// Whether the newest checkpoint marks this relay as slow.
@@ -477,6 +482,7 @@ impl Relay {
             seat_pressures: self.store.capacity.list_seat_pressures(),
             disk_shortfall_mb: self.store.capacity.get_shortfall_mb(),
             has_unloaded_shares: self.validator.has_unloaded_shares(),
+            is_undialable: self.status.is_undialable,
             ..wire::Heartbeat::default()
         };
     }

@@ -277,6 +277,9 @@ impl Driver {
         let (capacity, is_exceeded) = (Some(self.shared.capacity), self.shared.send_limiter.is_overloaded());
         self.relay.set_own_limits(OwnLimits { capacity, is_exceeded });
         self.relay.set_replica_failure(self.registry.has_failed());
+        let is_undialable = matches!(self.dial_back.dialability(), Dialability::Undialable(_));
+        self.relay.set_undialable(is_undialable);
+        self.shared.metrics.undialable.set(is_undialable.into());
         let is_dialable = *self.dial_back.dialability() == Dialability::Dialable;
         let (heartbeat, is_ready) = (self.relay.get_heartbeat(), self.relay.is_ready() && is_dialable);
         if is_ready != self.status.is_ready {

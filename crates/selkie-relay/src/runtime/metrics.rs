@@ -36,6 +36,7 @@ macro_rules! define_metrics {
 
 define_metrics! {
     ready: Gauge = "1 if the relay has a checkpoint, votes, stores and can be dialed",
+    undialable: Gauge = "1 if three other relays in a row have failed to dial the relay",
     joining: Gauge = "1 if the relay waits for the first epoch after its admission or suspension",
     suspended: Gauge = "1 if the registry has suspended the relay, and not yet published its return",
     departed: Gauge = "1 if the relay has been removed from the roster",

@@ -76,6 +76,12 @@ async fn relay_that_nobody_can_dial_is_not_ready_and_says_why() {
         }
     });
     assert!(response.await.contains("refused"));
+    finish_in_time(async {
+        while !fetch_path(cluster.configs[0].metrics_address, "/metrics").await.contains("selkie_undialable 1") {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
     stop_relays(relays);
 }
 

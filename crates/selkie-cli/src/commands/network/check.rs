@@ -108,7 +108,7 @@ impl Check<'_> {
     }
 
     fn is_unreachable_or_ignored(&self, relay: &RelayReport) -> bool {
-        ["unreachable", "incompatible"].contains(&relay.state) || self.ignored_ids.contains(&relay.id)
+        ["unreachable", "undialable", "incompatible"].contains(&relay.state) || self.ignored_ids.contains(&relay.id)
     }
 
     fn list_relay_reasons(&self) -> Vec<String> {

@@ -1,6 +1,6 @@
 //! `selkie network status`: what the registry and each relay say about themselves. It needs only the network file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -117,7 +117,7 @@ pub(super) struct RelayReport {
     pub is_inactive: bool,
     /// `leader`, `running`, `learner`, `recovering`, `unreachable` or `unknown`, for a replica.
     pub replica: Option<String>,
-    /// `ready`, `not_ready`, `incompatible` or `unreachable`.
+    /// `ready`, `not_ready`, `incompatible`, `undialable` or `unreachable`.
     pub state: &'static str,
     /// The epochs for which the relay lacks messages, or cannot tell yet.
     pub repair_backlog_epochs: Option<u64>,
@@ -128,6 +128,9 @@ pub(super) struct RelayReport {
     /// The relays that it cannot reach.
     #[serde(skip)]
     pub unreachable_ids: Vec<RelayId>,
+    /// The relays that have told it that nobody can dial them.
+    #[serde(skip)]
+    undialable_ids: Vec<u32>,
     version: Option<String>,
     /// The highest protocol version that it supports.
     pub max_protocol_version: Option<u32>,
@@ -212,7 +215,8 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
             ..query_relay(environment, relay, epoch, redial_deadline).await
         }
     });
-    let relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
+    let mut relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
+    mark_undialable_relays(&mut relays);
 
     let mut rejections = BTreeMap::new();
     for (code, count) in relays.iter().flat_map(|relay| &relay.rejections) {
@@ -273,6 +277,15 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     })
 }
 
+/// Believes two relays, because one may lie.
+fn mark_undialable_relays(relays: &mut [RelayReport]) {
+    let mut counts = BTreeMap::<u32, usize>::new();
+    for &relay_id in relays.iter().flat_map(|relay| BTreeSet::from_iter(&relay.undialable_ids)) {
+        *counts.entry(relay_id).or_default() += 1;
+    }
+    relays.iter_mut().filter(|relay| counts.get(&relay.id.0) > Some(&1)).for_each(|relay| relay.state = "undialable");
+}
+
 fn describe_replica(registry: Option<&wire::RegistryStatus>, relay_id: RelayId) -> String {
     let replica = registry.and_then(|status| status.replicas.iter().find(|replica| replica.relay_id == relay_id.0));
     match replica {
@@ -316,6 +329,7 @@ async fn query_relay(
         lost_epochs: statistics.custody.as_ref().map(|custody| custody.unrecoverable_epochs),
         custody: statistics.custody,
         unreachable_ids,
+        undialable_ids: statistics.undialable_relay_ids,
         version: Some(statistics.version.chars().filter(char::is_ascii_graphic).take(32).collect()),
         max_protocol_version: Some(statistics.max_protocol_version),
         height: Some(statistics.chain_height),
@@ -449,6 +463,15 @@ mod tests {
             let report = RelayReport::new(&info, Epoch(epoch));
             assert_eq!((report.roster, report.is_inactive), expected);
         }
+    }
+
+    #[test]
+    fn relay_is_undialable_if_two_others_say_so() {
+        let make_report =
+            |(id, undialable_ids)| RelayReport { id: RelayId(id), undialable_ids, ..RelayReport::default() };
+        let mut relays = [(1, vec![]), (2, vec![1, 3, 3]), (3, vec![1])].map(make_report);
+        mark_undialable_relays(&mut relays);
+        assert_eq!(relays.map(|relay| relay.state), ["undialable", "", ""]);
     }
 
     #[test]

@@ -36,7 +36,9 @@ impl EpochTotals {
             code: code.into(),
             count: total - previous.rejections.get(&code).unwrap_or(&0),
         });
+        let is_undialable = |&relay_id: &_| context.peers.get_heartbeat(relay_id).is_some_and(|it| it.is_undialable);
         wire::Statistics {
+            undialable_relay_ids: context.peers.list_reachable().filter(is_undialable).map(|id| id.0).collect(),
             version: env!("CARGO_PKG_VERSION").into(),
             max_protocol_version: *selkie_protocol::get_supported_versions().end(),
             is_ready: context.peers.is_ready() && !status.has_replica_failed,

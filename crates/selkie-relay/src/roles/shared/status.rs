@@ -20,4 +20,6 @@ pub(crate) struct Status {
     pub store: StoreStatus,
     /// Whether an error or a conflict has stopped the relay's registry replica.
     pub has_replica_failed: bool,
+    /// Whether other relays fail to dial this one.
+    pub is_undialable: bool,
 }
