@@ -1,19 +1,24 @@
 //! `selkie network status --check`: whether, with any one more relay down, messages flow, the registry commits and
 //! nothing is lost.
 //!
-//! A group of stores keeps every accepted message with two of its relays gone. One volunteer may therefore be absent
-//! already, if each roster has the relays for its quorums. A running relay that is not ready or has a repair backlog is
+//! A group of stores keeps every accepted message with two of its relays gone. Each cell and each group may therefore
+//! lack one relay already, if it has the relays for its quorum. A running relay that is not ready or has a repair backlog is
 //! recovering, and is waited for.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, anyhow};
-use selkie_protocol::{Directory, Epoch, GroupId, RelayId, RelayInfo, Roster, WRITE_QUORUM};
+use anyhow::{Result, anyhow, ensure};
+use selkie_protocol::{Directory, Epoch, Group, RelayId, RelayInfo, Roster, WRITE_QUORUM};
 
 use super::departures::{Departure, Handover};
-use super::links::find_cut_off_relays;
+use super::links::{BrokenLinks, find_cut_off_relays};
 use super::status::RelayReport;
 use crate::commands::roster::resolve_label;
+
+/// The most relays of one cell or group of stores that planned work may take down, with those that are missing already.
+const MAX_MISSING_COUNT: usize = 2;
+/// One relay in this many may be missing. The registry would take more for a partition.
+const MAX_MISSING_DIVISOR: usize = 5;
 
 /// What the check judges.
 pub(super) struct CheckInput<'a> {
@@ -35,15 +40,56 @@ struct Check<'a> {
     cut_off_ids: BTreeSet<RelayId>,
 }
 
+/// Returns relays among `candidate_labels` that can go down together now, or among all if there are none.
+///
+/// A relay that is recovering counts as missing, and can always go down itself. At most one replica is ever missing.
+pub(super) fn list_stoppable_relays<'a>(
+    input: &'a CheckInput,
+    candidate_labels: &[String],
+) -> Result<Vec<&'a RelayReport>> {
+    let candidate_ids = candidate_labels.iter().map(|label| Ok(resolve_label(input.directory, label)?.id));
+    let candidate_ids = candidate_ids.collect::<Result<BTreeSet<_>>>()?;
+    let (check, _) = Check::new(input)?;
+    let mut reasons = [input.registry_problems, input.find_leader_reason().as_slice()].concat();
+    reasons.extend(check.list_custody_reasons());
+    ensure!(reasons.is_empty(), "it is not safe to take a relay down: {}", reasons.join("; "));
+
+    let is_missing = |relay: &&RelayReport| {
+        check.is_absent(relay)
+            || relay.replica.as_deref().is_some_and(|phase| !["leader", "running"].contains(&phase))
+            || !relay.is_inactive && (relay.state != "ready" || relay.repair_backlog_epochs > Some(0))
+    };
+    let mut missing_ids = BTreeSet::from_iter(input.relays.iter().filter(is_missing).map(|relay| relay.id));
+    let get_limit =
+        |(group, quorum): (Group, usize)| (Vec::from_iter(group.ids()), MAX_MISSING_COUNT.min(group.size() - quorum));
+    let mut limits = Vec::from_iter(input.list_rosters().flat_map(|(_, roster)| list_groups(roster)).map(get_limit));
+    limits.push((input.relays.iter().filter(|relay| relay.replica.is_some()).map(|relay| relay.id).collect(), 1));
+    let active_ids = Vec::from_iter(input.relays.iter().filter(|relay| !relay.is_inactive).map(|relay| relay.id));
+    let max_total_count = (active_ids.len() / MAX_MISSING_DIVISOR).max(MAX_MISSING_COUNT);
+    limits.push((active_ids, max_total_count));
+
+    // Replicas need a round each, so they come first.
+    let mut relays =
+        Vec::from_iter(input.relays.iter().filter(|it| candidate_ids.is_empty() || candidate_ids.contains(&it.id)));
+    relays.sort_by_key(|relay| relay.replica.is_none());
+    relays.retain(|relay| {
+        let has_room = |(ids, max_count): &(Vec<RelayId>, usize)| {
+            !ids.contains(&relay.id) || ids.iter().filter(|id| missing_ids.contains(id)).count() < *max_count
+        };
+        missing_ids.contains(&relay.id) || limits.iter().all(has_room) && missing_ids.insert(relay.id)
+    });
+    let missing_names = Vec::from_iter(input.relays.iter().filter(is_missing).map(|relay| relay.name.as_str()));
+    ensure!(
+        !relays.is_empty(),
+        "no relay can go down while these are absent or recovering: {}",
+        missing_names.join(", ")
+    );
+    Ok(relays)
+}
+
 /// Fails with every reason not to take a relay down.
 pub(super) fn check_network(input: &CheckInput) -> Result<()> {
-    let ignored_ids = input.ignored_names.iter().map(|label| input.resolve_ignored(label)).collect::<Result<_>>()?;
-    let mut check = Check { input, ignored_ids, cut_off_ids: BTreeSet::new() };
-    let present_relays = Vec::from_iter(input.relays.iter().filter(|relay| !check.is_unreachable_or_ignored(relay)));
-    let cut_off_relays =
-        find_cut_off_relays(&present_relays, &Vec::from_iter(input.list_rosters().map(|(_, roster)| roster)));
-    check.cut_off_ids.extend(cut_off_relays.keys());
-
+    let (check, cut_off_relays) = Check::new(input)?;
     let mut reasons = check.list_relay_reasons();
     reasons.extend_from_slice(input.registry_problems);
     reasons.extend(check.find_roster_reason());
@@ -64,10 +110,10 @@ pub(super) fn describe_uncertain_period([first_epoch, last_epoch]: &[u64; 2]) ->
     format!("a restore has left the epochs {first_epoch} to {last_epoch} uncertain")
 }
 
-/// Returns how many relays of `roster` may be down while every cell and every group of stores has its quorum.
-fn count_spare_relays(roster: &Roster) -> usize {
-    let spare_store_count = roster.get_store_group(GroupId(0)).size() - WRITE_QUORUM;
-    roster.list_cells().map(|cell| cell.size() - cell.vote_quorum()).fold(spare_store_count, usize::min)
+/// Lists the cells and the groups of stores, each with its quorum.
+fn list_groups(roster: &Roster) -> impl Iterator<Item = (Group<'_>, usize)> {
+    let cells = roster.list_cells().map(|cell| (cell, cell.vote_quorum()));
+    cells.chain(roster.list_store_groups().map(|stores| (stores, WRITE_QUORUM)))
 }
 
 impl CheckInput<'_> {
@@ -94,6 +140,11 @@ impl CheckInput<'_> {
         }
     }
 
+    fn find_leader_reason(&self) -> Option<String> {
+        let has_leader = self.relays.iter().any(|relay| relay.replica.as_deref() == Some("leader"));
+        (!has_leader).then(|| "the registry has no leader".into())
+    }
+
     /// Lists the current roster and each published one, with its first epoch.
     fn list_rosters(&self) -> impl Iterator<Item = (Epoch, &Roster)> {
         let changes = self.directory.list_roster_changes();
@@ -102,7 +153,20 @@ impl CheckInput<'_> {
     }
 }
 
-impl Check<'_> {
+impl<'a> Check<'a> {
+    /// Also returns the peers that each cut-off relay lacks.
+    fn new(input: &'a CheckInput<'a>) -> Result<(Self, BrokenLinks)> {
+        let ignored_ids =
+            input.ignored_names.iter().map(|label| input.resolve_ignored(label)).collect::<Result<_>>()?;
+        let mut check = Self { input, ignored_ids, cut_off_ids: BTreeSet::new() };
+        let present_relays =
+            Vec::from_iter(input.relays.iter().filter(|relay| !check.is_unreachable_or_ignored(relay)));
+        let cut_off_relays =
+            find_cut_off_relays(&present_relays, &Vec::from_iter(input.list_rosters().map(|(_, roster)| roster)));
+        check.cut_off_ids.extend(cut_off_relays.keys());
+        Ok((check, cut_off_relays))
+    }
+
     fn is_absent(&self, relay: &RelayReport) -> bool {
         self.is_unreachable_or_ignored(relay) || self.cut_off_ids.contains(&relay.id)
     }
@@ -112,10 +176,7 @@ impl Check<'_> {
     }
 
     fn list_relay_reasons(&self) -> Vec<String> {
-        let (mut reasons, mut absent_names) = (Vec::new(), Vec::new());
-        if !self.input.relays.iter().any(|relay| relay.replica.as_deref() == Some("leader")) {
-            reasons.push("the registry has no leader".into());
-        }
+        let (mut reasons, mut absent_relays) = (Vec::from_iter(self.input.find_leader_reason()), Vec::new());
         for relay in self.input.relays {
             let RelayReport { name, replica, state, repair_backlog_epochs, .. } = relay;
             let is_absent = self.is_absent(relay);
@@ -125,28 +186,37 @@ impl Check<'_> {
                     reasons.push(format!("replica {name} is {phase}"))
                 }
                 _ if relay.is_inactive => {}
-                _ if self.is_unreachable_or_ignored(relay) => absent_names.push(name.as_str()),
+                _ if self.is_unreachable_or_ignored(relay) => absent_relays.push(relay),
                 _ if *state != "ready" => reasons.push(format!("{name} is not ready")),
                 (_, Some(epoch_count @ 1..)) => reasons.push(format!("{name} has {epoch_count} epoch(s) to repair")),
                 // This comes last, because a relay that has just started also looks cut off.
-                _ if is_absent => absent_names.push(name.as_str()),
+                _ if is_absent => absent_relays.push(relay),
                 _ => {}
             }
         }
-        if absent_names.len() > 1 {
-            reasons.push(format!("too many relays are absent: {}", absent_names.join(", ")));
+        let mut crowded_ids = BTreeSet::<RelayId>::new();
+        for (group, _) in self.input.list_rosters().flat_map(|(_, roster)| list_groups(roster)) {
+            let ids = Vec::from_iter(absent_relays.iter().map(|relay| relay.id).filter(|&id| group.contains(id)));
+            crowded_ids.extend(ids.iter().filter(|_| ids.len() >= MAX_MISSING_COUNT));
+        }
+        absent_relays.retain(|relay| crowded_ids.contains(&relay.id));
+        if !absent_relays.is_empty() {
+            let names = Vec::from_iter(absent_relays.iter().map(|relay| relay.name.as_str()));
+            reasons.push(format!("too many relays are absent: {}", names.join(", ")));
         }
         reasons
     }
 
-    /// Names the first roster, from the current one on, that has no relay to spare.
+    /// Names the first roster, from the current one on, with a cell or a group of stores that has no relay to spare.
     fn find_roster_reason(&self) -> Option<String> {
-        self.input.list_rosters().find_map(|(epoch, roster)| {
-            let absent_relays =
-                self.input.relays.iter().filter(|relay| self.is_absent(relay) && roster.contains(relay.id));
-            let absent_names: Vec<_> = absent_relays.map(|relay| relay.name.as_str()).collect();
-            (absent_names.len() >= count_spare_relays(roster)).then(|| {
-                let (relay_count, names) = (roster.relays().len(), absent_names.join(", "));
+        let absent_relays = Vec::from_iter(self.input.relays.iter().filter(|relay| self.is_absent(relay)));
+        let mut groups =
+            self.input.list_rosters().flat_map(|(epoch, roster)| list_groups(roster).map(move |it| (epoch, it)));
+        groups.find_map(|(epoch, (group, quorum))| {
+            let absent_members = absent_relays.iter().filter(|relay| group.contains(relay.id));
+            let absent_names: Vec<_> = absent_members.map(|relay| relay.name.as_str()).collect();
+            (absent_names.len() + quorum >= group.size()).then(|| {
+                let (relay_count, names) = (group.size(), absent_names.join(", "));
                 format!("the {relay_count} relays of epoch {epoch} have none to spare without {names}")
             })
         })
@@ -221,7 +291,7 @@ mod tests {
             }
         }
 
-        fn list_reasons(&self) -> String {
+        fn judge_input<T>(&self, judge: impl FnOnce(&CheckInput) -> T) -> T {
             let encoded = wire::Directory { relays: self.entries.clone(), ..Default::default() }.encode_to_vec();
             let directory = &Directory::decode(&TestNetwork::new(5).network, encoded.into()).unwrap();
             let departures = &mut list_departures(directory, Epoch(0), &Default::default());
@@ -239,7 +309,11 @@ mod tests {
                 ignored_names,
                 allows_lost_epochs,
             };
-            let error = check_network(&input).err().map(|error| error.to_string()).unwrap_or_default();
+            judge(&input)
+        }
+
+        fn list_reasons(&self) -> String {
+            let error = self.judge_input(check_network).err().map(|error| error.to_string()).unwrap_or_default();
             error.trim_start_matches("it is not safe to take a relay down: ").into()
         }
     }
@@ -249,6 +323,62 @@ mod tests {
         let mut fixture = Fixture { ignored_names, ..Fixture::new(relay_count) };
         edit(&mut fixture.relays);
         fixture.list_reasons()
+    }
+
+    impl Fixture {
+        /// Returns the indices of the stoppable relays among `indices`.
+        fn list_stoppable(&self, indices: impl IntoIterator<Item = usize>) -> Vec<usize> {
+            let labels = Vec::from_iter(indices.into_iter().map(|index| index.to_string()));
+            let parse_names = |relays: Vec<&RelayReport>| relays.iter().map(|it| it.name.parse().unwrap()).collect();
+            self.judge_input(|input| list_stoppable_relays(input, &labels).map(parse_names).unwrap_or_default())
+        }
+
+        /// Returns the most of `indices` in one cell or group of stores.
+        fn count_in_one_group(&self, indices: &[usize]) -> usize {
+            let count_members =
+                |(group, _): (Group, _)| indices.iter().filter(|&&it| group.contains(self.relays[it].id)).count();
+            self.judge_input(|input| {
+                list_groups(input.directory.get_roster(EPOCH).unwrap()).map(count_members).max().unwrap()
+            })
+        }
+    }
+
+    #[test]
+    fn two_absent_relays_fail_the_check_only_if_they_share_a_cell_or_a_group() {
+        let mut fixture = Fixture::new(60);
+        fixture.relays[5].state = "unreachable";
+        let results = (6..60).map(|index| {
+            fixture.relays[index].state = "unreachable";
+            let result = (fixture.count_in_one_group(&[5, index]), fixture.list_reasons().is_empty());
+            fixture.relays[index].state = "ready";
+            result
+        });
+        assert_eq!(BTreeSet::from_iter(results), [(1, true), (2, false)].into());
+    }
+
+    #[test]
+    fn stoppable_relays_restart_400_in_few_rounds_beside_absent_ones_and_leave_every_margin() {
+        let (mut fixture, absent_indices) = (Fixture::new(400), [50, 150, 250, 350]);
+        absent_indices.iter().for_each(|&index| fixture.relays[index].state = "unreachable");
+        let mut remaining = BTreeSet::from_iter((0..400).filter(|index| !absent_indices.contains(index)));
+        for _ in 0..12 {
+            let batch = if remaining.is_empty() { Vec::new() } else { fixture.list_stoppable(remaining.clone()) };
+            let missing = [&batch[..], &absent_indices].concat();
+            assert!(fixture.count_in_one_group(&missing) <= 2 && missing.len() <= 80);
+            assert!(batch.iter().filter(|&&index| index < 5).count() <= 1);
+            remaining.retain(|index| !batch.contains(index));
+        }
+        assert_eq!(remaining, BTreeSet::new());
+    }
+
+    #[test]
+    fn recovering_relays_and_replicas_use_up_the_margin() {
+        let mut fixture = Fixture::new(7);
+        assert_eq!([fixture.list_stoppable(0..7), Fixture::new(5).list_stoppable(0..5)], [vec![0, 5], vec![0]]);
+        fixture.relays[1].replica = Some("recovering".into());
+        assert_eq!(fixture.list_stoppable([0, 2, 5, 6]), [5]);
+        fixture.relays[6].repair_backlog_epochs = Some(1);
+        assert_eq!([fixture.list_stoppable([0, 2, 5]), fixture.list_stoppable([5, 6])], [vec![], vec![6]]);
     }
 
     #[test]

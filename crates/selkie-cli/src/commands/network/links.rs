@@ -24,10 +24,10 @@ impl QuorumGroup {
 }
 
 /// For each present relay, the present relays to which its link is broken.
-type BrokenLinks = BTreeMap<RelayId, BTreeSet<RelayId>>;
+pub(super) type BrokenLinks = BTreeMap<RelayId, BTreeSet<RelayId>>;
 
 /// Returns those of `present_relays` without which the others have the links that `rosters` need, each with the peers that it
-/// lacks. The search ends at the second relay of the current roster, because two fail the check.
+/// lacks.
 pub(super) fn find_cut_off_relays(present_relays: &[&RelayReport], rosters: &[&Roster]) -> BrokenLinks {
     let replicas = present_relays.iter().filter(|relay| relay.replica.is_some());
     let replica_ids = Vec::from_iter(replicas.map(|relay| relay.id));
@@ -37,8 +37,8 @@ pub(super) fn find_cut_off_relays(present_relays: &[&RelayReport], rosters: &[&R
         groups.extend(roster.list_cells().map(|cell| QuorumGroup::new(cell, cell.vote_quorum())));
     }
 
-    let (mut links, mut cut_off_relays, mut active_count) = (list_broken_links(present_relays), BTreeMap::new(), 0);
-    while active_count < 2 {
+    let (mut links, mut cut_off_relays) = (list_broken_links(present_relays), BTreeMap::new());
+    loop {
         let link_counts = count_required_links(&links, &groups, &replica_ids);
         let candidates = present_relays.iter().filter(|relay| link_counts.contains_key(&relay.id));
         let Some(relay) =
@@ -48,7 +48,6 @@ pub(super) fn find_cut_off_relays(present_relays: &[&RelayReport], rosters: &[&R
         };
         cut_off_relays.extend(links.remove_entry(&relay.id));
         links.values_mut().for_each(|peer_ids| _ = peer_ids.remove(&relay.id));
-        active_count += usize::from(!relay.is_inactive);
     }
     cut_off_relays
 }

@@ -14,7 +14,7 @@ use selkie_protocol::{Directory, EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire
 use serde::{Serialize, Serializer};
 
 use super::capacity::{CapacityReport, render_capacities};
-use super::check::{CheckInput, check_network, describe_uncertain_period};
+use super::check::{CheckInput, check_network, describe_uncertain_period, list_stoppable_relays};
 use super::departures::{Departure, Handover, list_departures, render_departures};
 use super::placement::PlacementReport;
 use super::protocol::ProtocolReport;
@@ -32,6 +32,7 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 pub const MAX_CONCURRENT_QUERIES: usize = 64;
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("verdict").args(["check", "stoppable"])))]
 pub struct Arguments {
     /// The network file
     #[arg(long, value_name = "FILE")]
@@ -39,12 +40,15 @@ pub struct Arguments {
     /// Exit with status 1 unless it is safe to take one more relay down
     #[arg(long)]
     check: bool,
-    /// Count this relay as the one that may be absent, whatever it reports, or accept this leaver's pending_shares.
+    /// Print only the names of relays that can go down together now, among these or all. Exit with status 1 if there are none
+    #[arg(long, value_name = "RELAY", num_args = 0..)]
+    stoppable: Option<Vec<String>>,
+    /// Count this relay as absent, whatever it reports, or accept this leaver's pending_shares.
     /// Can be repeated
-    #[arg(long, value_name = "NAME", requires = "check")]
+    #[arg(long, value_name = "NAME", requires = "verdict")]
     ignore: Vec<String>,
     /// Pass although epochs are lost or uncertain, which otherwise fail the check until they expire
-    #[arg(long, requires = "check")]
+    #[arg(long, requires = "verdict")]
     allow_lost_epochs: bool,
 }
 
@@ -174,7 +178,6 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
     let redial_deadline = Instant::now() + if arguments.check { START_TIMEOUT } else { Duration::ZERO };
     let report = build_report(&Environment::load(&arguments.network)?, redial_deadline).await?;
     drop(spinner);
-    output.print_result(render_report(&report), serde_json::to_value(&report)?)?;
     let input = CheckInput {
         epoch: Epoch(report.epoch),
         directory: &report.directory,
@@ -185,6 +188,11 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
         ignored_names: &arguments.ignore,
         allows_lost_epochs: arguments.allow_lost_epochs,
     };
+    if let Some(candidate_labels) = &arguments.stoppable {
+        let names = Vec::from_iter(list_stoppable_relays(&input, candidate_labels)?.iter().map(|it| it.name.as_str()));
+        return Ok(output.print_result(names.join("\n"), serde_json::json!({ "stoppable": names }))?);
+    }
+    output.print_result(render_report(&report), serde_json::to_value(&report)?)?;
     if arguments.check {
         report.directory.versions().check_supported(Epoch(report.lease_end_epoch))?;
         check_network(&input)?;
