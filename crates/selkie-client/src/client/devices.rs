@@ -25,7 +25,7 @@ impl Client {
                 restore_time: store.load_restore_time()?,
                 channels: store.export_channels()?.into(),
                 push_chats: store.export_push_chats()?.into(),
-                contacts: Some(store.export_contacts(self.shared.get_time())?).into(),
+                contacts: Some(store.export_contacts(&self.environment().network, self.shared.get_time())?).into(),
             };
             Ok(backup.to_code())
         })

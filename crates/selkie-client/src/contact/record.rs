@@ -13,6 +13,8 @@ use super::cipher::{CodeKey, DirectionKey, HintKey, Introduction, derive_pair_se
 use super::code::{ContactCode, Location};
 use crate::invite::InviteDate;
 
+const MAX_ANNOUNCEMENTS: usize = 4;
+
 /// How this member has come to know the contact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 pub enum Role {
@@ -62,18 +64,27 @@ pub struct ContactRecord {
     /// If two devices have taken different acceptances of an invite, the earlier one wins.
     #[prost(uint64, tag = "9")]
     pub acceptance_epoch: u64,
-    /// The contact's newest [`Location`], or empty.
-    #[prost(bytes, tag = "10")]
-    pub location: Vec<u8>,
-    /// The epoch of the earliest message that has announced `location`.
-    #[prost(uint64, tag = "11")]
-    pub location_epoch: u64,
+    /// The contact's latest inboxes, newest first.
+    #[prost(message, repeated, tag = "10")]
+    pub announcements: Vec<Announcement>,
     /// The oldest of this member's inboxes that the contact may still write to.
-    #[prost(bytes, tag = "12")]
+    #[prost(bytes, tag = "11")]
     pub known_location: Vec<u8>,
     /// Whether the contact is known to have an address of this member.
-    #[prost(bool, tag = "13")]
+    #[prost(bool, tag = "12")]
     pub has_acknowledged: bool,
+}
+
+/// One of a contact's inboxes.
+#[derive(Message, Clone, PartialEq, Zeroize)]
+#[prost(skip_debug)]
+pub struct Announcement {
+    /// A [`Location`].
+    #[prost(bytes, tag = "1")]
+    pub location: Vec<u8>,
+    /// That of the earliest message which has named it. From then on, the contact may have closed its older inboxes.
+    #[prost(uint64, tag = "2")]
+    pub epoch: u64,
 }
 
 /// Returns the id of the contact whose chat has `secret`.
@@ -107,7 +118,7 @@ impl ContactRecord {
         self.code = code.encode();
         self.pair_secret = derive_pair_secret(&code.public_key, &self.derive_pair_seed()).into();
         if self.role() == Role::Invitee {
-            self.location = code.location.0.into();
+            self.add_location(&code.location.0, 0);
         }
         self
     }
@@ -121,9 +132,12 @@ impl ContactRecord {
         let is_valid_chat = self.secret.len() == 32
             && self.id == derive_contact_id(&self.secret)
             && [0, 32].contains(&self.pair_secret.len())
-            && [0, Location::BYTES].contains(&self.location.len())
+            && self.announcements.iter().all(|announcement| announcement.location.len() == Location::BYTES)
             && self.known_location.len() == Location::BYTES
-            && [self.first_epoch, self.location_epoch].iter().all(|&epoch| epoch <= u32::MAX.into());
+            && self.announcements.len() <= MAX_ANNOUNCEMENTS
+            && (self.announcements.iter().map(|announcement| announcement.epoch))
+                .chain([self.first_epoch])
+                .all(|epoch| epoch <= u32::MAX.into());
         Standing::try_from(self.standing).is_ok() && (is_valid_chat || !self.has_chat())
     }
 
@@ -144,7 +158,10 @@ impl ContactRecord {
             merged.code = merged.code.max(record.code.clone());
             merged.first_epoch = merged.first_epoch.min(record.first_epoch);
             if record.pair_secret == merged.pair_secret {
-                merged.raise_location(&record.location, record.location_epoch);
+                record
+                    .announcements
+                    .iter()
+                    .for_each(|Announcement { location, epoch }| merged.add_location(location, *epoch));
                 merged.known_location = merged.known_location.max(record.known_location.clone());
                 merged.has_acknowledged |= record.has_acknowledged;
             }
@@ -153,10 +170,22 @@ impl ContactRecord {
     }
 
     /// Takes note that a message of `epoch` has announced `location`.
-    pub fn raise_location(&mut self, location: &[u8], epoch: u64) {
-        if (location, Reverse(epoch)) > (&self.location[..], Reverse(self.location_epoch)) {
-            (self.location, self.location_epoch) = (location.into(), epoch);
-        }
+    pub fn add_location(&mut self, location: &[u8], epoch: u64) {
+        self.announcements.push(Announcement { location: location.into(), epoch });
+        self.announcements.sort_by_key(|announcement| (Reverse(announcement.location.clone()), announcement.epoch));
+        self.announcements.dedup_by(|first, second| first.location == second.location);
+        self.announcements.truncate(MAX_ANNOUNCEMENTS);
+    }
+
+    #[must_use]
+    pub fn with_location(mut self, location: &[u8], epoch: u64) -> Self {
+        self.add_location(location, epoch);
+        self
+    }
+
+    /// Returns where the contact receives, once that is known.
+    pub fn get_location(&self) -> Option<Location> {
+        self.announcements.first()?.location.as_slice().try_into().ok().map(Location)
     }
 
     pub fn get_state(&self) -> ContactState {
@@ -164,7 +193,7 @@ impl ContactRecord {
             _ if self.standing() != Standing::Open => ContactState::Blocked,
             Role::Inviter if self.pair_secret.is_empty() => ContactState::Invited,
             Role::Invitee if !self.has_acknowledged => ContactState::Accepted,
-            Role::Requester if self.location.is_empty() => ContactState::Requested,
+            Role::Requester if self.announcements.is_empty() => ContactState::Requested,
             _ => ContactState::Active,
         }
     }
@@ -249,7 +278,7 @@ mod tests {
             ContactRecord::new(Role::Inviter, &[1; 32], "bob", Epoch(rng.random_range(0..3)), own_location);
         if let pair_number @ 1.. = rng.random_range(0..3) {
             (record.pair_secret, record.acceptance_epoch) = (vec![pair_number; 32], (pair_number % 2).into());
-            record.raise_location(&[rng.random_range(0..3); Location::BYTES], rng.random_range(0..3));
+            record.add_location(&[rng.random_range(0..3); Location::BYTES], rng.random_range(0..3));
             record.known_location = vec![rng.random_range(1..4); Location::BYTES];
         }
         match rng.random_range(0..8) {

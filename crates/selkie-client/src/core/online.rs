@@ -6,7 +6,7 @@ use std::time::Duration;
 use selkie_protocol::{Directory, Rate, RequestKind, TokenBucket};
 use selkie_rln::IdentitySecret;
 
-use super::catch_up::CatchUp;
+use super::catch_up::{CatchUp, RequestProgress};
 use super::connections::Connections;
 use super::context::Context;
 use super::preparation::Preparation;
@@ -32,6 +32,8 @@ pub struct Online {
     pub preparation: Preparation,
     pub push_sharing: PushSharing,
     channel_change_quota: TokenBucket,
+    /// Whether the application's catch-up request has to cover the next change of the channels. Its own messages can cause that.
+    has_open_request: bool,
     secret: IdentitySecret,
 }
 
@@ -45,6 +47,7 @@ impl Online {
             preparation: Preparation::default(),
             push_sharing: PushSharing::default(),
             channel_change_quota: TokenBucket::new(CHANNEL_CHANGE_RATE),
+            has_open_request: false,
             secret: secret.clone(),
         })
     }
@@ -93,6 +96,7 @@ impl Online {
         }
         roots.follow_restore(context, &mut self.requests)?;
         self.reload_channels(context, receive_state)?;
+        self.has_open_request = context.is_catch_up_requested || (self.has_open_request && receive_state.is_stale);
         if self.requests.connections.is_network_full() {
             context.revision += context.store.defer_pending()?;
         }
@@ -135,6 +139,9 @@ impl Online {
             self.channel_change_quota.charge(now, 1.0);
             self.subscriber.handle_channel_change(context, &mut self.requests, receive_state);
             self.catch_up.has_finished_round = false;
+            if self.has_open_request {
+                (context.is_catch_up_requested, self.catch_up.request_progress) = (true, RequestProgress::NotStarted);
+            }
             context.last_activity_time = context.now;
         }
         Ok(())

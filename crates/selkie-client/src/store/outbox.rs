@@ -166,6 +166,9 @@ impl Store {
         let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x'') WHERE uid = ?";
         self.run_transaction(|| {
             self.copy_to_devices(uid, epoch)?;
+            if keeps_payload {
+                self.record_location(uid)?;
+            }
             self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
             let sql = "UPDATE outbox_items SET content = x'' WHERE message_sequence = (SELECT sequence FROM outbox WHERE uid = ?)";
             self.execute(sql, [uid.0])?;

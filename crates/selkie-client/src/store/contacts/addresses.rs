@@ -6,9 +6,9 @@ use selkie_protocol::{Network, Timestamp};
 
 use super::{Store, get_chat, read_record};
 use crate::contact::code::Location;
-use crate::contact::record::{ContactRecord, Standing};
+use crate::contact::record::{Announcement, ContactRecord, Standing};
 use crate::store::ReceivedItem;
-use crate::{ItemKind, Result};
+use crate::{Invite, ItemKind, MessageUid, Result};
 
 /// The sender's current [`Location`].
 pub const ADDRESS_KIND: ItemKind = ItemKind(16);
@@ -61,8 +61,9 @@ impl Store {
         let record = record.filter(|record| record.standing() == Standing::Open);
         let Some((mut record, location)) = record.zip(Location::decode(&item.content)) else { return Ok(false) };
         if item.kind == ADDRESS_KIND {
-            record.raise_location(&location.0, epoch.0);
-            self.merge_contact(&record)?;
+            record.add_location(&location.0, epoch.0);
+            // An outdated sender writes to an old inbox, which this member's other devices may have closed.
+            self.merge_and_share(&record)?;
             return self.acknowledge_address(&record).map(|()| true);
         }
         // The inbox can be one that another device has made, and of which this one has yet to learn.
@@ -74,34 +75,36 @@ impl Store {
     }
 
     pub(super) fn acknowledge_address(&self, record: &ContactRecord) -> Result<()> {
-        self.enqueue_contact_item(&get_chat(record), ACKNOWLEDGEMENT_KIND, &record.location, Some(b""))
+        let Some(location) = record.get_location() else { return Ok(()) };
+        self.enqueue_contact_item(&get_chat(record), ACKNOWLEDGEMENT_KIND, &location.0, Some(b""))
     }
 
-    /// Releases the messages that have waited for the contact's address, and repeats the texts that have gone to its former
-    /// one since the announcement. Another device may have acknowledged that, and the contact then reads no more there.
-    pub(super) fn redirect_messages(&self, previous: &ContactRecord, record: &ContactRecord) -> Result<()> {
-        let epochs = match &previous.location {
-            // The contact may have dropped a request, and accepted its repetition.
-            location if location.is_empty() => 0..i64::MAX as u64,
-            location if *location == record.location => record.location_epoch..previous.location_epoch,
-            _ => record.location_epoch..i64::MAX as u64,
-        };
-        if record.location.is_empty() || epochs.is_empty() {
-            return Ok(());
+    /// Notes which inbox the accepted message `uid` has gone to, if it is a text to a contact.
+    pub(in crate::store) fn record_location(&self, uid: MessageUid) -> Result<()> {
+        let sql = "SELECT channel_secret FROM outbox WHERE uid = ? AND silent_length IS NULL";
+        let chat = self.query_optional(sql, [uid.0], |row| row.get(0).map(Invite::from_bytes))?;
+        let Some(record) = chat.map(|chat| self.find_chat_contact(&chat)).transpose()?.flatten() else { return Ok(()) };
+        let location = record.get_location().map_or(Vec::new(), |location| location.0.into());
+        self.execute("UPDATE outbox SET location = ? WHERE uid = ?", (location, uid.0)).map(drop)
+    }
+
+    /// Releases the messages that have waited for the contact's address, and repeats those that it may not have read:
+    /// a request, and each text that went to an inbox after a newer one was announced. Another device may have acknowledged that.
+    pub(super) fn redirect_messages(&self, record: &ContactRecord) -> Result<()> {
+        let rows = "outbox WHERE channel_secret = ?1 AND location < ?2 AND (epoch >= ?3 OR location = x'')";
+        for Announcement { location, epoch } in &record.announcements {
+            let parameters = (&record.secret, location, epoch);
+            self.execute(
+                &format!("DELETE FROM outbox_items WHERE message_sequence IN (SELECT sequence FROM {rows})"),
+                parameters,
+            )?;
+            let sql = format!(
+                "UPDATE outbox SET is_pending = TRUE, has_receipt = FALSE, is_deferred = FALSE, epoch = 0, location = NULL
+                 WHERE sequence IN (SELECT sequence FROM {rows})"
+            );
+            self.execute(&sql, parameters)?;
         }
-        self.execute("UPDATE outbox SET is_waiting = FALSE WHERE channel_secret = ? AND is_waiting", [&record.secret])?;
-        // A home without history has no payloads.
-        let rows = "outbox WHERE channel_secret = ?1 AND NOT is_pending AND rejection_code IS NULL
-                    AND epoch >= ?2 AND epoch < ?3 AND payload != x''";
-        let parameters = (&record.secret, epochs.start, epochs.end);
-        self.execute(
-            &format!("DELETE FROM outbox_items WHERE message_sequence IN (SELECT sequence FROM {rows})"),
-            parameters,
-        )?;
-        let sql = format!(
-            "UPDATE outbox SET is_pending = TRUE, has_receipt = FALSE, is_deferred = FALSE, epoch = 0
-             WHERE sequence IN (SELECT sequence FROM {rows})"
-        );
-        self.execute(&sql, parameters).map(drop)
+        let sql = "UPDATE outbox SET is_waiting = FALSE WHERE channel_secret = ? AND is_waiting AND ?";
+        self.execute(sql, (&record.secret, record.get_location().is_some())).map(drop)
     }
 }

@@ -4,6 +4,7 @@
 //! was absent for any time finds the others there, and no contact can flood it or see when it is used.
 
 use prost::Message;
+use rangemap::RangeSet;
 use selkie_protocol::{Epoch, Network, Timestamp};
 use zeroize::Zeroize;
 
@@ -68,13 +69,11 @@ impl Store {
         self.merge_hidden_channel(&invite, &ChannelKind::Devices, date)
     }
 
-    /// Merges a change that this device has made, and tells the others.
-    pub(super) fn merge_and_share(&self, record: &ContactRecord) -> Result<()> {
-        let Some(merged) = self.merge_contact(record)? else { return Ok(()) };
-        self.share_update(
-            &DeviceUpdate { contacts: vec![merged], ..Default::default() },
-            Some(&record.id.to_le_bytes()),
-        )
+    /// Merges a change that this device has made or found, and tells the others. Returns whether it was new.
+    pub(super) fn merge_and_share(&self, record: &ContactRecord) -> Result<bool> {
+        let Some(merged) = self.merge_contact(record)? else { return Ok(false) };
+        let update = DeviceUpdate { contacts: vec![merged], ..Default::default() };
+        self.share_update(&update, Some(&record.id.to_le_bytes())).map(|()| true)
     }
 
     pub(super) fn share_update(&self, update: &DeviceUpdate, replacement_key: Option<&[u8]>) -> Result<()> {
@@ -97,12 +96,16 @@ impl Store {
         updates.try_for_each(|(index, update)| self.share_update(&update, Some(&index.to_le_bytes())))
     }
 
-    /// Exchanges all records if a part of the devices' channel has expired unread. Returns whether it has.
+    /// Exchanges all records if a part of the devices' channel has expired unread, or a rebuild has lost the queued
+    /// updates. Returns whether it did.
     pub(super) fn resynchronize_devices(&self, network: &Network) -> Result<bool> {
         let Some(channel) = self.find_device_channel()? else { return Ok(false) };
         let start_epoch = channel.dismissed_end_epoch.max(Epoch(network.file.first_epoch));
         let end_epoch = self.get_expiry_end(network)?;
-        if channel.list_unread_gaps(start_epoch..end_epoch).is_empty() && channel.uncertain_epochs.is_empty() {
+        let was_rebuilt = self.execute("UPDATE device SET has_lost_updates = FALSE WHERE has_lost_updates", [])? > 0;
+        let has_gap =
+            !channel.list_unread_gaps(start_epoch..end_epoch).is_empty() || !channel.uncertain_epochs.is_empty();
+        if !has_gap && !was_rebuilt {
             return Ok(false);
         }
         let sql = "UPDATE channels SET dismissed_end_epoch = ?, uncertain_epochs = x'' WHERE id = ?";
@@ -171,22 +174,18 @@ impl Store {
     }
 
     /// Returns the contacts for an identity code, and links this device to those that import it.
-    pub(crate) fn export_contacts(&self, now: Timestamp) -> Result<ExportedContacts> {
+    pub(crate) fn export_contacts(&self, network: &Network, now: Timestamp) -> Result<ExportedContacts> {
         let device_channel = self.load_channel(self.add_device_channel(self.get_current_date(now)?)?)?;
         // The importing home reads each epoch again in which something is unread or held.
         let sql = "SELECT epoch FROM received WHERE NOT is_read AND channel_id IN (SELECT channel_id FROM contacts)
                    UNION SELECT epoch FROM held_messages";
         let unread_epochs: Vec<u64> = self.query_rows(sql, [], |row| row.get(0))?;
-        let (mut positions, mut common_epochs) = (Vec::new(), None::<rangemap::RangeSet<u64>>);
-        for mut inbox in self.query_channels("id IN (SELECT channel_id FROM inboxes)", [])? {
-            let unread_ranges = unread_epochs.iter().map(|&epoch| epoch..epoch + 1);
-            inbox.uncertain_epochs.extend(unread_ranges.chain(self.list_skipped_epochs(inbox.id)?));
+        let mut positions = Vec::new();
+        for inbox in self.query_channels("id IN (SELECT channel_id FROM inboxes)", [])? {
             let mut read_epochs = self.collect_read_epochs(&inbox)?;
+            let unread_ranges = unread_epochs.iter().map(|&epoch| epoch..epoch + 1);
+            unread_ranges.chain(self.list_skipped_epochs(inbox.id)?).for_each(|epochs| read_epochs.remove(epochs));
             positions.push(self.export_channel(&inbox, &read_epochs)?);
-            if matches!(inbox.kind, ChannelKind::Inbox(_)) {
-                read_epochs.extend((inbox.first_epoch.0 > 0).then_some(0..inbox.first_epoch.0));
-                common_epochs = Some(common_epochs.map_or(read_epochs.clone(), |epochs| &epochs & &read_epochs));
-            }
         }
         // A copy can arrive long after its text's epoch, so the device channel starts again at the oldest unread text.
         let sql = "SELECT min(epoch) FROM (SELECT epoch FROM received WHERE is_own AND NOT is_read
@@ -195,10 +194,11 @@ impl Store {
         if let Some(epoch) = self.query_value::<Option<u64>>(sql, [])? {
             copied_epochs.remove(epoch.saturating_sub(1)..u64::MAX);
         }
-        let common_epochs = common_epochs.unwrap_or_default();
+        // A text can arrive again through another inbox or as a copy, so all retained ones keep their marks.
+        let expired_epochs = RangeSet::from([0..self.get_expiry_end(network)?.0.max(1)]);
         for contact in self.query_channels("kind = 'contact'", [])? {
             positions
-                .extend(Some(self.export_channel(&contact, &common_epochs)?).filter(ExportedChannel::has_read_marks));
+                .extend(Some(self.export_channel(&contact, &expired_epochs)?).filter(ExportedChannel::has_read_marks));
         }
         let device_channel = self.export_channel(&device_channel, &copied_epochs)?;
         Ok(ExportedContacts { records: self.load_all_records()?, device_channel, positions })

@@ -91,7 +91,9 @@ impl Store {
         now: Timestamp,
     ) -> Result<()> {
         let records = self.load_inbox_records("NOT is_published")?;
-        let generation = records.last().map_or(0, |current| current.generation.saturating_add(1));
+        let next_generation = records.last().map_or(0, |current| current.generation.saturating_add(1));
+        // With the epoch, it also exceeds that of an inbox which a restored backup lacks.
+        let generation = next_generation.max(u32::try_from(date.invite_epoch.0).unwrap_or_default());
         let excluded_ids = collect_excluded_ids(&records, ended_ids);
         self.add_inbox(&InboxRecord { excluded_ids, ..InboxRecord::new(secret, generation, date) })?;
         self.execute("UPDATE contacts SET announcement_time_ms = 0", [])?;

@@ -7,6 +7,8 @@ mod inboxes;
 mod incoming;
 mod push;
 mod requests;
+#[cfg(test)]
+mod tests;
 
 use prost::Message;
 use rusqlite::Row;
@@ -107,13 +109,12 @@ impl Store {
             let secret = hash_parts("selkie adopted chat v1", &[owner_key.expose_seed(), &pair_secret]);
             let record = ContactRecord {
                 pair_secret: pair_secret.into(),
-                location: Location::new(0, address).0.into(),
                 has_acknowledged: true,
                 ..ContactRecord::new(role, &secret, &name, Epoch(0), own_location)
             };
             if self.load_contact(record.id)?.is_none() {
                 self.check_unused_name(&name)?;
-                self.merge_contact(&record)?;
+                self.merge_contact(&record.with_location(&Location::new(0, address).0, 0))?;
             }
         }
         Ok(())
@@ -122,7 +123,7 @@ impl Store {
     /// Blocks or removes the contact `name`, on all devices.
     pub(crate) fn end_contact(&self, name: &str, standing: Standing) -> Result<()> {
         let record = ContactRecord { standing: standing.into(), ..self.find_contact(name)? };
-        self.merge_and_share(&record)
+        self.merge_and_share(&record).map(drop)
     }
 
     /// Returns the contacts in the order of their creation on this device.
@@ -162,7 +163,7 @@ impl Store {
             _ => self.find_current_location()?.and_then(|location| record.build_introduction(location)),
         };
         let (introduction, code_location) = introduced.unzip();
-        let location = record.location.as_slice().try_into().ok().map(Location).or(code_location);
+        let location = record.get_location().or(code_location);
         let address = location.and_then(|location| location.get_address());
         Ok(address.map(|address| Destination::from_inbox(address, key, introduction)))
     }
@@ -206,7 +207,7 @@ impl Store {
         if self.query_value::<usize>("SELECT count(channel_id) FROM contacts", [])? >= MAX_CONTACTS {
             return Err(Error::LimitReached { name: "MAX_CONTACTS", limit: MAX_CONTACTS });
         }
-        self.merge_and_share(record)
+        self.merge_and_share(record).map(drop)
     }
 
     /// Merges `record` into the stored one, and brings the chat and the outbox in line. Returns the result if that is new.
@@ -243,7 +244,7 @@ impl Store {
         match (previous.filter(ContactRecord::has_chat), channel_id) {
             (Some(previous), Some(id)) if !merged.has_chat() => self.delete_chat(id, &get_chat(&previous))?,
             (Some(_), _) if !is_open => self.abandon_chat_messages(&get_chat(&merged))?,
-            (Some(previous), _) => self.redirect_messages(&previous, &merged)?,
+            (Some(_), _) => self.redirect_messages(&merged)?,
             (None, _) => {}
         }
         self.settle_request(&merged)?;

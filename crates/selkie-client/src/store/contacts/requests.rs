@@ -37,8 +37,8 @@ impl Store {
         let invite_state = invite.as_ref().map(|invite| (invite.record.id, invite.record.standing()));
         let acceptor = invite.filter(|invite| invite.record.pair_secret == pair_secret);
         if let Some(mut writer) = acceptor.map_or_else(|| self.load_contact(request_id), |writer| Ok(Some(writer)))? {
-            writer.record.raise_location(&location.0, epoch.0);
-            let has_moved = writer.record.standing() == Standing::Open && self.merge_contact(&writer.record)?.is_some();
+            writer.record.add_location(&location.0, epoch.0);
+            let has_moved = writer.record.standing() == Standing::Open && self.merge_and_share(&writer.record)?;
             return Ok(self.deliver_content(&writer, epoch, content, now)? || has_moved);
         }
         let (invite_id, standing) = invite_state.unzip();
@@ -73,9 +73,9 @@ impl Store {
         let sql = "SELECT record, channel_id, pair_secret, location, epoch FROM requests
                    CROSS JOIN contacts ON contacts.id = invite_id WHERE hint_key IS NULL ORDER BY epoch, pair_secret LIMIT 1";
         let read_acceptance = |row: &rusqlite::Row| {
-            let (pair_secret, location, epoch) = (row.get(2)?, row.get(3)?, row.get(4)?);
+            let (pair_secret, location, epoch) = (row.get(2)?, row.get_ref(3)?.as_blob()?, row.get(4)?);
             let record = read_contact(row)?.record;
-            Ok(ContactRecord { pair_secret, location, acceptance_epoch: epoch, location_epoch: epoch, ..record })
+            Ok(ContactRecord { pair_secret, acceptance_epoch: epoch, ..record }.with_location(location, epoch))
         };
         let mut has_bound = false;
         while let Some(record) = self.query_optional(sql, [], read_acceptance)? {
@@ -128,7 +128,7 @@ impl Store {
 
     /// Deletes a request, and drops its repetitions. Its sender is not told.
     pub(crate) fn ignore_contact_request(&self, id: &str) -> Result<()> {
-        self.merge_and_share(&ContactRecord::from_standing(self.find_request(id)?.id, Standing::Ignored))
+        self.merge_and_share(&ContactRecord::from_standing(self.find_request(id)?.id, Standing::Ignored)).map(drop)
     }
 
     /// Returns the contact that a listed request would become, without a name and without this member's location.
@@ -136,9 +136,9 @@ impl Store {
         let number = u64::from_str_radix(id.trim(), 16).ok().map(u64::cast_signed);
         let sql = format!("SELECT secret, pair_secret, location, epoch FROM {LISTED_REQUESTS} AND requests.id = ?");
         let record = self.query_optional(&sql, [number], |row| {
-            let (secret, pair_secret, location, epoch) = row.try_into()?;
+            let (secret, pair_secret, location, epoch): (_, _, Vec<u8>, _) = row.try_into()?;
             let record = ContactRecord::new(Role::Addressee, &secret, "", Epoch(epoch), Location([0; Location::BYTES]));
-            Ok(ContactRecord { pair_secret, location, location_epoch: epoch, ..record })
+            Ok(ContactRecord { pair_secret, ..record }.with_location(&location, epoch))
         })?;
         record.ok_or_else(|| Error::UnknownContactRequest(id.into()))
     }

@@ -128,8 +128,12 @@ ALTER TABLE channels ADD COLUMN uncertain_epochs BLOB NOT NULL DEFAULT x'';
 -- ChannelKind describes the values.
 ALTER TABLE channels ADD COLUMN kind TEXT NOT NULL DEFAULT 'channel';
 CREATE INDEX channel_kinds ON channels (kind);
+-- Whether a rebuild may have lost updates that were queued for the member's other devices.
+ALTER TABLE device ADD COLUMN has_lost_updates INTEGER NOT NULL DEFAULT 0;
 -- Whether the pending message waits for its contact's address.
 ALTER TABLE outbox ADD COLUMN is_waiting INTEGER NOT NULL DEFAULT 0;
+-- For an accepted text to a contact, the inbox that it went to. Empty for a request, and NULL if the payload is not kept.
+ALTER TABLE outbox ADD COLUMN location BLOB;
 CREATE TABLE contacts (
     id INTEGER PRIMARY KEY,
     -- NULL for an ignored request or a removed contact.

@@ -1,0 +1,299 @@
+//! Schedules that the model does not draw: long absences, floods, forgeries and damaged homes.
+
+use std::time::Instant;
+
+use selkie_protocol::InboxKey;
+
+use super::*;
+use crate::contact::cipher::Target;
+use crate::{Content, MAX_CONTACT_REQUESTS, MAX_REQUEST_BYTES, SendState};
+
+const NO_LINES: [&str; 0] = [];
+
+/// Returns Alice and her contacts Bob and Carol.
+fn create_triangle() -> (Phones, [Device; 3]) {
+    let mut phones = Phones::new(1);
+    let [alice, bob, carol] = [(); 3].map(|()| phones.add_member());
+    phones.connect((alice, "alice"), (bob, "bob"));
+    phones.connect((alice, "alice"), (carol, "carol"));
+    (phones, [alice, bob, carol])
+}
+
+/// Runs `devices` for half of the retention period, twice, and a little more.
+fn outlast_retention(phones: &mut Phones, devices: &[Device]) {
+    for _ in 0..3 {
+        phones.skip_time(NETWORK.parameters().retention() * 2 / 5);
+        phones.run(devices);
+    }
+}
+
+#[test]
+fn member_without_a_second_device_spends_one_id_per_text() {
+    let (mut phones, [alice, ..]) = create_triangle();
+    let message_count = phones.messages.len();
+    phones.send(alice, "bob", "text");
+    outlast_retention(&mut phones, &[0, 1, 2]);
+    assert_eq!((message_count, phones.messages.len()), (4, 5));
+}
+
+#[test]
+fn contact_can_neither_write_as_another_nor_reflect_a_text() {
+    let (mut phones, [alice, bob, carol]) = create_triangle();
+    let uid = phones.send(alice, "bob", "own");
+    phones.run(&[alice, bob]);
+    let (epoch, to_alice) = (phones.time.epoch(), phones.find_destination(bob, "alice"));
+    let address = phones.stores[alice].find_current_location().unwrap().unwrap().get_address().unwrap();
+    // Bob knows the keys of both directions.
+    let alice_key = phones.stores[bob].find_contact("alice").unwrap().derive_receiving_key().unwrap();
+    let forgeries = [
+        phones.messages.last().unwrap().ciphertext.clone(),
+        alice_key.encrypt(Target(epoch, address), &Content::from_text(MessageUid([1; 16]), b"forged")).unwrap(),
+        to_alice.encrypt_content(epoch, &Content::from_text(uid, b"own")).unwrap(),
+    ];
+    let tag = to_alice.derive_tag(epoch);
+    phones.messages.extend(forgeries.map(|ciphertext| StoredMessage { sender: bob, epoch, tag, ciphertext }));
+    phones.send(carol, "alice", "bob: hello");
+    phones.run(&[carol, alice]);
+    assert_eq!(phones.take_lines(alice), ["carol: bob: hello"]);
+}
+
+#[test]
+fn old_inbox_is_read_until_its_last_contact_leaves_and_a_blocked_one_never_learns_the_new_one() {
+    for is_concurrent in [false, true] {
+        let (mut phones, [alice, bob, carol]) = create_triangle();
+        let laptop = phones.add_device(alice);
+        phones.stores[alice].end_contact("bob", Standing::Blocked).unwrap();
+        phones.change_inbox(alice).unwrap();
+        if is_concurrent {
+            // The laptop does not know of the block, so it gives Bob the address of the later inbox.
+            phones.skip_time(EPOCH_DURATION);
+            phones.change_inbox(laptop).unwrap();
+            phones.run(&[laptop, bob]);
+        }
+        outlast_retention(&mut phones, &[alice, laptop, bob, alice]);
+        assert!(phones.stores[alice].list_contacts().unwrap()[1].uses_old_inbox);
+        phones.send(carol, "alice", "to the old inbox");
+        phones.run(&[carol, alice, laptop, carol, alice, laptop, bob, carol, alice, laptop]);
+        for device in [alice, laptop] {
+            assert_eq!(phones.take_lines(device), ["carol: to the old inbox"]);
+            let [bob_tag, carol_tag] =
+                [bob, carol].map(|contact| phones.find_destination(contact, "alice").derive_tag(phones.time.epoch()));
+            assert!(phones.list_inbox_tags(device) == [carol_tag] && bob_tag != carol_tag, "{is_concurrent}");
+        }
+    }
+}
+
+#[test]
+fn device_that_was_absent_beyond_the_retention_resynchronizes_and_repeats_its_misdirected_text() {
+    let (mut phones, [alice, bob, carol]) = create_triangle();
+    let (laptop, dave) = (phones.add_device(alice), phones.add_member());
+    phones.connect((alice, "alice"), (dave, "dave"));
+    phones.stores[alice].end_contact("carol", Standing::Removed).unwrap();
+    [alice, bob].into_iter().for_each(|device| phones.change_inbox(device).unwrap());
+    outlast_retention(&mut phones, &[alice, bob, carol, dave, alice, bob]);
+    outlast_retention(&mut phones, &[alice, bob, dave]);
+    assert_eq!(phones.list_inbox_tags(bob).len(), 1);
+
+    phones.send(laptop, "bob", "to a closed inbox");
+    phones.send(dave, "alice", "to an unknown inbox");
+    phones.run(&[dave, laptop, alice, laptop, bob]);
+    assert_eq!(phones.stores[laptop].list_contacts().unwrap(), phones.stores[alice].list_contacts().unwrap());
+    assert_eq!(phones.take_lines(laptop), ["dave: to an unknown inbox"]);
+    assert_eq!(phones.take_lines(bob), ["alice: to a closed inbox"]);
+}
+
+#[test]
+fn text_between_two_changes_of_an_inbox_is_repeated_whichever_announcement_is_read_first() {
+    for seed in 0..8 {
+        let (mut phones, [alice, bob, carol]) = create_triangle();
+        let laptop = phones.add_device(bob);
+        phones.change_inbox(alice).unwrap();
+        phones.run(&[alice, bob, carol, alice, alice, alice, alice, alice]);
+        phones.send(laptop, "alice", "to a closed inbox");
+        phones.flush(laptop);
+        phones.change_inbox(alice).unwrap();
+        phones.rng = StdRng::seed_from_u64(seed);
+        phones.run(&[alice, laptop, alice]);
+        assert_eq!(phones.take_lines(alice), ["bob: to a closed inbox"], "seed {seed}");
+    }
+}
+
+#[test]
+fn acceptance_that_has_expired_is_repeated() {
+    let mut phones = Phones::new(1);
+    let [alice, bob] = [(); 2].map(|()| phones.add_member());
+    let code = phones.invite(alice, "bob");
+    phones.send(alice, "bob", "early");
+    phones.accept(bob, "alice", &code).unwrap();
+    phones.run(&[bob]);
+    outlast_retention(&mut phones, &[bob]);
+    phones.run(&[alice, bob]);
+    assert_eq!(phones.take_lines(bob), ["alice: early"]);
+}
+
+#[test]
+fn flood_is_bounded_and_displaces_no_text_that_precedes_its_key() {
+    let (mut phones, [alice, bob, _]) = create_triangle();
+    let (laptop, dave) = (phones.add_device(alice), phones.add_member());
+    let (epoch, destination) = (phones.time.epoch(), phones.find_destination(bob, "alice"));
+    for _ in 0..600 {
+        let ciphertext = Bytes::from_iter((0..320).map(|_| phones.rng.random::<u8>()));
+        phones.messages.push(StoredMessage { sender: bob, epoch, tag: destination.derive_tag(epoch), ciphertext });
+    }
+    phones.run(&[laptop]);
+    let code = phones.invite(alice, "dave");
+    phones.accept(dave, "alice", &code).unwrap();
+    phones.send(dave, "alice", "hello");
+    phones.run(&[dave, laptop, laptop]);
+    assert_eq!(phones.stores[laptop].query_value::<usize>("SELECT count(*) FROM held_messages", []).unwrap(), 512);
+    // This sends the invite, and reads nothing.
+    phones.flush(alice);
+    phones.run(&[laptop]);
+    assert_eq!(phones.take_lines(laptop), ["dave: hello"]);
+}
+
+#[test]
+fn requests_are_bounded_and_a_dropped_one_returns_once_there_is_room() {
+    let mut phones = Phones::new(1);
+    let [alice, stranger, bob] = [(); 3].map(|()| phones.add_member());
+    let address = phones.publish(alice);
+    for index in 0..MAX_CONTACT_REQUESTS {
+        // The library itself refuses such a text.
+        phones.request(stranger, "alice", &address, &"x".repeat(MAX_REQUEST_BYTES + index * 100));
+        phones.flush(stranger);
+        phones.stores[stranger].end_contact("alice", Standing::Removed).unwrap();
+    }
+    phones.run(&[alice, alice]);
+    phones.request(bob, "alice", &address, "hello");
+    phones.run(&[bob, alice, alice]);
+    let store = &phones.stores[alice];
+    let requests = store.list_contact_requests().unwrap();
+    assert_eq!(requests.len(), MAX_CONTACT_REQUESTS);
+    assert_eq!(requests.iter().map(|request| request.text.len()).sum::<usize>(), MAX_REQUEST_BYTES);
+    assert_eq!(store.query_value::<usize>("SELECT max(length(ciphertext)) FROM held_messages", []).unwrap(), 4160);
+
+    requests.iter().for_each(|request| store.ignore_contact_request(&request.id).unwrap());
+    outlast_retention(&mut phones, &[bob, alice]);
+    let [request] = &phones.stores[alice].list_contact_requests().unwrap()[..] else {
+        panic!("expected Bob's request")
+    };
+    phones.stores[alice].accept_contact_request(&request.id, "bob", phones.time).unwrap();
+    phones.run(&[alice, bob, alice]);
+    assert_eq!(phones.take_lines(alice), ["bob: hello"]);
+}
+
+#[test]
+fn block_ends_waiting_texts_and_cancels_an_invite() {
+    let mut phones = Phones::new(1);
+    let [alice, bob] = [(); 2].map(|()| phones.add_member());
+    let code = phones.invite(alice, "bob");
+    assert_eq!(phones.invite(alice, "bob"), code);
+    let uid = phones.send(alice, "bob", "early");
+    phones.stores[alice].end_contact("bob", Standing::Blocked).unwrap();
+    assert_eq!(phones.stores[alice].get_send_state(uid).unwrap(), SendState::Unconfirmed);
+    (0..2).for_each(|_| phones.accept(bob, "alice", &code).unwrap());
+    assert!(matches!(phones.accept(bob, "other", &code), Err(Error::ContactCodeUsed(name)) if name == "alice"));
+    phones.send(bob, "alice", "hello");
+    phones.run(&[bob, alice, bob]);
+    assert_eq!([phones.take_lines(alice), phones.take_lines(bob)], [NO_LINES; 2]);
+    assert_eq!(phones.stores[alice].list_contact_requests().unwrap(), []);
+}
+
+#[test]
+fn name_that_two_devices_give_to_different_chats_keeps_its_meaning_on_each() {
+    let mut phones = Phones::new(1);
+    let [alice, bob, carol] = [(); 3].map(|()| phones.add_member());
+    let laptop = phones.add_device(alice);
+    for (device, contact) in [(alice, bob), (laptop, carol)] {
+        let code = phones.invite(device, "sam");
+        phones.accept(contact, "alice", &code).unwrap();
+        phones.send(contact, "alice", &contact.to_string());
+    }
+    phones.run(&[bob, carol, alice, laptop, alice]);
+    assert_eq!(phones.take_lines(alice), ["sam-2: 2", "sam: 1"]);
+    assert_eq!(phones.take_lines(laptop), ["sam-2: 1", "sam: 2"]);
+    assert!(matches!(
+        phones.stores[alice].add_channel("sam", &Invite::from_bytes([1; 32]), TIME),
+        Err(Error::ContactExists(_))
+    ));
+}
+
+#[test]
+fn rebuild_from_the_key_file_keeps_the_contacts_and_shares_them() {
+    let (mut phones, home) = (Phones::new(1), tempfile::tempdir().unwrap());
+    let identity = Identity::generate(&mut phones.rng);
+    let alice = phones.add_store(Store::open(home.path(), &NETWORK.id).unwrap(), identity);
+    let (bob, laptop) = (phones.add_member(), phones.add_device(alice));
+    let code = phones.invite(bob, "alice");
+    phones.accept(alice, "bob", &code).unwrap();
+    phones.change_inbox(alice).unwrap();
+
+    // The acceptance and the updates for the laptop are lost with the outbox.
+    std::fs::remove_file(crate::find_database(home.path()).unwrap().unwrap()).unwrap();
+    phones.stores[alice] = Store::open(home.path(), &NETWORK.id).unwrap();
+    phones.send(bob, "alice", "hello");
+    phones.run(&[alice, bob, alice, laptop]);
+    assert_eq!([phones.take_lines(alice), phones.take_lines(laptop)], [["bob: hello"]; 2]);
+}
+
+#[test]
+fn backup_from_before_a_change_of_the_inbox_regains_its_contacts_with_another_change() {
+    for seed in 0..4 {
+        let ((mut phones, [alice, bob, _]), home) = (create_triangle(), tempfile::tempdir().unwrap());
+        phones.stores[alice].write_backup(&home.path().join("client.sqlite")).unwrap();
+        phones.rng = StdRng::seed_from_u64(seed + 100);
+        phones.change_inbox(alice).unwrap();
+        phones.run(&[alice, bob]);
+        phones.stores[alice] = Store::open(home.path(), &NETWORK.id).unwrap();
+        phones.change_inbox(alice).unwrap();
+        phones.send(bob, "alice", "hello");
+        phones.run(&[alice, bob, alice]);
+        assert_eq!(phones.take_lines(alice), ["bob: hello"], "seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "a measurement for journal/contacts.md"]
+fn measure_contact_counts() {
+    for (contact_count, is_on_disk) in
+        [1, 85, 1000, MAX_CONTACTS].into_iter().flat_map(|count| [(count, false), (count, true)])
+    {
+        let (mut phones, home) = (Phones::new(1), tempfile::tempdir().unwrap());
+        let store = if is_on_disk { Store::open(home.path(), &NETWORK.id) } else { Store::open_in_memory(&NETWORK.id) };
+        let identity = Identity::generate(&mut phones.rng);
+        let alice = phones.add_store(store.unwrap(), identity);
+        let (store, key) = (&phones.stores[alice], InboxKey::from_bytes([1; 32]));
+        let build_contact = |index: usize| EstablishedContact {
+            name: index.to_string(),
+            pair_secret: hash_parts("test", &[&index.to_le_bytes()]),
+            is_inviter: true,
+            address: key.address(),
+        };
+        let measure = |name: &str, run_count: usize, run: &dyn Fn(usize) -> Result<()>| {
+            let start_time = Instant::now();
+            (0..run_count).for_each(|index| store.run_transaction(|| run(index)).unwrap());
+            print!("{name} {:.0?}, ", start_time.elapsed() / run_count as u32);
+        };
+        print!("{contact_count} contacts, is_on_disk = {is_on_disk}: ");
+        store.adopt_inbox(&key, TIME).unwrap();
+        measure("adopt", 1, &|_| store.adopt_contacts((0..contact_count - 1).map(build_contact), TIME));
+        measure("invite", 1, &|_| store.invite_contact("new", &[1; 32], TIME).map(drop));
+        store.end_contact("new", Standing::Removed).unwrap();
+        store.adopt_contacts([build_contact(contact_count - 1)].into_iter(), TIME).unwrap();
+        let inbox = store.load_channels().unwrap().remove(0);
+        measure("receive", 500, &|index| {
+            let writer =
+                crate::contact::cipher::DirectionKey::new(&build_contact(index % contact_count).pair_secret, true);
+            let content = Content::from_text(MessageUid([0; 16]), &index.to_le_bytes());
+            let ciphertext = writer.encrypt(Target(TIME.epoch(), key.address()), &content)?;
+            let message =
+                InboxMessage { inbox_id: inbox.id, kind: inbox.kind.clone(), epoch: TIME.epoch(), ciphertext };
+            store.receive_inbox_message(&message, TIME).map(drop)
+        });
+        assert_eq!(store.count_unread().unwrap(), 500);
+        measure("maintain", 100, &|_| store.maintain_contacts(&NETWORK, TIME).map(drop));
+        measure("list", 10, &|_| store.list_contacts().map(drop));
+        measure("change inbox", 1, &|_| store.change_inbox(&[2; 32], TIME));
+        println!("export {} bytes", store.export_contacts(&NETWORK, TIME).unwrap().encoded_len());
+    }
+}
