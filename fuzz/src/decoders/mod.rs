@@ -1,6 +1,7 @@
 //! Every decoder that takes a whole input. The input's first byte selects one.
 
 mod command_line;
+mod contacts;
 mod issuer;
 mod push;
 mod simulator;
@@ -77,6 +78,8 @@ define_decoders! {
     "segment": decode_segment, build_segment();
     "invite-code": decode_invite, Invite::from_bytes([2; 32]).to_code();
     "identity-code": import_identity, read_identity_content();
+    "contact-code": contacts::accept_code, contacts::build_code();
+    "contact-identity-code": contacts::import_contacts, contacts::build_identity_code();
     "ciphertext": |input| Invite::from_bytes([2; 32]).decrypt(FIRST_EPOCH, input).is_some(), Invite::from_bytes([2; 32]).encrypt(FIRST_EPOCH, MessageUid([3; 16]), b"text").unwrap();
     "content": |input| Content::decode(input).map(|content| content.encode()).is_some(), Content { text: None, items: vec![Item { kind: ItemKind(2), uid: MessageUid([3; 16]), content: vec![4] }] }.encode().unwrap();
     "workload": decode_workload, include_str!("../../../workloads/crashes.toml");
@@ -319,19 +322,30 @@ fn decode_invite(input: &[u8]) -> bool {
 
 /// The fixture's content, followed by a field that replaces its network id.
 fn read_identity_content() -> Vec<u8> {
-    let digits = IDENTITY_CODE.trim()[IDENTITY_LABEL.len()..].to_uppercase();
-    let content = BASE32_NOPAD.decode(digits.as_bytes()).unwrap();
-    [&content[..content.len() - 5], &[0x0a, 32], &TEST.network.id.0].concat()
+    [&read_code(IDENTITY_LABEL, IDENTITY_CODE)[..], &[0x0a, 32], &TEST.network.id.0].concat()
 }
 
-/// Imports the code that has `content` and the right checksum.
-fn import_identity(content: &[u8]) -> bool {
-    let checksum = blake3::derive_key("selkie code checksum v1", &[IDENTITY_LABEL.as_bytes(), content].concat());
-    let code = format!("{IDENTITY_LABEL}{}", BASE32_NOPAD.encode(&[content, &checksum[..5]].concat()));
-    // The runtime never runs, so the client dials nothing.
+/// Returns the content of `code`, without its checksum.
+fn read_code(label: &str, code: &str) -> Vec<u8> {
+    let content = BASE32_NOPAD.decode(code.trim()[label.len()..].to_uppercase().as_bytes()).unwrap();
+    content[..content.len() - 5].into()
+}
+
+/// Returns the code that has `content` and the right checksum.
+fn write_code(label: &str, content: &[u8]) -> String {
+    let checksum = blake3::derive_key("selkie code checksum v1", &[label.as_bytes(), content].concat());
+    format!("{label}{}", BASE32_NOPAD.encode(&[content, &checksum[..5]].concat()))
+}
+
+/// Calls `body` with an empty client. Its runtime never runs, so it dials nothing.
+fn use_client<T>(body: impl FnOnce(&Client) -> T) -> T {
     let runtime = create_paused_runtime();
     let _context = runtime.enter();
-    Client::open_with(None, Environment::new(TEST.network.clone())).unwrap().import_identity(&code).is_ok()
+    body(&Client::open_with(None, Environment::new(TEST.network.clone())).unwrap())
+}
+
+fn import_identity(content: &[u8]) -> bool {
+    use_client(|client| client.import_identity(&write_code(IDENTITY_LABEL, content)).is_ok())
 }
 
 fn decode_workload(input: &[u8]) -> bool {

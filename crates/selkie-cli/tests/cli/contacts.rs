@@ -1,8 +1,45 @@
 //! Direct chats.
 
 use rustix::process::Signal;
+use selkie_client::Client;
 
-use crate::harness::{Workspace, get_stdout, poll_until, reserve_machine};
+use crate::harness::{Workspace, finish, get_stdout, poll_until, reserve_machine};
+
+async fn run_recipe([alice, bob, carol]: &[Client; 3]) -> selkie_client::Result<()> {
+    let code = alice.invite_contact("bob")?; // give it to Bob in private
+    bob.accept_contact("alice", &code)?;
+
+    bob.send("alice", b"hello")?; // a contact's name works wherever a channel's does
+    let message = alice.receive(None).await?;
+    assert_eq!((&*message.channel, &*message.payload), ("bob", &b"hello"[..]));
+
+    alice.block_contact("bob")?; // his texts are dropped
+    alice.change_inbox()?; // and he can no longer write to her inbox
+
+    let address = alice.publish_address()?; // for a web page
+    let id = carol.request_contact("alice", &address, b"we met at the fair")?;
+    carol.wait_until_settled(id).await?;
+    alice.wait_until_caught_up().await?;
+    alice.accept_contact_request(&alice.list_contact_requests()?[0].id, "carol")?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn recipe_of_the_documentation_runs() {
+    let (_, body) = include_str!("contacts.rs").split_once("Result<()> {\n").unwrap();
+    let recipe = String::from_iter(
+        body.lines().map(str::trim).take_while(|&line| line != "Ok(())").flat_map(|line| [line, "\n"]),
+    );
+    assert!(include_str!("../../../../docs/client.md").contains(&format!("```rust\n{recipe}```")));
+
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let (devnet, names) = (workspace.start_devnet().await, ["alice", "bob", "carol"]);
+    workspace.register_members(&names).await;
+    let clients = names.map(|name| Client::open(&workspace.join(name)).unwrap());
+    finish(run_recipe(&clients)).await.unwrap();
+    assert_eq!(finish(clients[0].receive(Some("carol"))).await.unwrap().payload, b"we met at the fair");
+    devnet.stop(Signal::TERM).await;
+}
 
 #[tokio::test]
 async fn contacts_chat_across_devices_a_block_and_a_change_of_the_inbox() {

@@ -1,0 +1,51 @@
+//! Contact codes, and the records that identity codes and a member's devices carry.
+
+use selkie_client::{Client, Identity};
+
+use super::{read_code, use_client, write_code};
+use crate::fixture::create_rng;
+
+const CODE_LABEL: &str = "selkie-contact1-";
+const IDENTITY_LABEL: &str = "selkie-identity2-";
+
+fn use_member<T>(body: impl FnOnce(&Client) -> T) -> T {
+    use_client(|client| {
+        client.adopt_identity(Identity::generate(&mut create_rng()), 0).unwrap();
+        body(client)
+    })
+}
+
+/// The code of another member than that of [`use_member`].
+pub fn build_code() -> Vec<u8> {
+    use_client(|client| {
+        client.adopt_identity(Identity::generate(&mut rand::rng()), 0).unwrap();
+        read_code(CODE_LABEL, &client.invite_contact("bob").unwrap())
+    })
+}
+
+pub fn accept_code(content: &[u8]) -> bool {
+    use_member(|client| client.accept_contact("alice", &write_code(CODE_LABEL, content)).is_ok())
+}
+
+pub fn build_identity_code() -> Vec<u8> {
+    let code = write_code(CODE_LABEL, &build_code());
+    use_member(|client| {
+        client.accept_contact("alice", &code).unwrap();
+        client.invite_contact("carol").unwrap();
+        client.block_contact("carol").unwrap();
+        client.publish_address().unwrap();
+        client.change_inbox().unwrap();
+        read_code(IDENTITY_LABEL, &client.export_identity().unwrap())
+    })
+}
+
+/// Whatever an import accepts must be usable, and can be exported again.
+pub fn import_contacts(content: &[u8]) -> bool {
+    use_client(|client| {
+        let is_valid = client.import_identity(&write_code(IDENTITY_LABEL, content)).is_ok();
+        for contact in client.list_contacts().unwrap() {
+            _ = client.prepare_for(&contact.name);
+        }
+        is_valid && client.export_identity().is_ok()
+    })
+}
