@@ -1,6 +1,6 @@
 //! The state of contacts and inboxes, as the database, identity codes and the member's devices hold it.
 //!
-//! Each field only grows, so devices that merge the same records in any order, any number of times, end up equal.
+//! Each field moves only one way, so devices that merge the same records in any order, any number of times, end up equal.
 
 use std::cmp::Reverse;
 
@@ -162,11 +162,22 @@ impl ContactRecord {
                     .announcements
                     .iter()
                     .for_each(|Announcement { location, epoch }| merged.add_location(location, *epoch));
-                merged.known_location = merged.known_location.max(record.known_location.clone());
-                merged.has_acknowledged |= record.has_acknowledged;
+                merged.merge_known_location(record);
             }
         }
         merged
+    }
+
+    /// The newest acknowledged inbox counts. Before that, the contact can have been told of any device's first one.
+    fn merge_known_location(&mut self, other: &Self) {
+        let takes_other = match (self.has_acknowledged, other.has_acknowledged) {
+            (true, true) => other.known_location > self.known_location,
+            (false, false) => other.known_location < self.known_location,
+            (_, has_other_acknowledged) => has_other_acknowledged,
+        };
+        if takes_other {
+            (self.known_location, self.has_acknowledged) = (other.known_location.clone(), other.has_acknowledged);
+        }
     }
 
     /// Takes note that a message of `epoch` has announced `location`.
@@ -279,6 +290,7 @@ mod tests {
         if let pair_number @ 1.. = rng.random_range(0..3) {
             (record.pair_secret, record.acceptance_epoch) = (vec![pair_number; 32], (pair_number % 2).into());
             record.add_location(&[rng.random_range(0..3); Location::BYTES], rng.random_range(0..3));
+            record.has_acknowledged = rng.random();
             record.known_location = vec![rng.random_range(1..4); Location::BYTES];
         }
         match rng.random_range(0..8) {

@@ -195,7 +195,7 @@ impl Store {
             copied_epochs.remove(epoch.saturating_sub(1)..u64::MAX);
         }
         // A text can arrive again through another inbox or as a copy, so all retained ones keep their marks.
-        let expired_epochs = RangeSet::from([0..self.get_expiry_end(network)?.0.max(1)]);
+        let expired_epochs = RangeSet::from_iter(Some(0..self.get_expiry_end(network)?.0.max(1)));
         for contact in self.query_channels("kind = 'contact'", [])? {
             positions
                 .extend(Some(self.export_channel(&contact, &expired_epochs)?).filter(ExportedChannel::has_read_marks));
