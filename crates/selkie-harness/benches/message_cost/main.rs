@@ -10,6 +10,7 @@ mod costs;
 mod phones;
 mod shard;
 mod timeline;
+mod trace;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -52,6 +53,9 @@ struct Options {
     /// Sends messages for a few seconds instead of a whole epoch, and extrapolates their cost.
     #[arg(long)]
     short: bool,
+    /// Writes the departures of all messages' frames to this file, for `scripts/message_hops.py`.
+    #[arg(long)]
+    trace_file: Option<PathBuf>,
     /// Passed by `cargo bench`.
     #[arg(long, hide = true)]
     bench: bool,
@@ -108,7 +112,7 @@ fn main() -> Result<()> {
     let timeline = Timeline::new(options.short);
     let setup = create_setup(workload, &timeline, options.max_cell_count);
     let mut shards: Vec<_> =
-        (0..setup.mailboxes.len()).into_par_iter().map(|index| Shard::new(&setup, index)).collect();
+        (0..setup.mailboxes.len()).into_par_iter().map(|index| Shard::new(&setup, index, options.trace_file.is_some())).collect();
     let (mut total, mut background) = (Costs::default(), Costs::default());
     for second in 0..END_S {
         for _ in 0..1000 / LOOKAHEAD.as_millis() {
@@ -125,6 +129,10 @@ fn main() -> Result<()> {
         background.print_table("without messages", rate);
     }
     total.print_table("with messages", rate);
+    if let Some(path) = &options.trace_file {
+        let traces = shards.iter().flat_map(|shard| &shard.phones.trace);
+        std::fs::write(path, String::from_iter(traces.map(|trace| &*trace.lines)))?;
+    }
     let outcomes: Vec<&Outcomes> = shards.iter().map(|shard| &shard.phones.outcomes).collect();
     phones::report_outcomes(&outcomes)
 }

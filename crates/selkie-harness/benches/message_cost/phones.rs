@@ -17,6 +17,7 @@ use selkie_sim::world::get_regions;
 use crate::Setup;
 use crate::shard::Timer;
 use crate::timeline::{PHONE_START_S, ROOT_FETCH_S, WORKLOAD_START_S};
+use crate::trace::Trace;
 
 /// The app calls `prepare` this long before a send.
 const TYPING_TIME: Duration = Duration::from_secs(2);
@@ -52,9 +53,10 @@ pub struct Phones<'a> {
     environment: Environment,
     users: BTreeMap<usize, Box<User>>,
     pub outcomes: Outcomes,
+    pub trace: Option<Trace<'a>>,
 }
 
-fn derive_invite(channel: u32) -> Invite {
+pub fn derive_invite(channel: u32) -> Invite {
     Invite::generate(&mut derive_rng(0, "invite", channel.into()))
 }
 
@@ -64,7 +66,7 @@ fn convert_time(workload_time_ms: i64) -> Duration {
 
 impl<'a> Phones<'a> {
     /// Schedules the steps of the phones of `shard`.
-    pub fn new(setup: &'a Setup, shard: usize, harness: &mut Harness<Timer>) -> Self {
+    pub fn new(setup: &'a Setup, shard: usize, harness: &mut Harness<Timer>, has_trace: bool) -> Self {
         let is_local = |phone: &u32| setup.find_shard(Node::Phone(*phone as usize)) == shard;
         let mut schedule_step = |time, phone: u32, step| harness.schedule_at(time, Timer::Step(phone as usize, step));
         let (plan, mut outcomes) = (&setup.plan, Outcomes::default());
@@ -98,7 +100,7 @@ impl<'a> Phones<'a> {
         }
         let environment = Environment::new(setup.test.network.clone());
         let environment = Environment { proofs: Arc::new(HashProver), keeps_history: false, ..environment };
-        Self { setup, environment, users: BTreeMap::new(), outcomes }
+        Self { setup, environment, users: BTreeMap::new(), outcomes, trace: has_trace.then(|| Trace::new(setup)) }
     }
 
     pub fn take_step(&mut self, harness: &mut Harness<Timer>, index: usize, step: Step) -> selkie_client::Result<()> {
@@ -131,6 +133,7 @@ impl<'a> Phones<'a> {
                 let payload = encode_payload(MessageKey(message_index as u64), message.size as usize);
                 user.pending.push((core.send_to(now, &derive_invite(message.channel), &payload)?, harness.now()));
                 self.outcomes.sent_count += 1;
+                self.trace.iter_mut().for_each(|trace| trace.record_send(harness.now(), index, message_index));
             }
             Step::Suspend => core.suspend(now),
             Step::Resume => {
@@ -166,7 +169,10 @@ impl<'a> Phones<'a> {
                 "P4: phone {index} received message {message_index} twice, altered or without subscribing"
             );
             let send_time = convert_time(self.setup.schedule[message_index].time_ms);
-            outcomes.delivery_latencies.extend((send_time >= *resume_time).then(|| now - send_time));
+            if send_time >= *resume_time {
+                outcomes.delivery_latencies.push(now - send_time);
+                self.trace.iter_mut().for_each(|trace| trace.record_delivery(now, index, message_index, *resume_time));
+            }
         }
     }
 }
@@ -181,7 +187,8 @@ pub fn report_outcomes(shards: &[&Outcomes]) -> Result<()> {
         latencies.sort_unstable();
         ensure!(!latencies.is_empty(), "the run has no {name}");
         let [p50, p99, p999] = [500, 990, 999].map(|permille| latencies[latencies.len() * permille / 1000].as_millis());
-        println!("{} {name}: p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms", latencies.len());
+        let max = latencies[latencies.len() - 1].as_millis();
+        println!("{} {name}: p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms", latencies.len());
     }
     ensure!(
         pending_count + missing_count == 0,

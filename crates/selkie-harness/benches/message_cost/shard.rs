@@ -58,12 +58,15 @@ impl Setup {
         }
     }
 
-    fn get_latency(&self, route: Route) -> Duration {
-        let [first, second] = [route.sender, route.receiver].map(|node| match node {
+    pub fn find_region(&self, node: Node) -> usize {
+        match node {
             Node::Relay(relay) => self.plan.relay_regions[relay],
             Node::Phone(phone) => self.phone_regions[phone],
-        });
-        get_regions()[first].round_trips[second] / 2
+        }
+    }
+
+    fn get_latency(&self, route: Route) -> Duration {
+        get_regions()[self.find_region(route.sender)].round_trips[self.find_region(route.receiver)] / 2
     }
 }
 
@@ -90,7 +93,7 @@ fn get_thread_cpu_time() -> Duration {
 }
 
 impl<'a> Shard<'a> {
-    pub fn new(setup: &'a Setup, index: usize) -> Self {
+    pub fn new(setup: &'a Setup, index: usize, has_trace: bool) -> Self {
         let (mut harness, relay_count) =
             (Harness::new(setup.test.list_relay_ids(), get_wall_time(0)), setup.test.relay_keys.len());
         for relay in (0..relay_count).filter(|&relay| setup.find_shard(Node::Relay(relay)) == index) {
@@ -100,7 +103,7 @@ impl<'a> Shard<'a> {
         harness.schedule_at(START_PERIOD, Timer::Checkpoint);
         Self {
             costs: Costs::default(),
-            phones: Phones::new(setup, index, &mut harness),
+            phones: Phones::new(setup, index, &mut harness, has_trace),
             registry: (index == 0).then(|| Registry::new(&setup.test, &setup.secrets)),
             verifier: HashVerifier::default(),
             route_numbers: HashMap::new(),
@@ -216,14 +219,21 @@ impl Model for Shard<'_> {
                 self.charge_packet(node, route, packet);
             }
         }
-        let latency = if self.is_local(route.sender) { self.setup.get_latency(route) } else { Duration::ZERO };
+        if !self.is_local(route.sender) {
+            return Some(Duration::ZERO);
+        }
         let departure_time = match route.sender {
-            _ if self.is_local(route.receiver) => return Some(latency),
-            // The phone's shard has told it already.
-            Node::Relay(_) if matches!(packet, Packet::Open) => return None,
             Node::Relay(relay) => self.harness.get_cpu_idle_time(relay),
             Node::Phone(_) => self.harness.now(),
         };
+        self.phones.trace.iter_mut().for_each(|trace| trace.record_departure(departure_time, route, packet));
+        let latency = self.setup.get_latency(route);
+        match route.sender {
+            _ if self.is_local(route.receiver) => return Some(latency),
+            // The phone's shard has told it already.
+            Node::Relay(_) if matches!(packet, Packet::Open) => return None,
+            _ => {}
+        }
         let remote = (departure_time + latency, self.translate_route(route), std::mem::replace(packet, Packet::Close));
         self.setup.mailboxes[self.setup.find_shard(route.receiver)].lock().push(remote);
         None
@@ -231,6 +241,7 @@ impl Model for Shard<'_> {
 
     fn receive_packet(&mut self, route: Route, packet: Packet) {
         let Node::Phone(index) = route.receiver else { return };
+        self.phones.trace.iter_mut().for_each(|trace| trace.record_arrival(&packet));
         self.phones.update_phone(&mut self.harness, index, |phone, harness| {
             phone.receive_packet(harness, route.number, packet)
         });
