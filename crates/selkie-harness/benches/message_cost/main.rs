@@ -111,8 +111,10 @@ fn main() -> Result<()> {
 
     let timeline = Timeline::new(options.short);
     let setup = create_setup(workload, &timeline, options.max_cell_count);
-    let mut shards: Vec<_> =
-        (0..setup.mailboxes.len()).into_par_iter().map(|index| Shard::new(&setup, index, options.trace_file.is_some())).collect();
+    let mut shards: Vec<_> = (0..setup.mailboxes.len())
+        .into_par_iter()
+        .map(|index| Shard::new(&setup, index, options.trace_file.is_some()))
+        .collect();
     let (mut total, mut background) = (Costs::default(), Costs::default());
     for second in 0..END_S {
         for _ in 0..1000 / LOOKAHEAD.as_millis() {

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::common::context::Context;
 use crate::network::peers::Duty;
-use crate::roles::shared::vote_request::send_validation;
+use crate::roles::shared::vote_request::{DISTANT_ROUND_TRIP, send_validation};
 
 /// Each step along the group counts as this much round-trip time. Equally near validators are then always asked in the
 /// same order, which fills their batches.
@@ -20,9 +20,6 @@ const SEAT_DISTANCE: Duration = Duration::from_millis(5);
 /// An attester can delay four votes of five, which would close the coordinator's windows. Above this hedge slack, votes are
 /// slow enough for that, and each attempt draws its attester.
 const FIXED_ATTESTER_MAX_SLACK: Duration = Duration::from_millis(240);
-/// A voter beyond this round trip stands in for a failed one, and its messages are the slowest. Unless votes are slow, it
-/// verifies the proof itself instead of waiting for the attester.
-const MAX_ATTESTED_ROUND_TRIP: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum VoterState {
@@ -160,8 +157,9 @@ impl Voting {
             }
             self.attester = Some(*nearest);
         }
+        // Unless votes are slow, a distant voter verifies the proof itself instead of waiting for the attester.
         let is_distant = |&mut voter: &mut RelayId| {
-            hedge_slack <= FIXED_ATTESTER_MAX_SLACK && context.peers.get_round_trip(voter) > MAX_ATTESTED_ROUND_TRIP
+            hedge_slack <= FIXED_ATTESTER_MAX_SLACK && context.peers.get_round_trip(voter) >= DISTANT_ROUND_TRIP
         };
         let (asked_count, distant) = (asked.len(), Vec::from_iter(asked.extract_if(asked.len().min(1).., is_distant)));
         self.send_requests(context, &asked, !is_hedge_due);

@@ -12,6 +12,9 @@ use selkie_rln::Nullifier;
 use crate::chain::Chain;
 use crate::common::context::Context;
 
+/// A message whose votes take this round trip is among the slowest, so it is worth more CPU time.
+pub const DISTANT_ROUND_TRIP: Duration = Duration::from_millis(90);
+
 pub struct VoteRequest {
     pub coordinator: RelayId,
     pub ballot: Ballot,
