@@ -6,7 +6,7 @@
 //! relate a key to a nullifier, so it never helps by reporting a recorded share.
 //!
 //! A connection takes one TLS record for each sequence number, from whichever clone comes first. Any record can be lost, and
-//! every clone can read the proxy's answers.
+//! every clone can read the proxy's answers. A `Connection` also stands for its successors that have the same ticket log.
 
 use stateright::{Checker, Model, Property};
 
@@ -26,6 +26,8 @@ enum Weakening {
     NoTicket,
     EchoWithoutSignal,
     ReleaseBeforeEcho,
+    /// A proxy that has lost a ticket log gives a new one the same id.
+    ReusedLogId,
     KeyFromConnection,
     KeyFromContent,
     NonceWithoutContent,
@@ -115,6 +117,7 @@ enum Step {
     CloneMemory,
     Kill,
     Connect,
+    Reconnect,
     RequestSignal,
     RequestPlaceholder,
     LoadPlaceholder,
@@ -224,7 +227,8 @@ impl Model for ReservationModel {
         use Step::*;
         let frames = [Frame::Other, Frame::Ticket, Frame::TicketAndShare];
         for index in 0..state.run_count {
-            let steps = [CopyFiles, CloneMemory, Kill, Connect, RequestSignal, RequestPlaceholder, LoadPlaceholder];
+            let steps =
+                [CopyFiles, CloneMemory, Kill, Connect, Reconnect, RequestSignal, RequestPlaceholder, LoadPlaceholder];
             let sends = frames.into_iter().flat_map(|frame| [false, true].map(|is_lost| SendFrame { frame, is_lost }));
             let steps = steps.into_iter().chain([RenewPlaceholder, ReceiveGrants, ReceiveEcho, SendShare]).chain(sends);
             actions.extend(steps.map(|step| (index, step)));
@@ -240,6 +244,11 @@ impl Model for ReservationModel {
             (Step::Connect, ..) => self.connect(&mut state, &mut run)?,
             (Step::SendShare, _, Disk::Granted(signal)) => state.shares |= 1 << signal,
             _ if run.connection.is_none() => return None,
+            (Step::Reconnect, Reservation::Held, _) => {
+                let connection = &mut state.connections[usize::from(run.connection?)];
+                run.record_count = connection.record_count;
+                connection.echoes *= u8::from(self.weakening != Weakening::ReusedLogId);
+            }
             (Step::RequestSignal, Reservation::None, Disk::Empty) => {
                 run.reservation = Reservation::Requested(Content::Signal(run.signal));
             }
@@ -309,7 +318,7 @@ fn memory_clones_are_safe_from_a_lying_proxy_only_without_placeholders() {
 fn each_weakened_rule_reveals_a_second_share() {
     use Weakening::*;
     let placeholder_rules = [RandomPlaceholder, StoredPlaceholder, RenewedPlaceholder];
-    let ticket_rules = [SpendOnAnyConnection, NoTicket, EchoWithoutSignal, ReleaseBeforeEcho];
+    let ticket_rules = [SpendOnAnyConnection, NoTicket, EchoWithoutSignal, ReleaseBeforeEcho, ReusedLogId];
     let key_rules = [KeyFromConnection, KeyFromContent, NonceWithoutContent, MacKeyOfDevice];
     for weakening in placeholder_rules.into_iter().chain(ticket_rules).chain(key_rules) {
         check_model(MEMORY_CLONES, true, weakening).assert_any_discovery("one share");

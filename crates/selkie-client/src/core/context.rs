@@ -65,6 +65,8 @@ pub struct Context {
     pub first_admission_slot: u16,
     pub preparation_goal: PreparationGoal,
     pub running_proof_count: usize,
+    /// Those of earlier times online, until their epochs get tables again.
+    pub kept_placeholders: Vec<super::sender::KeptPlaceholder>,
     pub last_id: u64,
 }
 

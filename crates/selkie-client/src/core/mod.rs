@@ -191,6 +191,7 @@ impl ClientCore {
             first_admission_slot: u16::from(seed[0]) % ADMISSION_LIMIT,
             preparation_goal: Default::default(),
             running_proof_count: 0,
+            kept_placeholders: Vec::new(),
             last_id: 0,
         };
         Ok(Self {
@@ -506,6 +507,7 @@ impl ClientCore {
     fn go_offline(&mut self) {
         if let Some(mut online) = self.online.take() {
             online.requests.close_all(&mut self.context);
+            online.sender.keep_placeholders(&mut self.context);
         }
         if let Some((_, roots)) = &mut self.member {
             roots.handle_offline();

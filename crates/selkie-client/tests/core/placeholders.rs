@@ -129,15 +129,64 @@ fn message_without_an_echo_takes_another_id_and_is_delivered_once() {
     }
 }
 
+/// Returns how many of 20 messages are accepted in the epoch in which `interrupt` has followed a call to `prepare`.
+fn count_usable_ids(relay_count: usize, seed: u64, interrupt: impl Fn(&mut World)) -> usize {
+    let mut world = World::connect(relay_count, seed);
+    let epoch = world.time.epoch();
+    prepare_message(&mut world);
+    interrupt(&mut world);
+    let ids = world.send_many(20);
+    world.run_for(15 * SECOND);
+    world.list_accepted(&ids).into_iter().filter(|&other| other == epoch).count()
+}
+
+fn change_network(world: &mut World) {
+    world.core.handle_network_change(world.time);
+    world.run_for(2 * SECOND);
+}
+
 #[test]
-fn lost_connections_cost_at_most_four_ids_of_an_epoch() {
+fn placeholder_outlasts_a_suspension_and_changes_of_the_network() {
+    let suspend = |world: &mut World| {
+        world.core.suspend(world.time);
+        world.run_for(10 * SECOND);
+        world.core.resume(world.time);
+    };
+    for (relay_count, seed) in [(9, 0), (9, 1), (20, 0), (20, 1)] {
+        assert_eq!(count_usable_ids(relay_count, seed, suspend), 20);
+        assert_eq!(count_usable_ids(relay_count, seed, |world| (0..5).for_each(|_| change_network(world))), 20);
+    }
+}
+
+#[test]
+fn memory_clones_that_reconnect_with_one_placeholder_reveal_one_share() {
+    for (seed, restarts_proxies) in [(0, false), (1, false), (0, true), (1, true)] {
+        run_in_both_clones(9, seed, prepare_message, |world, text| {
+            change_network(world);
+            assert!(send_text(world, text, 10 * SECOND).is_some(), "seed {seed}");
+            if restarts_proxies {
+                restart_proxies(world);
+            }
+        });
+    }
+}
+
+/// Crashes each of the phone's proxies, and starts it again at once.
+fn restart_proxies(world: &mut World) {
+    for relay_id in BTreeSet::from_iter(world.relays.proxies.values().copied()) {
+        world.kill_relay(relay_id);
+        world.run_for(SECOND / 10);
+        world.relays.dead.clear();
+    }
+    world.run_for(3 * SECOND);
+}
+
+#[test]
+fn crashed_proxies_cost_at_most_four_ids_of_an_epoch() {
     let mut world = World::connect(9, 1);
     let epoch = world.time.epoch();
     prepare_message(&mut world);
-    for _ in 0..10 {
-        world.core.handle_network_change(world.time);
-        world.run_for(2 * SECOND);
-    }
+    (0..10).for_each(|_| restart_proxies(&mut world));
     let ids = world.send_many(20);
     world.run_for(10 * SECOND);
     assert_eq!(world.list_accepted(&ids), [epoch; 16]);

@@ -36,6 +36,8 @@ pub struct Admission {
     pub is_wakeup: bool,
     /// The hour of the last proof that was sent.
     pub hour: u64,
+    /// See `Admitted::ticket_log_id`.
+    pub ticket_log_id: u64,
     pub job: Option<AdmissionJob>,
     request: Option<AdmitRequest>,
     refusal_count: u32,
@@ -166,8 +168,9 @@ impl Proxy {
         Ok(())
     }
 
-    pub fn handle_admitted(&mut self) {
-        self.admission = Admission { is_granted: true, hour: self.admission.hour, ..Admission::default() };
+    pub fn handle_admitted(&mut self, wire::Admitted { ticket_log_id }: wire::Admitted) {
+        self.admission =
+            Admission { is_granted: true, hour: self.admission.hour, ticket_log_id, ..Admission::default() };
     }
 
     pub fn handle_admission_refusal(

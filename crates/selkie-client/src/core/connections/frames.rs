@@ -85,8 +85,8 @@ impl Connections {
             return self.handle_probe_answer(context, connection_id, probe, body).map(|()| None);
         }
         match body {
-            proxy_frame::Body::Admitted(_) if proxy.admission.is_awaiting(request_id) => {
-                proxy.handle_admitted();
+            proxy_frame::Body::Admitted(admitted) if proxy.admission.is_awaiting(request_id) => {
+                proxy.handle_admitted(admitted);
                 if proxy.is_admitted() {
                     (self.failed_dial_count, self.redial_time) = (0, context.now);
                 }

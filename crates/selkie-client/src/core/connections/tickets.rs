@@ -1,9 +1,11 @@
-//! The tickets that a proxy has yet to echo.
+//! The proxies' ticket logs, and the tickets that they have yet to echo.
 
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{TICKET_HASH_BYTES, Ticket};
+use selkie_protocol::{RelayId, TICKET_HASH_BYTES, Ticket};
 
-use super::Proxy;
+use super::dialing::MAX_PROXIES;
+use super::{Connections, Proxy};
+use crate::Result;
 use crate::core::RequestId;
 use crate::core::context::Context;
 
@@ -11,6 +13,24 @@ pub(super) struct SentTicket {
     signal_hash: [u8; TICKET_HASH_BYTES],
     /// Until the echo, the last id that was allocated before the ticket had left.
     last_request_id: Option<RequestId>,
+}
+
+impl Connections {
+    pub fn find_admitted_proxy(&self, relay_id: RelayId) -> Option<&Proxy> {
+        self.proxies.iter().find(|proxy| proxy.relay.id == relay_id && proxy.is_admitted())
+    }
+
+    /// Dials `relay_id` for the sake of its ticket log, unless it is a proxy or has failed.
+    pub fn require_proxy(&mut self, context: &mut Context, relay_id: RelayId) -> Result<()> {
+        if self.is_proxy(relay_id) || self.is_avoided(context.now, relay_id) || !context.is_due(self.redial_time) {
+            return Ok(());
+        }
+        self.close_unused_proxies(context, MAX_PROXIES - 1);
+        match self.proxies.len() < MAX_PROXIES {
+            true => self.dial_relay(context, |relay| relay.id == relay_id),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Proxy {

@@ -22,6 +22,7 @@ use selkie_rln::IdentitySecret;
 
 use self::attempt::{Attempt, Latencies, Outcome};
 use self::backlog::Backlog;
+pub use self::placeholders::KeptPlaceholder;
 use self::sending::{BLOCKED_VIEW_INTERVAL, MAX_PROMPT_DELAY, Pass, Sending};
 use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
@@ -115,6 +116,9 @@ impl Sender {
         self.load_outbox(context)?;
         self.announcements.retain(|announcement| context.now < announcement.expiry_time);
         let Some(view) = requests.connections.get_view() else { return Ok(()) };
+        for table in self.previous.iter_mut().chain(&mut self.current).chain(&mut self.next) {
+            table.follow_ticket_logs(&requests.connections);
+        }
         self.pack_due_items(context)?;
         if !self.queue.is_empty() || !self.announcements.is_empty() {
             self.rotate_tables(context)?;
@@ -137,11 +141,9 @@ impl Sender {
                 repeat_id_count: 0,
                 full_channels: Default::default(),
             };
-            self.previous
-                .iter_mut()
-                .chain([&mut *current])
-                .chain(&mut self.next)
-                .for_each(|table| pass.drop_lost_placeholders(table));
+            for table in self.previous.iter_mut().chain([&mut *current]).chain(&mut self.next) {
+                pass.check_placeholders(table);
+            }
             for sending in others {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;
             }
@@ -188,6 +190,11 @@ impl Sender {
         self.keep_placeholder_connections(context, requests);
         self.prefetch_root(context, requests, roots, &view);
         Ok(())
+    }
+
+    /// Saves the unspent placeholders for the next time online.
+    pub fn keep_placeholders(self, context: &mut Context) {
+        self.current.into_iter().chain(self.next).for_each(|table| table.keep_placeholders(context));
     }
 
     fn keep_placeholder_connections(&self, context: &Context, requests: &mut Requests) {

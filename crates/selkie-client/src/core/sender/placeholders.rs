@@ -1,11 +1,12 @@
 //! Reserves ids for the messages that `prepare` has announced, so that those take no extra round trip.
 //!
-//! A placeholder is an optimization, and never retried for long. One whose connection ends costs its id until the next
-//! epoch.
+//! A placeholder is an optimization, and never retried for long. It outlasts its connection, but if its proxy forgets
+//! its ticket log, it costs its id until the next epoch.
 
 use std::time::Duration;
 
-use selkie_protocol::Tag;
+use selkie_protocol::{Epoch, Tag};
+use selkie_rln::Nullifier;
 
 use super::attempt::{Attempt, Latencies, Outcome};
 use super::backlog::{Backlog, Turn};
@@ -14,6 +15,7 @@ use super::sending::Pass;
 use super::slots::{SlotState, SlotTable};
 use crate::Result;
 use crate::core::ConnectionId;
+use crate::core::connections::Connections;
 use crate::core::context::Context;
 use crate::core::requests::{Reply, Requests};
 
@@ -21,6 +23,13 @@ use crate::core::requests::{Reply, Requests};
 const MAX_RISKED_IDS: usize = 4;
 /// A placeholder whose requests have failed is not requested again for this long.
 const DEFERRAL: Duration = Duration::from_secs(5);
+
+/// An unspent or lost placeholder of a phone that has gone offline.
+pub struct KeptPlaceholder {
+    epoch: Epoch,
+    nullifier: Nullifier,
+    state: SlotState,
+}
 
 impl Pass<'_> {
     /// Requests a placeholder for the slot at `index` once its proof is prepared. An earlier request would show the cell
@@ -32,6 +41,9 @@ impl Pass<'_> {
         expected_tag: Option<Tag>,
     ) -> Result<()> {
         let slot = &table.slots[index];
+        if let SlotState::PlaceholderHeld(placeholder, _) = slot.state {
+            return self.requests.connections.require_proxy(self.context, placeholder.proxy_id);
+        }
         let risked_count = table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count();
         let deferred = slot.get_due_placeholder(self.context.now, &self.requests.connections);
         let is_requestable =
@@ -58,8 +70,9 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// Defers the requests whose proxy or cell fails, and gives up the placeholders whose connections have ended.
-    pub fn drop_lost_placeholders(&mut self, table: &mut SlotTable) {
+    /// Defers the requests whose proxy or cell fails.
+    pub fn check_placeholders(&mut self, table: &mut SlotTable) {
+        table.follow_ticket_logs(&self.requests.connections);
         for slot in &mut table.slots {
             if let SlotState::PlaceholderRequested(attempt) = &slot.state
                 && (attempt.has_lost_connection(self.context.now, self.requests)
@@ -67,12 +80,6 @@ impl Pass<'_> {
                     || !self.view.has_vote_quorum(attempt.get_groups().validators))
             {
                 slot.state.defer_placeholder(self.context, self.requests);
-            }
-            if let SlotState::PlaceholderHeld(placeholder, _) | SlotState::PlaceholderDeferred(placeholder, _) =
-                slot.state
-                && self.requests.connections.find_proxy(placeholder.connection_id).is_none()
-            {
-                slot.state = SlotState::Abandoned;
             }
         }
     }
@@ -95,6 +102,43 @@ impl Pass<'_> {
 }
 
 impl SlotTable {
+    /// Gives each placeholder the connection that has its ticket log now, and gives it up if its proxy has lost that log.
+    pub fn follow_ticket_logs(&mut self, connections: &Connections) {
+        for slot in &mut self.slots {
+            if let SlotState::PlaceholderHeld(placeholder, _) | SlotState::PlaceholderDeferred(placeholder, _) =
+                &mut slot.state
+                && let Some(proxy) = connections.find_admitted_proxy(placeholder.proxy_id)
+            {
+                placeholder.connection_id = proxy.connection_id;
+                if proxy.admission.ticket_log_id != placeholder.ticket_log_id {
+                    slot.state = SlotState::Abandoned;
+                }
+            }
+        }
+    }
+
+    pub fn keep_placeholders(self, context: &mut Context) {
+        for slot in self.slots.into_iter().filter(|slot| slot.state.has_unspent_placeholder()) {
+            let state = match &slot.state {
+                SlotState::PlaceholderRequested(attempt) => attempt.get_requested_placeholder(),
+                _ => None,
+            };
+            let state =
+                state.map_or(slot.state, |placeholder| SlotState::PlaceholderDeferred(placeholder, context.now));
+            context.kept_placeholders.push(KeptPlaceholder { epoch: self.epoch, nullifier: slot.nullifier, state });
+        }
+    }
+
+    /// Takes the kept placeholders of this epoch, and drops the earlier ones.
+    pub fn restore_placeholders(&mut self, context: &mut Context) {
+        for kept in context.kept_placeholders.extract_if(.., |kept| kept.epoch <= self.epoch) {
+            if let Some(slot) = self.slots.iter_mut().find(|slot| slot.nullifier == kept.nullifier && slot.is_unbound())
+            {
+                slot.state = kept.state;
+            }
+        }
+    }
+
     /// Returns `reply` unless it answers the request for one of this table's placeholders.
     pub fn handle_placeholder_reply(
         &mut self,

@@ -8,15 +8,16 @@
 //! 2. A consistent quorum of grants without another authentic digest lets the share leave. After a conflict the process
 //!    tries another id.
 //! 3. A placeholder lives in memory. It is never renewed, released or stored.
-//! 4. It is spent once, with a ticket on its own connection. Only the proxy's echo allows other connections.
+//! 4. It is spent once, with a ticket for the log that its proxy keeps for that connection and its successors. Only the
+//!    proxy's echo allows other connections.
 //!
 //! `reservation_model.rs` in the protocol's tests checks these rules. `journal/reservations.md` has the alternatives.
 
 use std::collections::BTreeSet;
 
 use selkie_protocol::{
-    Epoch, Hash, OwnedKey, Reservation, ReservationDigest, Roster, SignatureChecker, Ticket, VALIDATOR_GROUP_SIZE,
-    hash_parts, take_prefix, wire,
+    Epoch, Hash, OwnedKey, RelayId, Reservation, ReservationDigest, Roster, SignatureChecker, Ticket,
+    VALIDATOR_GROUP_SIZE, hash_parts, take_prefix, wire,
 };
 use selkie_rln::{IdentitySecret, Nullifier, Signal};
 
@@ -58,7 +59,10 @@ impl ReservationState {
 /// Stands for the signal of a message that does not exist yet.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Placeholder {
+    /// The last connection that has had its ticket log.
     pub connection_id: ConnectionId,
+    pub proxy_id: RelayId,
+    pub ticket_log_id: u64,
     value: Hash,
 }
 
@@ -93,7 +97,12 @@ pub struct ReservableId {
 impl ReservableId {
     pub fn derive_placeholder(&self, proxy: &Proxy) -> Placeholder {
         let parts = [&self.secret.expose_bytes()[..], self.nullifier.as_bytes(), &proxy.exporter.0];
-        Placeholder { connection_id: proxy.connection_id, value: hash_parts("selkie placeholder v1", &parts) }
+        Placeholder {
+            connection_id: proxy.connection_id,
+            proxy_id: proxy.relay.id,
+            ticket_log_id: proxy.admission.ticket_log_id,
+            value: hash_parts("selkie placeholder v1", &parts),
+        }
     }
 
     pub fn reserve_placeholder(&self, placeholder: &Placeholder) -> Reservation {

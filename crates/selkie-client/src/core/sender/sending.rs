@@ -356,6 +356,21 @@ impl Pass<'_> {
     ) -> Result<Option<Attempt>> {
         let (reservation, coordinator_id) = match slot.state {
             SlotState::PlaceholderRequested(_) => return Ok(None),
+            SlotState::PlaceholderHeld(placeholder, _)
+                if self.requests.connections.find_proxy(placeholder.connection_id).is_none() =>
+            {
+                return self.requests.connections.require_proxy(self.context, placeholder.proxy_id).map(|()| None);
+            }
+            // Its first request can have reached the cell, where the signal would conflict with it.
+            SlotState::PlaceholderDeferred(placeholder, _)
+                if self
+                    .requests
+                    .connections
+                    .find_proxy(placeholder.connection_id)
+                    .is_some_and(|proxy| !proxy.is_overdue(self.context.now)) =>
+            {
+                (ReservationState::PlaceholderRequested(placeholder), None)
+            }
             SlotState::PlaceholderHeld(placeholder, coordinator_id) => {
                 (ReservationState::PlaceholderHeld(placeholder), Some(coordinator_id))
             }

@@ -35,7 +35,7 @@ pub enum SlotState {
     PlaceholderHeld(Placeholder, RelayId),
     /// Its requests have failed. From that time on, a call to `prepare` requests it again, which risks no further id.
     PlaceholderDeferred(Placeholder, Timestamp),
-    /// The connection of its placeholder has ended, and that can have reached the cell.
+    /// The ticket log of its placeholder is gone, and that can have reached the cell.
     Abandoned,
     /// The store has bound it to this encoded signal.
     Bound([u8; 32]),
@@ -55,6 +55,8 @@ pub enum Readiness {
     /// A placeholder whose proxy or cell is late.
     Late,
     Doubtful,
+    /// A granted placeholder whose proxy must be dialed again.
+    Detached,
 }
 
 pub struct Slot {
@@ -97,6 +99,11 @@ impl Slot {
             }
             SlotState::PlaceholderRequested(attempt) if attempt.is_on_schedule() => Readiness::Requested,
             SlotState::Free => Readiness::Free,
+            SlotState::PlaceholderHeld(placeholder, _)
+                if connections.find_proxy(placeholder.connection_id).is_none() =>
+            {
+                Readiness::Detached
+            }
             SlotState::PlaceholderHeld(..) | SlotState::PlaceholderRequested(_) => Readiness::Late,
             SlotState::PlaceholderDeferred(..) | SlotState::Abandoned | SlotState::Foreign => Readiness::Doubtful,
         }
@@ -124,7 +131,9 @@ impl SlotTable {
     pub fn load(context: &mut Context, secret: &IdentitySecret, epoch: Epoch) -> Result<Self> {
         let external_nullifier = context.environment.network.id.derive_external_nullifier(epoch);
         let bindings = context.store.load_bindings(epoch)?;
-        Ok(Self::new(secret, epoch, external_nullifier, &bindings, &mut context.rng))
+        let mut table = Self::new(secret, epoch, external_nullifier, &bindings, &mut context.rng);
+        table.restore_placeholders(context);
+        Ok(table)
     }
 
     fn new(

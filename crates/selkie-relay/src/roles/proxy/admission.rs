@@ -14,6 +14,7 @@ use super::limits::{
     MAX_QUEUED_ADMISSIONS, MAX_WAKEUP_CONNECTIONS, MEMBER_RECORDS_PER_CONNECTION, MIN_FORGED_ADMISSION_BATCH,
     MIN_MEMBER_RECORDS, Quotas, UNUSED_RECORD_LIFETIME, WAKEUP_DURATION, create_quota_rejection,
 };
+use super::tickets::TicketLog;
 use super::{ConnectionId, Proxy};
 use crate::Lane;
 use crate::chain::Chain;
@@ -23,6 +24,7 @@ use crate::common::context::Context;
 pub(super) struct Member {
     pub(super) quotas: Quotas,
     connection: Option<ConnectionId>,
+    pub(super) ticket_log: Option<TicketLog>,
     /// Oldest first.
     wakeup_connections: Vec<ConnectionId>,
     is_banned: bool,
@@ -238,6 +240,7 @@ impl Proxy {
             Box::new(Member {
                 quotas: Quotas::new(),
                 connection: None,
+                ticket_log: None,
                 wakeup_connections: Vec::new(),
                 is_banned: false,
                 accusers: Vec::new(),
@@ -254,6 +257,7 @@ impl Proxy {
         if !is_wakeup || member.connection.is_none() {
             member.admit_hash = admit_hash;
         }
+        let ticket_log_id = if is_wakeup { 0 } else { member.open_ticket_log(context) };
         let replaced_id = member.find_replaced_connection(claim);
         if is_wakeup {
             member.wakeup_connections.push(id);
@@ -274,7 +278,7 @@ impl Proxy {
             };
         });
         self.member_connection_count += 1;
-        self.send_frame(context, id, request_id, Body::Admitted(wire::Admitted {}));
+        self.send_frame(context, id, request_id, Body::Admitted(wire::Admitted { ticket_log_id }));
         Ok(())
     }
 }

@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use prost::Message;
 use selkie_protocol::wire::proxy_frame::Body;
-use selkie_protocol::{Rejection, RelayId, RequestKind, Ticket, Timestamp, wire};
+use selkie_protocol::{Rejection, RelayId, RequestKind, Timestamp, wire};
 use selkie_rln::Nullifier;
 
 use super::limits::{
     KIND_COUNT, MAX_DEFERRED_BYTES, MAX_UNAUTHENTICATED_AGE, MEMBER_IDLE_TIMEOUT, UNAUTHENTICATED_IDLE_TIMEOUT,
 };
-use super::tickets::SpentTickets;
 use super::{ClientAction, ConnectionId};
 use crate::common::context::Context;
 
@@ -68,7 +67,6 @@ pub(super) struct Connection {
     pub(super) watch: wire::Watch,
     /// The chain's height at the phone's last view, or at the last alert about marks.
     pub(super) view_height: u64,
-    tickets: SpentTickets,
     pub(super) alarm_time: Option<Timestamp>,
     pub(super) frame_count: usize,
     pub(super) last_activity_time: Duration,
@@ -90,7 +88,6 @@ impl Connection {
             requests: OpenRequests::default(),
             watch: wire::Watch::default(),
             view_height: 0,
-            tickets: SpentTickets::default(),
             alarm_time: None,
             frame_count: 0,
             last_activity_time: uptime,
@@ -141,15 +138,5 @@ impl Connection {
         for frame in std::mem::take(&mut self.deferred_frames) {
             context.act_on_client(ClientAction::Send(self.id, frame));
         }
-    }
-
-    /// Echoes a new ticket's `signal_hash`. If it returns `false`, the connection must end without its frame.
-    pub(super) fn spend_ticket(&mut self, context: &mut Context, request_id: u64, ticket: &wire::Ticket) -> bool {
-        let is_new =
-            self.member.is_some() && Ticket::from_wire(ticket).is_ok_and(|ticket| self.tickets.insert(&ticket));
-        if is_new {
-            self.send_frame(context, request_id, Body::Echo(wire::Echo { signal_hash: ticket.signal_hash.clone() }));
-        }
-        is_new
     }
 }

@@ -132,7 +132,9 @@ impl Proxy {
             Some(
                 client_frame::Body::Ticket(ref ticket)
                 | client_frame::Body::Forward(wire::Forward { ticket: Some(ref ticket), .. }),
-            ) if !connection.spend_ticket(context, request_id, ticket) => return self.close_connection(context, id),
+            ) if !connection.spend_ticket(context, &mut self.members, request_id, ticket) => {
+                return self.close_connection(context, id);
+            }
             Some(client_frame::Body::Ticket(_)) => return,
             Some(client_frame::Body::GetView(request)) => {
                 connection.view_height = chain.get_height();

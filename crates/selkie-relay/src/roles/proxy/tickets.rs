@@ -1,21 +1,72 @@
-//! Accepts each ticket of a connection once.
+//! Accepts each ticket once.
 //!
-//! Two runs of a phone's memory snapshot hold the same connection and the same placeholder. Only the run whose signal is
-//! echoed may reveal its share elsewhere, and the other's share ends here.
+//! Two runs of a phone's memory snapshot hold the same placeholder, which belongs to one ticket log. Only the run whose signal
+//! is echoed may reveal its share elsewhere, and the other's share ends here.
+//!
+//! A log outlasts its connection, so that a phone that reconnects keeps its placeholders. It lives in memory, and its id is
+//! random. The placeholders of a forgotten log therefore find no other.
 
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, TICKET_HASH_BYTES, Ticket};
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use selkie_protocol::wire::proxy_frame::Body;
+use selkie_protocol::{EPOCH_DURATION, Epoch, MESSAGE_LIMIT, TICKET_HASH_BYTES, Ticket, wire};
+use selkie_rln::Nullifier;
+
+use super::admission::Member;
+use super::connection::Connection;
+use super::limits::UNUSED_RECORD_LIFETIME;
+use crate::common::context::Context;
 
 /// The ids of two epochs.
 const MAX_TICKETS: usize = 2 * MESSAGE_LIMIT as usize;
+// A log ends with its member's record. No placeholder is usable for longer than this.
+const _: () = assert!(UNUSED_RECORD_LIFETIME.as_secs() >= EPOCH_DURATION.as_secs() + 10);
 
-/// The tickets of the newest epoch that the connection has named, and of the epoch before. Older ones are refused, so no
+pub(super) struct TicketLog {
+    id: u64,
+    tickets: SpentTickets,
+}
+
+impl Member {
+    /// Returns the id of the log for a new regular connection.
+    pub(super) fn open_ticket_log(&mut self, context: &mut Context) -> u64 {
+        let create_log = || TicketLog { id: context.rng.random(), tickets: SpentTickets::default() };
+        self.ticket_log.get_or_insert_with(create_log).id
+    }
+}
+
+impl Connection {
+    /// Echoes a new ticket's `signal_hash`. If it returns `false`, the connection must end without its frame.
+    pub(super) fn spend_ticket(
+        &mut self,
+        context: &mut Context,
+        members: &mut BTreeMap<Nullifier, Box<Member>>,
+        request_id: u64,
+        ticket: &wire::Ticket,
+    ) -> bool {
+        let nullifier = self.member.filter(|_| !self.is_wakeup);
+        let Some(member) = nullifier.and_then(|nullifier| members.get_mut(&nullifier)) else { return false };
+        let is_new = (member.ticket_log.as_mut().zip(Ticket::from_wire(ticket).ok()))
+            .is_some_and(|(log, ticket)| log.tickets.insert(&ticket));
+        if is_new {
+            self.send_frame(context, request_id, Body::Echo(wire::Echo { signal_hash: ticket.signal_hash.clone() }));
+        } else {
+            // A log that is full, or has a ticket of a wrong epoch, would also end the next connections.
+            member.ticket_log = None;
+        }
+        is_new
+    }
+}
+
+/// The tickets of the newest epoch that the phone has named, and of the epoch before. Older ones are refused, so no
 /// clock decides when one is forgotten.
 #[derive(Default)]
-pub(super) struct SpentTickets(Vec<(Epoch, [u8; TICKET_HASH_BYTES])>);
+struct SpentTickets(Vec<(Epoch, [u8; TICKET_HASH_BYTES])>);
 
 impl SpentTickets {
     /// Returns whether `ticket` is new.
-    pub(super) fn insert(&mut self, ticket: &Ticket) -> bool {
+    fn insert(&mut self, ticket: &Ticket) -> bool {
         let newest_epoch = self.0.iter().map(|&(epoch, _)| epoch).fold(ticket.epoch, Epoch::max);
         let is_kept = |epoch: Epoch| newest_epoch.0 - epoch.0 <= 1;
         self.0.retain(|&(epoch, _)| is_kept(epoch));
@@ -45,7 +96,7 @@ mod tests {
     }
 
     #[test]
-    fn connection_holds_a_bounded_number_of_tickets() {
+    fn log_holds_a_bounded_number_of_tickets() {
         let mut tickets = SpentTickets::default();
         let accepted_count = (0..=u8::MAX).filter(|&placeholder| insert_ticket(&mut tickets, u64::MAX, placeholder, 0));
         assert_eq!(accepted_count.count(), MAX_TICKETS);

@@ -67,6 +67,7 @@ impl Attempt {
                 (self.reservation_connection_id, self.reservation_hop) = (Some(connection_id), second_hop);
                 backlog.record_reservation(context.now, turn);
                 if let ReservationState::PlaceholderRequested(placeholder) = self.reservation {
+                    self.reservation = ReservationState::PlaceholderHeld(placeholder);
                     return Outcome::PlaceholderGranted(placeholder);
                 }
                 self.reservation = ReservationState::Granted;
