@@ -13,6 +13,7 @@ use stateright::{Checker, Model, Property};
 const MAX_RUNS: usize = 3;
 const MAX_CONNECTIONS: usize = 2;
 const MAX_RECORDS: u8 = 2;
+const MOVE_ECHO: u8 = 1 << MAX_RUNS;
 
 /// A rule to remove, to show that the model needs it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +29,7 @@ enum Weakening {
     ReleaseBeforeEcho,
     /// A proxy that has lost a ticket log gives a new one the same id.
     ReusedLogId,
+    MoveBeforeEcho,
     KeyFromConnection,
     KeyFromContent,
     NonceWithoutContent,
@@ -61,6 +63,8 @@ enum Reservation {
     Requested(Content),
     Held,
     Spent,
+    /// Its ticket has named the log of the other connection.
+    Moving,
     /// A held or spent placeholder whose connection has ended.
     Lost,
 }
@@ -87,7 +91,7 @@ struct Run {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Connection {
     record_count: u8,
-    /// A bit for each echoed signal.
+    /// A bit for each echoed signal, and [`MOVE_ECHO`].
     echoes: u8,
 }
 
@@ -109,6 +113,7 @@ enum Frame {
     Other,
     Ticket,
     TicketAndShare,
+    Move,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -195,12 +200,14 @@ impl ReservationModel {
                 return None;
             }
             connection.record_count = connection.record_count.max(run.record_count + 1);
-            connection.echoes |= u8::from(has_ticket) << run.signal;
+            connection.echoes |= if frame == Frame::Move { MOVE_ECHO } else { u8::from(has_ticket) << run.signal };
             state.shares |= u8::from(frame == Frame::TicketAndShare) << run.signal;
             state.has_spent_with_share |= frame == Frame::TicketAndShare;
         }
         run.record_count += 1;
-        if has_ticket {
+        if frame == Frame::Move {
+            run.reservation = Reservation::Moving;
+        } else if has_ticket {
             let is_released = matches!(self.weakening, Weakening::ReleaseBeforeEcho | Weakening::SpendOnAnyConnection);
             run.reservation = Reservation::Spent;
             run.disk = if is_released { Disk::Granted(run.signal) } else { Disk::Empty };
@@ -225,7 +232,7 @@ impl Model for ReservationModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<(u8, Step)>) {
         use Step::*;
-        let frames = [Frame::Other, Frame::Ticket, Frame::TicketAndShare];
+        let frames = [Frame::Other, Frame::Ticket, Frame::TicketAndShare, Frame::Move];
         for index in 0..state.run_count {
             let steps =
                 [CopyFiles, CloneMemory, Kill, Connect, Reconnect, RequestSignal, RequestPlaceholder, LoadPlaceholder];
@@ -268,6 +275,14 @@ impl Model for ReservationModel {
                 self.receive_grants(&mut state, &mut run, content)?;
             }
             (Step::SendFrame { frame, is_lost }, ..) => self.send_frame(&mut state, &mut run, frame, is_lost)?,
+            (Step::ReceiveEcho, Reservation::Moving, _) => {
+                let (source, target) = (run.connection?, 1 - run.connection?);
+                let is_echoed = state.connections[usize::from(source)].echoes & MOVE_ECHO != 0;
+                (is_echoed || self.weakening == Weakening::MoveBeforeEcho).then_some(())?;
+                state.connection_count = MAX_CONNECTIONS as u8;
+                run.record_count = state.connections[usize::from(target)].record_count;
+                (run.connection, run.reservation) = (Some(target), Reservation::Held);
+            }
             (Step::ReceiveEcho, Reservation::Spent, _) if self.has_echo(&state, &run) => {
                 (run.reservation, run.disk) = (Reservation::None, Disk::Granted(run.signal));
             }
@@ -318,7 +333,8 @@ fn memory_clones_are_safe_from_a_lying_proxy_only_without_placeholders() {
 fn each_weakened_rule_reveals_a_second_share() {
     use Weakening::*;
     let placeholder_rules = [RandomPlaceholder, StoredPlaceholder, RenewedPlaceholder];
-    let ticket_rules = [SpendOnAnyConnection, NoTicket, EchoWithoutSignal, ReleaseBeforeEcho, ReusedLogId];
+    let ticket_rules =
+        [SpendOnAnyConnection, NoTicket, EchoWithoutSignal, ReleaseBeforeEcho, ReusedLogId, MoveBeforeEcho];
     let key_rules = [KeyFromConnection, KeyFromContent, NonceWithoutContent, MacKeyOfDevice];
     for weakening in placeholder_rules.into_iter().chain(ticket_rules).chain(key_rules) {
         check_model(MEMORY_CLONES, true, weakening).assert_any_discovery("one share");

@@ -228,6 +228,11 @@ impl Relay {
         find_slot(self.context.uptime, self.context.now, slot).1
     }
 
+    /// Whether a phone is connected. After [`Event::Stopping`], the driver waits briefly for the last to leave.
+    pub fn has_phones(&self) -> bool {
+        self.proxy.has_phones()
+    }
+
     #[cfg(any(test, feature = "testing"))]
     pub(crate) fn set_timer_resolution(&mut self, resolution: Duration) {
         self.context.timers.resolution = resolution;
@@ -280,6 +285,7 @@ impl Relay {
                     self.handle_frame(peer, body);
                 }
             }
+            Event::Stopping => self.proxy.announce_stop(&mut self.context),
             Event::Client(event) => self.proxy.handle_client_event(&mut self.context, &self.chain, event),
             Event::Completed(completion) => self.handle_completion(completion),
         }

@@ -133,6 +133,7 @@ impl Cluster {
                     .push_event(self.get_index(receiver), Event::Frame(sender, wire::PeerFrame { body: Some(body) }));
             }
             Input::Store(message) => self.store_message(message),
+            Input::AnnounceStop(relay_id) => self.harness.push_event(self.get_index(relay_id), Event::Stopping),
             Input::Kill(relay_id) => _ = self.harness.stop_relay(self.get_index(relay_id)),
             Input::Wipe(relay_id) => {
                 let index = self.get_index(relay_id);

@@ -38,6 +38,8 @@ pub enum Input {
     Stream(StreamFrame),
     /// Another member's message.
     Store(wire::CertifiedEnvelope),
+    /// Tells the relay that it is about to exit.
+    AnnounceStop(RelayId),
     Kill(RelayId),
     Restart(RelayId),
     /// Restarts the relay on an empty disk.

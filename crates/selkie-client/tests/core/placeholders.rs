@@ -6,6 +6,7 @@ use std::time::Duration;
 use selkie_client::Invite;
 use selkie_protocol::{Epoch, MESSAGE_LIMIT};
 
+use crate::frames::Input;
 use crate::relays::Verdict;
 use crate::world::World;
 
@@ -168,6 +169,26 @@ fn memory_clones_that_reconnect_with_one_placeholder_reveal_one_share() {
                 restart_proxies(world);
             }
         });
+    }
+}
+
+/// Stops and starts each of the phone's proxies in turn, as a rolling upgrade does.
+fn upgrade_proxies(world: &mut World) {
+    for relay_id in BTreeSet::from_iter(world.relays.proxies.values().copied()) {
+        world.relays.send_input(Input::AnnounceStop(relay_id));
+        world.run_for(SECOND);
+        assert!(!world.relays.proxies.values().any(|&proxy| proxy == relay_id), "the phone has not left");
+        world.kill_relay(relay_id);
+        world.run_for(SECOND / 10);
+        world.relays.dead.clear();
+        world.run_for(3 * SECOND);
+    }
+}
+
+#[test]
+fn placeholder_leaves_a_stopping_proxy() {
+    for (relay_count, seed) in [(9, 0), (9, 1), (20, 0), (20, 1)] {
+        assert_eq!(count_usable_ids(relay_count, seed, upgrade_proxies), 20, "{relay_count} relays, seed {seed}");
     }
 }
 

@@ -7,6 +7,8 @@ use super::task::{Completion, Lane, Task};
 /// Something that happened to the relay.
 #[allow(clippy::large_enum_variant)]
 pub enum Event {
+    /// The process is about to exit.
+    Stopping,
     /// A link to the relay is up. Frames arrive on it without loss until [`Event::LinkDown`], and in order, except
     /// that those of failure detection, flow control, the chain and the registry overtake the others.
     LinkUp(RelayId),

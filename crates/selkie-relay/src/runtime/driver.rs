@@ -6,6 +6,7 @@ use std::time::Duration;
 use selkie_protocol::wire::{ClientFrame, DialBack, PeerFrame, client_frame, peer_frame, registry_message};
 use selkie_protocol::{RejectionCode, RelayId, RequestKind};
 use selkie_storage::Storage;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::dial_back::{DialBackCheck, Dialability};
@@ -25,6 +26,8 @@ use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, OwnLimits, R
 /// How often the metrics are refreshed and closed connections are swept.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a stopping relay waits for its phones to move their placeholders, which takes one round trip.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this many inputs a connection may have stopped reading, because its queue or Tokio's task budget ran out.
 const MIN_FULL_BURST: usize = 100;
 
@@ -65,13 +68,24 @@ impl Driver {
         }
     }
 
-    /// Runs until a worker fails, or an epoch starts whose protocol version this program lacks.
-    pub(super) async fn drive_relay(mut self, mut receivers: Receivers) -> Result<(), RunError> {
+    /// Runs until the phones have left after `stop_signal`, a worker fails, or an epoch starts whose protocol version this
+    /// program lacks.
+    pub(super) async fn drive_relay(
+        mut self,
+        mut receivers: Receivers,
+        mut stop_signal: oneshot::Receiver<()>,
+    ) -> Result<(), RunError> {
+        let mut stop_time = None;
         let (mut buffer, mut maintenance_time) = (Vec::new(), Duration::ZERO);
         loop {
             let delay = self.relay.poll_timeout().min(maintenance_time).saturating_sub(self.shared.get_uptime());
             let burst = tokio::select! {
                 biased;
+                _ = &mut stop_signal, if stop_time.is_none() => {
+                    stop_time = Some(self.shared.get_uptime() + STOP_TIMEOUT);
+                    self.handle_event(Event::Stopping);
+                    None
+                }
                 burst = receivers.receive_burst(&mut buffer) => Some(burst),
                 () = async { if !delay.is_zero() { sleep(delay).await } } => None,
             };
@@ -90,6 +104,9 @@ impl Driver {
             self.registry.set_network_time(self.relay.get_time(), now.uptime);
             self.perform_queued_actions();
             run_ready_tasks().await;
+            if stop_time.is_some_and(|time| now.uptime >= time || !self.relay.has_phones()) {
+                return Ok(());
+            }
             let read_time = self.relay.finish_round(self.shared.get_uptime() - start_time);
             if input_count < MIN_FULL_BURST && !receivers.has_backlog() {
                 // The sockets are not watched meanwhile. A worker's result unparks the thread.

@@ -146,17 +146,13 @@ async fn run_event_loop(
 
     // As a task, the driver is woken without a system call; the future that a runtime blocks on is not.
     let driver = Driver::new(shared.clone(), relay, storage, lanes, registry.handle.clone());
-    let mut driver = tokio::spawn(driver.drive_relay(receivers));
+    let mut driver = tokio::spawn(driver.drive_relay(receivers, stop_signal));
     let outcome = tokio::select! {
         outcome = &mut driver => outcome,
         Some(error) = async { first_start_file?.remove_after(&shared.first_checkpoint, is_replica).await.err() } => {
             driver.abort();
             _ = driver.await;
             Ok(Err(error))
-        }
-        _ = stop_signal => {
-            driver.abort();
-            driver.await
         }
     };
     shared.stop_tasks().await;

@@ -166,7 +166,7 @@ impl Connections {
         (self.proxies.iter().filter(|proxy| proxy.view.is_some()))
             .filter_map(|proxy| {
                 let health = (proxy.is_overdue(now), self.is_cut_off(now, proxy), proxy.is_suspected(now));
-                let health = (health, proxy.is_reported(), proxy.has_late_upload(now));
+                let health = (proxy.is_stopping, health, proxy.is_reported(), proxy.has_late_upload(now));
                 Some((
                     (health, rank(proxy)?, proxy.get_recent_failure(now), self.view.get_distance(&proxy.relay)),
                     proxy,
@@ -299,6 +299,7 @@ impl Connections {
         while let Some(failed) = self.proxies.iter().find(|proxy| {
             proxy.get_failure_time().is_some_and(|time| context.is_due(time))
                 || proxy.unsealed_refusal_count >= MAX_UNSEALED_REFUSALS
+                || (proxy.is_stopping && !proxy.has_placeholder)
                 // A refused wake-up awaits its view, whose time can correct the hour for the next relay.
                 || (!(proxy.admission.is_wakeup && proxy.view.is_none()) && proxy.admission.has_failed(context, proxy.round_trip))
         }) {

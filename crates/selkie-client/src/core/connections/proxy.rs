@@ -58,6 +58,8 @@ pub struct Proxy {
     pub forwards: BTreeMap<RequestId, RequestKind>,
     /// Whether closing the connection would lose a message id.
     pub has_placeholder: bool,
+    /// Whether its relay is about to exit. The connection then lasts only until its placeholders have moved.
+    pub is_stopping: bool,
     /// A copy of the context's.
     pub busy_period: BusyPeriod,
     /// Before the first frame, when the dial started or its handshake ended.
@@ -122,6 +124,7 @@ impl Proxy {
             transfers: Transfers::default(),
             forwards: BTreeMap::new(),
             has_placeholder: false,
+            is_stopping: false,
             busy_period: context.busy_period,
             last_frame_time: context.now,
             flush_time: context.now,

@@ -117,10 +117,11 @@ impl Sender {
         self.announcements.retain(|announcement| context.now < announcement.expiry_time);
         let Some(view) = requests.connections.get_view() else { return Ok(()) };
         for table in self.previous.iter_mut().chain(&mut self.current).chain(&mut self.next) {
-            table.follow_ticket_logs(&requests.connections);
+            table.follow_ticket_logs(&mut requests.connections);
         }
         self.pack_due_items(context)?;
-        if !self.queue.is_empty() || !self.announcements.is_empty() {
+        let is_proxy_stopping = requests.connections.list_proxies().any(|proxy| proxy.is_stopping);
+        if !self.queue.is_empty() || !self.announcements.is_empty() || is_proxy_stopping {
             self.rotate_tables(context)?;
             self.check_reservations(context, requests);
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
@@ -142,7 +143,7 @@ impl Sender {
                 full_channels: Default::default(),
             };
             for table in self.previous.iter_mut().chain([&mut *current]).chain(&mut self.next) {
-                pass.check_placeholders(table);
+                pass.check_placeholders(table)?;
             }
             for sending in others {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;

@@ -12,7 +12,7 @@ use super::attempt::{Attempt, Latencies, Outcome};
 use super::backlog::{Backlog, Turn};
 use super::reservation_state::ReservationState;
 use super::sending::Pass;
-use super::slots::{SlotState, SlotTable};
+use super::slots::{Slot, SlotState, SlotTable};
 use crate::Result;
 use crate::core::ConnectionId;
 use crate::core::connections::Connections;
@@ -70,18 +70,45 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// Defers the requests whose proxy or cell fails.
-    pub fn check_placeholders(&mut self, table: &mut SlotTable) {
-        table.follow_ticket_logs(&self.requests.connections);
+    /// Defers the requests whose proxy or cell fails, and moves the placeholders whose proxy is stopping.
+    pub fn check_placeholders(&mut self, table: &mut SlotTable) -> Result<()> {
+        table.follow_ticket_logs(&mut self.requests.connections);
         for slot in &mut table.slots {
-            if let SlotState::PlaceholderRequested(attempt) = &slot.state
+            let connection_id = slot.state.get_placeholder_connection();
+            let proxy = connection_id.and_then(|connection_id| self.requests.connections.find_proxy(connection_id));
+            if proxy.is_some_and(|proxy| proxy.is_stopping) {
+                slot.state.defer_placeholder(self.context, self.requests, Duration::ZERO);
+                self.move_placeholder(slot, table.epoch)?;
+            } else if let SlotState::PlaceholderRequested(attempt) = &slot.state
                 && (attempt.has_lost_connection(self.context.now, self.requests)
                     || attempt.is_stalled(self.context.now, self.requests)
                     || !self.view.has_vote_quorum(attempt.get_groups().validators))
             {
-                slot.state.defer_placeholder(self.context, self.requests);
+                slot.state.defer_placeholder(self.context, self.requests, DEFERRAL);
             }
         }
+        Ok(())
+    }
+
+    /// Moves the placeholder of `slot` to the proxy that a new one would get.
+    fn move_placeholder(&mut self, slot: &mut Slot, epoch: Epoch) -> Result<()> {
+        let Ok(roster) = self.view.get_roster(epoch) else { return Ok(()) };
+        let (id, expected_tag) = (slot.derive_reservable_id(self.secret, epoch, roster), slot.expected_tag);
+        if let SlotState::PlaceholderHeld(placeholder, _) | SlotState::PlaceholderDeferred(placeholder, _) =
+            &mut slot.state
+            && let Some(attempt) =
+                Attempt::for_placeholder(self.context, self.requests, self.view, id, roster, expected_tag)?
+            && let Some(target_id) = attempt.get_placeholder_connection().filter(|&id| id != placeholder.connection_id)
+            && let Some(target) = self.requests.connections.find_proxy(target_id)
+            && let (ticket, moved) = placeholder.derive_move(epoch, target)
+            && let Some(source) = self.requests.connections.find_proxy_mut(placeholder.connection_id)
+        {
+            source.send_ticket(self.context, ticket);
+            *placeholder = moved;
+            let next_state = std::mem::replace(&mut slot.state, SlotState::Abandoned);
+            slot.state = SlotState::PlaceholderMoving(source.connection_id, ticket, Box::new(next_state));
+        }
+        Ok(())
     }
 
     /// Sends the requests for placeholders that are due.
@@ -91,7 +118,7 @@ impl Pass<'_> {
             match attempt.get_due_turn(self.context, self.requests, self.backlog, false) {
                 None => {}
                 Some(Turn::Paced) => {
-                    slot.state.defer_placeholder(self.context, self.requests);
+                    slot.state.defer_placeholder(self.context, self.requests, DEFERRAL);
                     self.context.wake_at(self.context.now);
                 }
                 Some(turn) => _ = attempt.send_next(self.context, self.requests, self.view, turn, latencies)?,
@@ -103,8 +130,16 @@ impl Pass<'_> {
 
 impl SlotTable {
     /// Gives each placeholder the connection that has its ticket log now, and gives it up if its proxy has lost that log.
-    pub fn follow_ticket_logs(&mut self, connections: &Connections) {
+    /// It first ends the moves whose echo has arrived or never will.
+    pub fn follow_ticket_logs(&mut self, connections: &mut Connections) {
         for slot in &mut self.slots {
+            if let SlotState::PlaceholderMoving(connection_id, ticket, next_state) = &mut slot.state {
+                match connections.find_proxy_mut(*connection_id).map(|proxy| proxy.take_echo(ticket)) {
+                    Some(true) => slot.state = std::mem::replace(next_state, SlotState::Abandoned),
+                    Some(false) => {}
+                    None => slot.state = SlotState::Abandoned,
+                }
+            }
             if let SlotState::PlaceholderHeld(placeholder, _) | SlotState::PlaceholderDeferred(placeholder, _) =
                 &mut slot.state
                 && let Some(proxy) = connections.find_admitted_proxy(placeholder.proxy_id)
@@ -161,7 +196,7 @@ impl SlotTable {
                     attempt.cancel_requests(context, requests);
                     (slot.state, slot.job) = (SlotState::Foreign, None);
                 }
-                _ => slot.state.defer_placeholder(context, requests),
+                _ => slot.state.defer_placeholder(context, requests, DEFERRAL),
             }
             return None;
         }
@@ -173,6 +208,7 @@ impl SlotState {
     pub fn get_placeholder_connection(&self) -> Option<ConnectionId> {
         match self {
             Self::PlaceholderRequested(attempt) => attempt.get_placeholder_connection(),
+            Self::PlaceholderMoving(connection_id, ..) => Some(*connection_id),
             Self::PlaceholderHeld(placeholder, _) | Self::PlaceholderDeferred(placeholder, _) => {
                 Some(placeholder.connection_id)
             }
@@ -181,18 +217,15 @@ impl SlotState {
     }
 
     fn has_unspent_placeholder(&self) -> bool {
-        matches!(
-            self,
-            Self::PlaceholderRequested(_) | Self::PlaceholderHeld(..) | Self::PlaceholderDeferred(..) | Self::Abandoned
-        )
+        matches!(self, Self::Abandoned) || self.get_placeholder_connection().is_some()
     }
 
-    fn defer_placeholder(&mut self, context: &mut Context, requests: &mut Requests) {
+    fn defer_placeholder(&mut self, context: &mut Context, requests: &mut Requests, delay: Duration) {
         if let Self::PlaceholderRequested(attempt) = self
             && let Some(placeholder) = attempt.get_requested_placeholder()
         {
             attempt.cancel_requests(context, requests);
-            *self = Self::PlaceholderDeferred(placeholder, context.now + DEFERRAL);
+            *self = Self::PlaceholderDeferred(placeholder, context.now + delay);
         }
     }
 }

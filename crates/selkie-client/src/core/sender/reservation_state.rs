@@ -10,6 +10,7 @@
 //! 3. A placeholder lives in memory. It is never renewed, released or stored.
 //! 4. It is spent once, with a ticket for the log that its proxy keeps for that connection and its successors. Only the
 //!    proxy's echo allows other connections.
+//! 5. Instead of a signal, that ticket can name another proxy's log. After the echo, the placeholder belongs to that log.
 //!
 //! `reservation_model.rs` in the protocol's tests checks these rules. `journal/reservations.md` has the alternatives.
 
@@ -63,15 +64,34 @@ pub struct Placeholder {
     pub connection_id: ConnectionId,
     pub proxy_id: RelayId,
     pub ticket_log_id: u64,
+    /// What the cell reserves.
     value: Hash,
+    /// It equals `value` until the first move. Each move changes it, so that a placeholder can return to an earlier log.
+    ticket_key: Hash,
 }
 
 impl Placeholder {
     pub fn derive_ticket(&self, epoch: Epoch, x: Signal) -> Ticket {
+        self.derive_ticket_for(epoch, x.as_bytes())
+    }
+
+    /// Returns a ticket, and what this placeholder becomes with its echo: one of the ticket log of `proxy`.
+    pub fn derive_move(&self, epoch: Epoch, proxy: &Proxy) -> (Ticket, Self) {
+        let (connection_id, proxy_id, ticket_log_id) =
+            (proxy.connection_id, proxy.relay.id, proxy.admission.ticket_log_id);
+        let parts = [&self.ticket_key[..], &proxy_id.0.to_le_bytes(), &ticket_log_id.to_le_bytes()];
+        let ticket_key = hash_parts("selkie moved placeholder v1", &parts);
+        (
+            self.derive_ticket_for(epoch, &ticket_key),
+            Self { connection_id, proxy_id, ticket_log_id, ticket_key, ..*self },
+        )
+    }
+
+    fn derive_ticket_for(&self, epoch: Epoch, content: &[u8; 32]) -> Ticket {
         Ticket {
             epoch,
-            placeholder_hash: take_prefix(&hash_parts("selkie ticket v1", &[&self.value])),
-            signal_hash: take_prefix(&hash_parts("selkie ticket signal v1", &[&self.value, x.as_bytes()])),
+            placeholder_hash: take_prefix(&hash_parts("selkie ticket v1", &[&self.ticket_key])),
+            signal_hash: take_prefix(&hash_parts("selkie ticket signal v1", &[&self.ticket_key, content])),
         }
     }
 }
@@ -97,12 +117,10 @@ pub struct ReservableId {
 impl ReservableId {
     pub fn derive_placeholder(&self, proxy: &Proxy) -> Placeholder {
         let parts = [&self.secret.expose_bytes()[..], self.nullifier.as_bytes(), &proxy.exporter.0];
-        Placeholder {
-            connection_id: proxy.connection_id,
-            proxy_id: proxy.relay.id,
-            ticket_log_id: proxy.admission.ticket_log_id,
-            value: hash_parts("selkie placeholder v1", &parts),
-        }
+        let value = hash_parts("selkie placeholder v1", &parts);
+        let (connection_id, proxy_id, ticket_log_id) =
+            (proxy.connection_id, proxy.relay.id, proxy.admission.ticket_log_id);
+        Placeholder { connection_id, proxy_id, ticket_log_id, value, ticket_key: value }
     }
 
     pub fn reserve_placeholder(&self, placeholder: &Placeholder) -> Reservation {

@@ -180,7 +180,7 @@ impl Sending {
         let is_usable = |slot: &Slot| {
             let is_ready = slot.rank_proof() == 0
                 && slot.rank_reservation(pass.context.now, &pass.requests.connections) <= Readiness::Free
-                && !matches!(slot.state, SlotState::PlaceholderRequested(_));
+                && !matches!(slot.state, SlotState::PlaceholderRequested(_) | SlotState::PlaceholderMoving(..));
             (slot.is_bound_to(&draft.x) || (can_take_id && slot.is_unbound())) && (is_ready || !is_prepared_only)
         };
         // A message in the backlog is late anyway, and leaves the ids that are prepared to new ones.
@@ -355,7 +355,7 @@ impl Pass<'_> {
         sending: &Sending,
     ) -> Result<Option<Attempt>> {
         let (reservation, coordinator_id) = match slot.state {
-            SlotState::PlaceholderRequested(_) => return Ok(None),
+            SlotState::PlaceholderRequested(_) | SlotState::PlaceholderMoving(..) => return Ok(None),
             SlotState::PlaceholderHeld(placeholder, _)
                 if self.requests.connections.find_proxy(placeholder.connection_id).is_none() =>
             {

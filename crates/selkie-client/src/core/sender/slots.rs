@@ -7,12 +7,13 @@ use std::cmp::Reverse;
 
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, OwnedKey, RelayId, Roster, Tag, Timestamp};
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, OwnedKey, RelayId, Roster, Tag, Ticket, Timestamp};
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Signal};
 
 use super::attempt::Attempt;
 use super::reservation_state::{Placeholder, ReservableId};
 use crate::Result;
+use crate::core::ConnectionId;
 use crate::core::connections::Connections;
 use crate::core::context::{Context, ProofJob};
 use crate::core::roots::Roots;
@@ -35,6 +36,8 @@ pub enum SlotState {
     PlaceholderHeld(Placeholder, RelayId),
     /// Its requests have failed. From that time on, a call to `prepare` requests it again, which risks no further id.
     PlaceholderDeferred(Placeholder, Timestamp),
+    /// With the connection that owes the echo of this ticket, and the state after that.
+    PlaceholderMoving(ConnectionId, Ticket, Box<SlotState>),
     /// The ticket log of its placeholder is gone, and that can have reached the cell.
     Abandoned,
     /// The store has bound it to this encoded signal.
@@ -98,13 +101,21 @@ impl Slot {
                 Readiness::Held
             }
             SlotState::PlaceholderRequested(attempt) if attempt.is_on_schedule() => Readiness::Requested,
+            SlotState::PlaceholderMoving(connection_id, _, state)
+                if matches!(**state, SlotState::PlaceholderHeld(..))
+                    && connections.find_proxy(*connection_id).is_some_and(|proxy| !proxy.is_overdue(now)) =>
+            {
+                Readiness::Requested
+            }
             SlotState::Free => Readiness::Free,
             SlotState::PlaceholderHeld(placeholder, _)
                 if connections.find_proxy(placeholder.connection_id).is_none() =>
             {
                 Readiness::Detached
             }
-            SlotState::PlaceholderHeld(..) | SlotState::PlaceholderRequested(_) => Readiness::Late,
+            SlotState::PlaceholderHeld(..) | SlotState::PlaceholderRequested(_) | SlotState::PlaceholderMoving(..) => {
+                Readiness::Late
+            }
             SlotState::PlaceholderDeferred(..) | SlotState::Abandoned | SlotState::Foreign => Readiness::Doubtful,
         }
     }

@@ -73,6 +73,7 @@ pub(crate) struct Proxy {
     totals: EpochTotals,
     next_sweep_time: Duration,
     next_record_sweep_time: Duration,
+    is_stopping: bool,
 }
 
 impl Proxy {
@@ -86,6 +87,7 @@ impl Proxy {
 
     pub fn handle_client_event(&mut self, context: &mut Context, chain: &Chain, event: ClientEvent) {
         match event {
+            ClientEvent::Connected(id) if self.is_stopping => context.act_on_client(ClientAction::Close(id)),
             ClientEvent::Connected(id) => _ = self.connections.insert(id, Connection::new(id, context.uptime)),
             ClientEvent::Frame(id, frame) => match self.count_frame(context, id) {
                 Ok(()) => self.dispatch_frame(context, chain, id, frame),
@@ -96,6 +98,22 @@ impl Proxy {
             },
             ClientEvent::Disconnected(id) => self.remove_connection(context, id),
         }
+    }
+
+    /// Asks the phones to move their placeholders to other proxies and to leave. It closes the connections that have none.
+    pub fn announce_stop(&mut self, context: &mut Context) {
+        self.is_stopping = true;
+        let is_regular = |connection: &Connection| connection.member.is_some() && !connection.is_wakeup;
+        for (id, is_regular) in Vec::from_iter(self.connections.iter().map(|(&id, other)| (id, is_regular(other)))) {
+            match is_regular {
+                true => self.send_frame(context, id, 0, proxy_frame::Body::Stopping(wire::Stopping {})),
+                false => self.close_connection(context, id),
+            }
+        }
+    }
+
+    pub fn has_phones(&self) -> bool {
+        !self.connections.is_empty()
     }
 
     fn count_frame(&mut self, context: &Context, id: ConnectionId) -> Result<(), Rejection> {

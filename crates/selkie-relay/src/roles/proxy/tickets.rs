@@ -18,8 +18,8 @@ use super::connection::Connection;
 use super::limits::UNUSED_RECORD_LIFETIME;
 use crate::common::context::Context;
 
-/// The ids of two epochs.
-const MAX_TICKETS: usize = 2 * MESSAGE_LIMIT as usize;
+/// The ids of two epochs, each of which can also have moved away once.
+const MAX_TICKETS: usize = 4 * MESSAGE_LIMIT as usize;
 // A log ends with its member's record. No placeholder is usable for longer than this.
 const _: () = assert!(UNUSED_RECORD_LIFETIME.as_secs() >= EPOCH_DURATION.as_secs() + 10);
 

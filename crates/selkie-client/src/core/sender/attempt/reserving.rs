@@ -41,11 +41,10 @@ impl Attempt {
         let attempt = Self::new(id, None, ReservationState::SignalRequested, roster.clone());
         let mut groups = attempt.get_groups();
         groups.stores = expected_tag.map_or(groups.stores, |tag| roster.get_stores(tag.prefix()));
-        let Some(proxy) = attempt.choose_proxy(context, requests, view, groups, coordinator_id)? else {
-            return Ok(None);
-        };
-        let reservation = ReservationState::PlaceholderRequested(attempt.id.derive_placeholder(proxy));
-        Ok(Some(Self { reservation, ..attempt }))
+        let proxy = attempt.choose_proxy(context, requests, view, groups, coordinator_id)?;
+        let placeholder = proxy.filter(|proxy| !proxy.is_stopping).map(|proxy| attempt.id.derive_placeholder(proxy));
+        Ok(placeholder
+            .map(|placeholder| Self { reservation: ReservationState::PlaceholderRequested(placeholder), ..attempt }))
     }
 
     /// Returns the reservation that the attempt's requests ask for, if they do.

@@ -95,7 +95,8 @@ impl Attempt {
                 last_proxy == Some(proxy.relay.id) || proxy.get_recent_failure(now).is_some() || proxy.probe.is_some();
             let lost_count = proxy.view.as_ref().map_or(0, |own_view| own_view.unreachable_member_count);
             let reaches_fewer = lost_count > view.unreachable_member_count + self.roster.relays().len() / 4;
-            requests.connections.is_cut_off(now, proxy)
+            proxy.is_stopping
+                || requests.connections.is_cut_off(now, proxy)
                 || (has_failed && (reaches_fewer || !view.is_reachable(proxy.relay.id)))
         });
         let isolated_ids = Vec::from_iter(isolated.map(|proxy| proxy.relay.id));

@@ -256,6 +256,8 @@ fn describe_frame(frame: wire::ProxyFrame) -> Output {
         proxy_frame::Body::Keepalive(_) => Output::Keepalive,
         proxy_frame::Body::Alert(_) => Output::Alert,
         proxy_frame::Body::Delayed(_) => Output::Delayed,
-        proxy_frame::Body::Statistics(_) | proxy_frame::Body::Echo(_) => unreachable!("no test causes this frame"),
+        proxy_frame::Body::Statistics(_) | proxy_frame::Body::Echo(_) | proxy_frame::Body::Stopping(_) => {
+            unreachable!("no test causes this frame")
+        }
     }
 }
