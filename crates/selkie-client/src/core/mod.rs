@@ -56,10 +56,9 @@ pub(crate) use self::membership::{Goal, Outcome};
 use self::online::Online;
 use self::receive_state::ReceiveState;
 use self::roots::Roots;
-use self::sender::reject_removed_member;
+use self::sender::{Announcements, reject_removed_member};
 use self::wakeup::Wakeup;
 pub use self::wakeup::WakeupState;
-use crate::destination::Destination;
 use crate::device_state::DeviceState;
 use crate::redial::RedialPolicy;
 use crate::store::{CacheKey, DeviceNumber, Member};
@@ -155,8 +154,8 @@ pub struct ClientCore {
     poll_state: PollState,
     /// Whether the application has asked for a connection, although it may have no channel and no message.
     is_connection_requested: bool,
-    /// The channels of the calls to `prepare` that the sender has not taken yet.
-    prepared_destinations: Vec<Option<Destination>>,
+    /// The calls to `prepare` that the sender has not taken yet.
+    announcements: Announcements,
     needs_reload: bool,
     needs_pass: bool,
     /// The last failure of the store or the prover, and when to try again.
@@ -207,7 +206,7 @@ impl ClientCore {
             is_suspended: false,
             poll_state: PollState::default(),
             is_connection_requested: false,
-            prepared_destinations: Vec::new(),
+            announcements: Announcements::default(),
             needs_reload: true,
             needs_pass: true,
             failure: None,
@@ -426,7 +425,7 @@ impl ClientCore {
             self.context.last_activity_time = self.context.now;
         }
         if let Some(online) = &mut self.online {
-            for destination in self.prepared_destinations.drain(..) {
+            for destination in self.announcements.take_all() {
                 online.sender.handle_prepare(self.context.now, destination);
             }
             online.advance(&mut self.context, roots, &mut self.receive_state)?;

@@ -138,9 +138,9 @@ impl ClientCore {
         self.request_connection(now);
         self.context.record_send();
         if self.online.is_none() {
-            self.prepared_destinations.clear();
+            self.announcements.retain_recent(now);
         }
-        self.prepared_destinations.push(destination);
+        self.announcements.insert(now, destination);
     }
 
     /// Queues a message for a joined channel or a contact.

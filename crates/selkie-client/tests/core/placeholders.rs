@@ -252,6 +252,27 @@ fn phone_without_ids_reserves_for_the_next_epoch_before_it_starts() {
     assert_eq!((world.relays.reservations.len(), world.get_remaining_quota()), (21, 19));
 }
 
+#[test]
+fn burst_of_prepared_messages_waits_for_no_reservation() {
+    let mut world = World::connect(9, 1);
+    (0..16).for_each(|_| world.core.prepare(world.time));
+    world.run_for(4 * SECOND);
+    assert_eq!(world.relays.reservations.len(), 16);
+    let ids = world.send_many(16);
+    world.run_for(SECOND);
+    assert_eq!((world.list_accepted(&ids).len(), world.relays.reservations.len()), (16, 16));
+}
+
+#[test]
+fn occasional_calls_to_prepare_without_a_message_hold_four_ids() {
+    let mut world = World::connect(9, 1);
+    for _ in 0..8 {
+        prepare_message(&mut world);
+        world.run_for(4 * SECOND);
+    }
+    assert_eq!(world.relays.reservations.len(), 4);
+}
+
 /// Sends messages to ten channels among 20 relays, and returns how many of their tickets have gone to one of their stores.
 fn count_tickets_at_stores(is_channel_named: bool) -> usize {
     let mut world = World::connect(20, 1);

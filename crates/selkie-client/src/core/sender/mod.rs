@@ -5,6 +5,7 @@
 //! On one side of a partition a message may reach fewer than four stores. It then stays pending, and is repeated when four
 //! are reachable. `journal/zone-service.md` has the reasons.
 
+mod announcements;
 mod attempt;
 mod backlog;
 mod full_channels;
@@ -13,13 +14,13 @@ mod reservation_state;
 mod sending;
 mod slots;
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT, Rejection, RejectionCode, SIZE_CLASSES, Timestamp};
 use selkie_rln::IdentitySecret;
 
+pub use self::announcements::Announcements;
 use self::attempt::{Attempt, Latencies, Outcome};
 use self::backlog::Backlog;
 pub use self::placeholders::KeptPlaceholder;
@@ -38,20 +39,10 @@ const MAX_QUEUED_MESSAGES: usize = 128;
 pub const TEXT_ID_COUNT: usize = MESSAGE_LIMIT as usize / 2;
 /// How many silent messages are under way at once, apart from those that an outage holds up. This leaves texts a prover.
 const MAX_SILENT_MESSAGES: usize = 2;
-/// How long a call to `prepare` keeps a proof ready.
-const PREPARE_LIFETIME: Duration = Duration::from_secs(120);
-const MAX_PREPARED_PROOFS: usize = 8;
 /// A proof that was prepared in one epoch is still used this far into the next.
 const PREPARED_PROOF_GRACE: Duration = Duration::from_secs(3);
 /// How long before an epoch a recent sender fetches its root, which is fixed 10 s before it.
 const ROOT_PREFETCH_LEAD: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(7);
-
-/// A call to `prepare` that no message has followed.
-struct Announcement {
-    expiry_time: Timestamp,
-    /// The message's channel, if the application has named it.
-    destination: Option<Destination>,
-}
 
 pub struct Sender {
     secret: IdentitySecret,
@@ -68,8 +59,7 @@ pub struct Sender {
     previous: Option<SlotTable>,
     /// It exists in the current epoch's last seconds, and only for its placeholders.
     next: Option<SlotTable>,
-    /// Oldest first.
-    announcements: VecDeque<Announcement>,
+    announcements: Announcements,
     last_use_time: Option<Timestamp>,
     root_prefetch_lead: Duration,
     latencies: Latencies,
@@ -87,7 +77,7 @@ impl Sender {
             current: None,
             previous: None,
             next: None,
-            announcements: VecDeque::new(),
+            announcements: Announcements::default(),
             last_use_time: None,
             root_prefetch_lead: ROOT_PREFETCH_LEAD.start,
             latencies: Latencies::default(),
@@ -95,10 +85,7 @@ impl Sender {
     }
 
     pub fn handle_prepare(&mut self, now: Timestamp, destination: Option<Destination>) {
-        if self.announcements.len() == MAX_PREPARED_PROOFS {
-            self.announcements.pop_front();
-        }
-        self.announcements.push_back(Announcement { expiry_time: now + PREPARE_LIFETIME, destination });
+        self.announcements.insert(now, destination);
         self.last_use_time = Some(now);
     }
 
@@ -114,7 +101,7 @@ impl Sender {
 
     pub fn advance(&mut self, context: &mut Context, requests: &mut Requests, roots: &mut Roots) -> Result<()> {
         self.load_outbox(context)?;
-        self.announcements.retain(|announcement| context.now < announcement.expiry_time);
+        self.announcements.remove_expired(context.now);
         let Some(view) = requests.connections.get_view() else { return Ok(()) };
         for table in self.previous.iter_mut().chain(&mut self.current).chain(&mut self.next) {
             table.follow_ticket_logs(&mut requests.connections);
@@ -132,6 +119,7 @@ impl Sender {
             let spare_id_count = current.list_unbound().count().saturating_sub(unbound.count());
             let (backlog, secret) = (&mut self.backlog, &self.secret);
             let pass = &mut Pass {
+                burst_size: self.announcements.count_recent(context.now),
                 context,
                 requests,
                 roots,
@@ -167,19 +155,15 @@ impl Sender {
             }
             let suspect_cell = self.queue.iter().find_map(|sending| sending.find_suspect_cell(pass.context.now));
             current.slots.iter_mut().for_each(|slot| slot.is_announced = false);
-            for Announcement { destination, .. } in &self.announcements {
-                let tag = destination.as_ref().map(|destination| destination.derive_tag(current.epoch));
+            for tag in self.announcements.list_tags(current.epoch) {
                 pass.prepare_announced_id(current, suspect_cell, tag)?;
             }
             if let Some(suspect_cell) = suspect_cell.filter(|_| self.announcements.is_empty()) {
                 pass.prepare_fallback_id(current, suspect_cell)?;
             }
             if let Some(next) = &mut self.next {
-                for Announcement { destination, .. } in &self.announcements {
-                    pass.reserve_early_id(
-                        next,
-                        destination.as_ref().map(|destination| destination.derive_tag(next.epoch)),
-                    )?;
+                for tag in self.announcements.list_tags(next.epoch) {
+                    pass.reserve_early_id(next, tag)?;
                 }
                 next.release_slots();
             }
@@ -393,9 +377,7 @@ impl Sender {
             if sending.outgoing.is_silent() {
                 continue;
             }
-            let is_own =
-                |announcement: &Announcement| announcement.destination.as_ref() == Some(&sending.outgoing.destination);
-            self.announcements.remove(self.announcements.iter().position(is_own).unwrap_or(0));
+            self.announcements.remove(&sending.outgoing.destination);
             self.last_use_time = Some(context.now);
             context.record_send();
         }

@@ -19,7 +19,8 @@ use crate::core::connections::Connections;
 use crate::core::context::Context;
 use crate::core::requests::{Reply, Requests};
 
-/// An epoch's placeholders that are unspent or lost. No series of lost connections costs more ids.
+/// An epoch's placeholders that are unspent or lost. No series of failed proxies costs more ids, apart from one for each
+/// further message of a burst.
 const MAX_RISKED_IDS: usize = 4;
 /// A placeholder whose requests have failed is not requested again for this long.
 const DEFERRAL: Duration = Duration::from_secs(5);
@@ -46,8 +47,9 @@ impl Pass<'_> {
         }
         let risked_count = table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count();
         let deferred = slot.get_due_placeholder(self.context.now, &self.requests.connections);
-        let is_requestable =
-            deferred.is_some() || (matches!(slot.state, SlotState::Free) && risked_count < MAX_RISKED_IDS);
+        let is_requestable = deferred.is_some()
+            || (matches!(slot.state, SlotState::Free)
+                && risked_count < MAX_RISKED_IDS + self.burst_size.saturating_sub(1));
         if self.context.environment.uses_placeholders
             && is_requestable
             && (slot.rank_proof() == 0 || self.context.get_network_time().epoch() < table.epoch)

@@ -76,6 +76,8 @@ pub struct Pass<'a> {
     pub spare_id_count: usize,
     /// The unbound ids that repeats may still take.
     pub repeat_id_count: usize,
+    /// The recent calls to `prepare` whose messages are still to come.
+    pub burst_size: usize,
     pub full_channels: FullChannels,
 }
 
