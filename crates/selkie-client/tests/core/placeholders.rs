@@ -298,6 +298,23 @@ fn ticket_of_a_message_that_was_prepared_for_its_channel_reaches_no_store() {
 }
 
 #[test]
+fn placeholder_of_an_unsent_message_moves_to_a_proxy_that_suits_the_next_channel() {
+    let mut world = World::connect(20, 1);
+    prepare_message(&mut world);
+    let mut move_count = 0;
+    for _ in 0..10 {
+        let invite = Invite::generate(&mut world.rng);
+        world.core.prepare_to(world.time, &invite);
+        world.run_for(2 * SECOND);
+        move_count += world.relays.lone_ticket_proxies.drain(..).count();
+        let id = world.core.send_to(world.time, &invite, b"hello").unwrap();
+        world.run_for(2 * SECOND);
+        assert_eq!((world.list_accepted(&[id]).len(), world.relays.lone_ticket_proxies.len()), (1, 0));
+    }
+    assert!(move_count > 0);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a store")]
 fn known_issue_ticket_of_a_message_that_was_prepared_without_its_channel_shows_a_store_its_time() {
     assert_eq!(count_tickets_at_stores(false), 0, "known issue: a store learns when its phone sends");

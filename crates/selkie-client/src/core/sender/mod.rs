@@ -155,14 +155,14 @@ impl Sender {
             }
             let suspect_cell = self.queue.iter().find_map(|sending| sending.find_suspect_cell(pass.context.now));
             current.slots.iter_mut().for_each(|slot| slot.is_announced = false);
-            for tag in self.announcements.list_tags(current.epoch) {
+            for tag in current.sort_tags(self.announcements.list_tags(current.epoch)) {
                 pass.prepare_announced_id(current, suspect_cell, tag)?;
             }
             if let Some(suspect_cell) = suspect_cell.filter(|_| self.announcements.is_empty()) {
                 pass.prepare_fallback_id(current, suspect_cell)?;
             }
             if let Some(next) = &mut self.next {
-                for tag in self.announcements.list_tags(next.epoch) {
+                for tag in next.sort_tags(self.announcements.list_tags(next.epoch)) {
                     pass.reserve_early_id(next, tag)?;
                 }
                 next.release_slots();

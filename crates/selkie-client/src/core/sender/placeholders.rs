@@ -15,7 +15,7 @@ use super::sending::Pass;
 use super::slots::{Slot, SlotState, SlotTable};
 use crate::Result;
 use crate::core::ConnectionId;
-use crate::core::connections::Connections;
+use crate::core::connections::{Connections, MIN_SEPARATING_ROSTER};
 use crate::core::context::Context;
 use crate::core::requests::{Reply, Requests};
 
@@ -43,7 +43,19 @@ impl Pass<'_> {
     ) -> Result<()> {
         let slot = &table.slots[index];
         if let SlotState::PlaceholderHeld(placeholder, _) = slot.state {
-            return self.requests.connections.require_proxy(self.context, placeholder.proxy_id);
+            self.requests.connections.require_proxy(self.context, placeholder.proxy_id)?;
+            // A proxy among the stores would get the ticket alone, and the message would wait for its echo.
+            let roster =
+                self.view.get_roster(table.epoch).ok().filter(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER);
+            let is_excluded = (roster.zip(expected_tag))
+                .is_some_and(|(roster, tag)| roster.get_stores(tag.prefix()).excludes_proxy(placeholder.proxy_id));
+            let slot = &mut table.slots[index];
+            slot.expected_tag = expected_tag.or(slot.expected_tag);
+            return if is_excluded && !placeholder.has_moved() {
+                self.move_placeholder(slot, table.epoch)
+            } else {
+                Ok(())
+            };
         }
         let risked_count = table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count();
         let deferred = slot.get_due_placeholder(self.context.now, &self.requests.connections);

@@ -404,14 +404,14 @@ impl Pass<'_> {
         suspect_cell: Option<Group>,
         tag: Option<Tag>,
     ) -> Result<()> {
-        let Some(index) = self.claim_spare_id(table, suspect_cell)? else { return Ok(()) };
+        let Some(index) = self.claim_spare_id(table, suspect_cell, tag)? else { return Ok(()) };
         table.slots[index].is_announced = true;
         self.request_placeholder(table, index, tag)
     }
 
     /// Keeps a proof ready for a message that may have to leave `suspect_cell`, and a placeholder while ids are plentiful.
     pub fn prepare_fallback_id(&mut self, table: &mut SlotTable, suspect_cell: Group) -> Result<()> {
-        match self.claim_spare_id(table, Some(suspect_cell))? {
+        match self.claim_spare_id(table, Some(suspect_cell), None)? {
             Some(index) if self.spare_id_count > KEPT_ID_COUNT && !self.context.is_overloaded() => {
                 self.request_placeholder(table, index, None)
             }
@@ -421,19 +421,24 @@ impl Pass<'_> {
 
     /// Keeps a placeholder of the next epoch's `table` ready. Its proof waits for that epoch's root.
     pub fn reserve_early_id(&mut self, table: &mut SlotTable, tag: Option<Tag>) -> Result<()> {
-        let Some(index) = self.choose_spare_id(table, None) else { return Ok(()) };
+        let Some(index) = self.choose_spare_id(table, None, tag) else { return Ok(()) };
         table.slots[index].is_claimed = true;
         self.request_placeholder(table, index, tag)
     }
 
     /// Like [`Self::choose_spare_id`], and starts that id's proof.
-    fn claim_spare_id(&mut self, table: &mut SlotTable, suspect_cell: Option<Group>) -> Result<Option<usize>> {
-        let index = self.choose_spare_id(table, suspect_cell);
+    fn claim_spare_id(
+        &mut self,
+        table: &mut SlotTable,
+        suspect_cell: Option<Group>,
+        tag: Option<Tag>,
+    ) -> Result<Option<usize>> {
+        let index = self.choose_spare_id(table, suspect_cell, tag);
         index.map(|index| table.claim_slot(self.context, self.roots, self.secret, index).map(|()| index)).transpose()
     }
 
-    /// Returns the index of the best unbound id outside `suspect_cell`.
-    fn choose_spare_id(&self, table: &SlotTable, suspect_cell: Option<Group>) -> Option<usize> {
+    /// Returns the index of the best unbound id outside `suspect_cell` for a message with `tag`.
+    fn choose_spare_id(&self, table: &SlotTable, suspect_cell: Option<Group>, tag: Option<Tag>) -> Option<usize> {
         let roster = self.view.get_roster(table.epoch).ok()?;
         table.choose_slot(|slot| {
             let cell = slot.is_unbound().then(|| roster.get_validators(&slot.nullifier))?;
@@ -442,7 +447,8 @@ impl Pass<'_> {
                 Some(_) => Readiness::Requested,
                 None => slot.rank_reservation(self.context.now, &self.requests.connections),
             };
-            (!is_suspect && self.view.has_vote_quorum(cell)).then(|| (readiness, slot.rank_proof()))
+            let is_prepared = readiness <= Readiness::Requested && tag.is_some() && slot.expected_tag == tag;
+            (!is_suspect && self.view.has_vote_quorum(cell)).then(|| (!is_prepared, readiness, slot.rank_proof()))
         })
     }
 }

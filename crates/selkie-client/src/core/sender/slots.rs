@@ -173,6 +173,16 @@ impl SlotTable {
         self.slots.iter().filter(|slot| slot.is_unbound())
     }
 
+    /// Puts those of `tags` first for which a slot is prepared, so that no other announcement claims that slot.
+    pub fn sort_tags(&self, mut tags: Vec<Option<Tag>>) -> Vec<Option<Tag>> {
+        let mut expected_tags = Vec::from_iter(self.list_unbound().filter_map(|slot| slot.expected_tag));
+        tags.sort_by_cached_key(|&tag| {
+            let index = expected_tags.iter().position(|&other| Some(other) == tag);
+            (index.map(|index| expected_tags.swap_remove(index)).is_none(), tag.is_none())
+        });
+        tags
+    }
+
     /// Returns the index of the unclaimed slot that `rank` allows and puts first. Among equals it is the one that another
     /// device is the least likely to have.
     pub fn choose_slot<K: Ord>(&self, rank: impl Fn(&Slot) -> Option<K>) -> Option<usize> {
