@@ -159,6 +159,11 @@ impl Roots {
         self.first_settled_epoch.is_some_and(|first_epoch| first_epoch <= epoch)
     }
 
+    /// Whether the root of `epoch` is at hand and can no longer change, so that its proofs can start before it does.
+    pub fn has_final_root(&self, epoch: Epoch) -> bool {
+        self.is_settled(epoch) && self.epoch_paths.contains_key(&epoch) && !self.provisional_epochs.contains(&epoch)
+    }
+
     /// Returns the path for a message of `epoch`, or has it fetched.
     pub fn require_message_path(&mut self, context: &Context, epoch: Epoch) -> Option<Arc<MemberPath>> {
         if self.is_settled(epoch) {

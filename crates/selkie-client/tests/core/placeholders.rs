@@ -253,6 +253,21 @@ fn phone_without_ids_reserves_for_the_next_epoch_before_it_starts() {
 }
 
 #[test]
+fn message_at_the_start_of_an_epoch_has_its_proof_from_before() {
+    let mut world = World::connect(9, 1);
+    world.proving_time = SECOND / 2;
+    let epoch = world.time.epoch().next().next();
+    world.run_until(epoch.start_time() + SECOND * 5);
+    world.send_many(20);
+    world.run_until(epoch.end_time() - 2 * SECOND);
+    prepare_message(&mut world);
+    world.run_until(epoch.end_time());
+    world.send("hello");
+    world.run_for(SECOND / 4);
+    assert_eq!(world.relays.publishes.len(), 21);
+}
+
+#[test]
 fn burst_of_prepared_messages_waits_for_no_reservation() {
     let mut world = World::connect(9, 1);
     (0..16).for_each(|_| world.core.prepare(world.time));

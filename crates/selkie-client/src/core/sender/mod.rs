@@ -57,7 +57,7 @@ pub struct Sender {
     item_due_time: Option<Timestamp>,
     current: Option<SlotTable>,
     previous: Option<SlotTable>,
-    /// It exists in the current epoch's last seconds, and only for its placeholders.
+    /// It exists in the current epoch's last seconds, and only to prepare messages.
     next: Option<SlotTable>,
     announcements: Announcements,
     last_use_time: Option<Timestamp>,
@@ -95,7 +95,7 @@ impl Sender {
     }
 
     pub fn list_proof_jobs(&mut self) -> impl Iterator<Item = &mut ProofJob> {
-        let tables = self.current.iter_mut().chain(&mut self.previous);
+        let tables = self.current.iter_mut().chain(&mut self.previous).chain(&mut self.next);
         tables.flat_map(|table| &mut table.slots).filter_map(|slot| slot.job.as_mut())
     }
 

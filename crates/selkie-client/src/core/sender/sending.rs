@@ -419,10 +419,13 @@ impl Pass<'_> {
         }
     }
 
-    /// Keeps a placeholder of the next epoch's `table` ready. Its proof waits for that epoch's root.
+    /// Keeps a placeholder of the next epoch's `table` ready. Its proof waits for that epoch's final root.
     pub fn reserve_early_id(&mut self, table: &mut SlotTable, tag: Option<Tag>) -> Result<()> {
         let Some(index) = self.choose_spare_id(table, None, tag) else { return Ok(()) };
         table.slots[index].is_claimed = true;
+        if self.roots.has_final_root(table.epoch) {
+            table.claim_slot(self.context, self.roots, self.secret, index)?;
+        }
         self.request_placeholder(table, index, tag)
     }
 
