@@ -225,6 +225,7 @@ impl Relay {
     /// accumulate, so that they share a wake-up, and their answers a packet. That is never after [`Relay::poll_timeout`].
     pub fn finish_round(&mut self, duration: Duration) -> Duration {
         let slot = self.read_pacer.record_round(self.context.uptime, duration);
+        self.context.is_busy = self.read_pacer.is_busy();
         find_slot(self.context.uptime, self.context.now, slot).1
     }
 

@@ -71,6 +71,8 @@ pub(crate) struct Context {
     /// Monotonic time, for timeouts.
     pub uptime: Duration,
     pub pauses: Pauses,
+    /// Whether the event loop is short of CPU time.
+    pub is_busy: bool,
     pub rng: ChaCha12Rng,
     pub peers: ReadOnly<Peers>,
     pub flow: Flow,
@@ -99,6 +101,7 @@ impl Context {
             is_clock_checked: false,
             uptime: now.uptime,
             pauses: Pauses::default(),
+            is_busy: false,
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: ReadOnly(Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed)))),
             flow: Flow::new(),

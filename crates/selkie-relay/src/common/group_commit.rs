@@ -25,6 +25,11 @@ impl GroupCommit {
         Self { pacer: Pacer::new(slot), retry_delay, start_time: None, is_stalled: false, retry_time: None }
     }
 
+    /// See [`Pacer::expedite_batch`].
+    pub fn expedite_write(&mut self) {
+        self.pacer.expedite_batch();
+    }
+
     /// Whether the last write has failed.
     pub fn has_failed(&self) -> bool {
         self.retry_time.is_some()

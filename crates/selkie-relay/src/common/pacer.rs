@@ -4,7 +4,7 @@
 //! each link. So each kind of batch starts on average at most once in each slot of network time. Work that finds its slot unused
 //! starts at once, and an idle relay delays nothing. Under load, batches start at the slots' boundaries on all relays
 //! together, so that the frames of a cell's coordinators share their voters' commits. `journal/message-path.md` has the
-//! measurements.
+//! measurements. While CPU time is spare, the slowest messages wait for no slot.
 
 use std::time::Duration;
 
@@ -27,15 +27,24 @@ pub(crate) struct Pacer {
     slot_end_time: Duration,
     /// Earlier slots without a batch.
     saved_count: u32,
+    is_expedited: bool,
 }
 
 impl Pacer {
     pub fn new(slot: Duration) -> Self {
-        Self { slot, slot_end_time: Duration::ZERO, saved_count: 0 }
+        Self { slot, slot_end_time: Duration::ZERO, saved_count: 0, is_expedited: false }
+    }
+
+    /// Lets the next batch start without a slot, unless the relay is busy.
+    pub fn expedite_batch(&mut self) {
+        self.is_expedited = true;
     }
 
     /// Uses up the current slot or a saved one, and returns whether there was one. Call it in each flush while work waits.
     pub fn take_slot(&mut self, context: &mut Context) -> bool {
+        if std::mem::take(&mut self.is_expedited) && !context.is_busy {
+            return true;
+        }
         if context.uptime < self.slot_end_time && self.saved_count > 0 {
             self.saved_count -= 1;
             return true;
@@ -69,5 +78,10 @@ mod tests {
             pacer.take_slot(&mut context)
         });
         assert_eq!(Vec::from_iter(start_times), [1007, 1020, 1040, 1103, 1104, 1105, 1120]);
+        for is_busy in [true, false] {
+            context.is_busy = is_busy;
+            pacer.expedite_batch();
+            assert_eq!([(); 2].map(|()| pacer.take_slot(&mut context)), [!is_busy, false]);
+        }
     }
 }

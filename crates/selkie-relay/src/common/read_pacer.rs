@@ -30,7 +30,11 @@ impl ReadPacer {
             self.period_end_time = uptime + LOAD_PERIOD;
         }
         self.work_duration += duration;
-        if self.was_busy || self.work_duration > MAX_IDLE_WORK { TIMER_RESOLUTION } else { IDLE_READ_SLOT }
+        if self.is_busy() { TIMER_RESOLUTION } else { IDLE_READ_SLOT }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.was_busy || self.work_duration > MAX_IDLE_WORK
     }
 }
 

@@ -46,6 +46,18 @@ impl VoteRequest {
         })
     }
 
+    /// Whether the certificate waits for a vote from at least [`DISTANT_ROUND_TRIP`] away, as far as this relay can tell.
+    pub fn is_distant(&self, context: &Context, chain: &Chain) -> bool {
+        let is_near = |&relay_id: &RelayId| context.peers.get_round_trip(relay_id) < DISTANT_ROUND_TRIP;
+        if self.coordinator != context.id {
+            return !is_near(&self.coordinator);
+        }
+        chain.get_roster(self.ballot.epoch).is_ok_and(|roster| {
+            let group = roster.get_validators(&self.ballot.nullifier);
+            group.ids().filter(is_near).count() < group.vote_quorum()
+        })
+    }
+
     pub fn send_vote(&self, context: &mut Context, vote: wire::Vote) {
         let cast = wire::CastVote { ballot: Some(self.ballot.to_wire()), vote: Some(vote) };
         send_validation(context, self.coordinator, Validation::Vote(cast));

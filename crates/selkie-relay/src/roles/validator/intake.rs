@@ -81,6 +81,8 @@ pub struct Intake {
     verifier_threads: usize,
     running_batches: usize,
     pacer: Pacer,
+    /// Whether the last batch had an invalid proof. A flood of those gets no batches beyond the slots.
+    has_forged_proofs: bool,
 }
 
 impl Intake {
@@ -95,6 +97,7 @@ impl Intake {
             verifier_threads,
             running_batches: 0,
             pacer: Pacer::new(PROOF_SLOT),
+            has_forged_proofs: false,
         }
     }
 
@@ -106,7 +109,12 @@ impl Intake {
     pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) {
         match request.check(context, chain) {
             Ok(()) => match self.match_attestation(context, request) {
-                Decision::Check(request) => queue_request(context, chain, &mut self.queue, request),
+                Decision::Check(request) => {
+                    if !self.has_forged_proofs && request.is_distant(context, chain) {
+                        self.pacer.expedite_batch();
+                    }
+                    queue_request(context, chain, &mut self.queue, request)
+                }
                 Decision::Accept(request) => self.attested.push(request),
                 Decision::Wait => {}
             },
@@ -170,6 +178,7 @@ impl Intake {
     /// Refuses the invalid proofs, attests the valid ones and returns them.
     pub fn finish_batch(&mut self, context: &mut Context, Verdicts(verdicts): Verdicts) -> Vec<VerifiedRequest> {
         self.running_batches -= 1;
+        self.has_forged_proofs = verdicts.iter().any(|(_, is_valid)| !is_valid);
         context.counters.verified_proofs += verdicts.len() as u64;
         let mut verified = Vec::with_capacity(verdicts.len());
         for (request, is_valid) in verdicts {

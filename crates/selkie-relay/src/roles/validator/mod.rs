@@ -279,7 +279,12 @@ impl Validator {
             self.events.push(ValidatorEvent::ProofVerified(ValidProof { ballot, proof, will_vote }));
         }
         match self.open_records.as_mut().filter(|open_records| !open_records.is_disk_failing()) {
-            Some(open_records) => open_records.waiters.votes.push(request),
+            Some(open_records) => {
+                if request.coordinator != context.id && request.is_distant(context, chain) {
+                    open_records.group_commit.expedite_write();
+                }
+                open_records.waiters.votes.push(request)
+            }
             None => request.refuse(context, reject_disk_failure()),
         }
     }

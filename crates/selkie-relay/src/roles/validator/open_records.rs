@@ -117,7 +117,7 @@ pub struct OpenRecords {
     first_epoch: Epoch,
     /// They wait until all the records and incarnations known now are on disk.
     pub waiters: Waiters,
-    group_commit: GroupCommit,
+    pub group_commit: GroupCommit,
 }
 
 impl OpenRecords {
