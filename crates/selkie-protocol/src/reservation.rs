@@ -89,6 +89,11 @@ impl Reservation {
         hash_parts("selkie reservation grant v2", &parts)
     }
 
+    /// Whether `grant` has a signer of the cell, a vector of incarnations and a signature. It checks no signature.
+    pub fn is_grant_well_formed(&self, grant: &wire::ReservationGrant, roster: &Roster) -> bool {
+        decode_grant(roster.get_validators(self.key.locator()), grant).is_some()
+    }
+
     /// Whether `grants` are well formed, and signed for this reservation.
     pub fn are_grants_valid(
         &self,

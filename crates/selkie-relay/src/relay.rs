@@ -567,7 +567,7 @@ impl Relay {
                 self.coordinator.handle_answer(&mut self.context, peer, ballot, Err(refusal.unwrap_or_default().into()))
             }
             Validation::ReservationAnswer(answer) => {
-                self.coordinator.handle_reservation_answer(&self.context, peer, answer);
+                self.coordinator.handle_reservation_answer(&mut self.context, peer, answer);
                 Ok(())
             }
             body => self.validator.handle_message(&mut self.context, &self.chain, peer, body),

@@ -208,7 +208,7 @@ impl Coordinator {
 
     pub fn handle_reservation_answer(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         validator: RelayId,
         answer: wire::ReservationAnswer,
     ) {

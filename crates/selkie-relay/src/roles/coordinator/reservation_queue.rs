@@ -129,7 +129,7 @@ impl ReservationQueues {
         Ok((reservation, cell))
     }
 
-    pub fn handle_answer(&mut self, context: &Context, validator: RelayId, answer: wire::ReservationAnswer) {
+    pub fn handle_answer(&mut self, context: &mut Context, validator: RelayId, answer: wire::ReservationAnswer) {
         if let Some(cell) = self.cells.values_mut().find(|cell| cell.rounds.contains(answer.request_id)) {
             cell.rounds.handle_answer(context, &mut self.windows, validator, answer);
         }

@@ -9,9 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use selkie_protocol::wire::reply;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{
-    Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, SignatureChecker, wire,
-};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, wire};
 
 use super::window::Windows;
 use crate::common::context::Context;
@@ -62,9 +60,22 @@ impl Round {
         self.request_times.keys().filter(|&&id| context.peers.is_reachable(id)).count() >= self.count_missing_grants()
     }
 
+    /// The phone checks the signatures, and repeats its request if one is invalid.
+    fn is_grant_usable(&self, context: &mut Context, validator: RelayId, grant: &[wire::ReservationGrant; 1]) -> bool {
+        if !self.reservation.is_grant_well_formed(&grant[0], &self.roster) {
+            return false;
+        }
+        let is_trusted = self.priority == Priority::First && !context.needs_spot_check(validator);
+        let is_valid = is_trusted || self.reservation.are_grants_valid(grant, &self.roster, &context.checker);
+        if !is_valid {
+            context.record_lie(validator);
+        }
+        is_valid
+    }
+
     fn handle_answer(
         &mut self,
-        checker: &SignatureChecker,
+        context: &mut Context,
         validator: RelayId,
         answer: wire::ReservationAnswer,
     ) -> Option<()> {
@@ -73,7 +84,7 @@ impl Round {
         let signer_index = self.roster.get_validators(self.reservation.key.locator()).get_index(validator)? as u32;
         let wire::ReservationAnswer { other_digests, signature, incarnations, .. } = answer;
         let grants = [wire::ReservationGrant { signer_index, other_digests, signature, incarnations }];
-        if !self.has_quorum && self.reservation.are_grants_valid(&grants, &self.roster, checker) {
+        if !self.has_quorum && self.is_grant_usable(context, validator, &grants) {
             self.grants.extend(grants);
             (self.grants, self.has_quorum) = (self.reservation.select_quorum(&self.grants, &self.roster)?, true);
         }
@@ -139,7 +150,7 @@ impl ReservationRounds {
 
     pub fn handle_answer(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         windows: &mut Windows,
         validator: RelayId,
         answer: wire::ReservationAnswer,
@@ -151,7 +162,7 @@ impl ReservationRounds {
             if !answer.signature.is_empty() {
                 windows.record_vote(validator, context.uptime - request_time, context.peers.get_round_trip(validator));
             }
-            round.handle_answer(&context.checker, validator, answer);
+            round.handle_answer(context, validator, answer);
         }
     }
 

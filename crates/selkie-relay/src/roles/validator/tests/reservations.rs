@@ -215,6 +215,31 @@ fn reservation_that_wiped_validators_forget_has_no_quorum() {
     }
 }
 
+#[test]
+fn forged_grant_spoils_no_retry_and_no_request_after_that() {
+    let mut cluster = Cluster::start();
+    let mut message = make_message(&cluster, EPOCH, 0, b"a");
+    let (validators, roster) = (list_validators(&cluster, &message), cluster.network.roster().clone());
+    let (reservation, liar) = (build_reservation(&roster, &message), validators[1]);
+    validators[6..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    cluster.filter = Box::new(move |from, _, body| {
+        if let Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) = body
+            && from == liar
+        {
+            answer.signature = vec![1; 64].into();
+        }
+        true
+    });
+    let results = [false, true, false].map(|is_low_priority| {
+        message.is_low_priority = is_low_priority;
+        let build_request = |message: &Message, coordinator| build_request(&roster, message, coordinator);
+        let reply = send_requests(&mut cluster, &[(&message, 0)], PUBLISH_TIME, build_request).remove(0);
+        let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
+        reservation.are_grants_valid(&reserved.list_grants(), &roster, &SignatureChecker::default())
+    });
+    assert_eq!(results, [false, true, true]);
+}
+
 /// The vector of one grant claims to outdate all others.
 #[test]
 fn coordinator_replaces_an_inconsistent_grant() {
