@@ -42,6 +42,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 
 - [Cutting and signing checkpoints](checkpoint-signing.md)
 - [Spreading checkpoints and evidence](checkpoint-spreading.md)
+- [The directory as deltas](directory-deltas.md)
 - [Not believing the registry's leader](registry-leader.md)
 - [One lying replica against Raft](registry-lying-replica.md)
 - [Five to seven replicas](registry-replica-count.md)
@@ -77,6 +78,8 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Several processes on one identity](client-processes.md)
 - [Where a phone starts to read, and what it keeps](read-positions.md)
 - [Idle traffic and catch-up](client-idle-and-catch-up.md)
+- [Admissions for a woken phone](prepared-admissions.md)
+- [A quiet radio in the background](background-mode.md)
 - [Failover on the phone](client-failover.md)
 - [Slow links and sleeping phones](slow-links.md)
 - [Sleep, name servers, tunnels and firewalls](ordinary-networks.md)

@@ -70,7 +70,7 @@ define_metrics! {
     accepted_connections: Counter = "TCP connections accepted",
     accept_errors: Counter = "Failed accept calls, usually for lack of file descriptors",
     accept_pauses: Counter = "Times that accepting connections used up its CPU budget",
-    credited_connections: Counter = "Connections that bypassed the public queue because their host had a recent admission",
+    credited_connections: Counter = "Connections that bypassed the public queue by a pass or their host's recent admission",
     failed_handshakes: Counter = "Inbound TLS handshakes that failed, timed out or showed an unknown relay key",
     shed_connections: Counter = "Unauthenticated connections closed because their share of resources was used up",
     shed_requests: Counter = "Requests refused because a bandwidth budget was used up",
