@@ -9,6 +9,8 @@ use selkie_protocol::wire::{self, peer_frame, validation_message};
 use selkie_protocol::{Ballot, RelayId};
 use serde::{Deserialize, Serialize};
 
+use super::subjects::{Prefix, get_prefix};
+
 const CAPTURE_DIRECTORY: &str = "audit";
 /// What one process writes at most for each [`Category`].
 const MAX_CATEGORY_BYTES: usize = 16 << 20;
@@ -57,6 +59,11 @@ pub enum Content {
     },
     /// The relay, as a proxy, sent this read to its store without a second hop.
     DirectRead(SealedPrefix),
+    /// The relay, as a store, passed a token of a followed message to a forwarder.
+    SentToken {
+        nullifier: Prefix,
+        forwarder_id: u32,
+    },
 }
 
 /// The start of a sealed request, which is random and the same on each of its links.
@@ -71,6 +78,12 @@ impl Entry {
 
     pub fn find_direct_read(&self) -> Option<SealedPrefix> {
         if let Content::DirectRead(sealed_prefix) = self.content { Some(sealed_prefix) } else { None }
+    }
+
+    /// Returns the first token of a sent write.
+    pub fn find_token(&self) -> Option<Prefix> {
+        let Content::SentFrame(bytes) = &self.content else { return None };
+        get_prefix(&get_envelope(&wire::PeerFrame::decode(&bytes[..]).ok()?)?.tokens)
     }
 
     /// Returns the ballot of a sent vote request or vote.
@@ -90,12 +103,15 @@ fn get_ballot(frame: &wire::PeerFrame) -> Option<&wire::Ballot> {
     }
 }
 
+/// Returns the envelope of a write.
+pub fn get_envelope(frame: &wire::PeerFrame) -> Option<&wire::Envelope> {
+    let peer_frame::Body::Write(write) = frame.body.as_ref()? else { return None };
+    write.message.as_ref()?.envelope.as_ref()
+}
+
 /// Returns the nullifier of a frame that is about one message.
 pub fn get_nullifier(frame: &wire::PeerFrame) -> Option<&[u8]> {
-    match frame.body.as_ref()? {
-        peer_frame::Body::Write(write) => Some(&write.message.as_ref()?.envelope.as_ref()?.nullifier),
-        _ => get_ballot(frame).map(|ballot| &ballot.nullifier[..]),
-    }
+    get_envelope(frame).map(|envelope| &envelope.nullifier[..]).or_else(|| Some(&get_ballot(frame)?.nullifier))
 }
 
 /// Appends entries to a new file. Each start of a relay has its own, because a kill can tear the last entry.

@@ -9,6 +9,7 @@ use selkie_protocol::{Ballot, Epoch, InboxSignature, RelayId, RelayKeys, Request
 
 use super::capture::{Content, Entry, SealedPrefix, get_nullifier};
 use super::fields::list_fields;
+use super::push::{MIN_SCATTERING_RELAYS, TokenScanner, inspect_gateway};
 use super::sample::{Arrival, Evidence, Mention, MessageSlot, Sample, Trace};
 use super::scanner::{Hit, Scanner};
 use super::subjects::{Subjects, TagIndex, get_prefix, index_tags};
@@ -45,6 +46,7 @@ pub struct Inspector<'a> {
     pub publish_proxies: HashMap<SealedPrefix, RelayId>,
     /// The reads that a proxy has sent to their store itself.
     pub direct_reads: HashSet<SealedPrefix>,
+    pub token_scanner: TokenScanner,
 }
 
 impl<'a> Inspector<'a> {
@@ -62,7 +64,12 @@ impl<'a> Inspector<'a> {
             text_scanner,
             publish_proxies: HashMap::new(),
             direct_reads: HashSet::new(),
+            token_scanner: TokenScanner::default(),
         }
+    }
+
+    pub fn inspect_gateway(&self, files: &[(String, Vec<u8>)], log: &[u8]) -> Sample {
+        inspect_gateway([&self.binary_scanner, &self.text_scanner], files, log)
     }
 
     pub fn inspect_relay(&self, evidence: &RelayEvidence) -> Sample {
@@ -115,6 +122,15 @@ impl Inspection<'_> {
                     self.get_trace(slot).stores.insert(relay);
                 }
             }
+            Content::SentToken { nullifier, forwarder_id } => {
+                if let Some((slot, forwarder)) =
+                    subjects.find_slot(nullifier).zip(subjects.find_relay(RelayId(*forwarder_id)))
+                    && subjects.relays.len() >= MIN_SCATTERING_RELAYS
+                {
+                    let store = self.relay;
+                    self.get_trace(slot).forwarders.entry(store).or_default().insert(forwarder);
+                }
+            }
             Content::Registration(prefixes) => {
                 let fanout = (self.relay, subjects.relays[self.relay as usize].1);
                 for (channel, epoch) in
@@ -137,14 +153,14 @@ impl Inspection<'_> {
         hits
     }
 
-    /// Binary data may hold commitments, or messages, but not both, and never a key or an address.
+    /// Binary data may hold commitments, or messages, but not both, and never a key, a handle or an address.
     fn inspect_data(&mut self, evidence: Evidence, name: &str, data: &[u8]) -> Vec<(usize, Hit)> {
         let hits = self.inspector.binary_scanner.find_hits(data);
         let has_message = hits
             .iter()
             .any(|(_, hit)| matches!(hit, Hit::Message(_) | Hit::Reservation(_) | Hit::Tag(_) | Hit::InboxTag(_)));
         let leak = hits.iter().find_map(|(_, hit)| match hit {
-            Hit::Secret(_) | Hit::ChannelKey(_) | Hit::InboxKey(_) | Hit::Address(_) => {
+            Hit::Secret(_) | Hit::ChannelKey(_) | Hit::InboxKey(_) | Hit::Handle(_) | Hit::Address(_) => {
                 Some(format!("{} is in {name}", hit.describe()))
             }
             Hit::Commitment(_) if has_message => Some(format!("{} is beside a message in {name}", hit.describe())),
@@ -164,6 +180,9 @@ impl Inspection<'_> {
     /// messages can be adjacent in an index.
     fn inspect_file(&mut self, name: &str, contents: &[u8]) {
         let hits = self.inspect_data(Evidence::File, name, contents);
+        if self.inspector.token_scanner.has_match(contents) {
+            self.record_case(Evidence::File, Some(format!("a push token is in {name}")));
+        }
         let get_message =
             |&(offset, hit): &(usize, Hit)| if let Hit::Message(slot) = hit { Some((offset, slot)) } else { None };
         let messages: Vec<_> = hits.iter().filter_map(get_message).collect();
@@ -180,9 +199,13 @@ impl Inspection<'_> {
     }
 
     fn inspect_frame(&mut self, bytes: &[u8], time_ms: TimeMs) {
-        self.inspect_data(Evidence::Frame, "a frame that it sent", bytes);
+        let hits = self.inspect_data(Evidence::Frame, "a frame that it sent", bytes);
         // A power cut can damage the end of a capture.
         let frame = wire::PeerFrame::decode(bytes).unwrap_or_default();
+        if let Some(peer_frame::Body::Tokens(_)) = frame.body {
+            let leak = hits.iter().find(|(_, hit)| !matches!(hit, Hit::Mention(_)));
+            self.record_case(Evidence::Frame, leak.map(|(_, hit)| format!("{} is beside a token", hit.describe())));
+        }
         if let Some(peer_frame::Body::Validation(message)) = &frame.body
             && let Some(validation_message::Body::ReservationRequest(request)) = &message.body
         {

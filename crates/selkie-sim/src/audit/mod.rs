@@ -25,6 +25,8 @@
 //!   commitment as well as a message or tag. Or a fanout or witness request has tags of two epochs, or a reservation holds
 //!   a nullifier, signal or tag.
 //! - `private_inbox_reads`: a store gets a read of an inbox from the reader's proxy, or together with other tags.
+//! - `private_gateway`: a file of the gateway holds any of those values but a handle, or its log holds any.
+//! - `scattered_tokens`: among 20 relays or more, stores mostly pass a message's tokens to one forwarder, or to each other.
 //! - `no_sender_beside`: a member's leaf index or address is beside most of its messages, and not beside as many of the
 //!   others of that time and size: in a frame, in a file as the nearest message on one side within 512 bytes, or in the
 //!   coordinator's log within 250 ms. Addresses are tested only on loopback.
@@ -38,7 +40,8 @@
 //! feature fails if chance gives its result with a probability below 10⁻¹⁰, such as 607 right of 1,000. A weaker bias
 //! passes. Partitions and the 75 s after them are left out, and so are a phone's roots for 75 s after it returns.
 //!
-//! An inbox's secret and address count as routing keys, and its blinded keys as tags.
+//! A push handle and an inbox's secret and address count as routing keys, and an inbox's blinded keys as tags. A push
+//! token must be in no relay's file, and a frame to a forwarder must hold no private value.
 //!
 //! The last three checks need a run that spans two epochs. The tests plant a leak for each check and feature.
 
@@ -47,6 +50,7 @@ mod fields;
 mod inspector;
 mod matching;
 mod proxy_links;
+mod push;
 mod residual;
 mod sample;
 mod scanner;
@@ -68,6 +72,7 @@ use capture::Entry;
 use inspector::{Inspector, RelayEvidence};
 pub use matching::MatchingResult;
 pub use proxy_links::ProxyLinks;
+use push::{TokenScanner, judge_forwarders};
 use rayon::prelude::*;
 pub use residual::ResidualLeaks;
 pub use sample::Sample;
@@ -133,15 +138,17 @@ fn inspect_relays(testbed: &Testbed, subjects: &Subjects, metrics: Vec<Option<St
         let entries = load_entries(*relay)?;
         let ballots = Vec::from_iter(entries.iter().filter_map(Entry::find_ballot));
         let publishes = Vec::from_iter(entries.iter().filter_map(Entry::find_forwarded_publish));
-        anyhow::Ok((ballots, (publishes, Vec::from_iter(entries.iter().filter_map(Entry::find_direct_read)))))
+        let tokens = Vec::from_iter(entries.iter().filter_map(Entry::find_token));
+        anyhow::Ok(((ballots, tokens), (publishes, Vec::from_iter(entries.iter().filter_map(Entry::find_direct_read)))))
     };
-    let (ballots, (publishes, direct_reads)): (Vec<_>, (Vec<_>, Vec<_>)) =
+    let ((ballots, tokens), (publishes, direct_reads)): ((Vec<_>, Vec<_>), (Vec<_>, Vec<_>)) =
         relays.par_iter().map(index_entries).collect::<Result<_>>()?;
     let channels =
         (testbed.plan.topology.list_shared_channels()).map(|channel| (channel, testbed.keys.derive_invite(channel)));
     let mut inspector = Inspector::new(subjects, &Vec::from_iter(channels), ballots.into_iter().flatten());
     inspector.publish_proxies.extend(publishes.into_iter().flatten());
     inspector.direct_reads.extend(direct_reads.into_iter().flatten());
+    inspector.token_scanner = TokenScanner::new(tokens.concat());
     let inspect_relay = |(relay, metrics): (RelayIndex, Option<String>)| {
         let layout = testbed.layout.get_relay(relay as usize);
         let evidence = RelayEvidence {
@@ -152,9 +159,17 @@ fn inspect_relays(testbed: &Testbed, subjects: &Subjects, metrics: Vec<Option<St
             metrics,
             files: read_directory(&layout.data_directory).with_context(|| format!("cannot audit relay {relay}"))?,
         };
-        Ok(inspector.inspect_relay(&evidence))
+        anyhow::Ok(inspector.inspect_relay(&evidence))
     };
-    relays.into_par_iter().map(inspect_relay).try_reduce(Sample::default, |left, right| Ok(left.merge(right)))
+    let sample =
+        relays.into_par_iter().map(inspect_relay).try_reduce(Sample::default, |left, right| Ok(left.merge(right)))?;
+    let sample = judge_forwarders(&sample).merge(sample);
+    if !testbed.has_gateway() {
+        return Ok(sample);
+    }
+    let layout = testbed.layout.get_gateway();
+    let (files, log) = (read_directory(&layout.data_directory)?, read_file_start(&layout.log_file)?);
+    Ok(sample.merge(inspector.inspect_gateway(&files, &log)))
 }
 
 /// Returns the name and the start of each file, smallest first, so that the limit leaves out only bulk data.

@@ -65,6 +65,9 @@ pub struct Trace {
     pub payload_bytes: usize,
     pub signers: BTreeSet<RelayIndex>,
     pub stores: BTreeSet<RelayIndex>,
+    /// Those that each store has passed its tokens to. Each machine judges its own, so no history has them.
+    #[serde(skip)]
+    pub forwarders: BTreeMap<RelayIndex, BTreeSet<RelayIndex>>,
     /// Eight-byte pieces of each field of its frames, by the field's name in the schema.
     pub values: BTreeMap<String, BTreeSet<u64>>,
     /// What appears in its frames, near it on disk, or in its coordinator's log at its arrival.
@@ -84,6 +87,10 @@ pub enum Evidence {
     RepeatedSubscription,
     /// A read of an inbox.
     InboxRead,
+    /// A file or the log of the gateway.
+    Gateway,
+    /// A store's choice of forwarders for one message.
+    Forwarders,
 }
 
 /// The result of searching one kind of evidence for private values.
@@ -124,6 +131,7 @@ impl Sample {
             trace.payload_bytes = trace.payload_bytes.max(other.payload_bytes);
             trace.signers.extend(other.signers);
             trace.stores.extend(other.stores);
+            trace.forwarders.extend(other.forwarders);
             trace.mentions.extend(other.mentions);
             other.values.into_iter().for_each(|(field, values)| trace.values.entry(field).or_default().extend(values));
         }

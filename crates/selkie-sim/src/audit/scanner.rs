@@ -25,6 +25,8 @@ pub enum Hit {
     InboxKey(MemberIndex),
     /// Its tag or key of one epoch.
     InboxTag(MemberIndex),
+    /// What wakes a member's phone.
+    Handle(MemberIndex),
     /// A message's nullifier, signal or id.
     Message(MessageSlot),
     /// The key that reserves a message's id.
@@ -45,6 +47,7 @@ impl Hit {
             Self::Tag(channel) => format!("a tag of channel {channel}"),
             Self::InboxKey(member) => format!("the secret or address of the inbox of member {member}"),
             Self::InboxTag(member) => format!("a tag or blinded key of the inbox of member {member}"),
+            Self::Handle(member) => format!("the push handle of member {member}"),
             Self::Message(slot) => format!("an identifier of a message of member {}", slot.member),
             Self::Reservation(slot) => format!("a reservation key of member {}", slot.member),
             Self::Mention(Mention::LeafIndex(member)) => format!("the leaf index of member {member}"),
@@ -111,6 +114,8 @@ fn list_values(subjects: &Subjects, ballots: impl IntoIterator<Item = Ballot>) -
     for (index, member) in (0..).zip(&subjects.members) {
         values.push((member.secret.expose_bytes().into(), Hit::Secret(index)));
         values.push((member.secret.compute_commitment().as_bytes().into(), Hit::Commitment(index)));
+        values.push((member.device_secret.expose_bytes().into(), Hit::Secret(index)));
+        values.push((member.handle.0.into(), Hit::Handle(index)));
         let inbox = &member.inbox;
         values
             .extend([inbox.expose_secret(), inbox.address().as_bytes()].map(|key| (key.into(), Hit::InboxKey(index))));

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use selkie_client::Invite;
+use selkie_protocol::push::{DeviceSecret, Handle};
 use selkie_protocol::{
     Epoch, InboxKey, MESSAGE_LIMIT, NetworkId, OwnedKey, RelayId, ReservationKey, Roster, Tag, Timestamp,
 };
@@ -47,6 +48,8 @@ pub struct Member {
     pub address: Ipv4Addr,
     pub leaf_index: u32,
     pub inbox: InboxKey,
+    pub device_secret: DeviceSecret,
+    pub handle: Handle,
 }
 
 /// Everything that the audit knows and a relay does not.
@@ -74,6 +77,8 @@ impl Subjects {
             address: PhoneDialer::get_source_address(member),
             leaf_index: plan.members.get_leaf_index(member),
             inbox: keys.derive_inbox_key(member),
+            device_secret: keys.derive_device_secret(member),
+            handle: keys.derive_push_address(member).handle,
         };
         // A nullifier does not tell which of two devices has used it.
         let members = (0..plan.members.device_pairs.0.start.min(MAX_MEMBERS)).map(build_member).collect();

@@ -13,6 +13,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use prost::Message;
+use selkie_protocol::push::TOKEN_BYTES;
 use selkie_protocol::wire::{self, fanout_message, peer_frame, store_message, validation_message};
 use selkie_protocol::{Reassembler, RelayId, RequestKind, Timestamp};
 use selkie_transport::FrameLimits;
@@ -24,8 +25,8 @@ use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::format::FmtSpan;
 use tracing_subscriber::registry::LookupSpan;
 
-use super::capture::{CaptureWriter, Category, Content, Entry, SealedPrefix, get_nullifier};
-use super::subjects::Watchlist;
+use super::capture::{CaptureWriter, Category, Content, Entry, SealedPrefix, get_envelope, get_nullifier};
+use super::subjects::{Prefix, Watchlist, get_prefix};
 
 const MAX_LINE_BYTES: usize = 16 << 10;
 
@@ -105,6 +106,8 @@ struct State {
     reassembler: Reassembler<Link>,
     /// The reads that the relay has got as a second hop, and not passed on yet.
     hop_reads: HashSet<SealedPrefix>,
+    /// The nullifier of each token that the relay has got in the write of a followed message, and not passed on yet.
+    watched_tokens: HashMap<Prefix, Prefix>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -151,6 +154,7 @@ impl Tap {
             last_watched_frame: wire::PeerFrame::default(),
             reassembler: Reassembler::new(FrameLimits::PEER.max_inbound_frame_bytes),
             hop_reads: HashSet::new(),
+            watched_tokens: HashMap::new(),
         }))))
     }
 
@@ -183,6 +187,13 @@ impl Tap {
         if let Some(sealed_prefix) = find_read(frame, false).filter(|prefix| !state.hop_reads.remove(prefix)) {
             state.append_content(Category::DirectRead, Content::DirectRead(sealed_prefix));
         }
+        if let Some(peer_frame::Body::Tokens(batch)) = &frame.body {
+            for token in batch.tokens.chunks(TOKEN_BYTES).filter_map(get_prefix) {
+                if let Some(nullifier) = state.watched_tokens.remove(&token) {
+                    state.append_content(Category::Watched, Content::SentToken { nullifier, forwarder_id: receiver.0 });
+                }
+            }
+        }
         if state.draw_sample(Source::from_frame(frame)) {
             state.append_content(Category::Sampled, Content::SentFrame(frame.encode_to_vec()));
         }
@@ -193,10 +204,12 @@ impl Tap {
         let mut state = self.lock_state();
         let frame = state.reassemble_frame(Link::From(sender), frame);
         let Some(frame) = frame.as_deref() else { return };
-        if let (Some(peer_frame::Body::Write(_)), Some(nullifier)) = (&frame.body, get_nullifier(frame))
+        if let Some(wire::Envelope { nullifier, tokens, .. }) = get_envelope(frame)
             && state.is_watched(nullifier)
         {
             state.append_content(Category::Watched, Content::ReceivedWrite(nullifier.to_vec()));
+            let tokens = tokens.chunks(TOKEN_BYTES).filter_map(|token| get_prefix(token).zip(get_prefix(nullifier)));
+            state.watched_tokens.extend(tokens);
         }
         state.hop_reads.extend(find_read(frame, true));
         let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return };

@@ -51,6 +51,8 @@ pub fn judge_samples(history: &History) -> Option<(Vec<Event>, PrivacyFigures)> 
         ("private_disks", get_search(Evidence::File)),
         ("private_frames", get_search(Evidence::Frame)),
         ("private_inbox_reads", get_search(Evidence::InboxRead)),
+        ("private_gateway", get_search(Evidence::Gateway)),
+        ("scattered_tokens", get_search(Evidence::Forwarders)),
         ("no_sender_beside", find_sender_mentions(&sample)),
         ("no_shared_value", find_shared_values(&sample)),
         ("no_personal_root", find_personal_roots(&messages)),

@@ -3,6 +3,7 @@
 mod inboxes;
 mod model;
 mod printing;
+mod push;
 mod requests;
 mod tap;
 
@@ -49,7 +50,7 @@ fn clean_networks_pass_every_check_at_chance_level() {
     for seed in 0..10 {
         let verdict = check::check_history(&Topology::default(), &mut Model::generate(seed, |_| ()).build_history());
         let statuses = verdict.checks.iter().filter(|check| check.promise == "P5").map(|check| check.status);
-        assert_eq!(statuses.collect::<Vec<_>>(), [CheckStatus::Kept; 9], "seed {seed}");
+        assert_eq!(statuses.collect::<Vec<_>>(), [CheckStatus::Kept; 11], "seed {seed}");
         for result in verdict.privacy.matching {
             let (right, wrong) = totals.entry(result.feature).or_default();
             (*right, *wrong) = (*right + result.right, *wrong + result.wrong);

@@ -8,15 +8,19 @@ use prost::Message;
 use rand::RngExt;
 use rand::seq::index;
 use selkie_client::Invite;
+use selkie_protocol::push::{DeviceSecret, Handle};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
 use selkie_protocol::{
-    EPOCH_DURATION, Epoch, InboxKey, NetworkId, RelayKeys, RequestKind, Tag, hash_bytes, seal_request,
+    EPOCH_DURATION, Epoch, InboxKey, NetworkId, RelayKeys, RequestKind, Tag, hash_bytes, hash_parts, seal_request,
+    take_prefix,
 };
 use selkie_rln::IdentitySecret;
 
 use crate::audit::capture::{Content, Entry};
 use crate::audit::inspector::{Inspector, RelayEvidence};
+use crate::audit::push::judge_forwarders;
+use crate::audit::sample::Sample;
 use crate::audit::subjects::{Member, Subjects};
 use crate::history::{ChannelIndex, Event, History, KeySpace, MemberIndex, MessageKey, Origin, Outcome, SentMessage};
 use crate::plan::derive_rng;
@@ -37,6 +41,8 @@ pub static SUBJECTS: LazyLock<Subjects> = LazyLock::new(|| {
         address: Ipv4Addr::new(127, 1 + index as u8, 0, 1),
         leaf_index: index * 1_000,
         inbox: InboxKey::from_bytes(hash_bytes(&index.to_le_bytes())),
+        device_secret: DeviceSecret::from_bytes(&hash_parts("device", &[&index.to_le_bytes()])).unwrap(),
+        handle: Handle(take_prefix(&hash_parts("handle", &[&index.to_le_bytes()]))),
     };
     let members = (0..MEMBER_COUNT).map(build_member).collect();
     let channels = (0..4).map(|channel| (channel, Invite::generate(rng))).collect();
@@ -76,6 +82,8 @@ pub struct PlannedSend {
     pub proxy: Option<u32>,
     /// Whether the coordinator shows as a signer and a store. A real one sends no frame to itself.
     pub is_coordinator_captured: bool,
+    /// The forwarders of the first store's tokens, counted from that store.
+    pub forwarder_offsets: [u32; 2],
     /// What the coordinator logs.
     pub log_line: Option<String>,
     /// What a store writes after the message.
@@ -132,6 +140,7 @@ impl Model {
                         forwarded_prefix: Vec::new(),
                         proxy: None,
                         is_coordinator_captured: true,
+                        forwarder_offsets: [8, 9],
                         log_line: None,
                         stored_suffix: Vec::new(),
                     };
@@ -186,6 +195,12 @@ impl Model {
             let vote = wire::CastVote { ballot: ballot.clone(), ..Default::default() };
             self.record_frame(signer, time_ms + 50, wrap_validation(validation_message::Body::Vote(vote)));
         }
+        for offset in send.forwarder_offsets {
+            let nullifier = *ballot.as_ref().unwrap().nullifier.first_chunk().unwrap();
+            let forwarder_id = SUBJECTS.relays[((send.first_store + offset) % RELAY_COUNT) as usize].0.0;
+            let store = (send.first_store % RELAY_COUNT) as usize;
+            self.record_content(store, time_ms, Content::SentToken { nullifier, forwarder_id });
+        }
         if let Some(line) = send.log_line {
             self.record_content(coordinator, time_ms, Content::LogLine(line.into()));
         }
@@ -218,7 +233,10 @@ impl Model {
     }
 
     pub fn inspect_relays(&self, inspector: &Inspector) -> History {
-        let events = self.relays.iter().map(|relay| Event::AuditSample(Box::new(inspector.inspect_relay(relay))));
+        let samples = Vec::from_iter(self.relays.iter().map(|relay| inspector.inspect_relay(relay)));
+        let forwarders = judge_forwarders(&samples.iter().cloned().fold(Sample::default(), Sample::merge));
+        let samples = samples.into_iter().chain([forwarders, inspector.inspect_gateway(&[], b"INFO listening")]);
+        let events = samples.map(|sample| Event::AuditSample(Box::new(sample)));
         History { events: events.collect(), ..History::default() }
     }
 }

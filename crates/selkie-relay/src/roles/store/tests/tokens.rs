@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use prost::Message;
 use selkie_protocol::push::{GatewaySection, TOKEN_BYTES, Token, Tokens};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{CertifiedMessage, Envelope, RelayId, RelayKeys, wire};
 
+use crate::roles::shared::stores::wrap_store_message;
 use crate::scan_stored_messages;
-use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
+use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TESTER};
 
 const TOKEN_COUNT: usize = 16;
 
@@ -78,6 +80,26 @@ fn two_stores_dispatch_after_the_fsync_through_disjoint_forwarders_and_none_logs
             matches!(&envelopes[..], [envelope] if envelope.lacks_tokens() && envelope.id() == message.envelope().id())
         );
     }
+}
+
+#[test]
+fn fanout_gets_only_the_hash_of_the_tokens() {
+    let (mut cluster, stores, message) = start_cluster();
+    let prefixes = message.envelope().tag().prefix().as_bytes().to_vec().into();
+    let registration = wire::RegisterPrefixes { epoch: EPOCH.0, prefixes, ..Default::default() };
+    cluster.send_frame(TESTER, stores[0], wrap_store_message(wire::store_message::Body::Register(registration)));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.enter_message(message.to_wire(), stores[0], stores[1]);
+    cluster.run_for(Duration::from_secs(1));
+    let pushed = cluster.received.iter().find_map(|(.., body)| match body {
+        Body::Fanout(wire::FanoutMessage { body: Some(wire::fanout_message::Body::Push(push)) }) => {
+            push.messages.first()
+        }
+        _ => None,
+    });
+    let envelope =
+        Envelope::from_wire(wire::CertifiedEnvelope::decode(pushed.unwrap().clone()).unwrap().envelope).unwrap();
+    assert!(envelope.lacks_tokens() && envelope.id() == message.envelope().id());
 }
 
 #[test]
