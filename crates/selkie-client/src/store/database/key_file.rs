@@ -22,14 +22,14 @@ const KEY_TABLES: [(&str, &str); 8] = [
     ("push_handles", "slot, generation, is_published, handle, min_interval_s, creation_time_ms, retirement_time_ms"),
 ];
 
-/// Makes `connection` note its changes of the [`KEY_TABLES`] for [`save_changed_keys`].
+/// Makes `connection` note its changes of the [`KEY_TABLES`] for [`save_changed_keys`]. After a failure it can be called again.
 pub fn watch_keys(connection: &Connection) -> Result<()> {
-    connection.execute_batch("CREATE TEMP TABLE key_changes (id INTEGER PRIMARY KEY)")?;
+    connection.execute_batch("CREATE TEMP TABLE IF NOT EXISTS key_changes (id INTEGER PRIMARY KEY)")?;
     for (table, columns) in KEY_TABLES {
         let update = if columns == "*" { "UPDATE".into() } else { format!("UPDATE OF {columns}") };
         for event in ["INSERT", "DELETE", &update] {
             connection.execute_batch(&format!(
-                "CREATE TEMP TRIGGER [{event} ON {table}] AFTER {event} ON main.{table}
+                "CREATE TEMP TRIGGER IF NOT EXISTS [{event} ON {table}] AFTER {event} ON main.{table}
                  BEGIN INSERT INTO key_changes SELECT 0 WHERE NOT EXISTS (SELECT 1 FROM key_changes); END"
             ))?;
         }

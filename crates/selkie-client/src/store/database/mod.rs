@@ -26,6 +26,8 @@ pub struct Database {
     network_id: NetworkId,
     open_file: OnceCell<OpenFile>,
     is_replaced: Cell<bool>,
+    /// Whether the open file has the triggers of [`watch_keys`]. They cost twice its opening, so only a write creates them.
+    is_watching_keys: Cell<bool>,
     close_count: u16,
 }
 
@@ -47,7 +49,7 @@ impl Database {
     }
 
     fn new(home: Option<Home>, network_id: &NetworkId, file: OpenFile) -> Self {
-        Self { home, network_id: *network_id, open_file: file.into(), is_replaced: Cell::new(false), close_count: 0 }
+        Self { home, network_id: *network_id, open_file: file.into(), is_replaced: Cell::new(false), is_watching_keys: Cell::new(false), close_count: 0 }
     }
 
     pub fn home(&self) -> Option<&Home> {
@@ -93,6 +95,10 @@ impl Database {
             if !connection.is_autocommit() {
                 return body();
             }
+            if self.home.is_some() && !self.is_watching_keys.get() {
+                watch_keys(connection)?;
+                self.is_watching_keys.set(true);
+            }
             run_transaction(connection, || {
                 // The wait for the lock can have outlasted the file.
                 self.check_path()?;
@@ -122,6 +128,7 @@ impl Database {
     /// Closes the file until the next use, so that the application can copy or replace the home.
     pub fn close(&mut self) {
         if self.home.is_some() && self.open_file.take().is_some() {
+            self.is_watching_keys.set(false);
             self.close_count = self.close_count.wrapping_add(1);
         }
     }
@@ -144,7 +151,6 @@ fn open_file(home: &Home, network_id: &NetworkId, is_first_opening: bool) -> Res
         if read_network_id(&connection)? != *network_id {
             return Err(Error::WrongNetwork);
         }
-        watch_keys(&connection)?;
         if is_first_opening {
             // A kill can leave the key file ahead of the database. A full disk must not keep the home from opening.
             match run_transaction(&connection, || if path.exists() { save_keys(&connection, home) } else { Ok(()) }) {
