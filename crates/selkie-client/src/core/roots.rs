@@ -3,7 +3,8 @@
 //! A root must not set its user apart. A phone proves against the epoch's root, as all others do. Until an epoch root
 //! postdates its arrival it takes the newest root, as every new member must, and keeps that for one short period.
 //! If the newest root is still one of the previous epoch, it takes the epoch's root at once, provided that holds the member.
-//! Otherwise it keeps the newest root, unless it has used that in the previous epoch. It then waits for the next checkpoint.
+//! Otherwise it keeps the newest root, unless it or another device can have used that in the previous epoch. It then
+//! waits for the next checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -177,7 +178,7 @@ impl Roots {
             return self.require_message_path(context, epoch);
         }
         let path = self.require(None, newest.map(|(path, _)| path.clone()));
-        path.filter(|path| !self.links_epochs(&path.checkpoint, epoch))
+        path.filter(|path| !self.links_epochs(context, &path.checkpoint, epoch))
     }
 
     /// Notes that a proof of `epoch` is about to use `checkpoint`.
@@ -190,15 +191,16 @@ impl Roots {
     }
 
     /// Whether a proof of the epoch before `epoch` can have used `checkpoint`, which hardly any other phone uses in `epoch`.
-    fn links_epochs(&self, checkpoint: &Checkpoint, epoch: Epoch) -> bool {
-        is_late_root(checkpoint, epoch) && checkpoint.time <= self.late_root_time
+    fn links_epochs(&self, context: &Context, checkpoint: &Checkpoint, epoch: Epoch) -> bool {
+        is_late_root(checkpoint, epoch)
+            && (checkpoint.time <= self.late_root_time || context.store.has_other_devices().unwrap_or(true))
     }
 
     /// Polls the view while the newest root would link two epochs, and discards that root once `head` would not.
     fn check_late_root(&mut self, context: &mut Context, requests: &mut Requests, head: &Checkpoint, epoch: Epoch) {
-        let is_linking = self.latest.as_ref().is_some_and(|(path, _)| self.links_epochs(&path.checkpoint, epoch));
-        if is_linking && !self.is_settled(epoch) {
-            match head.time > self.late_root_time {
+        let Some((path, _)) = self.latest.as_ref().filter(|_| !self.is_settled(epoch)) else { return };
+        if self.links_epochs(context, &path.checkpoint, epoch) {
+            match head.time > path.checkpoint.time && !self.links_epochs(context, head, epoch) {
                 true => self.newest_period = None,
                 false => requests.connections.poll_view(context, LATE_ROOT_VIEW_INTERVAL),
             }

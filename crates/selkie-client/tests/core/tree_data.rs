@@ -177,6 +177,25 @@ fn member_that_the_epoch_root_lacks_takes_no_root_into_the_next_epoch() {
     }
 }
 
+#[test]
+fn second_device_takes_no_root_into_the_next_epoch() {
+    let mut world = relocate_before_epoch_end();
+    world.run_for(Duration::from_secs(3));
+    world.restart_phone();
+    let mut other_home = world.import_into_new_home();
+    for _ in 0..2 {
+        world.send("hello");
+        world.run_for(Duration::from_millis(2_500));
+        world.swap_home(&mut other_home);
+    }
+    assert_eq!(world.relays.publishes.len(), 1);
+    world.swap_home(&mut other_home);
+    world.relays.chain.cut_time = None;
+    world.run_for(Duration::from_secs(3));
+    let [first, second, ..] = &world.relays.publishes[..] else { panic!("expected two requests") };
+    assert_ne!(first.content.1, second.content.1);
+}
+
 /// Its only root is the one that it has used in the previous epoch.
 #[test]
 #[should_panic(expected = "known issue: a new member")]

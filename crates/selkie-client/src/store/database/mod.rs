@@ -49,7 +49,14 @@ impl Database {
     }
 
     fn new(home: Option<Home>, network_id: &NetworkId, file: OpenFile) -> Self {
-        Self { home, network_id: *network_id, open_file: file.into(), is_replaced: Cell::new(false), is_watching_keys: Cell::new(false), close_count: 0 }
+        Self {
+            home,
+            network_id: *network_id,
+            open_file: file.into(),
+            is_replaced: Cell::new(false),
+            is_watching_keys: Cell::new(false),
+            close_count: 0,
+        }
     }
 
     pub fn home(&self) -> Option<&Home> {

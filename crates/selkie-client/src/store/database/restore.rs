@@ -116,7 +116,9 @@ fn rebuild_database(home: &Home, defect: &str) -> Result<PathBuf> {
     tracing::warn!(defect, "rebuilding the home's database from its key file");
     replace_database(home, Some(&open_keys(&key_path)?), |connection| {
         migrate_schema(connection)?;
-        let sql = "UPDATE device SET rebuild_time_ms = unixepoch() * 1000, rebuild_cause = ?, has_lost_updates = TRUE";
+        // The lost database can have used any root so far, also if this clock is a minute slow.
+        let sql = "UPDATE device SET rebuild_time_ms = unixepoch() * 1000, rebuild_cause = ?,
+                   has_lost_updates = TRUE, late_root_time_ms = (unixepoch() + 60) * 1000";
         Ok(connection.execute(sql, [defect]).map(drop)?)
     })
 }
