@@ -39,7 +39,7 @@ pub struct Environment {
     /// if the process's memory can be snapshotted and run twice: with a lying proxy, both runs could spend one id.
     /// See `journal/reservations.md`.
     pub uses_placeholders: bool,
-    /// Whether this process may compute proofs. The proving key alone exceeds the 24 MB of a notification extension. Without
+    /// Whether this process may compute proofs, with which a wake-up takes 21 of a notification extension's 24 MB. Without
     /// proofs it cannot send, and it connects only with [prepared admissions](crate::Client::prepare_admissions).
     pub may_prove: bool,
     /// Public values that were verified already.

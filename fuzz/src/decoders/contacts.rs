@@ -1,6 +1,7 @@
 //! Contact codes, and the records that identity codes and a member's devices carry.
 
 use selkie_client::{Client, Identity};
+use selkie_protocol::push::{GatewayId, Handle, PushAddress};
 
 use super::{read_code, use_client, write_code};
 use crate::fixture::create_rng;
@@ -31,6 +32,10 @@ pub fn build_identity_code() -> Vec<u8> {
     let code = write_code(CODE_LABEL, &build_code());
     use_member(|client| {
         client.accept_contact("alice", &code).unwrap();
+        // The code then has a push record.
+        let address = PushAddress { gateway_id: GatewayId(1), handle: Handle([2; 16]) };
+        client.adopt_push_registration(&super::push::SECRET, address).unwrap();
+        client.set_muted("alice", true).unwrap();
         client.invite_contact("carol").unwrap();
         client.block_contact("carol").unwrap();
         client.publish_address().unwrap();
