@@ -83,6 +83,8 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Failover on the phone](client-failover.md)
 - [Slow links and sleeping phones](slow-links.md)
 - [Sleep, name servers, tunnels and firewalls](ordinary-networks.md)
+- [Silent items](silent-items.md)
+- [Push on the phone](push-on-the-phone.md)
 - [Wrappers around the generated bindings](bindings.md)
 
 ## Measurements

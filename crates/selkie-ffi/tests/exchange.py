@@ -12,7 +12,17 @@ import time
 from collections.abc import Callable
 from typing import cast
 
-from selkie import Client, ContactState, DeviceLink, Membership, Message, PushEndpoint, PushState, SelkieError, SendState
+from selkie import (
+    Client,
+    ContactState,
+    DeviceLink,
+    Membership,
+    Message,
+    PushEndpoint,
+    PushState,
+    SelkieError,
+    SendState,
+)
 
 
 def expect_invalid(call: Callable[[], object], expected_text: str) -> None:
