@@ -65,7 +65,8 @@ Bytes are the TCP payload in both directions, by `strace`. Python's memory is th
 | No prepared admission | 6,062 | 328 to 399 ms | 40.0 MB | 348 ms | 21.0 MB | 8.1 MB |
 
 The program's figure includes the mapped pages of a 52 MB executable that also holds the relay. Only the last case opens the proving key. From a prepared send to the
-push at the endpoint took 11 to 100 ms. The memory of a gap's catch-up was not measured.
+push at the endpoint took 11 to 100 ms. A gap of 18 texts, whose catch-up read an inbox and 15 groups for a few minutes, took 173 ms and 13.5 MB in Python, and
+15.6 MB with texts of 64 KiB. A catch-up on days was not measured in that process.
 
 I expected the 65 ms of CPU time to come from reopening the database at each step. Keeping it open saved about 8 ms, which is within the noise.
 
