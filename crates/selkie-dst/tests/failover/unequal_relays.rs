@@ -7,7 +7,7 @@ use selkie_sim::plan::draw_sizes;
 use selkie_sim::workload::Workload;
 
 use crate::bottlenecks::Bottlenecks;
-use crate::compute_p99;
+use crate::{compute_p99, find_slowest};
 use crate::network::{CHANNEL_SIZE, Network, Preparation, SECOND};
 
 const RELAY_COUNT: usize = 20;
@@ -118,4 +118,19 @@ fn two_small_disks_hold_up_no_large_message() {
     network.start_traffic(0..PHONE_COUNT, 10, MESSAGE_COUNT / 10);
     network.advance_time(13 * SECOND);
     assert!(compute_p99(&network.take_latencies().concat()) < 1500);
+}
+
+#[test]
+fn large_messages_leave_a_relay_with_a_slow_link() {
+    let measure = |seed| {
+        let mut network = start_network(&[None; RELAY_COUNT], 40, seed);
+        let links = (0..RELAY_COUNT as u64).map(|relay| if relay == seed { 0.3 } else { 100.0 });
+        (network.bottlenecks, network.payload_lengths) = (Bottlenecks::limit_each_link(links), vec![MAX_PAYLOAD_BYTES]);
+        network.start_traffic(0..40, 1, 40);
+        network.advance_time(60 * SECOND);
+        find_slowest(&network.take_latencies()[20..])
+    };
+    let results: Vec<_> = (0..4).into_par_iter().map(measure).collect();
+    println!("{results:?}");
+    assert!(results.iter().all(|&latency| latency <= 1500), "{results:?}");
 }
