@@ -34,6 +34,8 @@ const RESERVED_BURST_SHARE: f64 = 0.5;
 const SATURATION_GAP: Duration = Duration::from_secs(1);
 /// A shorter saturation is one burst, and no reason for phones to avoid the relay.
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(3);
+/// Acknowledgements are not charged while writes wait this long.
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(2);
 
 /// A relay's socket, below TLS.
 pub(super) type Socket = LimitedStream<TcpStream>;
@@ -110,6 +112,20 @@ impl SendLimiter {
         (byte_count, own_delay.max(link_delay))
     }
 
+    /// Charges TCP's acknowledgements of `received_bytes`, which are one for every second segment. They cannot wait, so a
+    /// flood of them must not keep the writes waiting for ever.
+    fn charge_acknowledgements(&self, received_bytes: usize) {
+        let (now, mut state) = (self.start_time.elapsed(), self.state.lock());
+        let State { bandwidth, traffic, link, sent_bytes, .. } = &mut *state;
+        let cost = received_bytes.div_ceil(2 * SEGMENT_BYTES) * HEADER_BYTES;
+        *sent_bytes += cost as u64;
+        for bucket in [Some(bandwidth), traffic.as_mut(), link.as_mut()].into_iter().flatten() {
+            if bucket.get_refill_delay(now) < Some(MAX_ACKNOWLEDGEMENT_DELAY) {
+                bucket.charge(now, cost as f64);
+            }
+        }
+    }
+
     /// The bytes since the start, with their packets' headers.
     pub fn get_sent_bytes(&self) -> u64 {
         self.state.lock().sent_bytes
@@ -158,7 +174,10 @@ pub(super) struct LimitedStream<S> {
 
 impl<S: AsyncRead + Unpin> AsyncRead for LimitedStream<S> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let previous_length = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.limiter.charge_acknowledgements(buffer.filled().len() - previous_length);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -204,7 +223,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for LimitedStream<S> {
 pub(super) mod tests {
     use std::num::NonZeroU32;
 
-    use tokio::io::{AsyncWriteExt, sink};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, repeat, sink};
     use tokio::time::timeout;
 
     use super::*;
@@ -246,6 +265,15 @@ pub(super) mod tests {
         assert!(limiter.is_overloaded());
         sleep(2 * SATURATION_GAP).await;
         assert!(!limiter.is_overloaded() && limiter.get_saturation_duration().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn acknowledgements_of_a_flood_count_but_delay_writes_for_only_two_seconds() {
+        let limiter = create_limiter(1, 0);
+        tokio::io::copy(&mut limiter.wrap_stream(repeat(0)).take(100_000_000), &mut sink()).await.unwrap();
+        let start_time = Instant::now();
+        limiter.wrap_stream(sink()).write_all(b"ping").await.unwrap();
+        assert_eq!(start_time.elapsed().as_secs(), 2);
     }
 
     #[tokio::test(start_paused = true)]
