@@ -246,18 +246,20 @@ impl Network {
         seed: u64,
         home_directory: Option<TempDir>,
     ) -> Self {
-        Self::start_with_capacities(&vec![None; relay_count], phone_count, seed, home_directory)
+        Self::start_with_capacities(&vec![None; relay_count], &[], phone_count, seed, home_directory)
     }
 
-    /// The same, with one relay for each of the declared `capacities`.
+    /// The same, with one relay for each of the declared `capacities`. The first relays and phones are in `first_regions`.
     pub fn start_with_capacities(
         capacities: &[Option<CapacitySection>],
+        first_regions: &[RegionIndex],
         phone_count: usize,
         seed: u64,
         home_directory: Option<TempDir>,
     ) -> Self {
         let relay_count = capacities.len();
-        let (mut streams, regions) = (RandomStreams::new(seed), apportion_regions(relay_count.max(phone_count)));
+        let (mut streams, mut regions) = (RandomStreams::new(seed), apportion_regions(relay_count.max(phone_count)));
+        regions[..first_regions.len()].copy_from_slice(first_regions);
         let test = TestNetwork::with_edit(relay_count, |file| {
             for ((relay, &region), &capacity) in file.relays.iter_mut().zip(&regions).zip(capacities) {
                 (relay.region, relay.capacity) = (get_regions()[region].name.into(), capacity);

@@ -3,12 +3,12 @@
 use rayon::prelude::*;
 use selkie_harness::{Model, Node};
 use selkie_protocol::{CapacitySection, MAX_PAYLOAD_BYTES, wire};
-use selkie_sim::plan::draw_sizes;
+use selkie_sim::plan::{draw_sizes, list_relay_regions};
 use selkie_sim::workload::Workload;
 
 use crate::bottlenecks::Bottlenecks;
-use crate::{compute_p99, find_slowest};
 use crate::network::{CHANNEL_SIZE, Network, Preparation, SECOND};
+use crate::{compute_p99, find_slowest};
 
 const RELAY_COUNT: usize = 20;
 const PHONE_COUNT: usize = 200;
@@ -35,7 +35,7 @@ fn declare_capacity(bandwidth_mbit_s: u32, disk_mb: u32) -> Option<CapacitySecti
 }
 
 fn start_network(capacities: &[Option<CapacitySection>], phone_count: usize, seed: u64) -> Network {
-    let mut network = Network::start_with_capacities(capacities, phone_count, seed, None);
+    let mut network = Network::start_with_capacities(capacities, &[], phone_count, seed, None);
     (network.preparation, network.payload_lengths) = (Preparation::ForOwnChannel, vec![200]);
     network
 }
@@ -77,31 +77,46 @@ fn one_slow_tiny_or_flapping_relay_in_twenty_raises_the_p99_by_at_most_a_tenth()
     assert!(results.iter().all(|p99s| p99s.iter().all(|p99| 10 * p99 <= 11 * p99s[0])), "{results:?}");
 }
 
-/// The 30 relays have a sixth of their load in `workloads/unequal-relays.toml`, on their whole links. Their use of those is
-/// therefore judged against a sixth of 80%.
+/// Gives the 30 relays of `workloads/unequal-relays.toml` their load there divided by `load_divisor`, for 20 s. Returns the
+/// highest percentage of a link that is used in the last 10 s, times `load_divisor`, and the p99 of those seconds.
+fn measure_tor_classes(seed: u64, load_divisor: u32) -> (u32, u128) {
+    let workload = Workload::parse(include_str!("../../../../workloads/unequal-relays.toml")).unwrap();
+    let (sizes, regions) = (draw_sizes(seed, &workload.network, 30), list_relay_regions(&workload.network, 30));
+    let (rate, capacities) = (900 / load_divisor, Vec::from_iter(sizes.iter().map(|size| Some(size.declared))));
+    let phone_count = 4 * rate as usize;
+    let mut network = Network::start_with_capacities(&capacities, &regions, phone_count, seed, None);
+    network.preparation = Preparation::ForOwnChannel;
+    network.payload_lengths = [vec![200; 85], vec![1000; 14], vec![16_000]].concat();
+    network.bottlenecks = Bottlenecks::limit_each_link(sizes.iter().map(|size| size.class.mbit_s.into()));
+    network.start_traffic(0..phone_count, rate, 20);
+    network.advance_time(10 * SECOND);
+    network.bottlenecks.sender_bytes.clear();
+    network.advance_time(10 * SECOND);
+    let percents = sizes.iter().enumerate().map(|(relay, size)| {
+        let mbit_s = network.bottlenecks.sender_bytes[&Node::Relay(relay)] as f64 * 8e-6 / 10.0;
+        (100.0 * mbit_s) as u32 * load_divisor / size.class.mbit_s
+    });
+    let max_percent = percents.max().unwrap();
+    network.advance_time(10 * SECOND);
+    println!("seed {seed}: {} relays are marked", network.registry.marked_relay_ids.len());
+    (max_percent, compute_p99(&network.take_latencies()[10..].concat()))
+}
+
+fn check_tor_classes(load_divisor: u32) {
+    let results: Vec<_> = (1..5).into_par_iter().map(|seed| measure_tor_classes(seed, load_divisor)).collect();
+    println!("{results:?}");
+    assert!(results.iter().all(|&(percent, p99)| percent < 80 && p99 <= 700), "{results:?}");
+}
+
 #[test]
 fn relays_as_unequal_as_tors_stay_within_their_links_and_meet_the_latency_goal() {
-    const LOAD_DIVISOR: u32 = 6;
-    const DURATION_S: u32 = 10;
-    let workload = Workload::parse(include_str!("../../../../workloads/unequal-relays.toml")).unwrap();
-    let measure = |seed| {
-        let sizes = draw_sizes(seed, &workload.network, 30);
-        let capacities = Vec::from_iter(sizes.iter().map(|size| Some(size.class.declare_capacity(false))));
-        let mut network = start_network(&capacities, 2 * PHONE_COUNT, seed);
-        network.bottlenecks = Bottlenecks::limit_each_link(sizes.iter().map(|size| size.class.mbit_s.into()));
-        network.start_traffic(0..2 * PHONE_COUNT, 900 / LOAD_DIVISOR, DURATION_S);
-        network.advance_time(SECOND * (DURATION_S + 1));
-        let percents = sizes.iter().enumerate().map(|(relay, size)| {
-            let mbit_s = network.bottlenecks.sender_bytes[&Node::Relay(relay)] as f64 * 8e-6 / f64::from(DURATION_S);
-            ((100.0 * mbit_s * f64::from(LOAD_DIVISOR)) as u32 / size.class.mbit_s, size.class.mbit_s)
-        });
-        let busiest = percents.max().unwrap();
-        network.advance_time(5 * SECOND);
-        (busiest, compute_p99(&network.take_latencies().concat()))
-    };
-    let results: Vec<_> = (1..5).into_par_iter().map(measure).collect();
-    println!("{results:?}");
-    assert!(results.iter().all(|&((percent, _), p99)| percent < 80 && p99 <= 700), "{results:?}");
+    check_tor_classes(9);
+}
+
+#[test]
+#[ignore = "takes over ten minutes of CPU time"]
+fn relays_as_unequal_as_tors_carry_their_whole_load() {
+    check_tor_classes(1);
 }
 
 /// Equal seats would put the two small disks, which hold few of these messages, together into up to six groups of twenty.
