@@ -5,9 +5,9 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Pass, RelayInfo, Timestamp};
+use selkie_protocol::{Pass, RelayInfo, Timestamp, wire};
 use selkie_transport::{FrameSender, wait_for_lookup};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, timeout};
 
@@ -23,12 +23,16 @@ const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOOKUP_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection stops reading while this many events wait.
 const MAX_QUEUED_EVENTS: usize = 256;
+/// It also stops while this many bytes of its frames wait. That many large messages would take 16 MiB, and as much again
+/// until their commit.
+const MAX_QUEUED_FRAME_BYTES: usize = 1 << 20;
 
 #[allow(clippy::large_enum_variant)]
 enum Input {
     Connected(ConnectionId, FrameSender, crate::TlsExporter),
     DialFailed(ConnectionId, Error),
     Event(Event),
+    Frame(ConnectionId, wire::ProxyFrame, OwnedSemaphorePermit),
 }
 
 pub(super) struct Driver {
@@ -233,6 +237,7 @@ impl Driver {
                 Event::Disconnected(connection_id)
             }
             Input::Event(event) => event,
+            Input::Frame(connection_id, frame, _permit) => Event::Frame(connection_id, frame),
         }
     }
 
@@ -317,8 +322,12 @@ async fn run_connection(
     };
     let _ = inputs.send(Input::Connected(connection_id, connection.frames.sender().clone(), connection.exporter)).await;
     let report_progress = || _ = inputs.try_send(Input::Event(Event::Progress(connection_id)));
+    let queue_capacity = Arc::new(Semaphore::new(MAX_QUEUED_FRAME_BYTES));
     while let Some(frame) = connection.receive_frame(report_progress).await {
-        let _ = inputs.send(Input::Event(Event::Frame(connection_id, frame))).await;
+        let byte_count = prost::Message::encoded_len(&frame).min(MAX_QUEUED_FRAME_BYTES) as u32;
+        let permit =
+            queue_capacity.clone().acquire_many_owned(byte_count).await.expect("the semaphore is never closed");
+        let _ = inputs.send(Input::Frame(connection_id, frame, permit)).await;
     }
     let _ = inputs.send(Input::Event(Event::Disconnected(connection_id))).await;
 }
