@@ -221,6 +221,30 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "a measurement"]
+    fn measure_a_week_of_epochs() {
+        let (key, relay_id) = (InboxKey::from_bytes([1; 32]), RelayId(7));
+        let signature = key.sign_request(Epoch(0), relay_id);
+        let measure = |name: &str, operation: &dyn Fn(Epoch) -> Tag| {
+            let start_time = std::time::Instant::now();
+            (0..10_080).for_each(|epoch| _ = std::hint::black_box(operation(Epoch(epoch))));
+            println!("{name}: {:.1?} each", start_time.elapsed() / 10_080);
+        };
+        measure("tag from the key", &|epoch| key.derive_tag(epoch));
+        measure("tag from the address", &|epoch| key.address().derive_tag(epoch));
+        measure("signature", &|epoch| key.sign_request(epoch, relay_id).compute_claimed_tag(epoch));
+        measure("verification", &|_| signature.verify(Epoch(0), relay_id).unwrap());
+    }
+
+    #[test]
+    fn tag_and_signature_match_their_test_vector() {
+        let (key, epoch) = (InboxKey::from_bytes([2; 32]), Epoch(912));
+        let (address, tag, signature) = (key.address(), key.derive_tag(epoch), key.sign_request(epoch, RelayId(7)));
+        let lines = [&address.0[..], tag.as_bytes(), &signature.0].map(|bytes| data_encoding::HEXLOWER.encode(bytes));
+        assert_eq!(lines.join("\n"), include_str!("../tests/fixtures/inbox-v1.hex").trim());
+    }
+
+    #[test]
     fn list_of_prefixes_cannot_name_an_inbox() {
         let prefix = InboxKey::from_bytes([1; 32]).derive_tag(Epoch(912)).prefix();
         let decoded = crate::TagPrefix::decode_list(&crate::TagPrefix::encode_list([prefix])).unwrap()[0];
