@@ -80,6 +80,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Idle traffic and catch-up](client-idle-and-catch-up.md)
 - [Admissions for a woken phone](prepared-admissions.md)
 - [A quiet radio in the background](background-mode.md)
+- [Inboxes, and what receiving costs](inboxes.md)
 - [Failover on the phone](client-failover.md)
 - [Slow links and sleeping phones](slow-links.md)
 - [Sleep, name servers, tunnels and firewalls](ordinary-networks.md)

@@ -42,3 +42,30 @@ impl ReadWindow {
         self.0 = if is_inbox_quota { 1 } else { self.0.min(BASE_SIZE) };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record_answers(window: &mut ReadWindow, count: usize, duration_ms: u64, page_bytes: usize) -> usize {
+        (0..count).for_each(|_| window.record_answer(Duration::from_millis(duration_ms), page_bytes));
+        window.get_size()
+    }
+
+    #[test]
+    fn window_stays_large_only_while_answers_are_small_and_fast() {
+        for (duration_ms, page_bytes) in [(1500, 0), (200, 256 << 10)] {
+            let window = &mut ReadWindow::default();
+            assert_eq!(record_answers(window, 1000, duration_ms, page_bytes), BASE_SIZE);
+            assert_eq!(record_answers(window, 150, 200, 1000), MAX_OPEN_READS);
+            assert_eq!(record_answers(window, 20, duration_ms, page_bytes), BASE_SIZE);
+        }
+    }
+
+    #[test]
+    fn window_recovers_from_a_used_up_quota_even_on_a_slow_link() {
+        let window = &mut ReadWindow::default();
+        window.handle_refusal(true);
+        assert_eq!([window.get_size(), record_answers(window, 100, 1500, 0)], [1, BASE_SIZE]);
+    }
+}

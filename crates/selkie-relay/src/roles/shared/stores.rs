@@ -65,3 +65,21 @@ pub(crate) fn send_to_store(context: &mut Context, store: RelayId, body: store_m
 pub(crate) fn wrap_store_message(body: store_message::Body) -> Body {
     Body::Store(wire::StoreMessage { body: Some(body) })
 }
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    /// 1,100 phones per relay have 17 tags each, and a fifth of the relays are an epoch's fanouts.
+    #[test]
+    fn every_store_has_room_for_a_fanout_of_three_times_the_mean_load() {
+        let network = TestNetwork::new(1000);
+        let (roster, tag_count) = (network.roster(), 3 * 5 * 1100 * 17);
+        for store in network.list_relay_ids() {
+            let demand = tag_count * roster.list_store_groups_of(store).count() / roster.list_store_groups().len();
+            assert!(demand <= get_registration_share(roster, store), "store {store}");
+        }
+    }
+}
