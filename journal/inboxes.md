@@ -54,7 +54,8 @@ Three things in catch-up assumed a few hundred requests. Every pass visited all 
 relays, so a region's relays take turns. Each complete gap was a commit, so 256 share one. 64 open reads would need twelve round trips for the first wave of eight hours.
 512 full pages would overflow the proxy's queue, so the window grows only with small, fast answers.
 
-A second inbox in a week's return exceeds one proxy's burst of 24,000 reads. The phone then takes its other proxy, and after that 20 reads a second. That was not measured.
+A second inbox in a week's return exceeds one proxy's burst of 24,000 reads. The phone then takes its other proxy: nine real relays 50 ms away serve one inbox's week in 3 s
+of virtual time, and two in 6 s. Once every proxy's burst is used up, each allows 20 reads a second. That was not measured.
 
 A backlog of 110 MB in messages of 65 KB raised the process by 14 MB, and one of 28 MB by 9 MB, in `selkie-sim catch-up` on five relays. The driver's queue could still
 hold 256 such messages if the disk were slower than the network. It is now limited to 1 MiB a connection, which changed nothing measurable on loopback.

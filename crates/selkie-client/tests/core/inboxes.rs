@@ -114,3 +114,26 @@ fn published_and_former_inboxes_have_their_own_fanout_witness_and_proxy() {
     }
     assert_eq!(count_missing_epochs(&world), 0);
 }
+
+/// Two inboxes need more reads than one proxy's quota.
+#[test]
+#[ignore = "takes 40 s"]
+fn week_of_one_or_two_inboxes_is_read_within_the_limits_of_real_relays() {
+    for inbox_count in [1, 2] {
+        let (mut world, _) = connect_with_inbox(9);
+        if inbox_count == 2 {
+            world.core.publish_address(world.time).unwrap();
+        }
+        world.skip_offline_time(10_000 * EPOCH_DURATION, &[]);
+        world.relays.reads.clear();
+        world.core.resume(world.time);
+        let return_time = world.time;
+        while !world.core.get_connectivity().is_caught_up || count_missing_epochs(&world) > 0 {
+            assert!(world.time < return_time + 60 * SECOND, "{} epochs are missing", count_missing_epochs(&world));
+            world.run_for(SECOND);
+        }
+        let read_count = list_inbox_reads(&world).len();
+        println!("{inbox_count} inboxes: {read_count} reads in {:?}", world.time.duration_since(return_time));
+        assert!(read_count < inbox_count * 21_000);
+    }
+}
