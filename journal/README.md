@@ -85,6 +85,8 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Slow links and sleeping phones](slow-links.md)
 - [Sleep, name servers, tunnels and firewalls](ordinary-networks.md)
 - [Silent items](silent-items.md)
+- [Getting a wake-up from the sender to a gateway](push-tokens.md)
+- [The push gateway](push-gateway.md)
 - [Push on the phone](push-on-the-phone.md)
 - [Wrappers around the generated bindings](bindings.md)
 
