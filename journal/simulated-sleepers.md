@@ -1,0 +1,31 @@
+# Simulating contacts, absences and suspended phones
+
+`evening.toml` has eight suspended phones for each connected one, and returns after up to eight hours. A run lasts three minutes, and its phones may use only the client's public API.
+
+## Suspended phones
+
+| Option | Verdict |
+|---|---|
+| Keep every one in memory | A connected phone takes 590 KB, so 178,000 do not fit. |
+| Create one at its first push | It would lack its admissions, bucket and directory, so the wake-up's bytes and time would be those of a first start. |
+| Connect it shortly before its first message | Those connections would count in the relays' load. |
+| Give each phone that has a scheduled message a home on disk during the setup, and open that for each push | **Chosen.** It is the path of a notification extension. The setup costs about 60 ms of CPU time per home. |
+
+The gateway is the real one, in a process of its own, with a registration for every phone, so connected phones get pushes too. The phones of a run can be in several processes without
+a control channel. Handles, inboxes and pair secrets are therefore derived from the seed.
+
+Only a phone whose last push was lost, or whose `handle_push` was incomplete, returns by itself in the drain. A message without a push thus fails `delivered_to_all`.
+
+A push does not name its messages. `wake_request_ms` therefore counts only a message that follows its phone's previous one by over 3 s. Matching every message with the next push
+would credit it with an earlier message's push.
+
+## Absences
+
+A call that reads epochs again would have been a new public API for the simulator's sake. Joining a chat again with an earlier start already adds unread epochs, so each return
+moves its phone's start back by its absence. The relays begin with that many complete epochs. Those are empty, and the phone's directory and admissions are only minutes old,
+so `return_bytes` has the cost of the reads without that of the missed messages.
+
+## The generator's cost
+
+With 3,300 phones, 90 messages/s and 44 wake-ups per second, the generator used 1.9 cores. Over a third of that was SQLite opening homes: a suspended client opens its database for each call,
+and each opening created 24 temporary triggers. Only a write creates them now.
