@@ -69,6 +69,8 @@ pub struct Cluster {
     /// How far relays' wall clocks are ahead.
     pub clock_skews: BTreeMap<RelayId, Duration>,
     pub filter: FrameFilter,
+    /// What each frame between relays takes beyond [`Self::get_latency`].
+    pub extra_latency: Duration,
     /// Relays that are missing here receive at any rate.
     pub downlinks: BTreeMap<RelayId, Downlink>,
     /// What the relays have sent to the tester, with the sender and the time.
@@ -90,7 +92,7 @@ impl Model for Cluster {
         let Packet::Peer(frame) = packet else { return None };
         let ([from, to], now) = (self.get_relay_ids(route), self.get_time());
         let queue_delay = self.downlinks.get_mut(&to).map(|link| link.queue_frame(now, frame.encoded_len() as u64));
-        Some(self.get_latency(from, to) + queue_delay.unwrap_or_default())
+        Some(self.get_latency(from, to) + self.extra_latency + queue_delay.unwrap_or_default())
     }
 
     fn is_stalled(&self, route: Route) -> bool {
@@ -177,6 +179,7 @@ impl Cluster {
             task_durations: BTreeMap::new(),
             clock_skews: BTreeMap::new(),
             filter: Box::new(|_, _, _| true),
+            extra_latency: Duration::ZERO,
             downlinks: BTreeMap::new(),
             received: Vec::new(),
             harness,

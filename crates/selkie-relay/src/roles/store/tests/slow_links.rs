@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, RelayId};
+use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, RelayId, hash_bytes, take_prefix};
 use selkie_storage::MemoryDisk;
 
 use crate::import_complete_epoch;
@@ -86,6 +86,64 @@ fn measure_history_repair(epoch_count: u32, bits_per_second: u64, timeout: Durat
     cluster.run_for(10 * SECOND);
     let store = cluster.list_stores()[0];
     measure_repair(&mut cluster, store, bits_per_second, timeout)
+}
+
+/// Returns the Mbit/s at which a wiped store repairs `epoch_count` epochs of mixed sizes, over round trips of 120 to 200 ms.
+fn measure_bulk_repair(epoch_count: u64, messages_per_epoch: u64, link_mbit_s: u64) -> f64 {
+    let mut cluster = Cluster::start();
+    let relays = cluster.list_relays();
+    relays.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    for epoch in EPOCH.previous().through(Epoch(EPOCH.0 + epoch_count - 2)) {
+        let make_message = |index: u64| {
+            let plaintext_bytes =
+                [(100, 16_000), (7, 1000), (1, 200)].iter().find(|it| index.is_multiple_of(it.0)).unwrap().1;
+            cluster.make_message_with(epoch, take_prefix(&hash_bytes(&index.to_le_bytes())).into(), plaintext_bytes)
+        };
+        let messages = Vec::from_iter((0..messages_per_epoch).map(make_message));
+        for &relay_id in &relays {
+            import_complete_epoch(
+                &cluster.open_storage(relay_id),
+                relay_id,
+                cluster.network.roster(),
+                epoch,
+                &messages,
+            )
+            .unwrap();
+        }
+    }
+    cluster.run_past_freeze(Epoch(EPOCH.0 + epoch_count));
+    cluster.extra_latency = Duration::from_millis(55);
+    relays.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+    cluster.run_for(10 * SECOND);
+    let store = cluster.list_stores()[0];
+    let stored_bytes = cluster.open_storage(store).get_used_bytes();
+    cluster.downlinks.insert(store, Downlink::new(link_mbit_s * MBIT));
+    cluster.replace_disk(store, MemoryDisk::new());
+    let [start_time, end_time] = [2, 9].map(|tenth_count| {
+        while cluster.open_storage(store).get_used_bytes() < stored_bytes * tenth_count / 10 {
+            cluster.run_for(SECOND / 20);
+        }
+        cluster.get_time()
+    });
+    let mbit_s = 0.7 * 8.0 * stored_bytes as f64 / MBIT as f64 / end_time.duration_since(start_time).as_secs_f64();
+    let Downlink { received_bytes, max_delay, .. } = cluster.downlinks[&store];
+    println!(
+        "{stored_bytes} bytes at {mbit_s:.0} of {link_mbit_s} Mbit/s, {received_bytes} received, {max_delay:?} of queue"
+    );
+    mbit_s
+}
+
+#[test]
+fn messages_of_mixed_sizes_are_repaired_at_most_of_the_rate_of_a_long_link() {
+    assert!(measure_bulk_repair(10, 2000, 20) > 14.0);
+}
+
+#[test]
+#[ignore = "a measurement that needs 2 GB"]
+fn measure_repair_on_fast_links() {
+    for link_mbit_s in [100, 500] {
+        measure_bulk_repair(40, 5000, link_mbit_s);
+    }
 }
 
 #[test]

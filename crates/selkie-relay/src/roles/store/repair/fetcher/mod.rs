@@ -66,8 +66,9 @@ pub(crate) struct Fetched {
 struct Source {
     transfers: BTreeMap<Listing, Transfer>,
     window: Window<Request>,
-    /// The largest message of the last fetch, and that fetch's response time.
+    /// The largest and the mean message of the last fetch, and that fetch's response time.
     message_bytes: Option<usize>,
+    mean_message_bytes: Option<usize>,
     fetch_duration: Duration,
     /// The earliest uptime of the next fetch.
     fetch_time: Duration,
@@ -195,6 +196,8 @@ impl Fetcher {
         let Some(source) = self.sources.get_mut(&source_id) else { return };
         let (uptime, claims) = (context.uptime, &mut self.claims);
         let message_bytes = source.message_bytes.unwrap_or(MAX_PAYLOAD_BYTES);
+        // By the largest size, responses would fill too little of the window for it to grow. A source stops at `max_bytes`.
+        let mean_bytes = source.mean_message_bytes.unwrap_or(message_bytes);
         // Behind other large frames every response is late, whatever its size. Flow control then keeps the link responsive.
         let is_flow_controlled = context.peers.are_links_slow() && claims.are_responses_queued(uptime);
         let is_oversized = !is_flow_controlled && !source.window.can_carry(message_bytes);
@@ -210,14 +213,14 @@ impl Fetcher {
                 continue;
             }
             transfer.remove_stored(listing, destination);
-            let Some(desired_bytes) = transfer.get_desired_bytes(message_bytes) else { continue };
+            let Some(desired_bytes) = transfer.get_desired_bytes(mean_bytes) else { continue };
             let Some(max_bytes) = source.window.get_allowance(desired_bytes, is_flow_controlled) else { break };
             let can_fetch = uptime >= source.fetch_time
                 && (has_room || !is_old_epoch(listing.epoch, context.now))
                 && (!is_oversized || (allows_oversized && claims.is_free(claims.oversized_fetch.as_ref(), context)));
             let min_count = if is_flow_controlled { MIN_QUEUED_FETCH_ENTRIES } else { 1 };
             let max_count =
-                if can_fetch { max_bytes.div_ceil(message_bytes).clamp(min_count, MAX_FETCH_ENTRIES) } else { 0 };
+                if can_fetch { max_bytes.div_ceil(mean_bytes).clamp(min_count, MAX_FETCH_ENTRIES) } else { 0 };
             let is_available = |entry: &Entry| {
                 claims.is_free(claims.messages.get(&entry.id), context)
                     && !context.is_in_transit(Subject::Write(entry.id))
@@ -293,7 +296,9 @@ impl Fetcher {
             (Some(store_response::Body::Messages(wire::Push { messages })), Ok(roster)) => {
                 source.message_bytes = messages.iter().map(Bytes::len).max().filter(|&length| length > 0);
                 source.fetch_duration = uptime - send_time;
-                let is_full = messages.iter().map(Bytes::len).sum::<usize>() >= max_bytes;
+                let total_bytes: usize = messages.iter().map(Bytes::len).sum();
+                source.mean_message_bytes = total_bytes.checked_div(messages.len()).filter(|&length| length > 0);
+                let is_full = total_bytes >= max_bytes;
                 let expected_count = if is_full { messages.len() } else { request.entries.len() };
                 let (roster, is_old) = (roster.clone(), is_old_epoch(epoch, context.now));
                 self.verification_count += 1;

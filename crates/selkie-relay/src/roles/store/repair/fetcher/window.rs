@@ -14,6 +14,10 @@ const MIN_PAGE_BYTES: usize = 4096;
 /// Its replacement while flow control paces the responses.
 const MIN_FLOW_CONTROLLED_BYTES: usize = 32 << 10;
 const MAX_REQUESTS: usize = 64;
+/// 80 Mbit/s from one relay at a round trip of 200 ms.
+const MAX_WINDOW_BYTES: usize = 2 << 20;
+/// A large window is spread over this many requests. One request that takes all of it waits for every other to end.
+const REQUESTS_PER_WINDOW: usize = 4;
 
 pub(super) struct Request<T> {
     pub purpose: T,
@@ -58,7 +62,8 @@ impl<T> Window<T> {
         let size_bytes =
             self.size_bytes.max(if is_flow_controlled { MIN_FLOW_CONTROLLED_BYTES } else { MIN_PAGE_BYTES });
         let used_bytes: usize = self.requests.values().map(|request| request.max_bytes).sum();
-        let max_bytes = desired_bytes.min(size_bytes);
+        let share_bytes = (size_bytes / REQUESTS_PER_WINDOW).clamp(MIN_FLOW_CONTROLLED_BYTES, MAX_PAGE_BYTES);
+        let max_bytes = desired_bytes.min(size_bytes).min(share_bytes);
         (self.requests.len() < MAX_REQUESTS && used_bytes + max_bytes <= size_bytes).then_some(max_bytes)
     }
 
@@ -86,11 +91,11 @@ impl<T> Window<T> {
         self.min_response_time = self.min_response_time.min(response_time);
         // `round_trip` rises with a standing queue, and `min_response_time` is too high until a small response arrives.
         let is_late = response_time > self.min_response_time.min(round_trip) + MAX_QUEUE_DELAY;
-        let delivered_bytes = (self.received_bytes - request.received_bytes).min(MAX_PAGE_BYTES as u64) as usize;
+        let delivered_bytes = (self.received_bytes - request.received_bytes).min(MAX_WINDOW_BYTES as u64) as usize;
         self.size_bytes = if is_late {
             self.size_bytes / 2
         } else {
-            self.size_bytes.max(delivered_bytes * 3 / 2).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES)
+            self.size_bytes.max(delivered_bytes * 3 / 2).clamp(MIN_PAGE_BYTES, MAX_WINDOW_BYTES)
         };
         Some(request)
     }
