@@ -47,8 +47,12 @@ pub(super) fn list_stoppable_relays<'a>(
     input: &'a CheckInput,
     candidate_labels: &[String],
 ) -> Result<Vec<&'a RelayReport>> {
-    let candidate_ids = candidate_labels.iter().map(|label| Ok(resolve_label(input.directory, label)?.id));
-    let candidate_ids = candidate_ids.collect::<Result<BTreeSet<_>>>()?;
+    let resolve_candidate = |label: &String| {
+        let relay = resolve_label(input.directory, label)?;
+        ensure!(!relay.is_removed(input.epoch), "relay {label} has been removed; its handover says when it may stop");
+        Ok(relay.id)
+    };
+    let candidate_ids = candidate_labels.iter().map(resolve_candidate).collect::<Result<BTreeSet<_>>>()?;
     let (check, _) = Check::new(input)?;
     let mut reasons = [input.registry_problems, input.find_leader_reason().as_slice()].concat();
     reasons.extend(check.list_custody_reasons());
