@@ -42,7 +42,7 @@ struct Check<'a> {
 
 /// Returns relays among `candidate_labels` that can go down together now, or among all if there are none.
 ///
-/// A relay that is recovering counts as missing, and can always go down itself. At most one replica is ever missing.
+/// A relay that is recovering counts as missing, but still serves. So only an unreachable one may go down in any case.
 pub(super) fn list_stoppable_relays<'a>(
     input: &'a CheckInput,
     candidate_labels: &[String],
@@ -78,9 +78,12 @@ pub(super) fn list_stoppable_relays<'a>(
     relays.sort_by_key(|relay| relay.replica.is_none());
     relays.retain(|relay| {
         let has_room = |(ids, max_count): &(Vec<RelayId>, usize)| {
-            !ids.contains(&relay.id) || ids.iter().filter(|id| missing_ids.contains(id)).count() < *max_count
+            !ids.contains(&relay.id)
+                || ids.iter().filter(|&&id| id != relay.id && missing_ids.contains(&id)).count() < *max_count
         };
-        missing_ids.contains(&relay.id) || limits.iter().all(has_room) && missing_ids.insert(relay.id)
+        let is_stoppable = ["unreachable", "incompatible"].contains(&relay.state) || limits.iter().all(has_room);
+        missing_ids.extend(is_stoppable.then_some(relay.id));
+        is_stoppable
     });
     let missing_names = Vec::from_iter(input.relays.iter().filter(is_missing).map(|relay| relay.name.as_str()));
     ensure!(
@@ -383,6 +386,9 @@ mod tests {
         assert_eq!(fixture.list_stoppable([0, 2, 5, 6]), [5]);
         fixture.relays[6].repair_backlog_epochs = Some(1);
         assert_eq!([fixture.list_stoppable([0, 2, 5]), fixture.list_stoppable([5, 6])], [vec![], vec![6]]);
+        fixture.relays.iter_mut().for_each(|relay| relay.repair_backlog_epochs = Some(1));
+        fixture.relays[5].state = "unreachable";
+        assert_eq!(fixture.list_stoppable(0..7), [5]);
     }
 
     #[test]
