@@ -177,6 +177,22 @@ fn second_device_gets_contacts_sent_texts_and_blocks() {
 }
 
 #[test]
+fn catch_up_covers_an_inbox_that_its_own_messages_reveal() {
+    let mut phones = Phones::new();
+    phones.add_device("alice", "laptop");
+    phones.invite("alice", "bob");
+    phones.run(&["alice"]);
+    let world = phones.open("laptop");
+    world.relays.reads.clear();
+    world.core.request_catch_up(world.time);
+    while world.core.get_catch_up_result().is_none() {
+        world.run_for(Duration::from_millis(10));
+    }
+    let mut inbox_reads = world.relays.reads.iter().filter(|seen| seen.content.inbox.is_some());
+    assert!(inbox_reads.any(|seen| seen.list_epochs() == [world.time.epoch()]));
+}
+
+#[test]
 fn stranger_becomes_a_contact_through_a_published_address() {
     let mut phones = Phones::new();
     let world = phones.open("alice");
