@@ -72,6 +72,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [The client's network stack in three layers](client-layers.md)
 - [The phone's calls to the registry and the issuer](registry-calls.md)
 - [Several devices of one member](devices.md)
+- [Contacts](contacts.md)
 - [Two homes of one member](takeover.md)
 - [Admission slots of several devices](admission-slots.md)
 - [A home in plain SQLite](plain-sqlite-home.md)

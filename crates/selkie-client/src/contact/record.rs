@@ -67,12 +67,12 @@ pub struct ContactRecord {
     /// The contact's latest inboxes, newest first.
     #[prost(message, repeated, tag = "10")]
     pub announcements: Vec<Announcement>,
-    /// The oldest of this member's inboxes that the contact may still write to.
+    /// The oldest of this member's inboxes that the contact can have been told.
     #[prost(bytes, tag = "11")]
-    pub known_location: Vec<u8>,
-    /// Whether the contact is known to have an address of this member.
-    #[prost(bool, tag = "12")]
-    pub has_acknowledged: bool,
+    pub first_own_location: Vec<u8>,
+    /// The newest that it is known to have, or empty.
+    #[prost(bytes, tag = "12")]
+    pub acknowledged_location: Vec<u8>,
 }
 
 /// One of a contact's inboxes.
@@ -102,8 +102,8 @@ impl ContactRecord {
             secret: secret.into(),
             name: name.into(),
             first_epoch: first_epoch.0,
-            known_location: own_location.0.into(),
-            has_acknowledged: role == Role::Inviter,
+            first_own_location: own_location.0.into(),
+            acknowledged_location: if role == Role::Inviter { own_location.0.into() } else { Vec::new() },
             ..Self::default()
         }
     }
@@ -133,7 +133,8 @@ impl ContactRecord {
             && self.id == derive_contact_id(&self.secret)
             && [0, 32].contains(&self.pair_secret.len())
             && self.announcements.iter().all(|announcement| announcement.location.len() == Location::BYTES)
-            && self.known_location.len() == Location::BYTES
+            && self.first_own_location.len() == Location::BYTES
+            && [0, Location::BYTES].contains(&self.acknowledged_location.len())
             && self.announcements.len() <= MAX_ANNOUNCEMENTS
             && (self.announcements.iter().map(|announcement| announcement.epoch))
                 .chain([self.first_epoch])
@@ -156,28 +157,26 @@ impl ContactRecord {
         for record in [self, other].into_iter().filter(|record| record.has_chat()) {
             merged.name = merged.name.min(record.name.clone());
             merged.code = merged.code.max(record.code.clone());
+            merged.first_own_location = merged.first_own_location.min(record.first_own_location.clone());
             merged.first_epoch = merged.first_epoch.min(record.first_epoch);
             if record.pair_secret == merged.pair_secret {
                 record
                     .announcements
                     .iter()
                     .for_each(|Announcement { location, epoch }| merged.add_location(location, *epoch));
-                merged.merge_known_location(record);
+                merged.acknowledged_location = merged.acknowledged_location.max(record.acknowledged_location.clone());
             }
         }
         merged
     }
 
-    /// The newest acknowledged inbox counts. Before that, the contact can have been told of any device's first one.
-    fn merge_known_location(&mut self, other: &Self) {
-        let takes_other = match (self.has_acknowledged, other.has_acknowledged) {
-            (true, true) => other.known_location > self.known_location,
-            (false, false) => other.known_location < self.known_location,
-            (_, has_other_acknowledged) => has_other_acknowledged,
-        };
-        if takes_other {
-            (self.known_location, self.has_acknowledged) = (other.known_location.clone(), other.has_acknowledged);
-        }
+    pub fn has_acknowledged(&self) -> bool {
+        !self.acknowledged_location.is_empty()
+    }
+
+    /// Returns the oldest of this member's inboxes that the contact may still write to.
+    pub fn get_known_location(&self) -> &[u8] {
+        if self.has_acknowledged() { &self.acknowledged_location } else { &self.first_own_location }
     }
 
     /// Takes note that a message of `epoch` has announced `location`.
@@ -203,7 +202,7 @@ impl ContactRecord {
         match self.role() {
             _ if self.standing() != Standing::Open => ContactState::Blocked,
             Role::Inviter if self.pair_secret.is_empty() => ContactState::Invited,
-            Role::Invitee if !self.has_acknowledged => ContactState::Accepted,
+            Role::Invitee if !self.has_acknowledged() => ContactState::Accepted,
             Role::Requester if self.announcements.is_empty() => ContactState::Requested,
             _ => ContactState::Active,
         }
@@ -290,8 +289,8 @@ mod tests {
         if let pair_number @ 1.. = rng.random_range(0..3) {
             (record.pair_secret, record.acceptance_epoch) = (vec![pair_number; 32], (pair_number % 2).into());
             record.add_location(&[rng.random_range(0..3); Location::BYTES], rng.random_range(0..3));
-            record.has_acknowledged = rng.random();
-            record.known_location = vec![rng.random_range(1..4); Location::BYTES];
+            record.first_own_location = vec![rng.random_range(0..2); Location::BYTES];
+            record.acknowledged_location = vec![rng.random_range(1..4); Location::BYTES];
         }
         match rng.random_range(0..8) {
             0 => ContactRecord::from_standing(record.id, Standing::Removed),

@@ -177,6 +177,23 @@ fn second_device_gets_contacts_sent_texts_and_blocks() {
 }
 
 #[test]
+fn third_update_of_an_epoch_takes_no_id_that_was_prepared_in_it() {
+    let mut world = World::connect(9, 1);
+    let (epoch, start_time) = (world.time.epoch(), world.time);
+    world.core.link_devices(start_time, start_time).unwrap();
+    for name in ["bob", "carol", "dave"] {
+        world.core.invite_contact(world.time, name).unwrap();
+        world.run_for(Duration::from_secs(3));
+    }
+    world.core.prepare(world.time);
+    world.run_for(EPOCH_DURATION);
+    let mut ids =
+        Vec::from_iter(world.relays.publishes.iter().map(|seen| (seen.content.0.epoch(), seen.content.0.id())));
+    ids.dedup();
+    assert!(ids.iter().map(|id| id.0).eq([epoch, epoch, epoch.next()]));
+}
+
+#[test]
 fn catch_up_covers_an_inbox_that_its_own_messages_reveal() {
     let mut phones = Phones::new();
     phones.add_device("alice", "laptop");

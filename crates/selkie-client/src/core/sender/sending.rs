@@ -142,7 +142,9 @@ impl Sending {
         if self.attempt.is_none() && self.is_in_backlog(pass.context.now) && pass.backlog.is_holding(pass.context) {
             return self.defer_message(pass.context);
         }
-        if let Some(previous) = previous.filter(|_| self.attempt.is_none() && !self.outgoing.was_attempted) {
+        // A silent message was allotted an id of the current epoch.
+        let may_use_previous = self.attempt.is_none() && !self.outgoing.was_attempted && !self.outgoing.is_silent();
+        if let Some(previous) = previous.filter(|_| may_use_previous) {
             self.start_attempt(pass, previous, true)?;
         }
         if self.attempt.is_none() && self.first_epoch <= current.epoch {

@@ -67,7 +67,7 @@ impl Store {
             return self.acknowledge_address(&record).map(|()| true);
         }
         // The inbox can be one that another device has made, and of which this one has yet to learn.
-        (record.known_location, record.has_acknowledged) = (location.0.into(), true);
+        record.acknowledged_location = location.0.into();
         let sql = "DELETE FROM outbox_items
                    WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ? AND content <= ?";
         self.execute(sql, (&record.secret, ADDRESS_KIND.0, location.0))?;

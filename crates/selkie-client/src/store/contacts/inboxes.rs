@@ -165,6 +165,17 @@ impl Store {
         Ok(location)
     }
 
+    /// Reads the inboxes from `first_location` on up to the present, and returns how many were closed.
+    pub(super) fn reopen_inboxes(&self, first_location: &[u8]) -> Result<usize> {
+        let inboxes = "inboxes WHERE location >= ? AND end_epoch IS NOT NULL";
+        let sql = format!(
+            "UPDATE channels SET kind = 'inbox' WHERE id IN (SELECT channel_id FROM {inboxes}) AND +kind != 'inbox'"
+        );
+        let reopened_count = self.execute(&sql, [first_location])?;
+        let sql = format!("UPDATE inboxes SET end_epoch = NULL WHERE channel_id IN (SELECT channel_id FROM {inboxes})");
+        self.execute(&sql, [first_location]).map(|_| reopened_count)
+    }
+
     /// Stops reading each old inbox that no contact writes to any more, once it is read completely. Another device's contact
     /// can make it necessary again. Returns whether an inbox has closed or opened.
     pub(super) fn update_open_inboxes(&self, network: &Network, now: Timestamp) -> Result<bool> {
@@ -172,12 +183,9 @@ impl Store {
         let oldest: Option<[u8; Location::BYTES]> = self.query_value("SELECT min(known_location) FROM contacts", [])?;
         let oldest = oldest.map_or(current, Location).min(current);
         let time = self.estimate_network_time(now)?;
-        let sql = "UPDATE channels SET kind = 'inbox' WHERE id IN (SELECT channel_id FROM inboxes
-                   WHERE NOT is_published AND location >= ?) AND kind = 'closed_inbox'";
-        let mut changed_count = self.execute(sql, [oldest.0])?;
-        let sql = "UPDATE inboxes SET end_epoch = iif(location < ?1, ?2, NULL)
-                   WHERE NOT is_published AND (location < ?1) = (end_epoch IS NULL)";
-        self.execute(sql, (oldest.0, time.epoch().0 + CLOSING_EPOCH_COUNT + 1))?;
+        let mut changed_count = self.reopen_inboxes(&oldest.0)?;
+        let sql = "UPDATE inboxes SET end_epoch = ? WHERE NOT is_published AND location < ? AND end_epoch IS NULL";
+        self.execute(sql, (time.epoch().0 + CLOSING_EPOCH_COUNT + 1, oldest.0))?;
         let sql = "SELECT id, end_epoch FROM inboxes JOIN channels ON id = channel_id
                    WHERE end_epoch IS NOT NULL AND kind = 'inbox'";
         for (id, end_epoch) in self.query_rows(sql, [], |row| Ok((ChannelId(row.get(0)?), Epoch(row.get(1)?))))? {

@@ -109,7 +109,7 @@ impl Store {
             let secret = hash_parts("selkie adopted chat v1", &[owner_key.expose_seed(), &pair_secret]);
             let record = ContactRecord {
                 pair_secret: pair_secret.into(),
-                has_acknowledged: true,
+                acknowledged_location: own_location.0.into(),
                 ..ContactRecord::new(role, &secret, &name, Epoch(0), own_location)
             };
             if self.load_contact(record.id)?.is_none() {
@@ -234,12 +234,17 @@ impl Store {
                 channel_id.filter(|_| merged.has_chat()).map(|id| id.0),
                 merged.derive_receiving_key().map(|key| key.derive_hint_key().0),
                 merged.derive_code_hint_key().map(|key| key.0),
-                is_open.then_some(&merged.known_location),
-                merged.has_acknowledged,
+                is_open.then_some(merged.get_known_location()),
+                merged.has_acknowledged(),
             ),
         )?;
         if !is_open && previous.as_ref().is_some_and(|previous| previous.standing() == Standing::Open) {
             self.replace_push_handle()?;
+        }
+        // Another device's contact can have written to an inbox after this device had closed it, and have left it since.
+        if is_open && previous.as_ref().is_none_or(|previous| previous.first_own_location != merged.first_own_location)
+        {
+            self.reopen_inboxes(&merged.first_own_location)?;
         }
         match (previous.filter(ContactRecord::has_chat), channel_id) {
             (Some(previous), Some(id)) if !merged.has_chat() => self.delete_chat(id, &get_chat(&previous))?,

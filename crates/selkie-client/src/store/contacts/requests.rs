@@ -115,7 +115,7 @@ impl Store {
     pub(crate) fn accept_contact_request(&self, id: &str, name: &str, now: Timestamp) -> Result<()> {
         let own_location = self.require_inbox(now)?;
         let record =
-            ContactRecord { name: name.into(), known_location: own_location.0.into(), ..self.find_request(id)? };
+            ContactRecord { name: name.into(), first_own_location: own_location.0.into(), ..self.find_request(id)? };
         self.add_contact(&record)?;
         self.announce_address(&record, now)?;
         self.acknowledge_address(&record)?;

@@ -159,11 +159,12 @@ impl Model {
 #[test]
 fn each_text_reaches_every_device_once_in_any_schedule() {
     // `CONTACT_SEEDS=1-500` runs others. In 382 an announcement goes to an inbox that only one device still reads,
-    // and in 1144 two devices with different inboxes accept one request.
+    // and in 1144 two devices with different inboxes accept one request. In 5684 a device learns of a contact only
+    // after that has used and left an inbox.
     let range = std::env::var("CONTACT_SEEDS").ok();
     let bounds = range.as_ref().and_then(|range| range.split_once('-'));
     let seeds = bounds.map(|(first, last)| Vec::from_iter(first.parse().unwrap()..=last.parse().unwrap()));
-    for seed in seeds.unwrap_or_else(|| (0..24).chain([382, 1144]).collect()) {
+    for seed in seeds.unwrap_or_else(|| (0..24).chain([382, 1144, 5684]).collect()) {
         println!("seed {seed}");
         let mut phones = Phones::new(seed);
         let members = Vec::from_iter((0..MEMBER_COUNT).map(|_| phones.add_member()));

@@ -1,0 +1,83 @@
+# Contacts
+
+**Problem.** A direct chat was a channel of two, so each cost a subscription and a read per epoch. An inbox removes that cost, but
+all contacts then write under one tag. The phone has to find each message's writer, pairs have to agree on keys, and a member's devices have
+to agree on contacts and inboxes, in any order of arrival: a catch-up reads the newest epoch first.
+
+Unless a figure is given, the options below were only reasoned about.
+
+## Finding the writer
+
+| Option | Objection |
+|---|---|
+| Try each key on the ciphertext | 1,000 decryptions of up to 64 KiB |
+| A hint per pair and epoch, in a table | A store could match one writer's messages within an epoch, and the table takes 1,000 hashes per epoch anyway |
+| The contact's number, encrypted to the inbox | It needs 32 bytes, and a size class has 3 to spare |
+| **A keyed hash of the nonce's first 16 bytes, as its last 8** | One hash per contact and message |
+
+The scan reads the keys from SQLite in the transaction that saves the message. A cache in the core would miss an invite that another process has just made.
+
+| Contacts | Receive one text, in memory | Work per epoch | Invite, on disk | Change the inbox, on disk | Export |
+|---|---|---|---|---|---|
+| 85 | 36 µs | 19 µs | 5 ms | 11 ms | 15 KB |
+| 1,000 | 132 µs | 21 µs | 48 ms | 111 ms | 169 KB |
+| 4,096 | 444 µs | 21 µs | 100 ms | 336 ms | 696 KB |
+
+One run of `measure_contact_counts` on a loaded x86-64 machine, in the test profile. On disk, the commit of a text took 4 to 24 ms, which varied with
+the disk's load. An invite grows because it rewrites the key file. On a local network with real proofs, `contact accept` took 0.5 s, and `contact list` 0.1 to 0.8 s.
+One `contact list` that also confirmed an acceptance took 3.4 s, for a reason that was not found.
+
+## Invites
+
+A code that held the pair's secret would let everybody who ever sees it write as the contact. It holds a public key instead, and the acceptor
+chooses the secret. Each introduction has a fresh ephemeral key: with one per pair, a store that knows a published address could link a requester's epochs.
+
+Every message carries the introduction until the other side answers. So no text depends on an earlier message, except one within 100 bytes of the maximum.
+
+The earliest acceptance wins, which is known only after the catch-up. Taking the first one seen would prefer the *latest*. A later user of the code
+becomes a request, so that the user notices it and no text is lost.
+
+**Limit.** Two devices that see two acceptances of the same two minutes in different orders can bind different people. They then converge on the earlier
+one, but texts that the other device has sent or shown meanwhile stay as they were. The merge is tested, and this schedule is not.
+
+## Messages that precede their key
+
+They are held, up to 512 or 4 MiB per inbox. Evicting would let a flood delete a text, so beyond that the phone notes the epoch, and reads it again when it gets a key.
+
+## Devices
+
+Copies were to go to the member's own inbox. They use a hidden channel instead, which costs a member with a second device one more tag:
+
+- A device that was absent beyond the retention has only an inbox that the others have closed.
+- A contact who runs a relay would see when the member *sends*, to anybody.
+- A flood of the inbox would delay the block that is meant to end it.
+
+Records merge in any order. A device keeps one message pending on that channel, and sends two per epoch. Starting the copies only once an imported
+device has answered would spare exports that serve as backups, but the first copies would then wait until both devices had been online in turn.
+
+## Changing the inbox
+
+"Read the old inbox until every contact has acknowledged" loses texts once a contact has two devices: one acknowledges, and the other, back from
+an absence, writes to the old inbox before it has caught up. Holding every send until the catch-up would delay the most common send. The sender instead
+repeats each text that went to an inbox after a newer one was announced, and the receiver's digest drops the duplicate.
+
+Each inbox lists the contacts that were blocked before it. If two devices change the inbox at once and the winner lacks a block, both derive the same successor.
+
+## What the tests found
+
+`store/contacts/tests/model.rs` runs three members with up to three devices through random invites, requests, texts, blocks, changes of the inbox and partial
+reads. All hand-picked scenarios had passed before its first run.
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 1 | A new device showed a text that was read before the export, because it came again by another route | An export has the marks of all retained texts |
+| 382 | An outdated contact announced its inbox to one that only one device still read | Devices share announcements |
+| 1144 | Two devices accepted one request, and the merge kept the later inbox as the oldest in use | That field merges by minimum |
+| 5684 | A device learned of a contact only after that had used and left an inbox which the device had closed | A new contact reopens the inboxes that it can have been told |
+
+The first guess for 382 was wrong: that two announcements were read in reverse order. That schedule loses a text too by reasoning, so a record keeps
+the last four announcements, and it has a test of its own.
+
+Four homes of two members then sent 74 texts on a local network, and changed their inboxes eight times, while their commands were killed after 0.1 to 20 s. Each home
+printed each text of the other three once. One device took three ids of an epoch, because a copy that was due at the next epoch's start used an id that was left from the previous one.
+Silent messages no longer do that.
