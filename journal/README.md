@@ -64,6 +64,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Flow control between relays](flow-control.md)
 - [Failure detection with few pings](few-pings.md)
 - [Who may set the network time](network-time.md)
+- [What phones cost a proxy](proxy-capacity.md)
 - [Congestion control](overload.md)
 - [Sharing a relay among unauthenticated connections](flood-protection.md)
 
