@@ -75,7 +75,7 @@ reads. All hand-picked scenarios had passed before its first run.
 | 1144 | Two devices accepted one request, and the merge kept the later inbox as the oldest in use | That field merges by minimum |
 | 5684 | A device learned of a contact only after that had used and left an inbox which the device had closed | A new contact reopens the inboxes that it can have been told |
 
-The first guess for 382 was wrong: that two announcements were read in reverse order. That schedule loses a text too by reasoning, so a record keeps
+After these fixes, seeds 1,500 to 4,499 passed. The first guess for 382 was wrong: that two announcements were read in reverse order. That schedule loses a text too by reasoning, so a record keeps
 the last four announcements, and it has a test of its own.
 
 Four homes of two members then sent 74 texts on a local network, and changed their inboxes eight times, while their commands were killed after 0.1 to 20 s. Each home
