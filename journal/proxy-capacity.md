@@ -29,7 +29,7 @@ The profile is flat. The kernel has 29%, and X25519 is the largest item, with 3 
 | Admission records | 20 admissions a second fill the table in an hour | Eight per connection. One with full quotas and no accusation is dropped after ten minutes, which can only cost a verification. |
 | Reads | A week of an inbox is 20,160 | 512 open, and a burst of 24,000 |
 | Counting open requests and streams | Each request scanned them all | Counters. This workload has too few reads to show the gain. |
-| The public tier's 20% of a core | Handshakes and proofs use it up at about 100 admissions a second | Proofs count for less on a relay with several cores. Exempting valid proofs was rejected: a member can randomize one without end. |
+| The public tier's 20% of a core | By estimate, handshakes and proofs use it up at 100 to 200 admissions a second | Proofs count for less on a relay with several cores. Exempting valid proofs was rejected: a member can randomize one without end. |
 
 The rate of a proxy's reads through second hops stays a constant, because the hops enforce it and do not know the proxy's machine.
 
