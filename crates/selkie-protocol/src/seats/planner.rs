@@ -155,8 +155,23 @@ impl<'a> Planner<'a> {
         planner
     }
 
+    /// Returns the layout without the zones that lack a vote quorum of relays with half of the median weight, if another zone
+    /// can fill a cell. Their cells would be far from their own voters, and would not survive a cut either.
+    fn remove_thin_zones(&self) -> wire::CellLayout {
+        let scale = WeightScale::new(self.input.relays.iter().map(Arc::as_ref), Role::Validator);
+        let count_relays = |zone: &wire::Zone| {
+            let relays = self.input.relays.iter().filter(|relay| zone.regions.contains(&relay.region));
+            relays.filter(|relay| 2 * scale.get_weight(relay) >= scale.median()).count()
+        };
+        let mut layout = self.input.layout.clone();
+        if layout.zones.iter().any(|zone| count_relays(zone) >= VALIDATOR_GROUP_SIZE) {
+            layout.zones.retain(|zone| count_relays(zone) > VALIDATOR_GROUP_SIZE / 2);
+        }
+        layout
+    }
+
     fn prefer_zones(&mut self, network_id: &NetworkId) {
-        let Input { relays, layout, .. } = self.input;
+        let (relays, layout) = (self.input.relays, self.remove_thin_zones());
         let list_ranks = |zone: &[String]| {
             let get_rank = |region| zone.iter().position(|name| name == region).unwrap_or(zone.len()) as u8;
             relays.iter().map(|relay| get_rank(&relay.region)).collect()

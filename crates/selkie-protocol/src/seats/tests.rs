@@ -333,3 +333,21 @@ fn seats_follow_the_weights() {
         }
     }
 }
+
+#[test]
+fn zone_without_a_vote_quorum_of_capable_relays_gets_no_cell() {
+    let coordinator_counts = [100, 5].map(|bandwidth_mbit_s| {
+        let test = TestNetwork::with_edit(24, |file| {
+            for (index, relay) in file.relays.iter_mut().enumerate() {
+                relay.region = format!("{}-{}", if index < 5 { "far" } else { "near" }, index % 3);
+            }
+            let capacity = wire::Capacity { bandwidth_kbit_s: 1000 * bandwidth_mbit_s, ..wire::Capacity::DEFAULT };
+            file.relays[4].capacity = Some(CapacitySection::from_wire(capacity));
+            let create_zone =
+                |name| ZoneSection { weight: 1, regions: (0..3).map(|index| format!("{name}-{index}")).collect() };
+            file.cells = Some(CellsSection { zones: ["near", "far"].map(create_zone).into(), ..Default::default() });
+        });
+        test.list_relay_ids().take(5).filter(|&relay_id| test.roster().is_coordinator(relay_id)).count()
+    });
+    assert_eq!(coordinator_counts, [3, 0]);
+}
