@@ -108,10 +108,9 @@ impl DeviceTable {
         Ok(row.map(|(device_index, slot, min_interval_s)| HandleRow { device_index, slot, min_interval_s }))
     }
 
-    /// Returns the device's index, and whether it has an endpoint.
-    pub fn find_device(&self, id: &DeviceId) -> Result<Option<(DeviceIndex, bool)>> {
-        let mut query = self.0.prepare_cached("SELECT device_index, endpoint IS NOT NULL FROM devices WHERE id = ?")?;
-        Ok(query.query_row([id], |row| row.try_into()).optional()?)
+    pub fn find_device(&self, id: &DeviceId) -> Result<Option<DeviceIndex>> {
+        let mut query = self.0.prepare_cached("SELECT device_index FROM devices WHERE id = ?")?;
+        Ok(query.query_row([id], |row| row.get(0)).optional()?)
     }
 
     pub fn find_endpoint(&self, device_index: DeviceIndex) -> Result<Option<(PushKey, wire::PushEndpoint)>> {
@@ -129,7 +128,7 @@ impl DeviceTable {
     pub fn set_endpoint(&self, secret: &DeviceSecret, endpoint: &wire::PushEndpoint) -> Result<DeviceIndex> {
         let (id, endpoint) = (secret.derive_id(), endpoint.encode_to_vec());
         // An upsert would use up an index each time.
-        if let Some((device_index, _)) = self.find_device(&id)? {
+        if let Some(device_index) = self.find_device(&id)? {
             let sql = "UPDATE devices SET endpoint = ?, gone_time_ms = NULL WHERE device_index = ?";
             self.0.prepare_cached(sql)?.execute(params![endpoint, device_index])?;
             return Ok(device_index);

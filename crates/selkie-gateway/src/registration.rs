@@ -103,7 +103,7 @@ async fn answer_request(
         gateway_request::Body::Unregister(_) => {
             let metrics = gateway.metrics.clone();
             let deletion = gateway.writer.run_job(move |table| {
-                let Some((device_index, _)) = table.find_device(&secret.derive_id())? else { return Ok(()) };
+                let Some(device_index) = table.find_device(&secret.derive_id())? else { return Ok(()) };
                 metrics.devices.dec();
                 table.delete_device(device_index)
             });
@@ -148,14 +148,14 @@ async fn set_endpoint(
         let detail = "code is not that of a recent test push to this device and endpoint";
         return Err(Rejection::new(RejectionCode::Unauthorized, detail));
     }
-    let metrics = gateway.metrics.clone();
+    let (metrics, endpoint_hash) = (gateway.metrics.clone(), endpoint.compute_hash());
     let update = gateway.writer.run_job(move |table| {
         metrics.devices.inc_by(table.find_device(&secret.derive_id())?.is_none().into());
         table.set_endpoint(&secret, &endpoint)
     });
     let device_index = update.await;
     gateway.wakes.retry_device(device_index);
-    Ok(build_status(gateway, device_index, Vec::new(), true).await)
+    Ok(build_status(gateway, device_index, Vec::new(), endpoint_hash).await)
 }
 
 async fn set_handles(
@@ -166,20 +166,25 @@ async fn set_handles(
     check_settings(&settings)?;
     let (keys, id) = (gateway.keys.clone(), secret.derive_id());
     let update = gateway.writer.run_job(move |table| {
-        let Some((device_index, has_endpoint)) = table.find_device(&id)? else { return Ok(None) };
-        Ok(Some((device_index, table.set_handles(&keys, &id, device_index, &settings)?, has_endpoint)))
+        let Some(device_index) = table.find_device(&id)? else { return Ok(None) };
+        let endpoint_hash = table.find_endpoint(device_index)?.map(|(_, endpoint)| endpoint.compute_hash());
+        Ok(Some((
+            device_index,
+            table.set_handles(&keys, &id, device_index, &settings)?,
+            endpoint_hash.unwrap_or_default(),
+        )))
     });
-    let (device_index, handles, has_endpoint) =
+    let (device_index, handles, endpoint_hash) =
         update.await.ok_or_else(|| Rejection::new(RejectionCode::Unauthorized, "the device is not registered"))?;
-    Ok(build_status(gateway, device_index, handles, has_endpoint).await)
+    Ok(build_status(gateway, device_index, handles, endpoint_hash).await)
 }
 
 async fn build_status(
     gateway: &Gateway,
     device_index: DeviceIndex,
     handles: Vec<u8>,
-    has_endpoint: bool,
+    endpoint_hash: prost::bytes::Bytes,
 ) -> gateway_response::Body {
     let last_number = gateway.wakes.fetch_last_number(device_index).await;
-    gateway_response::Body::Status(wire::DeviceStatus { handles: handles.into(), last_number, has_endpoint })
+    gateway_response::Body::Status(wire::DeviceStatus { handles: handles.into(), last_number, endpoint_hash })
 }

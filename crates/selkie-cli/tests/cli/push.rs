@@ -198,3 +198,73 @@ fn read_push_address(workspace: &Workspace) -> PushAddress {
     PushAddress::from_bytes(&query_bytes(workspace, "SELECT address FROM push_records WHERE origin = 'device'"))
         .unwrap()
 }
+
+/// Makes `accepting_name` a contact of bob, and returns the invite code.
+async fn add_contact(workspace: &Workspace, accepting_name: &str) -> String {
+    let code = workspace.run(&format!("--home bob contact invite {accepting_name}")).await;
+    workspace.run(&format!("--home {accepting_name} contact accept bob {code}")).await;
+    workspace.run("--home bob contact list").await;
+    code
+}
+
+#[tokio::test]
+async fn push_shows_a_text_in_the_inbox_that_another_device_has_created() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["alice", "bob"]).await;
+    add_contact(&workspace, "alice").await;
+    let mut phone = Phone::enable_push(&workspace).await;
+    let laptop = Client::create(&workspace.join("laptop"), &workspace.join("bob/network.toml")).unwrap();
+    laptop.import_identity(&phone.client.export_identity().unwrap()).unwrap();
+    drop(laptop);
+    workspace.run("--home laptop contact change-inbox").await;
+    workspace.run("--home alice contact list").await;
+    workspace.run("--home alice send bob hello").await;
+    assert_eq!(phone.show_next_push().await, "alice: hello");
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn second_user_of_an_invite_code_gets_the_handle_throttled() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["alice", "bob", "carol"]).await;
+    let mut phone = Phone::enable_push(&workspace).await;
+    let code = add_contact(&workspace, "alice").await;
+    workspace.run(&format!("--home carol contact accept bob {code}")).await;
+    send_texts(&Client::open(&workspace.join("carol")).unwrap(), "bob", 12).await;
+    while phone.list_handles().iter().all(|(_, min_interval_s)| *min_interval_s == 0) {
+        let body = phone.receive_body().await;
+        assert_eq!(phone.client.handle_push(&body).await.unwrap().messages, []);
+    }
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn enabling_push_again_repairs_a_registration_that_a_copy_has_changed_or_deleted() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["alice", "bob"]).await;
+    workspace.share_channel(&["alice", "bob"]).await;
+    let mut phone = Phone::enable_push(&workspace).await;
+    phone.client.write_backup(&workspace.join("backup")).unwrap();
+    std::fs::create_dir(workspace.join("copy")).unwrap();
+    std::fs::rename(workspace.join("backup"), workspace.join("copy/client.sqlite")).unwrap();
+    let copy = Client::create(&workspace.join("copy"), &workspace.join("bob/network.toml")).unwrap();
+    copy.suspend();
+    for is_deleted in [false, true] {
+        if is_deleted {
+            // The gateway then numbers the pushes from 0 again, as after the loss of its disk.
+            copy.disable_push().await.unwrap();
+        } else {
+            let (address, mut bodies) = start_push_service().await;
+            copy.enable_push(GATEWAY_NAME, &PushEndpoint::WebPush { url: format!("http://{address}/") }).await.unwrap();
+            copy.handle_push(&finish(bodies.recv()).await.unwrap()).await.unwrap();
+        }
+        assert_eq!(phone.client.enable_push(GATEWAY_NAME, &phone.endpoint).await.unwrap(), PushState::Testing);
+        assert_eq!(phone.show_next_push().await, "");
+        workspace.run(&format!("--home alice send chat {is_deleted}")).await;
+        assert_eq!(phone.show_next_push().await, format!("chat: {is_deleted}"));
+    }
+    devnet.stop(Signal::TERM).await;
+}

@@ -35,7 +35,8 @@ impl Client {
         if let Some(device) = &stored
             && device.state == PushState::Enabled
             && device.endpoint == endpoint.to_wire(&device.secret)
-            && self.send_handles().await? == PushState::Enabled
+            // A copy of the home, or this one before its restore, can have set another endpoint.
+            && self.send_handles().await? == device.endpoint.compute_hash()
         {
             return self.update_store(|store| store.set_admission_preparation(true)).map(|()| PushState::Enabled);
         }
@@ -83,7 +84,8 @@ impl Client {
         let now = self.shared.get_time();
         self.update_store(|store| {
             let time = store.estimate_network_time(now)?;
-            if device.cursor == PushCursor::default() {
+            // A gateway that has lost its data counts from 0 again.
+            if device.cursor == PushCursor::default() || status.last_number < device.cursor.last_number {
                 store.save_push_cursor(PushCursor { time, last_number: status.last_number })?;
             }
             store.save_push_state(PushState::Enabled, &device.endpoint)?;
@@ -93,9 +95,9 @@ impl Client {
         self.send_handles().await.map(drop)
     }
 
-    /// Brings the gateway's handles up to date, and returns the state that its answer shows.
-    pub(super) async fn send_handles(&self) -> Result<PushState> {
-        let Some(device) = self.read_store(Store::load_push_device)? else { return Ok(PushState::Disabled) };
+    /// Brings the gateway's handles up to date, and returns the hash of the endpoint that it has, or no bytes.
+    pub(super) async fn send_handles(&self) -> Result<Bytes> {
+        let Some(device) = self.read_store(Store::load_push_device)? else { return Ok(Bytes::new()) };
         let settings = self.read_store(Store::list_handle_settings)?;
         let request = gateway_request::Body::SetHandles(wire::SetHandles { settings: settings.clone() });
         let status = match self.request_status(&device, request).await {
@@ -103,20 +105,22 @@ impl Client {
             result => result?,
         };
         let handles = split_chunks("handles", &status.handles)?;
-        if status.has_endpoint && handles.len() != settings.len() {
+        let has_endpoint = !status.endpoint_hash.is_empty();
+        if has_endpoint && handles.len() != settings.len() {
             return Err(reject_unexpected_reply().into());
         }
         self.update_store(|store| {
             // Another call may have changed the registration meanwhile.
             let is_same = |stored: &PushDevice| stored.secret.expose_bytes() == device.secret.expose_bytes();
             match store.load_push_device()?.filter(is_same) {
-                Some(PushDevice { state: PushState::Enabled, endpoint, .. }) if !status.has_endpoint => {
-                    store.save_push_state(PushState::Disabled, &endpoint).map(|()| PushState::Disabled)
+                Some(PushDevice { state: PushState::Enabled, endpoint, .. }) if !has_endpoint => {
+                    store.save_push_state(PushState::Disabled, &endpoint)
                 }
-                Some(stored) if status.has_endpoint => store.save_handles(&settings, handles).map(|()| stored.state),
-                stored => Ok(stored.map_or(PushState::Disabled, |stored| stored.state)),
+                Some(_) if has_endpoint => store.save_handles(&settings, handles),
+                _ => Ok(()),
             }
-        })
+        })?;
+        Ok(status.endpoint_hash)
     }
 
     /// Sends each change of the handles while this process does the home's network work. It never returns.

@@ -41,7 +41,10 @@ async fn code_is_valid_only_for_its_device_and_endpoint() {
         expect_refusal(fixture.set_handles(secret, &[[0; 3]]).await, Unauthorized, "not registered");
     }
     for _ in 0..2 {
-        assert!(fixture.set_endpoint(&secret, &endpoint, code).await.unwrap().has_endpoint);
+        assert_eq!(
+            fixture.set_endpoint(&secret, &endpoint, code).await.unwrap().endpoint_hash,
+            endpoint.compute_hash()
+        );
     }
     fixture.wait_for_metric("devices 1").await;
 }

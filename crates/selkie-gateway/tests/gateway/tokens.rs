@@ -66,7 +66,7 @@ async fn gone_endpoint_is_forgotten_and_a_new_one_keeps_the_handles() {
     fixture.wake_handle(handle, 1).await;
     service.receive_request().await;
     fixture.wait_for_metric("gone_endpoints_total 1").await;
-    assert!(!fixture.set_handles(&secret, &[[0; 3]]).await.unwrap().1.has_endpoint);
+    assert!(fixture.set_handles(&secret, &[[0; 3]]).await.unwrap().1.endpoint_hash.is_empty());
     assert!(fixture.register_device(&secret, &mut service).await == handle);
     fixture.wake_handle(handle, 2).await;
     assert_eq!(summarize_wakes(&service.receive_wakes(&secret).await), (2, vec![2]));

@@ -23,6 +23,13 @@ pub type DeviceId = [u8; 16];
 #[derive(Clone)]
 pub struct DeviceSecret(Zeroizing<[u8; 32]>);
 
+impl wire::PushEndpoint {
+    /// Returns the `endpoint_hash` of a `DeviceStatus`.
+    pub fn compute_hash(&self) -> bytes::Bytes {
+        hash_parts("selkie push endpoint v1", &[&prost::Message::encode_to_vec(self)]).to_vec().into()
+    }
+}
+
 impl DeviceSecret {
     /// Makes a random secret.
     pub fn generate(rng: &mut impl CryptoRng) -> Self {

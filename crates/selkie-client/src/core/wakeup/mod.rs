@@ -31,7 +31,7 @@ const STORED_ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum WakeupState {
     /// An announced text is being read.
     Reading,
-    /// The device has missed wake-ups, or an invite was accepted, so all chats need a catch-up.
+    /// The device has missed wake-ups or a change of the inbox, or an invite was accepted, so all chats need a catch-up.
     NeedsCatchUp,
     /// Nothing is left to do but [`ClientCore::finish_wakeup`].
     Done,
@@ -82,10 +82,10 @@ impl ClientCore {
         let is_answered = matches!(wakeup.phase, Phase::Answered);
         wakeup.enter_phase(&mut self.context, Phase::Failed);
         self.update_store(now, |store| {
-            if is_answered {
-                store.commit_wakes(&wakeup.list, store.estimate_network_time(now)?)?;
-            }
             let mut is_complete = has_caught_up || !wakeup.plan.needs_catch_up();
+            if is_answered {
+                store.commit_wakes(&wakeup.list, store.estimate_network_time(now)?, is_complete)?;
+            }
             for target in &wakeup.plan.targets {
                 is_complete &= store.has_target(target)?;
             }
@@ -132,6 +132,7 @@ impl Wakeup {
     /// Runs the current phase, and returns the next if it has ended.
     fn find_next_phase(&mut self, context: &mut Context, directory: &mut Arc<Directory>) -> Result<Option<Phase>> {
         if self.reads.is_finished(context, &self.plan.targets)? {
+            context.store.record_answers(&mut self.plan)?;
             return Ok(Some(Phase::Answered));
         }
         // The clock may have been set back.
@@ -157,7 +158,10 @@ impl Wakeup {
                 context.check_version(requests.view().directory())?;
                 self.reads.advance(context, requests, &self.plan.targets)?;
                 *directory = requests.view().directory().clone();
-                Ok(self.reads.is_finished(context, &self.plan.targets)?.then_some(Phase::Answered))
+                match self.reads.is_finished(context, &self.plan.targets)? {
+                    true => self.find_next_phase(context, directory),
+                    false => Ok(None),
+                }
             }
             _ => {
                 let connections = Connections::for_wakeup(context.now, ViewTracker::open(context, directory.clone())?);

@@ -93,7 +93,7 @@ impl Device {
         let list =
             WakeList { time, last_number, wakes: vec![Wake { slot, epoch: time.epoch(), hint }; count as usize] };
         let target_count = self.store.plan_wakes(&list).unwrap().targets.len();
-        self.store.commit_wakes(&list, time).unwrap();
+        self.store.commit_wakes(&list, time, true).unwrap();
         target_count
     }
 

@@ -53,11 +53,15 @@ pub(crate) struct WakePlan {
     unwanted_slots: Vec<u8>,
     /// If the device has missed wake-ups, the first epoch that they can name.
     gap_epoch: Option<Epoch>,
+    /// Whether a text can be in an inbox that another device has created, and that this one has not heard of.
+    may_lack_inbox: bool,
 }
 
 impl WakePlan {
     pub fn needs_catch_up(&self) -> bool {
-        self.gap_epoch.is_some() || self.targets.iter().any(|target| matches!(target.source, Source::Invitee(_)))
+        self.gap_epoch.is_some()
+            || self.may_lack_inbox
+            || self.targets.iter().any(|target| matches!(target.source, Source::Invitee(_)))
     }
 }
 
@@ -128,13 +132,21 @@ impl Store {
         Ok(texts.iter().find(|(_, uid)| is_named(uid)).map(|&(sequence, _)| sequence))
     }
 
-    /// Marks the wake-ups of `list` as handled at `time`, unless another process has.
-    pub(crate) fn commit_wakes(&self, list: &WakeList, time: Timestamp) -> Result<()> {
+    /// Updates `plan` once the stores have answered its reads.
+    pub(crate) fn record_answers(&self, plan: &mut WakePlan) -> Result<()> {
+        for target in plan.targets.iter().filter(|target| matches!(target.source, Source::Contact(_))) {
+            plan.may_lack_inbox |= !self.has_target(target)? && self.has_other_devices()?;
+        }
+        Ok(())
+    }
+
+    /// Marks the wake-ups of `list` as handled at `time`, unless another process has. `is_read` says that all reads have ended.
+    pub(crate) fn commit_wakes(&self, list: &WakeList, time: Timestamp, is_read: bool) -> Result<()> {
         self.run_transaction(|| {
             let Some(mut cursor) = self.load_push_device()?.map(|device| device.cursor) else { return Ok(()) };
             let WakePlan { mut unwanted_slots, targets, .. } = self.plan_wakes(list)?;
-            // Such a hint is forged, or repeats an ignored request.
-            for target in targets.iter().filter(|target| matches!(target.source, Source::Stranger(_))) {
+            // Such a hint is forged, repeats an ignored request, or is from a further user of an invite code.
+            for target in targets.iter().filter(|target| is_read && !matches!(target.source, Source::Channel(_))) {
                 unwanted_slots.extend((!self.has_target(target)?).then_some(target.wake.slot));
             }
             cursor.advance(list);
