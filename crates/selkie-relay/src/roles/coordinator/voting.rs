@@ -20,6 +20,8 @@ const SEAT_DISTANCE: Duration = Duration::from_millis(5);
 /// An attester can delay four votes of five, which would close the coordinator's windows. Above this hedge slack, votes are
 /// slow enough for that, and each attempt draws its attester.
 const FIXED_ATTESTER_MAX_SLACK: Duration = Duration::from_millis(240);
+/// A voter at this round trip stands in for a failed one. A busy coordinator counts no nearer one as distant.
+const STAND_IN_ROUND_TRIP: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum VoterState {
@@ -158,8 +160,9 @@ impl Voting {
             self.attester = Some(*nearest);
         }
         // Unless votes are slow, a distant voter verifies the proof itself instead of waiting for the attester.
+        let min_round_trip = if context.is_busy { STAND_IN_ROUND_TRIP } else { DISTANT_ROUND_TRIP };
         let is_distant = |&mut voter: &mut RelayId| {
-            hedge_slack <= FIXED_ATTESTER_MAX_SLACK && context.peers.get_round_trip(voter) >= DISTANT_ROUND_TRIP
+            hedge_slack <= FIXED_ATTESTER_MAX_SLACK && context.peers.get_round_trip(voter) >= min_round_trip
         };
         let (asked_count, distant) = (asked.len(), Vec::from_iter(asked.extract_if(asked.len().min(1).., is_distant)));
         self.send_requests(context, &asked, !is_hedge_due);
