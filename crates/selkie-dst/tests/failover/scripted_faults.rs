@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use selkie_harness::{Model, Node};
+use selkie_protocol::Group;
 
 use crate::network::{CHANNEL_SIZE, Network, SECOND};
 use crate::seeds::check_seeds;
 use crate::{
-    MAX_P99_MS, RELAY_COUNT, check_crash, check_worst_second, fail_region, fail_tenth, find_slowest, isolate_relays,
-    measure_worst_second, pause_relays,
+    MAX_CRASH_P99_MS, MAX_P99_MS, RELAY_COUNT, check_crash, check_worst_second, compute_p99, crash_relays, fail_region,
+    fail_tenth, find_slowest, isolate_relays, measure_worst_second, pause_relays, run_fault, start_network,
 };
 
 const FIRST_TWO_COORDINATORS: [usize; 2] = [0, 1];
@@ -34,6 +35,33 @@ fn messages_pass_two_paused_coordinators() {
 #[test]
 fn messages_pass_a_crashed_coordinator() {
     check_crash(&[], &[0]);
+}
+
+/// Crashes the American seats of the Asian cells, which coordinate them and are fewer than a tenth of the relays.
+fn crash_distant_coordinators(network: &mut Network) {
+    let is_asian = |cell: &Group| cell.members().any(|relay| relay.region == "asia-east");
+    let members = network.test.roster().list_cells().filter(is_asian).flat_map(|cell| cell.members());
+    let american = members.filter(|relay| relay.region == "na-west");
+    let relays = Vec::from_iter(american.map(|relay| network.harness.find_relay(relay.id).unwrap()));
+    assert!(relays.len() <= RELAY_COUNT / 10);
+    crash_relays(network, relays);
+}
+
+/// A fifth of the messages under way then cross an ocean again, so the miss rests on the propagation and on no seed.
+#[test]
+#[should_panic(expected = "known issue: messages")]
+fn known_issue_crash_of_a_cells_coordinators_delays_messages_beyond_600_ms() {
+    let measure = |seed| {
+        let seconds = run_fault(&mut start_network(seed), 5, crash_distant_coordinators);
+        let later_p99 = compute_p99(&seconds[3..].concat());
+        assert!(later_p99 <= MAX_CRASH_P99_MS, "later_p99 = {later_p99}");
+        find_slowest(&seconds)
+    };
+    let latencies = [1, 2, 3].map(measure);
+    assert!(
+        latencies.iter().all(|&latency| latency <= MAX_CRASH_P99_MS),
+        "known issue: messages take {latencies:?} ms"
+    );
 }
 
 /// Its phones have no other proxy in the region, and its relays no monitor.
