@@ -59,9 +59,12 @@ impl Pass<'_> {
         }
         let risked_count = table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count();
         let deferred = slot.get_due_placeholder(self.context.now, &self.requests.connections);
+        // Under overload most requests are refused, and further ones would only slow the drain.
+        let is_failing = self.context.is_overloaded()
+            || table.slots.iter().any(|other| matches!(other.state, SlotState::PlaceholderDeferred(..)));
+        let extra_count = if is_failing { 0 } else { self.burst_size.saturating_sub(1) };
         let is_requestable = deferred.is_some()
-            || (matches!(slot.state, SlotState::Free)
-                && risked_count < MAX_RISKED_IDS + self.burst_size.saturating_sub(1));
+            || (matches!(slot.state, SlotState::Free) && risked_count < MAX_RISKED_IDS + extra_count);
         if self.context.environment.uses_placeholders
             && is_requestable
             && (slot.rank_proof() == 0 || self.context.get_network_time().epoch() < table.epoch)
