@@ -26,8 +26,8 @@ use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, OwnLimits, R
 /// How often the metrics are refreshed and closed connections are swept.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
-/// How long a stopping relay waits for its phones to move their placeholders, which takes one round trip.
-const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a stopping relay waits for its phones to move their placeholders, which can take a dial and a proof.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this many inputs a connection may have stopped reading, because its queue or Tokio's task budget ran out.
 const MIN_FULL_BURST: usize = 100;
 
@@ -97,7 +97,11 @@ impl Driver {
                 self.run_maintenance();
             }
             if self.relay.is_clock_checked() {
-                self.relay.get_directory().versions().check_supported(self.relay.get_time().epoch())?;
+                let (versions, time) = (self.relay.get_directory().versions(), self.relay.get_time());
+                versions.check_supported(time.epoch())?;
+                if versions.check_supported((time + STOP_TIMEOUT).epoch()).is_err() {
+                    self.handle_event(Event::Stopping);
+                }
             }
             let now = self.shared.read_clocks();
             self.relay.flush(now);

@@ -102,7 +102,9 @@ impl Proxy {
 
     /// Asks the phones to move their placeholders to other proxies and to leave. It closes the connections that have none.
     pub fn announce_stop(&mut self, context: &mut Context) {
-        self.is_stopping = true;
+        if std::mem::replace(&mut self.is_stopping, true) {
+            return;
+        }
         let is_regular = |connection: &Connection| connection.member.is_some() && !connection.is_wakeup;
         for (id, is_regular) in Vec::from_iter(self.connections.iter().map(|(&id, other)| (id, is_regular(other)))) {
             match is_regular {
