@@ -11,6 +11,9 @@ use selkie_protocol::{Directory, LOAD_REPORT_INTERVAL, RelayId, Roster, count_ma
 const REPORT_VALIDITY: Duration = LOAD_REPORT_INTERVAL.saturating_mul(2);
 /// The owners, besides its own, that must name a relay.
 const MIN_OWNER_COUNT: usize = 3;
+/// No relay is marked this soon after an overload of the network. Its queues drain unevenly, and a peer names the last one
+/// for 3 s more. A mark would then take capacity from the backlog.
+const SETTLING_PERIOD: Duration = Duration::from_secs(6);
 const FIRST_HOLD: Duration = Duration::from_secs(60);
 const MAX_HOLD: Duration = Duration::from_secs(16 * 60);
 /// A relay that is named again within this time after its mark gets twice the hold.
@@ -37,6 +40,8 @@ pub struct LoadReports {
     /// With the time of arrival.
     reports: BTreeMap<RelayId, (Duration, wire::LoadReport)>,
     marks: BTreeMap<RelayId, Mark>,
+    /// When the last [`SETTLING_PERIOD`] ends.
+    settled_time: Duration,
     /// Each relay's own limit in the directory, and when this replica has seen it change.
     own_limits: BTreeMap<RelayId, (wire::Capacity, Option<Duration>)>,
 }
@@ -60,7 +65,8 @@ impl LoadReports {
             congested.map(|(&relay_id, _)| relay_id).chain(self.list_marked(now)).chain(named_ids.clone());
         if BTreeSet::from_iter(affected_ids).len() > count_markable_relays(roster) {
             self.marks.values_mut().for_each(|mark| mark.start_time = now);
-        } else {
+            self.settled_time = now + SETTLING_PERIOD;
+        } else if now >= self.settled_time {
             named_ids.into_iter().for_each(|relay_id| self.extend_mark(now, relay_id));
         }
         self.list_marked(now).collect()
@@ -219,6 +225,15 @@ mod tests {
             assert_eq!(count_marks_and_halvings(fixture.run_reports(30, &reports)), [1, 0]);
             assert_eq!(count_marks_and_halvings(fixture.run_reports(600, &reports)), [0, 0]);
         }
+    }
+
+    #[test]
+    fn relay_that_recovers_last_from_an_overload_of_the_network_is_marked_only_if_it_stays_slow() {
+        let mut fixture = Fixture::new();
+        let congested = wire::LoadReport { has_many_slow_peers: true, ..Default::default() };
+        fixture.run_reports(5, &[(&[1, 2, 3, 4, 5], congested)]);
+        let reports = [(&[1, 2, 3, 4, 5][..], fixture.name_relays([0]))];
+        assert_eq!([5, 1].map(|duration_s| fixture.run_reports(duration_s, &reports).slow_relay_ids.len()), [0, 1]);
     }
 
     #[test]
