@@ -28,6 +28,8 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Service in a cut-off zone, and the backlog after it](zone-service.md)
 - [Shorter detours](detours.md)
 - [Failover with reservations](faster-failover.md)
+- [Placeholders that outlast their connection](lost-placeholders.md)
+- [The tail of the peak's deliveries](delivery-tail.md)
 
 ## Storage and placement
 

@@ -4,7 +4,7 @@
 //! of proofs, packets, wake-ups and fsyncs is priced by `costs.rs`. Both occupy the relay's simulated core.
 //!
 //! The result is lower than real relays' CPU time. The run fails unless each message is accepted and delivered exactly
-//! once. `--scale 1` needs about 20 GB and half an hour of CPU time, on all cores.
+//! once. `--scale 1` needs up to 40 GB and half an hour of CPU time, on all cores.
 
 mod costs;
 mod phones;
