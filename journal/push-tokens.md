@@ -65,7 +65,8 @@ world's round trips and simulated proofs. All processes shared three cores of a 
 | From the send until the gateway emits the push | p50 | p99 | Maximum |
 |---|---|---|---|
 | No faults | 496 ms | 802 ms | 1,056 ms |
+| No faults, in a debug build of a later commit | 496 ms | 885 ms | 1,286 ms |
 | A liar, two relays killed for 20 s, two paused for 15 s | 515 ms | 893 ms | 4,435 ms |
 
-The liar was one of the killed relays. Delivery to online phones had a p99 of 618 and 1,031 ms. The first run had its drain cut to 40 s, and ended with one
-delivery to an online phone outstanding. The second broke no promise. The relays' CPU time for tokens was not measured by itself.
+The liar was one of the killed relays. Delivery to online phones had a p99 of 618, 729 and 1,031 ms. The first run had its drain cut to 40 s, and ended with one
+delivery to an online phone outstanding. The others broke no promise. The relays' CPU time for tokens was not measured by itself.
