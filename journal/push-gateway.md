@@ -13,8 +13,8 @@ collapsing of pushes then need no further rule.
 A flood on one handle would fill that list, and force a full catch-up with each push. Wake-ups are therefore held without a number until their handle's rate allows a
 push. A handle that its device has throttled keeps four, and leaves no gap.
 
-If `wakes.sqlite` is lost, the numbers start again, and a phone takes a later push with a lower number for a gap. A phone whose own number is no higher than
-that of the first new push misses those wake-ups until its next catch-up.
+If `wakes.sqlite` is lost, the numbers start again. At first a phone only took a later push with a lower number for a gap. A phone that had had one wake-up
+then took the next, again number 1, for a replay. Each push now says when the numbering began.
 
 ## State on disk
 

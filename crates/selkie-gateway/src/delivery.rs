@@ -45,7 +45,8 @@ async fn deliver_push(
     Delivery { device_index, last_number, wakes }: Delivery,
 ) {
     let (time, metrics) = (read_clock(), &gateway.metrics);
-    let sealed = key.seal_push(&Push::Wakes(WakeList { time, last_number, wakes }), &mut rand::rng());
+    let list = WakeList { time, start_time: gateway.wakes.start_time, last_number, wakes };
+    let sealed = key.seal_push(&Push::Wakes(list), &mut rand::rng());
     let (counter, report, cause) = match gateway.services.send_push(&endpoint, &sealed).await {
         Outcome::Delivered => (&metrics.delivered_pushes, Report::Finished, None),
         Outcome::Deferred { cause, min_delay } => {

@@ -28,7 +28,7 @@ pub fn open_tokens(input: &[u8]) -> bool {
 
 pub fn build_push() -> Push {
     let wakes = vec![Wake { slot: 1, epoch: FIRST_EPOCH, hint: Hint([4; 12]) }];
-    Push::Wakes(WakeList { time: Timestamp(9), last_number: 7, wakes })
+    Push::Wakes(WakeList { time: Timestamp(9), start_time: Timestamp(1), last_number: 7, wakes })
 }
 
 pub fn build_web_push() -> Vec<u8> {

@@ -98,7 +98,13 @@ fn handle_push(world: &mut World, wakes: &[Wake]) -> PushResult {
     // A push has the time of its sealing, however late it is.
     let time = wakes.last().unwrap().epoch.start_time() + Duration::from_millis(wakes.len() as u64);
     world.costs = Costs::default();
-    world.core.start_wakeup(world.time, WakeList { time, last_number: wakes.len() as u32, wakes: newest }).unwrap();
+    world
+        .core
+        .start_wakeup(
+            world.time,
+            WakeList { time, start_time: Default::default(), last_number: wakes.len() as u32, wakes: newest },
+        )
+        .unwrap();
     while world.core.get_wakeup_state() == WakeupState::Reading {
         world.run_for(Duration::from_millis(10));
     }

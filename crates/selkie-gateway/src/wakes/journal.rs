@@ -22,6 +22,7 @@ const CHUNKS_PER_COMMIT: usize = 8;
 
 /// Each `content` is encoded with postcard.
 const SCHEMA: &str = "
+    CREATE TABLE numbering (start_time_ms INTEGER NOT NULL) STRICT;
     CREATE TABLE chunks (chunk_index INTEGER PRIMARY KEY, content BLOB NOT NULL) STRICT;
     CREATE TABLE changes (sequence INTEGER PRIMARY KEY AUTOINCREMENT, content BLOB NOT NULL) STRICT;
     CREATE TABLE fingerprints (epoch INTEGER NOT NULL, content BLOB NOT NULL) STRICT;
@@ -68,6 +69,13 @@ impl Journal {
             scheduler.restore_fingerprints(Epoch(epoch as u64), fingerprints);
         })?;
         Ok(Self { connection, last_sequence, changed_chunks, sweep: None, sweep_time: Timestamp(0) })
+    }
+
+    /// Returns the `now` of the journal's first call.
+    pub fn read_start_time(&self, now: Timestamp) -> Result<Timestamp> {
+        self.connection
+            .execute("INSERT INTO numbering SELECT ? WHERE NOT EXISTS (SELECT * FROM numbering)", [now.0])?;
+        Ok(Timestamp(self.connection.query_row("SELECT * FROM numbering", [], |row| row.get(0))?))
     }
 
     pub fn is_sweeping(&self) -> bool {

@@ -72,7 +72,11 @@ enum Command {
 }
 
 /// The thread ends when this is dropped. The links' windows and the pushes in flight bound its queue.
-pub(crate) struct WakeQueue(flume::Sender<Command>);
+pub(crate) struct WakeQueue {
+    commands: flume::Sender<Command>,
+    /// When the journal was created, and with it the numbers began.
+    pub start_time: Timestamp,
+}
 
 impl WakeQueue {
     /// Loads the journal, and returns the queue and the pushes that it releases.
@@ -88,30 +92,31 @@ impl WakeQueue {
         };
         let mut scheduler = Scheduler::new(limit);
         let journal = Journal::load(&config.data_directory, &mut scheduler)?;
+        let start_time = journal.read_start_time(read_clock())?;
         let ((sender, commands), (deliveries, receiver)) = (flume::unbounded(), mpsc::unbounded_channel());
         threads.spawn("wakes", move || run_rounds(scheduler, journal, &commands, &deliveries, &metrics))?;
-        Ok((Self(sender), receiver))
+        Ok((Self { commands: sender, start_time }, receiver))
     }
 
     /// The returned future resolves once `arrivals` are on disk.
     pub fn submit_arrivals(&self, arrivals: Vec<Arrival>) -> impl Future<Output = ()> + use<> {
         let (sender, receiver) = oneshot::channel();
-        _ = self.0.send(Command::Accept(arrivals, sender));
+        _ = self.commands.send(Command::Accept(arrivals, sender));
         receive_answer(receiver)
     }
 
     pub fn report_delivery(&self, device_index: DeviceIndex, report: Report) {
-        _ = self.0.send(Command::Report(device_index, report));
+        _ = self.commands.send(Command::Report(device_index, report));
     }
 
     /// Ends the backoff of a device that has a new endpoint.
     pub fn retry_device(&self, device_index: DeviceIndex) {
-        _ = self.0.send(Command::Retry(device_index));
+        _ = self.commands.send(Command::Retry(device_index));
     }
 
     pub async fn fetch_last_number(&self, device_index: DeviceIndex) -> u32 {
         let (sender, receiver) = oneshot::channel();
-        _ = self.0.send(Command::GetLastNumber(device_index, sender));
+        _ = self.commands.send(Command::GetLastNumber(device_index, sender));
         receive_answer(receiver).await
     }
 }

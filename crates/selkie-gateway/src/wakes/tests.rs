@@ -137,8 +137,10 @@ fn acknowledged_wake_ups_reach_their_phones_once_through_kills_and_failures() {
                     scheduler.handle_report(now, device_index, Report::Deferred { min_delay: Duration::ZERO });
                     continue;
                 }
-                let (phone, list) =
-                    (phones.entry(device_index).or_default(), WakeList { time: now, last_number, wakes });
+                let (phone, list) = (
+                    phones.entry(device_index).or_default(),
+                    WakeList { time: now, start_time: START, last_number, wakes },
+                );
                 assert!(last_number >= phone.cursor.last_number);
                 let (new_wakes, has_gap) = phone.cursor.advance(&list);
                 for id in new_wakes.iter().map(get_id) {

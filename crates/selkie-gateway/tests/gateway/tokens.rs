@@ -1,5 +1,5 @@
 use axum::http::StatusCode;
-use selkie_protocol::push::{Handle, MAX_BATCH_TOKENS, TOKEN_BYTES};
+use selkie_protocol::push::{Handle, MAX_BATCH_TOKENS, PushCursor, TOKEN_BYTES};
 use selkie_protocol::{Epoch, RelayKeys};
 
 use crate::fixture::*;
@@ -70,6 +70,27 @@ async fn gone_endpoint_is_forgotten_and_a_new_one_keeps_the_handles() {
     assert!(fixture.register_device(&secret, &mut service).await == handle);
     fixture.wake_handle(handle, 2).await;
     assert_eq!(summarize_wakes(&service.receive_wakes(&secret).await), (2, vec![2]));
+}
+
+#[tokio::test]
+async fn lost_journal_shows_as_a_gap_although_the_number_repeats_and_a_restart_does_not() {
+    let (mut fixture, mut service, secret) = (Fixture::start().await, MockService::start().await, create_secret(1));
+    let (handle, mut cursor) = (fixture.register_device(&secret, &mut service).await, PushCursor::default());
+    for (id, loses_journal) in [(1, false), (2, true), (3, false)] {
+        if loses_journal {
+            for name in ["wakes.sqlite", "wakes.sqlite-wal", "wakes.sqlite-shm"] {
+                std::fs::remove_file(fixture.config.data_directory.join(name)).unwrap();
+            }
+        }
+        fixture.restart_gateway().await;
+        fixture.wake_handle(handle, id).await;
+        let list = service.receive_wakes(&secret).await;
+        let (wakes, has_gap) = cursor.advance(&list);
+        assert_eq!((wakes.len(), has_gap), (1, loses_journal), "push {id}");
+        fixture.wait_for_metric("delivered_pushes_total 1").await;
+        // Its answer follows the commit of the delivery.
+        fixture.set_handles(&secret, &[[0; 3]]).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ pub const CODE_BYTES: usize = 16;
 /// The length of every sealed push: the nonce, the plaintext and the authentication tag.
 pub const PUSH_BYTES: usize = 12 + PLAINTEXT_BYTES + 16;
 
-const PLAINTEXT_BYTES: usize = 14 + MAX_PUSH_WAKES * Wake::BYTES;
+const PLAINTEXT_BYTES: usize = 22 + MAX_PUSH_WAKES * Wake::BYTES;
 const TEST_KIND: u8 = 1;
 const WAKES_KIND: u8 = 2;
 
@@ -51,6 +51,8 @@ impl Wake {
 pub struct WakeList {
     /// The gateway's time when it sealed the push.
     pub time: Timestamp,
+    /// When the gateway began to number. It begins again after the loss of its journal.
+    pub start_time: Timestamp,
     /// The number of the last of `wakes`.
     pub last_number: u32,
     /// At most [`MAX_PUSH_WAKES`], with consecutive numbers.
@@ -78,10 +80,11 @@ impl Push {
                 buffer.put_u8(TEST_KIND);
                 buffer.put_slice(code);
             }
-            Self::Wakes(WakeList { time, last_number, wakes }) => {
+            Self::Wakes(WakeList { time, start_time, last_number, wakes }) => {
                 let wakes = &wakes[wakes.len().saturating_sub(MAX_PUSH_WAKES)..];
                 buffer.put_u8(WAKES_KIND);
                 buffer.put_u64_le(time.0);
+                buffer.put_u64_le(start_time.0);
                 buffer.put_u32_le(*last_number);
                 buffer.put_u8(wakes.len() as u8);
                 wakes.iter().for_each(|wake| buffer.put_slice(&wake.to_bytes()));
@@ -96,10 +99,12 @@ impl Push {
         match bytes.try_get_u8().ok()? {
             TEST_KIND => Some(Self::Test { code: *bytes.first_chunk()? }),
             WAKES_KIND => {
-                let (time, last_number) = (Timestamp(bytes.try_get_u64_le().ok()?), bytes.try_get_u32_le().ok()?);
+                let (time, start_time) =
+                    (Timestamp(bytes.try_get_u64_le().ok()?), Timestamp(bytes.try_get_u64_le().ok()?));
+                let last_number = bytes.try_get_u32_le().ok()?;
                 let count = usize::from(bytes.try_get_u8().ok()?);
                 let wakes = bytes.as_chunks().0.get(..count)?.iter().map(Wake::from_bytes).collect();
-                Some(Self::Wakes(WakeList { time, last_number, wakes }))
+                Some(Self::Wakes(WakeList { time, start_time, last_number, wakes }))
             }
             _ => None,
         }
@@ -120,11 +125,12 @@ impl PushCursor {
     /// neither. A later push with a lower number means that the gateway was restored from a backup.
     pub fn advance<'a>(&mut self, list: &'a WakeList) -> (&'a [Wake], bool) {
         let new_count = match list.last_number.checked_sub(self.last_number) {
+            _ if list.start_time > self.time && self.last_number > 0 => usize::MAX,
             Some(count @ 1..) => count as usize,
             None if list.time > self.time => usize::MAX,
             _ => return (&[], false),
         };
-        *self = Self { time: list.time.max(self.time), last_number: list.last_number };
+        *self = Self { time: list.time.max(list.start_time).max(self.time), last_number: list.last_number };
         (&list.wakes[list.wakes.len().saturating_sub(new_count)..], new_count > list.wakes.len())
     }
 }

@@ -78,7 +78,7 @@ fn the_signal_covers_the_tokens_by_their_hash() {
 
 fn build_list(time_ms: u64, numbers: std::ops::RangeInclusive<u8>) -> WakeList {
     let wakes = numbers.clone().map(|slot| Wake { slot, epoch: EPOCH, hint: Hint([slot; 12]) }).collect();
-    WakeList { time: Timestamp(time_ms), last_number: (*numbers.end()).into(), wakes }
+    WakeList { time: Timestamp(time_ms), start_time: Timestamp(1), last_number: (*numbers.end()).into(), wakes }
 }
 
 #[test]

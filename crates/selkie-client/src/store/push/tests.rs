@@ -90,8 +90,12 @@ impl Device {
     fn receive_wakes(&mut self, time: Timestamp, slot: u8, secret: &[u8], count: u32) -> usize {
         let hint = HintKey::derive(secret).create_hint(time.epoch(), &self.rng.random(), &self.get_address().handle);
         let last_number = self.store.load_push_device().unwrap().unwrap().cursor.last_number + count;
-        let list =
-            WakeList { time, last_number, wakes: vec![Wake { slot, epoch: time.epoch(), hint }; count as usize] };
+        let list = WakeList {
+            time,
+            start_time: Timestamp(0),
+            last_number,
+            wakes: vec![Wake { slot, epoch: time.epoch(), hint }; count as usize],
+        };
         let target_count = self.store.plan_wakes(&list).unwrap().targets.len();
         self.store.commit_wakes(&list, time, true).unwrap();
         target_count
