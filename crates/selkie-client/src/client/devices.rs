@@ -14,6 +14,7 @@ impl Client {
     pub fn export_identity(&self) -> Result<String> {
         self.update_store(|store| {
             let Member { identity, state, leaf_index, included_height, .. } = store.load_registered_member()?;
+            let now = self.shared.get_time();
             let backup = Backup {
                 network_id: self.environment().network.id.0,
                 voucher_signature: store.load_voucher(&identity)?,
@@ -24,8 +25,8 @@ impl Client {
                 included_height,
                 restore_time: store.load_restore_time()?,
                 channels: store.export_channels()?.into(),
-                push_chats: store.export_push_chats()?.into(),
-                contacts: Some(store.export_contacts(&self.environment().network, self.shared.get_time())?).into(),
+                contacts: Some(store.export_contacts(&self.environment().network, now)?).into(),
+                push_chats: store.export_push_chats(store.estimate_network_time(now)?)?.into(),
             };
             Ok(backup.to_code())
         })

@@ -39,6 +39,8 @@ pub struct ContactCode {
     pub public_key: [u8; 32],
     /// Wakes the device that has made the code.
     pub push_address: Option<PushAddress>,
+    /// A push record whose key has this prefix replaces `push_address`. It is empty in a published address.
+    pub record_key_prefix: Vec<u8>,
 }
 
 #[derive(Message)]
@@ -50,19 +52,28 @@ struct EncodedCode {
     public_key: Vec<u8>,
     #[prost(bytes, tag = "3")]
     push_address: Vec<u8>,
+    #[prost(bytes, tag = "4")]
+    record_key_prefix: Vec<u8>,
 }
 
 impl ContactCode {
     pub fn encode(&self) -> Vec<u8> {
         let push_address = self.push_address.map(|address| address.to_bytes().into()).unwrap_or_default();
-        EncodedCode { location: self.location.0.into(), public_key: self.public_key.into(), push_address }
-            .encode_to_vec()
+        let record_key_prefix = self.record_key_prefix.clone();
+        EncodedCode {
+            location: self.location.0.into(),
+            public_key: self.public_key.into(),
+            push_address,
+            record_key_prefix,
+        }
+        .encode_to_vec()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let EncodedCode { location, public_key, push_address } = EncodedCode::decode(bytes).ok()?;
+        let EncodedCode { location, public_key, push_address, record_key_prefix } = EncodedCode::decode(bytes).ok()?;
         let push_address = PushAddress::from_bytes(&push_address).ok();
-        Some(Self { location: Location::decode(&location)?, public_key: public_key.try_into().ok()?, push_address })
+        let (location, public_key) = (Location::decode(&location)?, public_key.try_into().ok()?);
+        Some(Self { location, public_key, push_address, record_key_prefix })
     }
 
     /// Returns the text that users copy. `label` is [`INVITE_LABEL`] or [`ADDRESS_LABEL`].

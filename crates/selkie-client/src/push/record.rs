@@ -35,8 +35,7 @@ impl Record {
     /// Signs `statement` with the key that the device's `seed` gives in the chat of `chat_secret`. The member's other devices
     /// recognize the record by `uid_key`.
     pub fn sign(seed: &[u8; 32], chat_secret: &[u8; 32], uid_key: &[u8; 32], statement: Statement) -> Self {
-        let key =
-            SigningKey::from_bytes(&Zeroizing::new(hash_parts("selkie push record key v1", &[seed, chat_secret])));
+        let key = derive_signing_key(seed, chat_secret);
         let mut bytes = key.verifying_key().as_bytes().to_vec();
         bytes.put_u64_le(statement.time.0);
         bytes.put_u32_le(statement.first_epoch.0 as u32);
@@ -69,6 +68,15 @@ impl Record {
     pub fn is_of_member(&self, uid_key: &[u8; 32]) -> bool {
         self.0[..SIGNED_BYTES - PushAddress::BYTES].ends_with(&compute_member_tag(uid_key, &self.key()))
     }
+}
+
+/// Returns enough of the device's key in a chat to tell it from the member's other devices.
+pub fn derive_key_prefix(seed: &[u8; 32], chat_secret: &[u8; 32]) -> [u8; 4] {
+    take_prefix(derive_signing_key(seed, chat_secret).verifying_key().as_bytes())
+}
+
+fn derive_signing_key(seed: &[u8; 32], chat_secret: &[u8; 32]) -> SigningKey {
+    SigningKey::from_bytes(&Zeroizing::new(hash_parts("selkie push record key v1", &[seed, chat_secret])))
 }
 
 fn compute_digest(signed: &[u8]) -> Hash {

@@ -3,7 +3,7 @@
 use rusqlite::Row;
 use selkie_protocol::{Epoch, Timestamp, get_size_class};
 
-use super::contacts::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND, COPY_KIND, UPDATE_KIND};
+use super::contacts::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND, COPY_KIND, UPDATE_KIND, URGENT_UPDATE_KIND};
 use super::{ChannelId, Store};
 use crate::content::{Content, Item, ItemKind, MAX_ITEMS};
 use crate::identity::{derive_uid, derive_uid_key};
@@ -111,7 +111,7 @@ impl Store {
         let ReceivedItem { channel_id, epoch, item } = received;
         match item.kind {
             ADDRESS_KIND | ACKNOWLEDGEMENT_KIND => self.apply_address_item(received),
-            UPDATE_KIND | COPY_KIND => self.apply_device_item(received, now),
+            UPDATE_KIND | URGENT_UPDATE_KIND | COPY_KIND => self.apply_device_item(received, now),
             RECORD_KIND => self.apply_records(*channel_id, *epoch, &item.content),
             ItemKind(kind) => {
                 tracing::debug!(channel_id = channel_id.0, %epoch, kind, "skipping an item of an unknown kind");

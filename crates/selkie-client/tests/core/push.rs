@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
-use selkie_client::{PushResult, WakeupState};
+use selkie_client::{ClientCore, PushResult, WakeupState};
 use selkie_protocol::push::{
     DeviceSecret, GatewaySection, Handle, HintKey, MAX_PUSH_WAKES, PushAddress, TokenContent, Wake, WakeList,
 };
@@ -52,6 +52,10 @@ fn create_sleeper(relay_count: usize, seed: u64) -> World {
     world
 }
 
+fn open_database(world: &World) -> rusqlite::Connection {
+    rusqlite::Connection::open(selkie_client::find_database(world.home.path()).unwrap().unwrap()).unwrap()
+}
+
 /// Returns the distinct envelopes that the phones have published.
 fn list_envelopes(world: &World) -> Vec<Envelope> {
     let mut ids = BTreeSet::new();
@@ -92,19 +96,18 @@ fn publish_text(world: &mut World, text: &str) -> Wake {
     create_wake(world, &message)
 }
 
-/// Handles the push that follows `wakes`, which are all of the device's, as `Client::handle_push` does.
-fn handle_push(world: &mut World, wakes: &[Wake]) -> PushResult {
+/// Returns the push that follows `wakes`, which are all of the device's.
+fn create_list(wakes: &[Wake]) -> WakeList {
     let newest = wakes[wakes.len().saturating_sub(MAX_PUSH_WAKES)..].to_vec();
     // A push has the time of its sealing, however late it is.
     let time = wakes.last().unwrap().epoch.start_time() + Duration::from_millis(wakes.len() as u64);
+    WakeList { time, start_time: Default::default(), last_number: wakes.len() as u32, wakes: newest }
+}
+
+/// Handles the push that follows `wakes` as `Client::handle_push` does.
+fn handle_push(world: &mut World, wakes: &[Wake]) -> PushResult {
     world.costs = Costs::default();
-    world
-        .core
-        .start_wakeup(
-            world.time,
-            WakeList { time, start_time: Default::default(), last_number: wakes.len() as u32, wakes: newest },
-        )
-        .unwrap();
+    world.core.start_wakeup(world.time, create_list(wakes)).unwrap();
     while world.core.get_wakeup_state() == WakeupState::Reading {
         world.run_for(Duration::from_millis(10));
     }
@@ -339,6 +342,16 @@ impl PushPhones {
         result
     }
 
+    /// Lets `name` catch up and send a text to `contact`, and returns the devices that it wakes.
+    fn list_woken(&mut self, name: &'static str, contact: &str) -> Vec<&'static str> {
+        self.phones.run(&[name]);
+        self.phones.world.relays.publishes.clear();
+        self.phones.send(name, contact, "text");
+        self.phones.run(&[name]);
+        let woken = self.handles.iter().filter(|&(_, &handle)| !list_wakes(&self.phones.world, handle).is_empty());
+        woken.map(|(&name, _)| name).collect()
+    }
+
     fn list_shown(&mut self, name: &'static str) -> Vec<String> {
         let messages = self.wake(name).messages.into_iter();
         messages
@@ -375,10 +388,8 @@ fn blocked_contact_opens_no_connection_and_its_handle_is_replaced() {
     all.phones.connect("alice", "bob");
     let world = all.phones.open("alice");
     world.core.block_contact(world.time, "bob").unwrap();
-    let database =
-        rusqlite::Connection::open(selkie_client::find_database(world.home.path()).unwrap().unwrap()).unwrap();
     let sql = "SELECT count(*), count(retirement_time_ms), has_unsent_handles FROM push_handles, push_device";
-    assert_eq!(database.query_row(sql, [], |row| row.try_into()), Ok((2, 1, true)));
+    assert_eq!(open_database(world).query_row(sql, [], |row| row.try_into()), Ok((2, 1, true)));
     all.phones.send("bob", "alice", "unwanted");
     all.phones.run(&["bob"]);
     assert_eq!((all.list_shown("alice").len(), all.phones.world.costs.frame_bytes), (0, 0));
@@ -414,4 +425,86 @@ fn text_that_leaves_before_the_catch_up_still_wakes_the_group() {
     (world.relays.other_side_envelope, world.relays.is_completion_blocked) = (None, false);
     world.run_for(EPOCH_DURATION);
     assert_eq!(all.list_shown("bob"), ["friends: early"]);
+}
+
+#[test]
+fn push_whose_catch_up_fails_is_handled_again() {
+    let mut all = PushPhones::new(&["alice"]);
+    let code = all.phones.invite("alice", "bob");
+    all.phones.accept("bob", "alice", &code);
+    all.phones.send("bob", "alice", "first");
+    all.phones.run(&["bob"]);
+    let world = all.phones.open("alice");
+    world.core.suspend(world.time);
+    world.core.start_wakeup(world.time, create_list(&list_wakes(world, all.handles["alice"]))).unwrap();
+    world.run_for(Duration::from_millis(10));
+    assert_eq!(world.core.get_wakeup_state(), WakeupState::NeedsCatchUp);
+    assert_eq!(world.core.finish_wakeup(world.time, false).unwrap(), PushResult::default());
+    assert_eq!(all.list_shown("alice"), ["bob: first"]);
+}
+
+#[test]
+fn address_in_an_invite_is_woken_until_its_own_device_withdraws_it() {
+    let mut all = PushPhones::new(&["alice"]);
+    let code = all.phones.invite("alice", "bob");
+    all.phones.add_device("alice", "tablet");
+    all.register("tablet");
+    all.phones.accept("bob", "alice", &code);
+    all.phones.run(&["bob", "tablet"]);
+    assert_eq!(all.list_woken("bob", "alice"), ["alice", "tablet"]);
+    all.phones.run(&["alice"]);
+    all.phones.world.core.set_muted(all.phones.world.time, "bob", true).unwrap();
+    all.phones.run(&["alice"]);
+    assert_eq!(all.list_woken("bob", "alice"), ["tablet"]);
+}
+
+#[test]
+fn contact_that_was_muted_before_its_acceptance_stops_waking_the_inviter() {
+    let mut all = PushPhones::new(&["alice"]);
+    let code = all.phones.invite("alice", "bob");
+    all.phones.world.core.set_muted(all.phones.world.time, "bob", true).unwrap();
+    all.phones.accept("bob", "alice", &code);
+    all.phones.run(&["bob", "alice"]);
+    assert_eq!(all.list_woken("bob", "alice"), [""; 0]);
+}
+
+#[test]
+fn contact_that_another_device_has_ended_is_not_shown() {
+    // The laptop learns the phone's address from the identity code, or else from the devices' channel.
+    for (is_exported, is_first_push_lost, is_removed) in
+        [(true, false, false), (false, true, false), (true, true, true)]
+    {
+        let mut all = PushPhones::new(&["alice"]);
+        all.phones.connect("alice", "bob");
+        all.phones.add_device("alice", "laptop");
+        if !is_exported {
+            open_database(all.phones.open("laptop")).execute("DELETE FROM push_records", []).unwrap();
+            all.phones.run(&["alice", "laptop"]);
+        }
+        let world = all.phones.open("laptop");
+        let end_contact = if is_removed { ClientCore::remove_contact } else { ClientCore::block_contact };
+        end_contact(&mut world.core, world.time, "bob").unwrap();
+        world.run_for(2 * EPOCH_DURATION);
+        let empty_result = PushResult { is_complete: true, ..PushResult::default() };
+        if !is_first_push_lost {
+            assert_eq!(all.wake("alice"), empty_result);
+            assert!(all.phones.world.costs.frame_bytes < 10_000, "{:?}", all.phones.world.costs);
+        }
+        all.phones.send("bob", "alice", "unwanted");
+        all.phones.run(&["bob"]);
+        assert_eq!(all.wake("alice"), empty_result);
+    }
+}
+
+#[test]
+fn suspended_phone_learns_that_another_device_has_withdrawn_the_address() {
+    let mut all = PushPhones::new(&["alice"]);
+    let world = all.phones.open("alice");
+    let address = world.core.publish_address(world.time).unwrap();
+    all.phones.add_device("alice", "laptop");
+    let world = all.phones.open("laptop");
+    world.core.withdraw_address(world.time).unwrap();
+    all.phones.run(&["laptop"]);
+    assert_eq!(all.wake("alice"), PushResult { is_complete: true, ..PushResult::default() });
+    assert_ne!(all.phones.world.core.publish_address(all.phones.world.time).unwrap(), address);
 }

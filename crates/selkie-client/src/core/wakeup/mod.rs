@@ -83,8 +83,9 @@ impl ClientCore {
         wakeup.enter_phase(&mut self.context, Phase::Failed);
         self.update_store(now, |store| {
             let mut is_complete = has_caught_up || !wakeup.plan.needs_catch_up();
-            if is_answered {
-                store.commit_wakes(&wakeup.list, store.estimate_network_time(now)?, is_complete)?;
+            // Without its catch-up, the push stays unhandled, so that the same or the next one starts that again.
+            if is_answered && is_complete {
+                store.commit_wakes(&wakeup.list, store.estimate_network_time(now)?)?;
             }
             for target in &wakeup.plan.targets {
                 is_complete &= store.has_target(target)?;

@@ -18,6 +18,8 @@ use crate::{CodeError, ItemKind, Result};
 
 /// A [`DeviceUpdate`].
 pub const UPDATE_KIND: ItemKind = ItemKind(18);
+/// A [`DeviceUpdate`] that wakes the other devices, because it changes what their pushes may show.
+pub const URGENT_UPDATE_KIND: ItemKind = ItemKind(20);
 /// How many ids of an epoch one device spends on the others.
 const MAX_MESSAGES_PER_EPOCH: u32 = 2;
 /// Fewer than 64 KiB with the longest names.
@@ -81,6 +83,11 @@ impl Store {
         self.enqueue_contact_item(&channel.invite, UPDATE_KIND, &update.encode_to_vec(), replacement_key)
     }
 
+    pub(super) fn share_urgent_update(&self, update: &DeviceUpdate) -> Result<()> {
+        let Some(channel) = self.find_device_channel()? else { return Ok(()) };
+        self.enqueue_contact_item(&channel.invite, URGENT_UPDATE_KIND, &update.encode_to_vec(), None)
+    }
+
     fn load_all_records(&self) -> Result<DeviceUpdate> {
         let contacts = self.query_rows("SELECT record FROM contacts ORDER BY channel_id", [], read_record)?;
         Ok(DeviceUpdate { contacts, inboxes: self.load_inbox_records("TRUE")?, requests_all: false })
@@ -138,6 +145,9 @@ impl Store {
         }
         if item.kind == COPY_KIND {
             return self.receive_copy(&item.content, now).map(|()| false);
+        }
+        if item.kind == URGENT_UPDATE_KIND {
+            self.record_urgent_update(item.uid)?;
         }
         let Some(update) = DeviceUpdate::decode(&item.content[..]).ok().filter(DeviceUpdate::is_valid) else {
             return Ok(false);

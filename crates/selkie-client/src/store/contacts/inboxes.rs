@@ -119,7 +119,11 @@ impl Store {
     /// Stops reading the published addresses. Two devices can each have made one.
     pub(crate) fn withdraw_address(&self) -> Result<()> {
         let mut records = self.load_inbox_records("is_published")?.into_iter().filter(|record| !record.is_withdrawn);
-        records.try_for_each(|record| self.add_inbox(&InboxRecord { is_withdrawn: true, ..record }).map(drop))
+        records.try_for_each(|record| {
+            let record = InboxRecord { is_withdrawn: true, ..record };
+            self.merge_inbox(&record)?;
+            self.share_urgent_update(&DeviceUpdate { inboxes: vec![record], ..Default::default() })
+        })
     }
 
     pub(super) fn find_current_location(&self) -> Result<Option<Location>> {
@@ -205,6 +209,6 @@ fn collect_excluded_ids(records: &[InboxRecord], mut ids: BTreeSet<i64>) -> Vec<
 
 fn format_address(record: &InboxRecord, push_address: Option<PushAddress>) -> String {
     let location = Location::new(record.generation, derive_key(record).address());
-    ContactCode { location, public_key: CodeKey::derive(&record.secret).compute_public_key(), push_address }
-        .to_text(ADDRESS_LABEL)
+    let public_key = CodeKey::derive(&record.secret).compute_public_key();
+    ContactCode { location, public_key, push_address, record_key_prefix: Vec::new() }.to_text(ADDRESS_LABEL)
 }

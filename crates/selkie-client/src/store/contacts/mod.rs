@@ -17,8 +17,9 @@ use selkie_protocol::{Epoch, Timestamp, hash_parts, take_prefix};
 
 pub(super) use self::addresses::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND};
 pub(super) use self::copies::COPY_KIND;
+use self::devices::DeviceUpdate;
 pub(crate) use self::devices::ExportedContacts;
-pub(super) use self::devices::UPDATE_KIND;
+pub(super) use self::devices::{UPDATE_KIND, URGENT_UPDATE_KIND};
 pub(crate) use self::incoming::InboxMessage;
 use super::channels::{ChannelKind, check_chat_name};
 use super::{Channel, ChannelId, NewItem, Store};
@@ -55,7 +56,9 @@ impl Store {
             }
         };
         let public_key = CodeKey::derive(&record.secret).compute_public_key();
-        Ok(ContactCode { location, public_key, push_address: self.load_push_address(false)? }.to_text(INVITE_LABEL))
+        let push_address = self.load_push_address(false)?;
+        let record_key_prefix = self.derive_record_key_prefix(&get_chat(&record))?;
+        Ok(ContactCode { location, public_key, push_address, record_key_prefix }.to_text(INVITE_LABEL))
     }
 
     /// Starts a pair with the maker of `code`, as its invitee or requester. Returns `None` if `name` is that pair already.
@@ -123,7 +126,8 @@ impl Store {
     /// Blocks or removes the contact `name`, on all devices.
     pub(crate) fn end_contact(&self, name: &str, standing: Standing) -> Result<()> {
         let record = ContactRecord { standing: standing.into(), ..self.find_contact(name)? };
-        self.merge_and_share(&record).map(drop)
+        let Some(merged) = self.merge_contact(&record)? else { return Ok(()) };
+        self.share_urgent_update(&DeviceUpdate { contacts: vec![merged], ..Default::default() })
     }
 
     /// Returns the contacts in the order of their creation on this device.

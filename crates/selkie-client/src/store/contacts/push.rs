@@ -1,7 +1,5 @@
 //! The secrets from which the hints of direct texts and of requests are made.
 
-use selkie_protocol::push::PushAddress;
-
 use super::Store;
 use crate::contact::cipher::{CodeKey, HintKey};
 use crate::contact::code::ContactCode;
@@ -10,9 +8,9 @@ use crate::store::ChannelId;
 use crate::{ContactState, Invite, Result};
 
 impl Store {
-    /// Returns the secret of the hints that this member sends in `chat`, and the address in the code that has started it. The
-    /// receiver finds that secret in the columns `hint_key` or `code_hint_key`.
-    pub(in crate::store) fn find_hint_secret(&self, chat: &Invite) -> Result<([u8; 32], Option<PushAddress>)> {
+    /// Returns the secret of the hints that this member sends in `chat`, and the code that has started it if its push address
+    /// applies. The receiver finds that secret in the columns `hint_key` or `code_hint_key`.
+    pub(in crate::store) fn find_hint_secret(&self, chat: &Invite) -> Result<([u8; 32], Option<ContactCode>)> {
         let Some(record) = self.find_chat_contact(chat)? else { return Ok((*chat.expose_secret(), None)) };
         let is_introducing = matches!(record.get_state(), ContactState::Accepted | ContactState::Requested);
         let code = ContactCode::decode(&record.code);
@@ -21,9 +19,8 @@ impl Store {
             None => record.derive_sending_key().map(|key| key.derive_hint_key()),
         };
         // A published address's handle serves only the request.
-        let address =
-            code.and_then(|code| code.push_address).filter(|_| is_introducing || record.role() == Role::Invitee);
-        Ok((hint_key.map_or(*chat.expose_secret(), |key| key.0), address))
+        let code = code.filter(|_| is_introducing || record.role() == Role::Invitee);
+        Ok((hint_key.map_or(*chat.expose_secret(), |key| key.0), code))
     }
 
     /// Returns each published inbox with the secret of its requests' hints.

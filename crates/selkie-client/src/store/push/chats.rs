@@ -1,7 +1,7 @@
-//! The chats that take part in push: channels, and the unblocked contacts with which this member has a key.
+//! The chats that take part in push: channels, the unblocked contacts with which this member has a key, and the devices' channel.
 
 use rusqlite::{Params, ToSql};
-use selkie_protocol::Epoch;
+use selkie_protocol::{Epoch, Timestamp};
 use zeroize::Zeroize;
 
 use crate::store::ChannelId;
@@ -9,12 +9,14 @@ use crate::{Invite, Result, Store};
 
 pub(super) struct PushChat {
     pub id: ChannelId,
-    pub name: String,
     /// See [`Channel::invite`](crate::store::Channel::invite).
     pub invite: Invite,
     pub first_epoch: Epoch,
+    /// Whether it has only one member to wake, as a contact and the devices' channel do.
     pub is_direct: bool,
     pub is_muted: bool,
+    /// Whether the contact has accepted this member's invite.
+    pub has_own_code: bool,
 }
 
 /// What an identity code carries of one chat.
@@ -25,7 +27,7 @@ pub(crate) struct ExportedPushChat {
     secret: Vec<u8>,
     #[prost(bool, tag = "2")]
     is_muted: bool,
-    /// Only a contact's. A group's are repeated in the group.
+    /// None of a group, whose records are repeated in the group.
     #[prost(bytes, tag = "3")]
     records: Vec<u8>,
 }
@@ -42,18 +44,18 @@ impl Store {
 
     fn query_push_chats(&self, condition: &str, parameters: impl Params) -> Result<Vec<PushChat>> {
         let sql = format!(
-            "SELECT channels.id, name, secret, first_epoch, kind = 'contact', is_muted
+            "SELECT channels.id, secret, first_epoch, kind != 'channel', is_muted, code_hint_key IS NOT NULL
              FROM channels LEFT JOIN contacts ON channel_id = channels.id
-             WHERE {condition} AND (+kind = 'channel' OR hint_key IS NOT NULL AND known_location IS NOT NULL)"
+             WHERE {condition} AND (+kind IN ('channel', 'devices') OR hint_key IS NOT NULL AND known_location IS NOT NULL)"
         );
         self.query_rows(&sql, parameters, |row| {
             Ok(PushChat {
                 id: ChannelId(row.get(0)?),
-                name: row.get(1)?,
-                invite: Invite::from_bytes(row.get(2)?),
-                first_epoch: Epoch(row.get(3)?),
-                is_direct: row.get(4)?,
-                is_muted: row.get(5)?,
+                invite: Invite::from_bytes(row.get(1)?),
+                first_epoch: Epoch(row.get(2)?),
+                is_direct: row.get(3)?,
+                is_muted: row.get(4)?,
+                has_own_code: row.get(5)?,
             })
         })
     }
@@ -67,7 +69,12 @@ impl Store {
         self.query_rows("SELECT name FROM channels WHERE is_muted ORDER BY id", [], |row| row.get(0))
     }
 
-    pub(crate) fn export_push_chats(&self) -> Result<Vec<ExportedPushChat>> {
+    /// Call it once the devices' channel exists, at the network time `time`.
+    pub(crate) fn export_push_chats(&self, time: Timestamp) -> Result<Vec<ExportedPushChat>> {
+        // The importing device must be able to wake this one, which can be suspended before it has sent its record.
+        if let Some(chat) = self.find_push_chat("kind", "devices")? {
+            self.enqueue_record_updates(Some(&chat.invite), time)?;
+        }
         let mut exported = Vec::new();
         for PushChat { id, invite, is_direct, is_muted, .. } in self.list_push_chats()? {
             let records = if is_direct { self.export_records(id)? } else { Vec::new() };
@@ -82,7 +89,7 @@ impl Store {
     pub(crate) fn import_push_chats(&self, exported: &[ExportedPushChat], epoch: Epoch) -> Result<()> {
         for ExportedPushChat { secret, is_muted, records } in exported {
             if let Some(chat) = self.find_push_chat("secret", secret)? {
-                self.set_muted(&chat.name, chat.is_muted || *is_muted)?;
+                self.execute("UPDATE channels SET is_muted = is_muted OR ? WHERE id = ?", (is_muted, chat.id.0))?;
                 self.apply_records(chat.id, epoch, records)?;
             }
         }

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use super::chats::PushChat;
 use super::records::{MAX_TIME_LEAD, Origin, RECORD_LIFETIME};
 use crate::identity::derive_uid_key;
-use crate::push::record::{RECORD_BYTES, RECORD_KIND, Record, Statement};
+use crate::push::record::{RECORD_BYTES, RECORD_KIND, Record, Statement, derive_key_prefix};
 use crate::store::{ChannelId, NewItem};
 use crate::{Invite, Result, Store};
 
@@ -94,6 +94,8 @@ impl Store {
             let address: Option<PushAddress> = own_address.filter(|_| !chat.is_muted);
             let due_time = match shared {
                 _ if address != shared.and_then(|shared| shared.address) => Timestamp(0),
+                // The invite code can have this device's address.
+                None if chat.is_muted && chat.has_own_code => Timestamp(0),
                 // The clock was wrong, and the chat has refused the record.
                 Some(shared) if shared.time > time + MAX_TIME_LEAD => Timestamp(0),
                 Some(shared) if address.is_some() && time >= shared.time + REFRESH_AGE => shared.time + 2 * REFRESH_AGE,
@@ -106,6 +108,13 @@ impl Store {
             updates.push(Update { chat, statement: Statement { time, first_epoch, address }, due_time });
         }
         Ok(updates)
+    }
+
+    /// Returns the prefix of this device's record key in `chat`, or no bytes without a registration.
+    pub(in crate::store) fn derive_record_key_prefix(&self, chat: &Invite) -> Result<Vec<u8>> {
+        let seed =
+            self.query_optional("SELECT record_seed FROM push_device", [], |row| row.get(0).map(Zeroizing::new))?;
+        Ok(seed.map_or(Vec::new(), |seed| derive_key_prefix(&seed, chat.expose_secret()).into()))
     }
 
     fn sign_record(&self, Update { chat, statement, .. }: &Update, time: Timestamp) -> Result<Record> {

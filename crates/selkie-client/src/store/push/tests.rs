@@ -97,7 +97,7 @@ impl Device {
             wakes: vec![Wake { slot, epoch: time.epoch(), hint }; count as usize],
         };
         let target_count = self.store.plan_wakes(&list).unwrap().targets.len();
-        self.store.commit_wakes(&list, time, true).unwrap();
+        self.store.commit_wakes(&list, time).unwrap();
         target_count
     }
 

@@ -8,6 +8,7 @@ use selkie_protocol::{Directory, Epoch, Timestamp, hash_parts, take_prefix};
 use crate::identity::derive_uid_key;
 use crate::push::recipients::{MAX_FOLLOW_UPS, Recipients, decode_addresses, encode_addresses};
 use crate::store::Outgoing;
+use crate::store::contacts::URGENT_UPDATE_KIND;
 use crate::{Invite, MessageUid, Result, Store};
 
 /// What an accepted text still lacks.
@@ -34,8 +35,14 @@ impl Store {
             return Ok(Default::default());
         }
         let sql = if outgoing.is_silent() {
-            "SELECT channel_secret, uid, epoch, addresses FROM push_wakes JOIN outbox ON outbox.sequence = text_sequence
-             WHERE push_wakes.sequence = ?"
+            // A follow-up names its text, and a message with urgent updates the last of those.
+            &format!(
+                "SELECT channel_secret, uid, epoch, addresses FROM push_wakes JOIN outbox ON outbox.sequence = text_sequence
+                 WHERE push_wakes.sequence = ?1
+                 UNION ALL SELECT * FROM (SELECT channel_secret, uid, NULL, NULL FROM outbox_items
+                                          WHERE message_sequence = ?1 AND kind = {} ORDER BY sequence DESC)",
+                URGENT_UPDATE_KIND.0
+            )
         } else {
             "SELECT channel_secret, uid, NULL, NULL FROM outbox WHERE sequence = ?"
         };
@@ -53,11 +60,11 @@ impl Store {
             None => recipients.select_addresses(&[]),
         }
         let tokens = recipients.create_tokens(directory, epoch, text_epoch.map_or(epoch, Epoch))?;
-        Ok((tokens, chosen.is_none().then_some(recipients.addresses)))
+        Ok((tokens, (!outgoing.is_silent()).then_some(recipients.addresses)))
     }
 
     /// Returns all devices of the other members of the chat of `invite`, or those that have asked to be woken by `end_time`.
-    /// Returns `None` for a channel that is not joined.
+    /// In the devices' channel they are this member's. Returns `None` for a channel that is not joined.
     pub(super) fn load_recipients(
         &self,
         invite: &Invite,
@@ -65,14 +72,17 @@ impl Store {
         end_time: Option<Timestamp>,
     ) -> Result<Option<Recipients>> {
         let Some(chat) = self.find_push_chat("secret", invite.expose_secret())? else { return Ok(None) };
-        let sql = "SELECT ifnull(address, x'') FROM push_records WHERE channel_id = ? AND origin = 'peer' AND time_ms <= ifnull(?, time_ms)
+        let sql = "SELECT key, ifnull(address, x'') FROM push_records JOIN channels ON id = channel_id
+                   WHERE id = ? AND origin = iif(kind = 'devices', 'member', 'peer') AND time_ms <= ifnull(?, time_ms)
                    ORDER BY iif(?, -time_ms, join_epoch), sequence";
         let parameters = (chat.id.0, end_time.map(|time| time.0), chat.is_direct);
-        let encoded: Vec<Vec<u8>> = self.query_rows(sql, parameters, |row| row.get(0))?;
-        let (hint_secret, code_address) = self.find_hint_secret(invite)?;
-        let (mut addresses, mut seen) = (decode_addresses(&encoded.concat()), HashSet::new());
+        let records: Vec<([u8; 32], Vec<u8>)> = self.query_rows(sql, parameters, |row| row.try_into())?;
+        let (hint_secret, code) = self.find_hint_secret(invite)?;
+        let code = code.filter(|code| !records.iter().any(|(key, _)| key.starts_with(&code.record_key_prefix)));
+        let mut addresses = Vec::from_iter(records.iter().flat_map(|(_, address)| decode_addresses(address)));
+        addresses.extend(code.and_then(|code| code.push_address));
+        let mut seen = HashSet::new();
         addresses.retain(|address| seen.insert(*address));
-        addresses.extend(code_address.filter(|_| encoded.is_empty()));
         Ok(Some(Recipients {
             addresses,
             is_direct: chat.is_direct,

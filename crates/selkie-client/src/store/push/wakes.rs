@@ -7,14 +7,16 @@ use selkie_protocol::{Epoch, Timestamp};
 
 use crate::store::ChannelId;
 use crate::store::received::{MESSAGE_COLUMNS, read_message};
-use crate::{ContactRequest, Message, Result, Store};
+use crate::{ContactRequest, Message, MessageUid, Result, Store};
 
 /// The most messages that one push returns. With the largest texts they take 4 MB.
 const MAX_SHOWN_MESSAGES: usize = 64;
 /// A text that was retried in a later epoch is stored under its first. One that is older than this is read again.
 const MAX_RETRY_EPOCHS: u64 = 10;
-const UNSHOWN: &str =
-    "NOT is_read AND NOT is_notified AND NOT is_own AND channel_id IN (SELECT id FROM channels WHERE NOT is_muted)";
+/// How many urgent updates the store remembers. An older one is read again if a push names it.
+const MAX_URGENT_UPDATES: usize = 256;
+const UNSHOWN: &str = "NOT is_read AND NOT is_notified AND NOT is_own AND channel_id IN (SELECT id FROM channels WHERE NOT is_muted)
+                       AND NOT EXISTS (SELECT 1 FROM contacts WHERE channel_id = received.channel_id AND known_location IS NULL)";
 
 /// Who can have made a hint.
 #[derive(Clone, Copy)]
@@ -25,16 +27,18 @@ enum Source {
     Invitee(ChannelId),
     /// A stranger with the address of this published inbox.
     Stranger(ChannelId),
+    /// Another device of this member, with an urgent update in this channel.
+    Device(ChannelId),
 }
 
 impl Source {
     fn id(self) -> ChannelId {
-        let (Self::Channel(id) | Self::Contact(id) | Self::Invitee(id) | Self::Stranger(id)) = self;
+        let (Self::Channel(id) | Self::Contact(id) | Self::Invitee(id) | Self::Stranger(id) | Self::Device(id)) = self;
         id
     }
 }
 
-/// A text or request that a wake-up has announced.
+/// A text, request or urgent update that a wake-up has announced.
 pub(crate) struct Target {
     pub epoch: Epoch,
     /// The channels and inboxes under whose tags it can be.
@@ -43,6 +47,13 @@ pub(crate) struct Target {
     wake: Wake,
     hint_key: HintKey,
     handle: Handle,
+}
+
+impl Target {
+    /// Whether the wake-up's hint was made for `uid`.
+    fn has_uid(&self, uid: &[u8; 16]) -> bool {
+        self.hint_key.create_hint(self.wake.epoch, uid, &self.handle) == self.wake.hint
+    }
 }
 
 /// What a push asks of this device.
@@ -84,7 +95,7 @@ impl Store {
                 continue;
             };
             let reader_ids = match source {
-                Source::Channel(id) | Source::Stranger(id) => vec![id],
+                Source::Channel(id) | Source::Stranger(id) | Source::Device(id) => vec![id],
                 Source::Contact(_) => inbox_ids.clone(),
                 Source::Invitee(_) => Vec::new(),
             };
@@ -95,9 +106,11 @@ impl Store {
 
     /// Returns whoever may wake this device, with the key of its hints.
     fn list_sources(&self) -> Result<Vec<(Source, HintKey)>> {
-        let sql = "SELECT id, secret FROM channels WHERE kind = 'channel' AND NOT is_muted";
+        let sql =
+            "SELECT id, secret, kind = 'channel' FROM channels WHERE kind IN ('channel', 'devices') AND NOT is_muted";
         let mut sources = self.query_rows(sql, [], |row| {
-            Ok((Source::Channel(ChannelId(row.get(0)?)), HintKey::derive(row.get_ref(1)?.as_blob()?)))
+            let create_source = if row.get(2)? { Source::Channel } else { Source::Device };
+            Ok((create_source(ChannelId(row.get(0)?)), HintKey::derive(row.get_ref(1)?.as_blob()?)))
         })?;
         let sql = "SELECT channel_id, hint_key, code_hint_key FROM contacts JOIN channels ON channels.id = channel_id
                    WHERE known_location IS NOT NULL AND NOT is_muted";
@@ -111,9 +124,22 @@ impl Store {
         Ok(sources)
     }
 
-    /// Whether the text or request of `target` has arrived.
+    /// Notes that the urgent update `uid` has arrived.
+    pub(in crate::store) fn record_urgent_update(&self, uid: MessageUid) -> Result<()> {
+        self.execute("INSERT OR IGNORE INTO push_updates (uid) VALUES (?)", [uid.0])?;
+        let sql = "DELETE FROM push_updates WHERE sequence <= (SELECT max(sequence) FROM push_updates) - ?";
+        self.execute(sql, [MAX_URGENT_UPDATES]).map(drop)
+    }
+
+    /// Whether `target` has arrived, or its contact was blocked or removed since the plan was made.
     pub(crate) fn has_target(&self, target: &Target) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM contacts WHERE channel_id = ? AND known_location IS NOT NULL)";
         match target.source {
+            Source::Contact(id) | Source::Invitee(id) if !self.query_value::<bool>(sql, [id.0])? => Ok(true),
+            Source::Device(_) => {
+                let uids = self.query_rows("SELECT uid FROM push_updates", [], |row| row.get(0))?;
+                Ok(uids.iter().any(|uid| target.has_uid(uid)))
+            }
             Source::Stranger(_) => {
                 let sql =
                     "SELECT EXISTS (SELECT 1 FROM requests WHERE invite_id IS NULL AND epoch = ? AND NOT is_notified)";
@@ -124,12 +150,12 @@ impl Store {
     }
 
     /// Returns the sequence number of the text that `target` names.
-    fn find_text(&self, Target { source, wake, hint_key, handle, .. }: &Target) -> Result<Option<i64>> {
+    fn find_text(&self, target: &Target) -> Result<Option<i64>> {
         let sql = "SELECT sequence, uid FROM received WHERE channel_id = ? AND time_ms >= ?";
-        let start_time = Epoch(wake.epoch.0.saturating_sub(MAX_RETRY_EPOCHS)).start_time();
-        let texts = self.query_rows(sql, (source.id().0, start_time.0), |row| <(i64, [u8; 16])>::try_from(row))?;
-        let is_named = |uid| hint_key.create_hint(wake.epoch, uid, handle) == wake.hint;
-        Ok(texts.iter().find(|(_, uid)| is_named(uid)).map(|&(sequence, _)| sequence))
+        let start_time = Epoch(target.epoch.0.saturating_sub(MAX_RETRY_EPOCHS)).start_time();
+        let texts =
+            self.query_rows(sql, (target.source.id().0, start_time.0), |row| <(i64, [u8; 16])>::try_from(row))?;
+        Ok(texts.iter().find(|(_, uid)| target.has_uid(uid)).map(|&(sequence, _)| sequence))
     }
 
     /// Updates `plan` once the stores have answered its reads.
@@ -140,13 +166,13 @@ impl Store {
         Ok(())
     }
 
-    /// Marks the wake-ups of `list` as handled at `time`, unless another process has. `is_read` says that all reads have ended.
-    pub(crate) fn commit_wakes(&self, list: &WakeList, time: Timestamp, is_read: bool) -> Result<()> {
+    /// Marks the wake-ups of `list` as handled at `time`, unless another process has.
+    pub(crate) fn commit_wakes(&self, list: &WakeList, time: Timestamp) -> Result<()> {
         self.run_transaction(|| {
             let Some(mut cursor) = self.load_push_device()?.map(|device| device.cursor) else { return Ok(()) };
             let WakePlan { mut unwanted_slots, targets, .. } = self.plan_wakes(list)?;
             // Such a hint is forged, repeats an ignored request, or is from a further user of an invite code.
-            for target in targets.iter().filter(|target| is_read && !matches!(target.source, Source::Channel(_))) {
+            for target in targets.iter().filter(|target| !matches!(target.source, Source::Channel(_))) {
                 unwanted_slots.extend((!self.has_target(target)?).then_some(target.wake.slot));
             }
             cursor.advance(list);

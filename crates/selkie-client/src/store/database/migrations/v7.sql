@@ -245,6 +245,11 @@ CREATE TABLE push_records (
     seen_epoch INTEGER NOT NULL,
     UNIQUE (channel_id, key)
 ) STRICT;
+-- The latest received updates for which another device has woken this one.
+CREATE TABLE push_updates (
+    sequence INTEGER PRIMARY KEY,
+    uid BLOB NOT NULL UNIQUE
+) STRICT;
 -- The addresses that a recent text, or a follow-up of it, has tokens for.
 CREATE TABLE push_wakes (
     sequence INTEGER PRIMARY KEY REFERENCES outbox ON DELETE CASCADE,
