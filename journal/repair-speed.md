@@ -67,6 +67,7 @@ No run broke a promise, and every message was accepted.
 | 600, skewed | 120 | Returns after 30 s | 33 s | Single messages wait until one instant, which was both its return and the epoch's end |
 | 1,800, even | 80 | Stays away | 9.0 s | Under 1 s after 17 s. The cores were saturated: the generator lagged by 600 ms. |
 | 400, even | 40 | Stays away | 2.2 s | Under 1 s after 6 s, but 9 of the next 30 seconds had a delivery of 1 to 2.1 s |
+| The same, with the later placeholders | 40 | Stays away | 2.3 s | 15 of those 30 seconds had a p99 of 1.1 to 2.3 s |
 
-The tail of the first run is absent where senders stay below their quota, which points to lost ids. We did not trace the late deliveries of the last run.
-So the goal of 1 s within 10 s is not shown, and the peak rate was not run.
+The tail of the first run is absent where senders stay below their quota, which points to lost ids. We did not trace the late deliveries of the last two runs.
+So the goal of 1 s within 10 s is missed, and the peak rate was not run.
