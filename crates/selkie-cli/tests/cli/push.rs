@@ -268,3 +268,19 @@ async fn enabling_push_again_repairs_a_registration_that_a_copy_has_changed_or_d
     }
     devnet.stop(Signal::TERM).await;
 }
+
+#[tokio::test]
+async fn published_address_wakes_the_phone_after_push_was_disabled_and_enabled() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["alice", "bob"]).await;
+    let mut phone = Phone::enable_push(&workspace).await;
+    let address = phone.client.publish_address().unwrap();
+    phone.client.disable_push().await.unwrap();
+    assert_eq!(phone.client.enable_push(GATEWAY_NAME, &phone.endpoint).await.unwrap(), PushState::Testing);
+    assert_eq!(phone.show_next_push().await, "");
+    assert_eq!(phone.client.publish_address().unwrap(), address);
+    workspace.run(&format!("--home alice contact request bob {address} hello")).await;
+    assert!(phone.show_next_push().await.ends_with(": hello"));
+    devnet.stop(Signal::TERM).await;
+}

@@ -59,14 +59,15 @@ impl Client {
         result.map(|_| PushState::Testing)
     }
 
-    /// Has the gateway forget this device, and then tells the chats while the device is online.
+    /// Has the gateway forget this device, and then tells the chats while the device is online. The next
+    /// [`Self::enable_push`] at that gateway gets the same handles, so invites and the published address wake the device again.
     pub async fn disable_push(&self) -> Result<()> {
         let Some(device) = self.read_store(Store::load_push_device)? else { return Ok(()) };
         if let Some(gateway) = self.find_gateway(|gateway| gateway.id == device.gateway_id).await? {
             self.call_gateway(&gateway, &device.secret, gateway_request::Body::Unregister(wire::Unregister {})).await?;
         }
         self.update_store(|store| {
-            store.reset_push_device(device.gateway_id, &DeviceSecret::generate(&mut rand::rng()), &rand::random())?;
+            store.save_push_state(PushState::Disabled, &wire::PushEndpoint::default())?;
             store.set_admission_preparation(false)
         })
     }

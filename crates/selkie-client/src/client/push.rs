@@ -47,7 +47,8 @@ impl Client {
     /// [`Self::enable_push`]. A payload that is not from this device's gateway fails with [`Error::InvalidPush`].
     pub async fn handle_push(&self, payload: &[u8]) -> Result<PushResult> {
         let deadline = Instant::now() + PUSH_TIMEOUT;
-        let device = self.read_store(Store::load_push_device)?.ok_or(Error::InvalidPush)?;
+        let device = self.read_store(Store::load_push_device)?;
+        let device = device.filter(|device| device.state != PushState::Disabled).ok_or(Error::InvalidPush)?;
         match device.secret.open_push(payload).map_err(|_| Error::InvalidPush)? {
             Push::Test { code } => {
                 if device.state == PushState::Testing {

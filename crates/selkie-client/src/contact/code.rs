@@ -37,7 +37,7 @@ pub struct ContactCode {
     pub location: Location,
     /// See [`CodeKey`](super::cipher::CodeKey).
     pub public_key: [u8; 32],
-    /// Wakes the device that has made the code.
+    /// Wakes one of the member's devices.
     pub push_address: Option<PushAddress>,
     /// A push record whose key has this prefix replaces `push_address`. It is empty in a published address.
     pub record_key_prefix: Vec<u8>,

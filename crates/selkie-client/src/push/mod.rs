@@ -93,7 +93,7 @@ pub struct PushStatus {
 /// What a push has announced.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PushResult {
-    /// The messages to show, oldest first. They stay unread, and no other call returns them as a push's again.
+    /// At most 64 messages to show, oldest first. They stay unread, and no other call returns them as a push's again.
     pub messages: Vec<Message>,
     /// The same for requests to the published address.
     pub requests: Vec<ContactRequest>,

@@ -1,6 +1,6 @@
 //! The signed statement of how to wake one device from one chat.
 //!
-//! Only the device can replace or withdraw its record, and any member can repeat it for those who join later.
+//! In a group, only the device can replace or withdraw its record, and any member can repeat it for those who join later.
 
 use bytes::{Buf, BufMut};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
@@ -70,9 +70,9 @@ impl Record {
     }
 }
 
-/// Returns enough of the device's key in a chat to tell it from the member's other devices.
-pub fn derive_key_prefix(seed: &[u8; 32], chat_secret: &[u8; 32]) -> [u8; 4] {
-    take_prefix(derive_signing_key(seed, chat_secret).verifying_key().as_bytes())
+/// Returns the [`Record::key`] of the records that `seed` signs in the chat of `chat_secret`.
+pub fn derive_key(seed: &[u8; 32], chat_secret: &[u8; 32]) -> [u8; 32] {
+    derive_signing_key(seed, chat_secret).verifying_key().to_bytes()
 }
 
 fn derive_signing_key(seed: &[u8; 32], chat_secret: &[u8; 32]) -> SigningKey {

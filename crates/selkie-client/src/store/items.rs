@@ -85,9 +85,12 @@ impl Store {
         let sql = format!(
             "{SELECT_ITEMS} WHERE channel_secret = ? AND message_sequence IS NULL ORDER BY due_time_ms, sequence LIMIT {MAX_ITEMS}"
         );
+        // A push record names a device, so it would show a group who has written the text.
+        let group_sql = "SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ? AND kind = 'channel')";
+        let is_group_text = content.text.is_some() && self.query_value(group_sql, [invite.expose_secret()])?;
         for item in self.query_rows(&sql, [invite.expose_secret()], read_item)? {
             let uid = item.uid;
-            if content.try_add_item(item) {
+            if !(is_group_text && item.kind == RECORD_KIND) && content.try_add_item(item) {
                 self.execute("UPDATE outbox_items SET message_sequence = ? WHERE uid = ?", (sequence, uid.0))?;
             }
         }

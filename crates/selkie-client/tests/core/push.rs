@@ -508,3 +508,68 @@ fn suspended_phone_learns_that_another_device_has_withdrawn_the_address() {
     assert_eq!(all.wake("alice"), PushResult { is_complete: true, ..PushResult::default() });
     assert_ne!(all.phones.world.core.publish_address(all.phones.world.time).unwrap(), address);
 }
+
+#[test]
+fn texts_beyond_the_limit_of_one_result_are_returned_with_the_next_push() {
+    let mut world = create_sleeper(9, 12);
+    let mut wakes = Vec::from_iter((0..72).map(|index| publish_text(&mut world, &index.to_string())));
+    let result = handle_push(&mut world, &wakes);
+    assert_eq!((result.messages.len(), result.is_complete), (64, false));
+    wakes.push(publish_text(&mut world, "last"));
+    let texts = receive_push(&mut world, &wakes);
+    assert_eq!((texts.len(), &texts[8][..]), (9, "last"));
+}
+
+#[test]
+fn contact_that_the_laptop_has_added_wakes_the_phone_until_that_mutes_it() {
+    for way in ["invite", "accept", "approve"] {
+        let mut all = PushPhones::new(&["alice"]);
+        all.phones.add_device("alice", "laptop");
+        match way {
+            "invite" => {
+                let code = all.phones.invite("laptop", "bob");
+                all.phones.run(&["laptop"]);
+                all.phones.accept("bob", "alice", &code);
+            }
+            "accept" => {
+                let code = all.phones.invite("bob", "alice");
+                all.phones.accept("laptop", "bob", &code);
+                all.phones.run(&["laptop"]);
+            }
+            _ => {
+                let world = all.phones.open("laptop");
+                let address = world.core.publish_address(world.time).unwrap();
+                let world = all.phones.open("bob");
+                world.core.request_contact(world.time, "alice", &address, b"request").unwrap();
+                all.phones.run(&["bob", "laptop"]);
+                let world = &mut all.phones.world;
+                let id = world.core.list_contact_requests().unwrap().remove(0).id;
+                world.core.accept_contact_request(world.time, &id, "bob").unwrap();
+                world.run_for(2 * EPOCH_DURATION);
+            }
+        }
+        all.phones.run(&["bob"]);
+        all.phones.send("bob", "alice", "first");
+        all.phones.run(&["bob"]);
+        let result = all.wake("alice");
+        assert!(result.messages.iter().any(|message| message.payload == b"first"), "{way}: {result:?}");
+        all.phones.world.core.set_muted(all.phones.world.time, "bob", true).unwrap();
+        all.phones.run(&["alice", "laptop"]);
+        assert_eq!(all.list_woken("bob", "alice"), [""; 0], "{way}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the request has no token for the phone")]
+fn known_issue_address_that_the_laptop_has_published_wakes_no_other_device() {
+    let mut all = PushPhones::new(&["alice"]);
+    all.phones.add_device("alice", "laptop");
+    let world = all.phones.open("laptop");
+    let address = world.core.publish_address(world.time).unwrap();
+    all.phones.run(&["laptop", "alice"]);
+    let world = all.phones.open("bob");
+    world.relays.publishes.clear();
+    world.core.request_contact(world.time, "alice", &address, b"request").unwrap();
+    all.phones.run(&["bob"]);
+    assert_eq!(open_tokens(&list_envelopes(&all.phones.world)[0]).len(), 1, "the request has no token for the phone");
+}

@@ -82,17 +82,16 @@ impl ClientCore {
         let is_answered = matches!(wakeup.phase, Phase::Answered);
         wakeup.enter_phase(&mut self.context, Phase::Failed);
         self.update_store(now, |store| {
-            let mut is_complete = has_caught_up || !wakeup.plan.needs_catch_up();
-            // Without its catch-up, the push stays unhandled, so that the same or the next one starts that again.
+            let (messages, has_all_texts) = store.take_unshown_texts(&wakeup.plan)?;
+            let mut is_complete = has_all_texts && (has_caught_up || !wakeup.plan.needs_catch_up());
+            // Otherwise the push stays unhandled, so that the same or the next one does the rest.
             if is_answered && is_complete {
                 store.commit_wakes(&wakeup.list, store.estimate_network_time(now)?)?;
             }
             for target in &wakeup.plan.targets {
                 is_complete &= store.has_target(target)?;
             }
-            let (messages, requests) =
-                (store.take_unshown_texts(&wakeup.plan)?, store.take_unshown_requests(&wakeup.plan)?);
-            Ok(PushResult { messages, requests, is_complete })
+            Ok(PushResult { messages, requests: store.take_unshown_requests(&wakeup.plan)?, is_complete })
         })
     }
 
@@ -133,6 +132,10 @@ impl Wakeup {
     /// Runs the current phase, and returns the next if it has ended.
     fn find_next_phase(&mut self, context: &mut Context, directory: &mut Arc<Directory>) -> Result<Option<Phase>> {
         if self.reads.is_finished(context, &self.plan.targets)? {
+            if context.store.extend_plan(&mut self.plan, &self.list)? {
+                self.reads = Reads::new(&self.plan.targets);
+                return Ok(Some(Phase::Starting));
+            }
             context.store.record_answers(&mut self.plan)?;
             return Ok(Some(Phase::Answered));
         }

@@ -56,8 +56,7 @@ impl Store {
             }
         };
         let public_key = CodeKey::derive(&record.secret).compute_public_key();
-        let push_address = self.load_push_address(false)?;
-        let record_key_prefix = self.derive_record_key_prefix(&get_chat(&record))?;
+        let (push_address, record_key_prefix) = self.find_invite_address(&get_chat(&record))?;
         Ok(ContactCode { location, public_key, push_address, record_key_prefix }.to_text(INVITE_LABEL))
     }
 
@@ -126,8 +125,7 @@ impl Store {
     /// Blocks or removes the contact `name`, on all devices.
     pub(crate) fn end_contact(&self, name: &str, standing: Standing) -> Result<()> {
         let record = ContactRecord { standing: standing.into(), ..self.find_contact(name)? };
-        let Some(merged) = self.merge_contact(&record)? else { return Ok(()) };
-        self.share_urgent_update(&DeviceUpdate { contacts: vec![merged], ..Default::default() })
+        self.merge_and_share_urgently(&record)
     }
 
     /// Returns the contacts in the order of their creation on this device.
@@ -211,7 +209,14 @@ impl Store {
         if self.query_value::<usize>("SELECT count(channel_id) FROM contacts", [])? >= MAX_CONTACTS {
             return Err(Error::LimitReached { name: "MAX_CONTACTS", limit: MAX_CONTACTS });
         }
-        self.merge_and_share(record).map(drop)
+        self.merge_and_share_urgently(record)?;
+        self.execute("UPDATE contacts SET needs_push_records = TRUE WHERE id = ?", [record.id]).map(drop)
+    }
+
+    /// Like [`Self::merge_and_share`], for a change of who may wake the other devices.
+    fn merge_and_share_urgently(&self, record: &ContactRecord) -> Result<()> {
+        let Some(merged) = self.merge_contact(record)? else { return Ok(()) };
+        self.share_urgent_update(&DeviceUpdate { contacts: vec![merged], ..Default::default() })
     }
 
     /// Merges `record` into the stored one, and brings the chat and the outbox in line. Returns the result if that is new.

@@ -12,11 +12,22 @@ pub(super) struct PushChat {
     /// See [`Channel::invite`](crate::store::Channel::invite).
     pub invite: Invite,
     pub first_epoch: Epoch,
-    /// Whether it has only one member to wake, as a contact and the devices' channel do.
-    pub is_direct: bool,
+    pub kind: ChatKind,
     pub is_muted: bool,
-    /// Whether the contact has accepted this member's invite.
-    pub has_own_code: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ChatKind {
+    Group,
+    Contact,
+    Devices,
+}
+
+impl PushChat {
+    /// Whether it has only one member to wake.
+    pub fn is_direct(&self) -> bool {
+        self.kind != ChatKind::Group
+    }
 }
 
 /// What an identity code carries of one chat.
@@ -44,7 +55,7 @@ impl Store {
 
     fn query_push_chats(&self, condition: &str, parameters: impl Params) -> Result<Vec<PushChat>> {
         let sql = format!(
-            "SELECT channels.id, secret, first_epoch, kind != 'channel', is_muted, code_hint_key IS NOT NULL
+            "SELECT channels.id, secret, first_epoch, kind, is_muted
              FROM channels LEFT JOIN contacts ON channel_id = channels.id
              WHERE {condition} AND (+kind IN ('channel', 'devices') OR hint_key IS NOT NULL AND known_location IS NOT NULL)"
         );
@@ -53,9 +64,12 @@ impl Store {
                 id: ChannelId(row.get(0)?),
                 invite: Invite::from_bytes(row.get(1)?),
                 first_epoch: Epoch(row.get(2)?),
-                is_direct: row.get(3)?,
+                kind: match row.get_ref(3)?.as_str()? {
+                    "channel" => ChatKind::Group,
+                    "devices" => ChatKind::Devices,
+                    _ => ChatKind::Contact,
+                },
                 is_muted: row.get(4)?,
-                has_own_code: row.get(5)?,
             })
         })
     }
@@ -76,8 +90,8 @@ impl Store {
             self.enqueue_record_updates(Some(&chat.invite), time)?;
         }
         let mut exported = Vec::new();
-        for PushChat { id, invite, is_direct, is_muted, .. } in self.list_push_chats()? {
-            let records = if is_direct { self.export_records(id)? } else { Vec::new() };
+        for PushChat { id, invite, kind, is_muted, .. } in self.list_push_chats()? {
+            let records = if kind == ChatKind::Group { Vec::new() } else { self.export_records(id)? };
             if is_muted || !records.is_empty() {
                 exported.push(ExportedPushChat { secret: invite.expose_secret().into(), is_muted, records });
             }

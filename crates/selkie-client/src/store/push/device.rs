@@ -12,7 +12,7 @@ pub(crate) struct PushDevice {
     pub state: PushState,
     pub gateway_id: GatewayId,
     pub secret: DeviceSecret,
-    /// The one that is tested or in use.
+    /// The one that is tested or in use. It is empty once the user has disabled push.
     pub endpoint: wire::PushEndpoint,
     pub cursor: PushCursor,
 }

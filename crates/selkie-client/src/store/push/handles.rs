@@ -31,7 +31,7 @@ impl Store {
         // Until the gateway has named a new handle, its predecessor stays in use.
         let sql =
             "SELECT gateway_id, handle FROM push_handles, push_device WHERE is_published = ? AND handle IS NOT NULL
-                   ORDER BY generation DESC";
+                   AND NOT (state = 'disabled' AND endpoint = x'') ORDER BY generation DESC";
         self.query_optional(sql, [is_published], |row| {
             Ok(PushAddress { gateway_id: GatewayId(row.get(0)?), handle: Handle(row.get(1)?) })
         })

@@ -49,7 +49,7 @@ impl Store {
         let sql = "SELECT ifnull(
                        (SELECT time_ms < ?3 AND origin != 'device' FROM push_records WHERE channel_id = ?1 AND key = ?2),
                        ?4 OR (SELECT count(*) FROM push_records WHERE channel_id = ?1) < ?5)";
-        self.query_value(sql, (chat.id.0, record.key(), time.0, chat.is_direct, MAX_GROUP_RECORDS))
+        self.query_value(sql, (chat.id.0, record.key(), time.0, chat.is_direct(), MAX_GROUP_RECORDS))
     }
 
     pub(super) fn save_record(&self, chat: &PushChat, epoch: Epoch, record: &Record, origin: Origin) -> Result<()> {
@@ -60,7 +60,7 @@ impl Store {
                    ON CONFLICT DO UPDATE SET origin = ?3, record = ?4, address = ?5, time_ms = ?6, first_epoch = min(?7, ?8), seen_epoch = ?8";
         let (time_ms, first_epoch) = (statement.time.0, statement.first_epoch.0);
         self.execute(sql, (chat.id.0, record.key(), origin.name(), record.0, address, time_ms, first_epoch, epoch.0))?;
-        if chat.is_direct && origin == Origin::Peer {
+        if chat.is_direct() && origin == Origin::Peer {
             let sql = "DELETE FROM push_records WHERE channel_id = ?1 AND origin = 'peer' AND key NOT IN
                        (SELECT key FROM push_records WHERE channel_id = ?1 AND origin = 'peer' ORDER BY time_ms DESC LIMIT ?2)";
             self.execute(sql, (chat.id.0, MAX_DIRECT_RECORDS))?;

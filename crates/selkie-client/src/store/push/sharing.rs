@@ -2,7 +2,9 @@
 //!
 //! A device sends its record when its address in a chat changes, and signs it again every 30 days. In a group, whichever
 //! member is online repeats all records before the network deletes them, and after a device has joined that cannot have read
-//! them. A contact's texts repeat the device's record instead, which takes no id.
+//! them. A contact's texts repeat the device's record instead, which takes no id. A group's texts carry no record.
+//!
+//! A new contact also gets records of the member's other devices, which can be suspended. Their own records replace those.
 
 use std::time::Duration;
 
@@ -10,17 +12,22 @@ use selkie_protocol::push::PushAddress;
 use selkie_protocol::{EPOCH_DURATION, Epoch, MAX_PAYLOAD_BYTES, Timestamp, hash_parts, take_prefix};
 use zeroize::Zeroizing;
 
-use super::chats::PushChat;
+use super::chats::{ChatKind, PushChat};
 use super::records::{MAX_TIME_LEAD, Origin, RECORD_LIFETIME};
 use crate::identity::derive_uid_key;
-use crate::push::record::{RECORD_BYTES, RECORD_KIND, Record, Statement, derive_key_prefix};
+use crate::push::record::{RECORD_BYTES, RECORD_KIND, Record, Statement, derive_key};
 use crate::store::{ChannelId, NewItem};
 use crate::{Invite, Result, Store};
 
-/// A record of this age is signed again. The new one waits as long again for a text to carry it.
+/// A record of this age is signed again. The new one waits as long again for a direct text or a repeat to carry it.
 const REFRESH_AGE: Duration = Duration::from_secs(RECORD_LIFETIME.as_secs() / 3);
 /// The least time between two repeats that joining devices can cause.
 const MIN_REPEAT_EPOCHS: u64 = 2;
+const DAY_MS: u64 = 86_400_000;
+/// Replaces the chat's secret for the key of a device's records in the devices' channel.
+const DEVICE_SCOPE: [u8; 32] = [0; 32];
+/// How much of a record's key an invite code has. It only tells a member's devices apart.
+const KEY_PREFIX_BYTES: usize = 4;
 const OWN_KEY: &[u8] = b"own";
 /// The due time of an item that leaves only with a text.
 const NEVER: Timestamp = Timestamp(i64::MAX as u64);
@@ -42,10 +49,11 @@ impl Store {
             self.execute("DELETE FROM push_records WHERE time_ms < ?", [(time - RECORD_LIFETIME).0])?;
             self.expire_handles(time)?;
             self.enqueue_record_updates(None, time)?;
+            self.introduce_other_devices(time)?;
             let sql = "SELECT channel_id, record FROM push_records WHERE origin = 'device' AND seen_epoch < ?";
             let old_epoch = (time - retention / 2).epoch();
             for (id, record) in self.query_rows(sql, [old_epoch.0], |row| <(i64, Vec<u8>)>::try_from(row))? {
-                if let Some(chat) = self.find_push_chat("id", id)?.filter(|chat| chat.is_direct) {
+                if let Some(chat) = self.find_push_chat("id", id)?.filter(|chat| chat.is_direct()) {
                     self.enqueue_records(&chat, &record, &[0], NEVER, time)?;
                     let sql = "UPDATE push_records SET seen_epoch = ? WHERE channel_id = ? AND origin = 'device'";
                     self.execute(sql, (time.epoch().0, id))?;
@@ -55,7 +63,7 @@ impl Store {
         })
     }
 
-    /// Queues this device's changed record for the chat of `invite`, or for every chat.
+    /// Queues this device's changed record for the direct chat of `invite`, or for every chat.
     pub(crate) fn enqueue_record_updates(&self, invite: Option<&Invite>, time: Timestamp) -> Result<()> {
         self.list_updates(invite, time)?.iter().try_for_each(|update| {
             self.enqueue_records(&update.chat, &self.sign_record(update, time)?.0, OWN_KEY, update.due_time, time)
@@ -85,7 +93,9 @@ impl Store {
         }
         let (own_address, mut updates) = (self.load_push_address(false)?, Vec::new());
         let chats = match invite {
-            Some(invite) => Vec::from_iter(self.find_push_chat("secret", invite.expose_secret())?),
+            Some(invite) => {
+                Vec::from_iter(self.find_push_chat("secret", invite.expose_secret())?.filter(PushChat::is_direct))
+            }
             None => self.list_push_chats()?,
         };
         for chat in chats {
@@ -94,33 +104,78 @@ impl Store {
             let address: Option<PushAddress> = own_address.filter(|_| !chat.is_muted);
             let due_time = match shared {
                 _ if address != shared.and_then(|shared| shared.address) => Timestamp(0),
-                // The invite code can have this device's address.
-                None if chat.is_muted && chat.has_own_code => Timestamp(0),
+                // The contact can have this device's address from the invite code or from another device.
+                None if chat.is_muted && chat.kind == ChatKind::Contact => Timestamp(0),
                 // The clock was wrong, and the chat has refused the record.
                 Some(shared) if shared.time > time + MAX_TIME_LEAD => Timestamp(0),
                 Some(shared) if address.is_some() && time >= shared.time + REFRESH_AGE => shared.time + 2 * REFRESH_AGE,
                 _ => continue,
             };
             let previous_time = shared.map(|shared| shared.time).filter(|&previous| previous <= time + MAX_TIME_LEAD);
+            // The exact time of a refresh could be that of one of the device's texts.
+            let time = if due_time > Timestamp(0) { Timestamp(time.0 - time.0 % DAY_MS) } else { time };
             let time = previous_time.map_or(time, |previous| time.max(previous + Duration::from_millis(1)));
             // Only a device's first record in a group asks for the others'.
-            let first_epoch = if chat.is_direct || shared.is_some() { Epoch(0) } else { chat.first_epoch };
+            let first_epoch = if chat.is_direct() || shared.is_some() { Epoch(0) } else { chat.first_epoch };
             updates.push(Update { chat, statement: Statement { time, first_epoch, address }, due_time });
         }
         Ok(updates)
     }
 
-    /// Returns the prefix of this device's record key in `chat`, or no bytes without a registration.
-    pub(in crate::store) fn derive_record_key_prefix(&self, chat: &Invite) -> Result<Vec<u8>> {
-        let seed =
-            self.query_optional("SELECT record_seed FROM push_device", [], |row| row.get(0).map(Zeroizing::new))?;
-        Ok(seed.map_or(Vec::new(), |seed| derive_key_prefix(&seed, chat.expose_secret()).into()))
+    /// Returns the address for the invite code of `chat`, and the prefix of the key whose record replaces it. A device
+    /// without push names another of the member's.
+    pub(in crate::store) fn find_invite_address(&self, chat: &Invite) -> Result<(Option<PushAddress>, Vec<u8>)> {
+        let device = match self.load_push_address(false)? {
+            Some(address) => Some((derive_key(&*self.load_record_seed()?, &DEVICE_SCOPE), address)),
+            None => self.list_other_devices()?.pop(),
+        };
+        let Some((device_key, address)) = device else { return Ok(Default::default()) };
+        Ok((Some(address), derive_key(&device_key, chat.expose_secret())[..KEY_PREFIX_BYTES].into()))
+    }
+
+    /// Returns the key and address of each of the member's other devices that has push, the most recently signed last.
+    fn list_other_devices(&self) -> Result<Vec<([u8; 32], PushAddress)>> {
+        let sql = "SELECT record FROM push_records WHERE channel_id = (SELECT id FROM channels WHERE kind = 'devices')
+                   AND origin = 'member' ORDER BY time_ms";
+        let records = self.query_rows(sql, [], |row| row.get(0).map(Record))?;
+        Ok(records.iter().filter_map(|record| Some((record.key(), record.read_statement().address?))).collect())
+    }
+
+    /// Queues a record of each other device, once, for the contacts that were added on this one.
+    fn introduce_other_devices(&self, time: Timestamp) -> Result<()> {
+        let devices = self.list_other_devices()?;
+        if devices.is_empty() {
+            return Ok(());
+        }
+        let uid_key = derive_uid_key(self.load_registered_member()?.identity.owner_key.expose_seed());
+        let sql = "UPDATE contacts SET needs_push_records = FALSE WHERE needs_push_records AND hint_key IS NOT NULL RETURNING channel_id";
+        for channel_id in self.query_rows(sql, [], |row| row.get::<_, Option<i64>>(0))? {
+            let Some(chat) = self.find_push_chat("id", channel_id)? else { continue };
+            // It must be older than any that the device has signed itself, which can have muted the chat.
+            let record_time = chat.first_epoch.start_time().max(time - 2 * REFRESH_AGE);
+            for &(device_key, address) in &devices {
+                let statement = Statement { time: record_time, first_epoch: Epoch(0), address: Some(address) };
+                let record = Record::sign(&device_key, chat.invite.expose_secret(), &uid_key, statement);
+                self.enqueue_records(&chat, &record.0, &record.key(), Timestamp(0), time)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn load_record_seed(&self) -> Result<Zeroizing<[u8; 32]>> {
+        self.query_value("SELECT record_seed FROM push_device", []).map(Zeroizing::new)
     }
 
     fn sign_record(&self, Update { chat, statement, .. }: &Update, time: Timestamp) -> Result<Record> {
-        let seed = Zeroizing::new(self.query_value("SELECT record_seed FROM push_device", [])?);
+        let seed = self.load_record_seed()?;
         let uid_key = derive_uid_key(self.load_registered_member()?.identity.owner_key.expose_seed());
-        let record = Record::sign(&seed, chat.invite.expose_secret(), &uid_key, *statement);
+        let (seed, scope) = match chat.kind {
+            ChatKind::Group => (seed, chat.invite.expose_secret()),
+            ChatKind::Devices => (seed, &DEVICE_SCOPE),
+            // Only this member knows both, and so all of its devices can sign for this one.
+            ChatKind::Contact => (Zeroizing::new(derive_key(&seed, &DEVICE_SCOPE)), chat.invite.expose_secret()),
+        };
+        let record = Record::sign(&seed, scope, &uid_key, *statement);
         self.save_record(chat, time.epoch(), &record, Origin::Device).map(|()| record)
     }
 
@@ -147,8 +202,9 @@ impl Store {
         let parameters = (MIN_REPEAT_EPOCHS, retention.as_secs() / EPOCH_DURATION.as_secs() / 2);
         let mut epochs = self.query_rows(sql, parameters, |row| Ok((ChannelId(row.get(0)?), Epoch(row.get(1)?))))?;
         if !epochs.is_empty() {
-            let groups =
-                Vec::from_iter(self.list_push_chats()?.into_iter().filter(|chat| !chat.is_direct).map(|chat| chat.id));
+            let groups = Vec::from_iter(
+                self.list_push_chats()?.into_iter().filter(|chat| !chat.is_direct()).map(|chat| chat.id),
+            );
             epochs.retain(|(id, _)| groups.contains(id));
         }
         Ok(epochs)

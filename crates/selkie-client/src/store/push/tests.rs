@@ -140,12 +140,13 @@ fn texts_wake_every_device_of_the_other_members_until_one_mutes_the_chat() {
 }
 
 #[test]
-fn record_leaves_with_the_first_text() {
+fn text_in_a_group_carries_no_record() {
     let device = Device::new(1, 1).with_push();
-    device.store.enqueue_record_updates(Some(&device.channel.invite), TIME).unwrap();
+    device.store.share_push_address(TIME, RETENTION).unwrap();
     device.store.enqueue_message(MessageUid([1; 16]), &device.channel.invite, &[7; 100], TIME).unwrap();
+    assert_eq!(device.store.load_pending(0, &[], 0..=256, 9).unwrap()[0].content.items, []);
     let reader = Device::new(2, 1);
-    assert_eq!(device.send_due_items(TIME, &[&reader]), 1);
+    assert_eq!(device.send_due_items(TIME, &[&reader]), 2);
     assert!(reader.list_recipients() == [device.get_address()]);
 }
 

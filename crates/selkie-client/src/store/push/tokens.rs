@@ -59,6 +59,9 @@ impl Store {
             Some(encoded) => recipients.addresses = decode_addresses(encoded),
             None => recipients.select_addresses(&[]),
         }
+        if outgoing.is_silent() && recipients.addresses.is_empty() {
+            return Ok(Default::default());
+        }
         let tokens = recipients.create_tokens(directory, epoch, text_epoch.map_or(epoch, Epoch))?;
         Ok((tokens, (!outgoing.is_silent()).then_some(recipients.addresses)))
     }
@@ -75,7 +78,7 @@ impl Store {
         let sql = "SELECT key, ifnull(address, x'') FROM push_records JOIN channels ON id = channel_id
                    WHERE id = ? AND origin = iif(kind = 'devices', 'member', 'peer') AND time_ms <= ifnull(?, time_ms)
                    ORDER BY iif(?, -time_ms, join_epoch), sequence";
-        let parameters = (chat.id.0, end_time.map(|time| time.0), chat.is_direct);
+        let parameters = (chat.id.0, end_time.map(|time| time.0), chat.is_direct());
         let records: Vec<([u8; 32], Vec<u8>)> = self.query_rows(sql, parameters, |row| row.try_into())?;
         let (hint_secret, code) = self.find_hint_secret(invite)?;
         let code = code.filter(|code| !records.iter().any(|(key, _)| key.starts_with(&code.record_key_prefix)));
@@ -85,7 +88,7 @@ impl Store {
         addresses.retain(|address| seen.insert(*address));
         Ok(Some(Recipients {
             addresses,
-            is_direct: chat.is_direct,
+            is_direct: chat.is_direct(),
             text_uid,
             hint_key: HintKey::derive(&hint_secret),
             uid_key: derive_uid_key(self.load_registered_member()?.identity.owner_key.expose_seed()),

@@ -166,6 +166,20 @@ impl Store {
         Ok(())
     }
 
+    /// Adds the targets of `list` whose contacts have come with an urgent update of `plan`. Returns whether there are any.
+    pub(crate) fn extend_plan(&self, plan: &mut WakePlan, list: &WakeList) -> Result<bool> {
+        if plan.unwanted_slots.is_empty()
+            || !plan.targets.iter().any(|target| matches!(target.source, Source::Device(_)))
+        {
+            return Ok(false);
+        }
+        let mut targets = self.plan_wakes(list)?.targets;
+        targets.retain(|target| plan.targets.iter().all(|planned| planned.wake != target.wake));
+        let has_new_targets = !targets.is_empty();
+        plan.targets.extend(targets);
+        Ok(has_new_targets)
+    }
+
     /// Marks the wake-ups of `list` as handled at `time`, unless another process has.
     pub(crate) fn commit_wakes(&self, list: &WakeList, time: Timestamp) -> Result<()> {
         self.run_transaction(|| {
@@ -181,8 +195,9 @@ impl Store {
         })
     }
 
-    /// Returns the unread texts of others that `plan` concerns, unless an earlier call has, or their chat is muted.
-    pub(crate) fn take_unshown_texts(&self, plan: &WakePlan) -> Result<Vec<Message>> {
+    /// Returns the newest unread texts of others that `plan` concerns, unless an earlier call has, or their chat is muted. Also
+    /// returns whether those are all.
+    pub(crate) fn take_unshown_texts(&self, plan: &WakePlan) -> Result<(Vec<Message>, bool)> {
         self.run_transaction(|| {
             let mut sequences = BTreeSet::new();
             for target in &plan.targets {
@@ -197,13 +212,17 @@ impl Store {
             }
             let mut keys = Vec::new();
             for sequence in sequences {
-                let sql = format!("UPDATE received SET is_notified = TRUE WHERE sequence = ? AND {UNSHOWN} RETURNING epoch, sequence");
+                let sql = format!("SELECT epoch, sequence FROM received WHERE sequence = ? AND {UNSHOWN}");
                 keys.extend(self.query_rows(&sql, [sequence], |row| <(u64, i64)>::try_from(row))?);
             }
             keys.sort_unstable();
             let sql = format!("SELECT {MESSAGE_COLUMNS} FROM received JOIN channels ON channels.id = channel_id WHERE sequence = ?");
-            let newest = keys[keys.len().saturating_sub(MAX_SHOWN_MESSAGES)..].iter();
-            newest.filter_map(|(_, sequence)| self.query_optional(&sql, [sequence], read_message).transpose()).collect()
+            let mut messages = Vec::new();
+            for (_, sequence) in &keys[keys.len().saturating_sub(MAX_SHOWN_MESSAGES)..] {
+                self.execute("UPDATE received SET is_notified = TRUE WHERE sequence = ?", [sequence])?;
+                messages.extend(self.query_optional(&sql, [sequence], read_message)?);
+            }
+            Ok((messages, keys.len() <= MAX_SHOWN_MESSAGES))
         })
     }
 

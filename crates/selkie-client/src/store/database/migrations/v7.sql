@@ -140,6 +140,8 @@ CREATE TABLE contacts (
     channel_id INTEGER UNIQUE REFERENCES channels,
     -- The network time at which the contact was last told the current inbox.
     announcement_time_ms INTEGER NOT NULL DEFAULT 0,
+    -- It was added on this device, and has not been told yet how to wake the others.
+    needs_push_records INTEGER NOT NULL DEFAULT 0,
     -- The next four follow from the record. known_location is NULL unless the contact is open.
     hint_key BLOB,
     code_hint_key BLOB,
