@@ -12,7 +12,7 @@ use selkie_protocol::{
     Directory, EPOCH_ROOT_AGE, Epoch, Rejection, RejectionCode, StatusStatement, Timestamp, encode_nodes, hash_bytes,
     wire,
 };
-use selkie_rln::{MerkleRoot, MerkleTree, TreeNode};
+use selkie_rln::{BUCKET_LEAF_COUNT, MerkleRoot, MerkleTree, TreeNode};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const LEASE_EPOCHS: u64 = 60;
@@ -102,6 +102,12 @@ impl Chain {
     /// Registers a member in the phone's bucket, which a later restore loses.
     pub fn add_other_member(&mut self) {
         self.tree.apply_changes(&[(3 * LEAF_COUNT, derive_leaf(1))]).unwrap();
+    }
+
+    /// Gives every leaf of the phone's bucket but its own to a new member.
+    pub fn fill_bucket(&mut self) {
+        let changes = Vec::from_iter((1..BUCKET_LEAF_COUNT).map(|index| (index, derive_leaf(u32::MAX - index))));
+        self.tree.apply_changes(&changes).unwrap();
     }
 
     pub fn remove_member(&mut self) {

@@ -257,6 +257,17 @@ fn wakeup_needs_a_proof_only_after_a_day() {
 }
 
 #[test]
+#[should_panic(expected = "the wake-up exceeds 20 KB")]
+fn known_issue_wakeup_with_a_proof_downloads_the_changes_of_a_full_bucket() {
+    let mut world = create_sleeper(9, 6);
+    world.relays.chain.fill_bucket();
+    let wakes = [sleep_until_text(&mut world, 25 * HOUR, true)];
+    assert_eq!(receive_push(&mut world, &wakes).len(), 1);
+    assert!(world.costs.frame_bytes < 50_000, "{:?}", world.costs);
+    assert!(world.costs.frame_bytes < 20_000, "the wake-up exceeds 20 KB: {:?}", world.costs);
+}
+
+#[test]
 fn retry_has_the_same_tokens_within_an_epoch_and_none_in_common_across_epochs() {
     let mut world = create_world(9, 7);
     world.core.add_push_addresses(world.time, CHANNEL, &list_addresses(5)).unwrap();
