@@ -68,7 +68,7 @@ pub struct ContactRequest {
     pub epoch: Epoch,
     /// At most [`MAX_REQUEST_BYTES`] of untrusted content.
     pub text: Vec<u8>,
-    /// The contact whose invite code the stranger has used after somebody else. `None` for a request to a published address.
+    /// The chat whose invite code the stranger has used, as has somebody else. `None` for a request to a published address.
     pub reused_invite: Option<String>,
 }
 

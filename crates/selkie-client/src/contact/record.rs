@@ -32,8 +32,11 @@ pub enum Standing {
     Ignored = 0,
     Open = 1,
     Blocked = 2,
+    /// An invite whose acceptors have records of their own, because the devices had bound different ones. It has no pair,
+    /// and gets no chat.
+    Split = 3,
     /// The record has only its id.
-    Removed = 3,
+    Removed = 4,
 }
 
 #[derive(Message, Clone, PartialEq, Zeroize)]
@@ -61,9 +64,6 @@ pub struct ContactRecord {
     /// Empty until an invite is accepted.
     #[prost(bytes, tag = "8")]
     pub pair_secret: Vec<u8>,
-    /// If two devices have taken different acceptances of an invite, the earlier one wins.
-    #[prost(uint64, tag = "9")]
-    pub acceptance_epoch: u64,
     /// The contact's latest inboxes, newest first.
     #[prost(message, repeated, tag = "10")]
     pub announcements: Vec<Announcement>,
@@ -73,6 +73,9 @@ pub struct ContactRecord {
     /// The newest that it is known to have, or empty.
     #[prost(bytes, tag = "12")]
     pub acknowledged_location: Vec<u8>,
+    /// Whether nobody can tell who has accepted the invite first, so that only the user may bind it.
+    #[prost(bool, tag = "13")]
+    pub is_contested: bool,
 }
 
 /// One of a contact's inboxes.
@@ -124,7 +127,27 @@ impl ContactRecord {
     }
 
     pub fn has_chat(&self) -> bool {
-        matches!(self.standing(), Standing::Open | Standing::Blocked)
+        matches!(self.standing(), Standing::Open | Standing::Blocked | Standing::Split)
+    }
+
+    /// Whether this is an invite that its first acceptance will bind without the user.
+    pub fn binds_itself(&self) -> bool {
+        self.get_state() == ContactState::Invited && !self.is_contested
+    }
+
+    /// Returns the invite without its acceptor.
+    #[must_use]
+    pub fn to_split(&self) -> Self {
+        let standing = Standing::Split.into();
+        Self { standing, pair_secret: vec![], announcements: vec![], acknowledged_location: vec![], ..self.clone() }
+    }
+
+    /// For a bound invite, returns the record that its acceptor would have as a requester.
+    pub fn extract_acceptor(&self) -> Option<Self> {
+        let pair_secret = self.pair_secret.as_slice().try_into().ok().filter(|_| self.role() == Role::Inviter)?;
+        let secret = CodeKey::derive(&self.secret).derive_request_secret(pair_secret);
+        let (id, role) = (derive_contact_id(&secret), Role::Addressee.into());
+        Some(Self { id, role, secret: secret.into(), is_contested: false, ..self.clone() })
     }
 
     /// Whether the fields have their lengths. A record of another device or an identity code is checked before its merge.
@@ -142,13 +165,11 @@ impl ContactRecord {
         Standing::try_from(self.standing).is_ok() && (is_valid_chat || !self.has_chat())
     }
 
-    /// Returns what this record and `other`, which has the same id, say together.
+    /// Returns what this record and `other`, which has the same id, say together. Two different pairs split an invite.
     #[must_use]
     pub fn merge(&self, other: &Self) -> Self {
         let standing = self.standing().max(other.standing());
-        let rank_pair = |record: &&Self| {
-            (!record.has_chat(), record.pair_secret.is_empty(), record.acceptance_epoch, record.pair_secret.clone())
-        };
+        let rank_pair = |record: &&Self| (!record.has_chat(), record.pair_secret.is_empty());
         let winner = std::cmp::min_by_key(self, other, rank_pair);
         let mut merged = Self { standing: standing.into(), ..winner.clone() };
         if !merged.has_chat() {
@@ -159,15 +180,18 @@ impl ContactRecord {
             merged.code = merged.code.max(record.code.clone());
             merged.first_own_location = merged.first_own_location.min(record.first_own_location.clone());
             merged.first_epoch = merged.first_epoch.min(record.first_epoch);
+            merged.is_contested |= record.is_contested;
             if record.pair_secret == merged.pair_secret {
                 record
                     .announcements
                     .iter()
                     .for_each(|Announcement { location, epoch }| merged.add_location(location, *epoch));
                 merged.acknowledged_location = merged.acknowledged_location.max(record.acknowledged_location.clone());
+            } else if !record.pair_secret.is_empty() {
+                merged.set_standing(Standing::Split);
             }
         }
-        merged
+        if merged.standing() == Standing::Split { merged.to_split() } else { merged }
     }
 
     pub fn has_acknowledged(&self) -> bool {
@@ -287,7 +311,7 @@ mod tests {
         let mut record =
             ContactRecord::new(Role::Inviter, &[1; 32], "bob", Epoch(rng.random_range(0..3)), own_location);
         if let pair_number @ 1.. = rng.random_range(0..3) {
-            (record.pair_secret, record.acceptance_epoch) = (vec![pair_number; 32], (pair_number % 2).into());
+            (record.pair_secret, record.is_contested) = (vec![pair_number; 32], rng.random());
             record.add_location(&[rng.random_range(0..3); Location::BYTES], rng.random_range(0..3));
             record.first_own_location = vec![rng.random_range(0..2); Location::BYTES];
             record.acknowledged_location = vec![rng.random_range(1..4); Location::BYTES];
@@ -296,6 +320,7 @@ mod tests {
             0 => ContactRecord::from_standing(record.id, Standing::Removed),
             1 => ContactRecord::from_standing(record.id, Standing::Ignored),
             2 => ContactRecord { standing: Standing::Blocked.into(), ..record },
+            3 => record.to_split(),
             _ => record,
         }
     }

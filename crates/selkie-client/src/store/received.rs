@@ -28,6 +28,11 @@ pub(crate) struct Delivery {
 impl Store {
     /// Adds `delivery`, which has arrived at `time`, unless it has arrived before or the channel was left.
     pub(crate) fn insert_delivery(&self, delivery: &Delivery, time: Timestamp) -> Result<()> {
+        self.insert_received(delivery, self.is_own_message(delivery)?, time)
+    }
+
+    /// Like [`Self::insert_delivery`], for a message whose author is known.
+    pub(super) fn insert_received(&self, delivery: &Delivery, is_own: bool, time: Timestamp) -> Result<()> {
         let Delivery { channel_id, uid, epoch, payload } = delivery;
         let digest = compute_digest(uid, payload);
         // A catch-up reads the newest epoch first, and the history is ordered by this time.
@@ -37,7 +42,7 @@ impl Store {
              SELECT id, ?2, ?3, ?4, ?5, ?7, ?6 FROM channels
              WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = ?2)
              ON CONFLICT DO NOTHING",
-            (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload, self.is_own_message(delivery)?),
+            (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload, is_own),
         )
         .map(drop)
     }

@@ -3,7 +3,6 @@
 use prost::Message;
 use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, Timestamp};
 
-use crate::contact::record::derive_contact_id;
 use crate::store::{ChannelId, Delivery, Store};
 use crate::{ItemKind, MessageUid, Result};
 
@@ -29,21 +28,26 @@ struct CopyPart {
     part_index: u32,
     #[prost(bytes, tag = "6")]
     content: Vec<u8>,
+    /// The first 8 bytes of the contact's `hint_key`. Two devices can have bound one `contact_id` to different people.
+    #[prost(bytes, tag = "7")]
+    pair_id: Vec<u8>,
 }
 
 impl Store {
     /// Queues a copy of the outbox's message `uid`, which was accepted in `epoch`, if it is a text to a contact.
     pub(in crate::store) fn copy_to_devices(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
         let Some(device_channel) = self.find_device_channel()? else { return Ok(()) };
-        let sql = "SELECT channel_secret, payload FROM outbox JOIN channels ON secret = channel_secret
-                   WHERE uid = ? AND silent_length IS NULL AND kind = 'contact'";
-        let Some((secret, text)) = self.query_optional(sql, [uid.0], |row| <([u8; 32], Vec<u8>)>::try_from(row))?
+        let sql = "SELECT contacts.id, substr(hint_key, 1, 8), payload FROM outbox JOIN channels ON secret = channel_secret
+                   JOIN contacts ON channel_id = channels.id WHERE uid = ? AND silent_length IS NULL AND +hint_key IS NOT NULL";
+        let Some((contact_id, pair_id, text)) =
+            self.query_optional(sql, [uid.0], |row| <(i64, Vec<u8>, Vec<u8>)>::try_from(row))?
         else {
             return Ok(());
         };
         for (part_index, content) in (0..).zip(text.chunks(MAX_PART_BYTES).chain(text.is_empty().then_some(&[][..]))) {
             let part = CopyPart {
-                contact_id: derive_contact_id(&secret),
+                contact_id,
+                pair_id: pair_id.clone(),
                 uid: uid.0.into(),
                 epoch: u32::try_from(epoch.0).unwrap_or(u32::MAX),
                 length: text.len() as u32,
@@ -57,25 +61,31 @@ impl Store {
 
     /// Takes a part of a copy, unless this device has sent the text.
     pub(super) fn receive_copy(&self, content: &[u8], now: Timestamp) -> Result<()> {
-        let Ok(CopyPart { contact_id, uid, epoch, length, part_index, content }) = CopyPart::decode(content) else {
+        let Ok(CopyPart { contact_id, uid, epoch, length, part_index, content, pair_id }) = CopyPart::decode(content)
+        else {
             return Ok(());
         };
-        let sql = "INSERT OR IGNORE INTO copy_parts (uid, part_index, contact_id, epoch, length, content) SELECT ?1, ?, ?, ?, ?, ?
+        let sql = "INSERT OR IGNORE INTO copy_parts (uid, part_index, contact_id, epoch, length, content, pair_id)
+                   SELECT ?1, ?, ?, ?, ?, ?, ?
                    WHERE length(?1) = 16 AND NOT EXISTS (SELECT 1 FROM outbox WHERE uid = ?1)";
-        self.execute(sql, (uid, part_index, contact_id, epoch, length, content))?;
+        self.execute(sql, (uid, part_index, contact_id, epoch, length, content, pair_id))?;
         self.deliver_copies(now)
     }
 
-    /// Delivers each copy whose contact is known and whose parts have all arrived.
+    /// Delivers each copy whose pair is known and whose parts have all arrived, and deletes those of removed contacts.
     pub(super) fn deliver_copies(&self, now: Timestamp) -> Result<()> {
-        let sql = "SELECT uid, channel_id, epoch FROM copy_parts CROSS JOIN contacts ON id = contact_id
-                   GROUP BY uid HAVING sum(length(content)) = length OR channel_id IS NULL ORDER BY min(copy_parts.rowid)";
+        let sql = "SELECT uid, (SELECT channel_id FROM contacts WHERE hint_key >= pair_id AND substr(hint_key, 1, 8) = pair_id) AS chat_id,
+                   epoch FROM copy_parts GROUP BY uid HAVING iif(chat_id IS NULL,
+                       EXISTS (SELECT 1 FROM contacts WHERE id = contact_id AND channel_id IS NULL AND code_hint_key IS NULL),
+                       sum(length(content)) = length
+                   ) ORDER BY min(copy_parts.rowid)";
         for (uid, channel_id, epoch) in self.query_rows(sql, [], |row| <([u8; 16], Option<i64>, u64)>::try_from(row))? {
             let sql = "SELECT content FROM copy_parts WHERE uid = ? ORDER BY part_index";
             let payload = self.query_rows(sql, [uid], |row| row.get::<_, Vec<u8>>(0))?.concat();
             if let Some(channel_id) = channel_id.map(ChannelId) {
                 let delivery = Delivery { channel_id, uid: MessageUid(uid), epoch: Epoch(epoch), payload };
-                self.insert_delivery(&delivery, self.estimate_network_time(now)?)?;
+                // The id may not show that the text is the member's own: it depends on the chat's secret, which a split of an invite replaces.
+                self.insert_received(&delivery, true, self.estimate_network_time(now)?)?;
             }
             self.execute("DELETE FROM copy_parts WHERE uid = ?", [uid])?;
         }

@@ -74,8 +74,12 @@ impl Store {
     /// Merges a change that this device has made or found, and tells the others. Returns whether it was new.
     pub(super) fn merge_and_share(&self, record: &ContactRecord) -> Result<bool> {
         let Some(merged) = self.merge_contact(record)? else { return Ok(false) };
-        let update = DeviceUpdate { contacts: vec![merged], ..Default::default() };
-        self.share_update(&update, Some(&record.id.to_le_bytes())).map(|()| true)
+        self.share_record(merged).map(|()| true)
+    }
+
+    pub(super) fn share_record(&self, record: ContactRecord) -> Result<()> {
+        let key = record.id.to_le_bytes();
+        self.share_update(&DeviceUpdate { contacts: vec![record], ..Default::default() }, Some(&key))
     }
 
     pub(super) fn share_update(&self, update: &DeviceUpdate, replacement_key: Option<&[u8]>) -> Result<()> {

@@ -60,7 +60,8 @@ impl Store {
         }
         let records: Vec<ContactRecord> =
             self.query_rows("SELECT record FROM contacts WHERE known_location IS NULL", [], read_record)?;
-        let ended_ids = records.iter().filter(|record| record.standing() != Standing::Ignored).map(|record| record.id);
+        let has_ended = |record: &&ContactRecord| matches!(record.standing(), Standing::Blocked | Standing::Removed);
+        let ended_ids = records.iter().filter(has_ended).map(|record| record.id);
         self.add_successor(secret, ended_ids.collect(), self.get_current_date(now)?, now)
     }
 

@@ -1,5 +1,6 @@
 //! Contacts. Each has a row in `channels` for its name and history, and its messages arrive through an inbox.
 
+mod acceptances;
 mod addresses;
 mod copies;
 mod devices;
@@ -32,7 +33,7 @@ use crate::{Contact, ContactState, Error, EstablishedContact, Invite, ItemKind, 
 
 const SELECT_CONTACTS: &str = "SELECT record, channel_id FROM contacts";
 
-/// A contact's record, and its chat unless it is ignored or removed.
+/// A contact's record, and its chat unless it is ignored, split or removed.
 pub(super) struct StoredContact {
     record: ContactRecord,
     channel_id: Option<ChannelId>,
@@ -221,13 +222,19 @@ impl Store {
 
     /// Merges `record` into the stored one, and brings the chat and the outbox in line. Returns the result if that is new.
     fn merge_contact(&self, record: &ContactRecord) -> Result<Option<ContactRecord>> {
+        self.separate_acceptors(record)?.map_or_else(|| self.merge_record(record, None), |merged| Ok(Some(merged)))
+    }
+
+    /// Like [`Self::merge_contact`], for a record that changes no chat's pair. One that has no chat yet takes `free_chat_id`.
+    fn merge_record(&self, record: &ContactRecord, free_chat_id: Option<ChannelId>) -> Result<Option<ContactRecord>> {
         let stored = self.load_contact(record.id)?;
-        let (previous, mut channel_id) = stored.map_or((None, None), |stored| (Some(stored.record), stored.channel_id));
+        let (previous, channel_id) = stored.map_or((None, None), |stored| (Some(stored.record), stored.channel_id));
+        let mut channel_id = channel_id.or(free_chat_id);
         let merged = previous.as_ref().unwrap_or(record).merge(record);
         if previous.as_ref() == Some(&merged) {
             return Ok(None);
         }
-        if merged.has_chat() && channel_id.is_none() {
+        if merged.has_chat() && merged.standing() != Standing::Split && channel_id.is_none() {
             let date = InviteDate { first_epoch: Epoch(merged.first_epoch), invite_epoch: Epoch(0) };
             let name = self.allocate_chat_name(&merged.name)?;
             channel_id = Some(self.insert_channel_row(&name, &get_chat(&merged), &ChannelKind::Contact, date)?);

@@ -1,10 +1,10 @@
 //! Introductions from members that are no contacts yet.
 //!
-//! The earliest one to an invite is its *acceptance*. Every other is a *request*, on which the user decides.
+//! One that is clearly the first to an invite is its *acceptance*. Every other is a *request*, on which the user decides.
 
 use selkie_protocol::{Epoch, Timestamp};
 
-use super::{InboxMessage, StoredContact, read_contact};
+use super::{InboxMessage, StoredContact, read_record};
 use crate::contact::cipher::{CodeKey, Target, derive_pair_secret};
 use crate::contact::code::Location;
 use crate::contact::record::{ContactRecord, Role, Standing, derive_contact_id};
@@ -15,9 +15,13 @@ const MAX_REQUESTS_PER_INVITE: usize = 8;
 /// The messages that are kept of one request to a published address, and their size.
 const MAX_REQUEST_MESSAGES: usize = 4;
 const MAX_REQUEST_CIPHERTEXT_BYTES: usize = 4096 + selkie_protocol::PAYLOAD_OVERHEAD_BYTES;
-/// The requests that are no acceptance of an open invite.
-const LISTED_REQUESTS: &str = "requests LEFT JOIN contacts ON contacts.id = invite_id
-                               WHERE (invite_id IS NULL OR hint_key IS NOT NULL)";
+/// Each request with its invite, if it has one. [`is_listed`] needs the column `record` to be the first.
+const REQUESTS: &str = "requests LEFT JOIN contacts ON contacts.id = invite_id";
+
+/// Whether the user decides on the request in `row`, which is no acceptance that the phone binds by itself.
+fn is_listed(row: &rusqlite::Row) -> rusqlite::Result<bool> {
+    Ok(row.get_ref(0)?.as_blob_or_null()?.is_none() || !read_record::<ContactRecord>(row)?.binds_itself())
+}
 
 impl Store {
     /// Takes an introduction to `invite`, or to a published address.
@@ -42,7 +46,7 @@ impl Store {
             return Ok(self.deliver_content(&writer, epoch, content, now)? || has_moved);
         }
         let (invite_id, standing) = invite_state.unzip();
-        if standing.is_some_and(|standing| standing != Standing::Open) {
+        if standing.is_some_and(|standing| !matches!(standing, Standing::Open | Standing::Split)) {
             return Ok(false);
         }
         let text =
@@ -67,31 +71,9 @@ impl Store {
         Ok(invite_id.is_some())
     }
 
-    /// Gives each open invite to its earliest acceptance, and returns whether there was one. A catch-up reads the newest
-    /// epoch first, so this has to wait for its end.
-    pub(super) fn bind_acceptances(&self, now: Timestamp) -> Result<bool> {
-        let sql = "SELECT record, channel_id, pair_secret, location, epoch FROM requests
-                   CROSS JOIN contacts ON contacts.id = invite_id WHERE hint_key IS NULL ORDER BY epoch, pair_secret LIMIT 1";
-        let read_acceptance = |row: &rusqlite::Row| {
-            let (pair_secret, location, epoch) = (row.get(2)?, row.get_ref(3)?.as_blob()?, row.get(4)?);
-            let record = read_contact(row)?.record;
-            Ok(ContactRecord { pair_secret, acceptance_epoch: epoch, ..record }.with_location(location, epoch))
-        };
-        let mut has_bound = false;
-        while let Some(record) = self.query_optional(sql, [], read_acceptance)? {
-            self.merge_and_share(&record)?;
-            self.acknowledge_address(&record)?;
-            has_bound = true;
-        }
-        if has_bound {
-            self.retry_held_messages(now)?;
-        }
-        Ok(has_bound)
-    }
-
     /// Deletes the request that has become `record`, and for a blocked or removed invite all of its requests.
     pub(super) fn settle_request(&self, record: &ContactRecord) -> Result<()> {
-        if record.standing() != Standing::Open {
+        if !matches!(record.standing(), Standing::Open | Standing::Split) {
             return self.execute("DELETE FROM requests WHERE ? IN (id, invite_id)", [record.id]).map(drop);
         }
         let sql = "UPDATE held_messages SET request_id = NULL WHERE request_id IN (SELECT id FROM requests WHERE pair_secret = ?)";
@@ -102,23 +84,34 @@ impl Store {
     /// Returns the requests, oldest first.
     pub(crate) fn list_contact_requests(&self) -> Result<Vec<ContactRequest>> {
         let sql = format!(
-            "SELECT requests.id, epoch, text, (SELECT name FROM channels WHERE id = channel_id) FROM {LISTED_REQUESTS}
+            "SELECT record, requests.id, epoch, text, (SELECT name FROM channels WHERE id = channel_id) FROM {REQUESTS}
              ORDER BY epoch, requests.id"
         );
-        self.query_rows(&sql, [], |row| {
-            let id = format!("{:016x}", row.get::<_, i64>(0)?);
-            Ok(ContactRequest { id, epoch: Epoch(row.get(1)?), text: row.get(2)?, reused_invite: row.get(3)? })
-        })
+        let requests = self.query_rows(&sql, [], |row| {
+            let id = format!("{:016x}", row.get::<_, i64>(1)?);
+            let request =
+                ContactRequest { id, epoch: Epoch(row.get(2)?), text: row.get(3)?, reused_invite: row.get(4)? };
+            Ok(is_listed(row)?.then_some(request))
+        })?;
+        Ok(requests.into_iter().flatten().collect())
     }
 
-    /// Makes the sender of a request the contact `name`. The request's text becomes the chat's first message.
+    /// Makes the sender of a request the contact `name`. The request's text becomes the chat's first message. `name`
+    /// can be that of the contested invite which the sender has used.
     pub(crate) fn accept_contact_request(&self, id: &str, name: &str, now: Timestamp) -> Result<()> {
         let own_location = self.require_inbox(now)?;
         let record =
             ContactRecord { name: name.into(), first_own_location: own_location.0.into(), ..self.find_request(id)? };
-        self.add_contact(&record)?;
-        self.announce_address(&record, now)?;
-        self.acknowledge_address(&record)?;
+        let sql = "SELECT record FROM requests JOIN contacts ON contacts.id = invite_id JOIN channels ON channels.id = channel_id
+                   WHERE requests.id = ? AND name = ? AND hint_key IS NULL AND known_location IS NOT NULL";
+        let record = match self.query_optional(sql, (record.id, name), read_record)? {
+            Some(invite) => self.bind_invite(invite, record)?,
+            None => {
+                self.add_contact(&record)?;
+                self.announce_address(&record, now)?;
+                self.acknowledge_address(&record).map(|()| record)?
+            }
+        };
         self.retry_held_messages(now)?;
         // The requester repeats its text, which a push would then show a second time.
         let sql =
@@ -131,15 +124,18 @@ impl Store {
         self.merge_and_share(&ContactRecord::from_standing(self.find_request(id)?.id, Standing::Ignored)).map(drop)
     }
 
-    /// Returns the contact that a listed request would become, without a name and without this member's location.
+    /// Returns what [`read_request`] does for a listed request.
     fn find_request(&self, id: &str) -> Result<ContactRecord> {
         let number = u64::from_str_radix(id.trim(), 16).ok().map(u64::cast_signed);
-        let sql = format!("SELECT secret, pair_secret, location, epoch FROM {LISTED_REQUESTS} AND requests.id = ?");
-        let record = self.query_optional(&sql, [number], |row| {
-            let (secret, pair_secret, location, epoch): (_, _, Vec<u8>, _) = row.try_into()?;
-            let record = ContactRecord::new(Role::Addressee, &secret, "", Epoch(epoch), Location([0; Location::BYTES]));
-            Ok(ContactRecord { pair_secret, ..record }.with_location(&location, epoch))
-        })?;
-        record.ok_or_else(|| Error::UnknownContactRequest(id.into()))
+        let sql = format!("SELECT record, secret, pair_secret, location, epoch FROM {REQUESTS} WHERE requests.id = ?");
+        let record = self.query_optional(&sql, [number], |row| Ok(is_listed(row)?.then_some(read_request(row)?)))?;
+        record.flatten().ok_or_else(|| Error::UnknownContactRequest(id.into()))
     }
+}
+
+/// Returns the contact that a request would become, without a name and without this member's location.
+pub(super) fn read_request(row: &rusqlite::Row) -> rusqlite::Result<ContactRecord> {
+    let (secret, location, epoch) = (row.get("secret")?, row.get::<_, Vec<u8>>("location")?, row.get("epoch")?);
+    let record = ContactRecord::new(Role::Addressee, &secret, "", Epoch(epoch), Location([0; Location::BYTES]));
+    Ok(ContactRecord { pair_secret: row.get("pair_secret")?, ..record }.with_location(&location, epoch))
 }

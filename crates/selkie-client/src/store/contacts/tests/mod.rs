@@ -1,5 +1,6 @@
 //! Stores that exchange their messages through a list, which is thousands of times as fast as relays.
 
+mod acceptors;
 mod cases;
 mod model;
 

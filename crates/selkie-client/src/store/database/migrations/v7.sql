@@ -136,7 +136,7 @@ ALTER TABLE outbox ADD COLUMN is_waiting INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE outbox ADD COLUMN location BLOB;
 CREATE TABLE contacts (
     id INTEGER PRIMARY KEY,
-    -- NULL for an ignored request or a removed contact.
+    -- NULL for an ignored request, a split invite or a removed contact.
     channel_id INTEGER UNIQUE REFERENCES channels,
     -- The network time at which the contact was last told the current inbox.
     announcement_time_ms INTEGER NOT NULL DEFAULT 0,
@@ -190,6 +190,7 @@ CREATE TABLE copy_parts (
     uid BLOB NOT NULL,
     part_index INTEGER NOT NULL,
     contact_id INTEGER NOT NULL,
+    pair_id BLOB NOT NULL,
     epoch INTEGER NOT NULL,
     length INTEGER NOT NULL,
     content BLOB NOT NULL,

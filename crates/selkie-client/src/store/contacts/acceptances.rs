@@ -1,0 +1,86 @@
+//! Binds each invite to one acceptor. A chat that has a pair keeps it, whatever the member's other devices have bound.
+
+use selkie_protocol::Timestamp;
+
+use super::requests::read_request;
+use super::{StoredContact, get_chat, read_record};
+use crate::Result;
+use crate::contact::record::{ContactRecord, Role, Standing};
+use crate::store::Store;
+
+/// A sender chooses among the open epochs, so two messages whose epochs differ by at most this have no known order.
+const MAX_UNORDERED_EPOCH_DIFFERENCE: u64 = 1;
+
+impl Store {
+    /// Gives each open invite to the acceptance that is clearly the earliest, or else marks it as contested. Returns whether
+    /// it did either. A catch-up reads the newest epoch first, so this has to wait for its end.
+    pub(super) fn bind_acceptances(&self, now: Timestamp) -> Result<bool> {
+        let sql = "SELECT record FROM contacts WHERE id IN (SELECT invite_id FROM requests) AND +hint_key IS NULL";
+        let mut invites: Vec<ContactRecord> = self.query_rows(sql, [], read_record)?;
+        invites.retain(ContactRecord::binds_itself);
+        for invite in &invites {
+            let sql = "SELECT secret, pair_secret, location, epoch FROM requests
+                       WHERE invite_id = ?1 AND epoch <= (SELECT min(epoch) FROM requests WHERE invite_id = ?1) + ?2";
+            let acceptors = self.query_rows(sql, (invite.id, MAX_UNORDERED_EPOCH_DIFFERENCE), read_request)?;
+            match <[_; 1]>::try_from(acceptors) {
+                Ok([acceptor]) => self.bind_invite(invite.clone(), acceptor).map(drop)?,
+                Err(_) => self.merge_and_share(&ContactRecord { is_contested: true, ..invite.clone() }).map(drop)?,
+            }
+        }
+        if !invites.is_empty() {
+            self.retry_held_messages(now)?;
+        }
+        Ok(!invites.is_empty())
+    }
+
+    /// Gives `invite` the pair of `acceptor`, and returns the result.
+    pub(super) fn bind_invite(&self, invite: ContactRecord, acceptor: ContactRecord) -> Result<ContactRecord> {
+        let record =
+            ContactRecord { pair_secret: acceptor.pair_secret, announcements: acceptor.announcements, ..invite };
+        self.merge_and_share(&record)?;
+        self.acknowledge_address(&record).map(|()| record)
+    }
+
+    /// Merges `record` if it would give an invite a second pair, or a pair a second chat, and then returns the result. That
+    /// splits the invite: each acceptor gets the record that it would have as a requester, which is the same on all devices.
+    pub(super) fn separate_acceptors(&self, record: &ContactRecord) -> Result<Option<ContactRecord>> {
+        let stored = self.load_contact(record.id)?.map(|stored| stored.record);
+        let merged = stored.as_ref().unwrap_or(record).merge(record);
+        let hint_key = record.derive_receiving_key().map(|key| key.derive_hint_key().0);
+        let sql = "SELECT record FROM contacts WHERE hint_key = ? AND id != ?";
+        let twin: Option<ContactRecord> = self.query_optional(sql, (hint_key, record.id), read_record)?;
+        let has_conflict = merged.standing() == Standing::Split || twin.is_some();
+        if !has_conflict || merged.role() != Role::Inviter || !merged.has_chat() {
+            if let Some(invite) = twin.filter(|twin| twin.role() == Role::Inviter) {
+                self.split_invite(&invite)?;
+            }
+            return Ok(None);
+        }
+        self.split_invite(&merged)?;
+        record.extract_acceptor().map(|acceptor| self.merge_and_share(&acceptor)).transpose()?;
+        Ok(Some(merged.to_split()))
+    }
+
+    /// Moves this device's chat of `invite`, with its name and messages, to the record of the acceptor that it has bound.
+    fn split_invite(&self, invite: &ContactRecord) -> Result<()> {
+        if let Some(StoredContact { record, channel_id: Some(chat_id) }) = self.load_contact(invite.id)?
+            && let Some(acceptor) = record.extract_acceptor()
+        {
+            self.execute("UPDATE contacts SET channel_id = NULL, hint_key = NULL WHERE id = ?", [invite.id])?;
+            for (table, column) in
+                [("channels", "secret"), ("outbox", "channel_secret"), ("outbox_items", "channel_secret")]
+            {
+                self.execute(
+                    &format!("UPDATE {table} SET {column} = ? WHERE {column} = ?"),
+                    [&acceptor.secret, &record.secret],
+                )?;
+            }
+            // Another device can have removed the acceptor's own record already.
+            match self.merge_record(&acceptor, Some(chat_id))? {
+                Some(merged) => self.share_record(merged)?,
+                None => self.delete_chat(chat_id, &get_chat(&acceptor))?,
+            }
+        }
+        self.merge_record(&invite.to_split(), None)?.map_or(Ok(()), |merged| self.share_record(merged))
+    }
+}
