@@ -154,7 +154,7 @@ async fn apply_command(command: Command, client: &Client, output: Output) -> Res
 
 /// Fails unless a channel or contact is called `name`. Before that, it reads what the member's other devices have added.
 pub async fn find_chat(client: &Client, name: &str) -> Result<()> {
-    if matches!(client.check_chat(name), Err(Error::UnknownChannel(_))) && client.has_other_devices()? {
+    if matches!(client.check_chat(name), Err(Error::UnknownChannel(_))) {
         refresh_contacts(client).await?;
     }
     Ok(client.check_chat(name)?)

@@ -80,7 +80,7 @@ impl Client {
         self.update_core(Request::Reload, |core, now| core.ignore_contact_request(now, id))
     }
 
-    /// Returns whether this home has exported or imported the identity, and so exchanges contacts with other devices.
+    /// Returns whether this home knows of another device of the member, and so sends it copies of its direct texts.
     pub fn has_other_devices(&self) -> Result<bool> {
         self.read_store(Store::has_other_devices)
     }

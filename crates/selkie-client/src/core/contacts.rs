@@ -101,7 +101,7 @@ impl ClientCore {
         self.update_store(now, |store| store.adopt_contacts(contacts.into_iter(), now))
     }
 
-    /// Exchanges contacts and sent texts with the member's other devices from the network time `start_time` on, as after
+    /// Exchanges sent texts too with the member's other devices from the network time `start_time` on, as after
     /// an export or import. They use the channel of [`Identity::derive_device_channel`](crate::Identity::derive_device_channel).
     pub fn link_devices(&mut self, now: Timestamp, start_time: Timestamp) -> Result<()> {
         self.update_store(now, |store| store.link_devices(start_time))

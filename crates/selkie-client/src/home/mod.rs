@@ -134,6 +134,11 @@ impl Home {
         fs::read_to_string(self.join(VERIFIED_FILE)).is_ok_and(|content| Some(content) == describe_file(path))
     }
 
+    /// Whether another file than that at `path` has passed the integrity check, as after a copy of the directory.
+    pub fn is_copied(&self, path: &Path) -> bool {
+        self.join(VERIFIED_FILE).exists() && !self.is_verified(path)
+    }
+
     /// Records the result of [`Self::is_verified`]. After a failure the next opening repeats the check.
     pub fn mark_verified(&self, path: &Path) {
         (self.replace_file(VERIFIED_FILE, describe_file(path).unwrap_or_default().as_bytes()))

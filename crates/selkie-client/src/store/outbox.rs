@@ -162,13 +162,13 @@ impl Store {
         self.query_optional(sql, [uid.0], |row| row.get(0))?.ok_or(Error::UnknownMessage)
     }
 
+    /// Without `keeps_payload`, it erases a channel's text. [`Self::erase_direct_texts`] erases one to a contact.
     pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {
-        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x'') WHERE uid = ?";
+        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?1, awaits_erasure = NOT ?2 AND location IS NOT NULL,
+                   payload = iif(?2 OR location IS NOT NULL, payload, x'') WHERE uid = ?3";
         self.run_transaction(|| {
             self.copy_to_devices(uid, epoch)?;
-            if keeps_payload {
-                self.record_location(uid)?;
-            }
+            self.record_location(uid)?;
             self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
             let sql = "UPDATE outbox_items SET content = x'' WHERE message_sequence = (SELECT sequence FROM outbox WHERE uid = ?)";
             self.execute(sql, [uid.0])?;

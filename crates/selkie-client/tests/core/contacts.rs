@@ -103,7 +103,8 @@ fn texts_from_before_the_acceptance_arrive_once_in_both_directions() {
     let early_id = phones.send("alice", "bob", "early");
     phones.run(&["alice"]);
     assert_eq!(phones.world.core.get_send_state(early_id).unwrap(), SendState::Pending);
-    assert_eq!(phones.world.get_remaining_quota(), 20);
+    // The invite's record has taken one id, on the devices' channel.
+    assert_eq!(phones.world.get_remaining_quota(), 19);
 
     phones.accept("bob", "alice", &format!(" {}\r\n {} ", code[..40].to_uppercase(), &code[40..]));
     phones.run(&["bob"]);
@@ -163,6 +164,8 @@ fn second_device_gets_contacts_sent_texts_and_blocks() {
     phones.world.run_for(EPOCH_DURATION);
     assert_eq!(phones.receive("laptop"), ["bob> hi", "carol: hello"]);
 
+    // The laptop's answer to the request for all records has used its messages of this epoch.
+    phones.world.run_for(EPOCH_DURATION);
     phones.world.core.block_contact(phones.world.time, "bob").unwrap();
     phones.send("laptop", "carol", "from the laptop");
     phones.run(&["laptop"]);

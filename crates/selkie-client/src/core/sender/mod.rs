@@ -258,6 +258,9 @@ impl Sender {
                 let (store, time, woken) = (&context.store, context.get_network_time(), sending.get_woken(epoch));
                 store.run_transaction(|| {
                     store.accept_message(sending.outgoing.uid, epoch, context.environment.keeps_history)?;
+                    if !context.environment.keeps_history {
+                        store.erase_direct_texts(&context.environment.network, context.now)?;
+                    }
                     woken.map_or(Ok(()), |woken| store.record_woken(sending.outgoing.sequence, woken, time))
                 })?;
                 // The text may need a follow-up, and the member's other devices a copy.

@@ -2,12 +2,12 @@
 //!
 //! A phone announces its current inbox until the contact acknowledges it, twice in each retention period.
 
-use selkie_protocol::{Network, Timestamp};
+use selkie_protocol::{Epoch, Network, Timestamp};
 
 use super::{Store, get_chat, read_record};
 use crate::contact::code::Location;
 use crate::contact::record::{Announcement, ContactRecord, Standing};
-use crate::store::ReceivedItem;
+use crate::store::{ReceivedItem, get_oldest_retained_epoch};
 use crate::{Invite, ItemKind, MessageUid, Result};
 
 /// The sender's current [`Location`].
@@ -86,6 +86,27 @@ impl Store {
         let Some(record) = chat.map(|chat| self.find_chat_contact(&chat)).transpose()?.flatten() else { return Ok(()) };
         let location = record.get_location().map_or(Vec::new(), |location| location.0.into());
         self.execute("UPDATE outbox SET location = ? WHERE uid = ?", (location, uid.0)).map(drop)
+    }
+
+    /// Erases the accepted texts of a home without history that [`Self::redirect_messages`] will not have to repeat.
+    ///
+    /// An inbox stays open for more than an epoch after its successor's announcement. So a text has reached an open one if the
+    /// phone has read all up to two epochs before it.
+    pub(crate) fn erase_direct_texts(&self, network: &Network, now: Timestamp) -> Result<()> {
+        if !self.query_value::<bool>("SELECT EXISTS (SELECT 1 FROM outbox WHERE awaits_erasure)", [])? {
+            return Ok(());
+        }
+        let mut time = self.estimate_network_time(now)?;
+        // Another device can still supply an announcement that has expired unread.
+        if self.has_other_devices()? {
+            time = time - network.parameters().retention();
+        }
+        let epochs = get_oldest_retained_epoch(network, time)..Epoch(i64::MAX.cast_unsigned());
+        let sources = self.query_channels("kind IN ('inbox', 'devices')", [])?;
+        let gap_starts = sources.iter().flat_map(|source| source.list_unread_gaps(epochs.clone())).map(|gap| gap.start);
+        let sql = "UPDATE outbox SET payload = x'', location = NULL, awaits_erasure = FALSE
+                   WHERE awaits_erasure AND epoch <= ? + 1 AND location > x''";
+        self.execute(sql, [gap_starts.min()]).map(drop)
     }
 
     /// Releases the messages that have waited for the contact's address, and repeats those that it may not have read:

@@ -36,6 +36,9 @@ struct CopyPart {
 impl Store {
     /// Queues a copy of the outbox's message `uid`, which was accepted in `epoch`, if it is a text to a contact.
     pub(in crate::store) fn copy_to_devices(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
+        if !self.has_other_devices()? {
+            return Ok(());
+        }
         let Some(device_channel) = self.find_device_channel()? else { return Ok(()) };
         let sql = "SELECT contacts.id, substr(hint_key, 1, 8), payload FROM outbox JOIN channels ON secret = channel_secret
                    JOIN contacts ON channel_id = channels.id WHERE uid = ? AND silent_length IS NULL AND +hint_key IS NOT NULL";
@@ -57,6 +60,13 @@ impl Store {
             self.enqueue_contact_item(&device_channel.invite, COPY_KIND, &part.encode_to_vec(), None)?;
         }
         Ok(())
+    }
+
+    /// Queues copies of the texts that this home has kept, and that were accepted from `first_epoch` on.
+    pub(super) fn copy_recent_texts(&self, first_epoch: Epoch) -> Result<()> {
+        let sql = "SELECT uid, epoch FROM outbox WHERE location IS NOT NULL AND epoch >= ? ORDER BY sequence";
+        let texts = self.query_rows(sql, [first_epoch.0], |row| Ok((MessageUid(row.get(0)?), Epoch(row.get(1)?))))?;
+        texts.into_iter().try_for_each(|(uid, epoch)| self.copy_to_devices(uid, epoch))
     }
 
     /// Takes a part of a copy, unless this device has sent the text.

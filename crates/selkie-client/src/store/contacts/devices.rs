@@ -1,7 +1,8 @@
 //! Keeps the contacts of a member's devices equal.
 //!
-//! The devices share a hidden channel, which the first export creates. Unlike an inbox it never changes, so a device that
-//! was absent for any time finds the others there, and no contact can flood it or see when it is used.
+//! The devices share a hidden channel, which every home with an inbox reads and writes its changes to, because nothing
+//! tells a home that it was copied. Unlike an inbox it never changes, so a device that was absent for any time finds the others
+//! there, and no contact can flood it or see when it is used. Only the copies of sent texts wait until another device is known.
 
 use prost::Message;
 use rangemap::RangeSet;
@@ -48,6 +49,9 @@ pub(crate) struct ExportedContacts {
     /// The read positions of the inboxes, and the read marks of the contacts.
     #[prost(message, repeated, tag = "3")]
     positions: Vec<ExportedChannel>,
+    /// The source is a snapshot of a home, which therefore knows nothing of this export.
+    #[prost(bool, tag = "4")]
+    pub is_from_snapshot: bool,
 }
 
 impl Store {
@@ -56,16 +60,22 @@ impl Store {
     }
 
     pub(crate) fn has_other_devices(&self) -> Result<bool> {
-        Ok(self.find_device_channel()?.is_some())
+        self.query_value("SELECT has_other_devices FROM device", [])
     }
 
-    /// Makes this device exchange updates and copies with the member's others, from `start_time` on.
+    /// Makes this device exchange copies too with the member's others, from `start_time` on.
     pub(crate) fn link_devices(&self, start_time: Timestamp) -> Result<()> {
-        self.add_device_channel(InviteDate::new(Some(start_time), start_time)).map(drop)
+        self.add_device_channel(InviteDate::new(Some(start_time), start_time))?;
+        self.record_other_devices().map(drop)
     }
 
-    /// The secret is derived, so that a home which was exported from a read-only copy can still join the others.
-    fn add_device_channel(&self, date: InviteDate) -> Result<ChannelId> {
+    /// Returns whether this home knew of none before.
+    fn record_other_devices(&self) -> Result<bool> {
+        Ok(self.execute("UPDATE device SET has_other_devices = TRUE WHERE NOT has_other_devices", [])? > 0)
+    }
+
+    /// The secret is derived, so that every copy of a home finds the others.
+    pub(super) fn add_device_channel(&self, date: InviteDate) -> Result<ChannelId> {
         let derived = self.load_registered_member()?.identity.derive_device_channel();
         let invite = self.find_device_channel()?.map_or(derived, |channel| channel.invite);
         self.merge_hidden_channel(&invite, &ChannelKind::Devices, date)
@@ -107,17 +117,20 @@ impl Store {
         updates.try_for_each(|(index, update)| self.share_update(&update, Some(&index.to_le_bytes())))
     }
 
-    /// Exchanges all records if a part of the devices' channel has expired unread, or a rebuild has lost the queued
-    /// updates. Returns whether it did.
+    /// Exchanges all records if a part of the devices' channel has expired unread, or this home has found that
+    /// it is one of several. Returns whether it did.
     pub(super) fn resynchronize_devices(&self, network: &Network) -> Result<bool> {
         let Some(channel) = self.find_device_channel()? else { return Ok(false) };
         let start_epoch = channel.dismissed_end_epoch.max(Epoch(network.file.first_epoch));
         let end_epoch = self.get_expiry_end(network)?;
-        let was_rebuilt = self.execute("UPDATE device SET has_lost_updates = FALSE WHERE has_lost_updates", [])? > 0;
+        let is_new_device = self.execute("UPDATE device SET needs_linking = FALSE WHERE needs_linking", [])? > 0;
         let has_gap =
             !channel.list_unread_gaps(start_epoch..end_epoch).is_empty() || !channel.uncertain_epochs.is_empty();
-        if !has_gap && !was_rebuilt {
+        if !has_gap && !is_new_device {
             return Ok(false);
+        }
+        if is_new_device && self.record_other_devices()? {
+            self.copy_recent_texts(end_epoch)?;
         }
         let sql = "UPDATE channels SET dismissed_end_epoch = ?, uncertain_epochs = x'' WHERE id = ?";
         self.execute(sql, (end_epoch.0, channel.id.0))?;
@@ -147,8 +160,12 @@ impl Store {
         if self.find_device_channel()?.is_none_or(|channel| channel.id != *channel_id) {
             return Ok(false);
         }
+        let is_foreign =
+            self.query_value("SELECT NOT EXISTS (SELECT 1 FROM outbox_items WHERE uid = ?)", [item.uid.0])?;
+        let sql = "UPDATE device SET needs_linking = TRUE WHERE NOT has_other_devices";
+        let has_found_device = is_foreign && self.execute(sql, [])? > 0;
         if item.kind == COPY_KIND {
-            return self.receive_copy(&item.content, now).map(|()| false);
+            return self.receive_copy(&item.content, now).map(|()| has_found_device);
         }
         if item.kind == URGENT_UPDATE_KIND {
             self.record_urgent_update(item.uid)?;
@@ -156,13 +173,12 @@ impl Store {
         let Some(update) = DeviceUpdate::decode(&item.content[..]).ok().filter(DeviceUpdate::is_valid) else {
             return Ok(false);
         };
-        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items WHERE uid = ?)";
-        let is_asked = update.requests_all && !self.query_value::<bool>(sql, [item.uid.0])?;
+        let is_asked = update.requests_all && is_foreign;
         let has_changed = self.merge_update(&update, now)?;
         if is_asked {
             self.share_all_records()?;
         }
-        Ok(has_changed || is_asked)
+        Ok(has_changed || is_asked || has_found_device)
     }
 
     /// Returns whether `update` may have had anything new.
@@ -190,6 +206,7 @@ impl Store {
     /// Returns the contacts for an identity code, and links this device to those that import it.
     pub(crate) fn export_contacts(&self, network: &Network, now: Timestamp) -> Result<ExportedContacts> {
         let device_channel = self.load_channel(self.add_device_channel(self.get_current_date(now)?)?)?;
+        self.record_other_devices()?;
         // The importing home reads each epoch again in which something is unread or held.
         let sql = "SELECT epoch FROM received WHERE NOT is_read AND channel_id IN (SELECT channel_id FROM contacts)
                    UNION SELECT epoch FROM held_messages";
@@ -215,7 +232,7 @@ impl Store {
                 .extend(Some(self.export_channel(&contact, &expired_epochs)?).filter(ExportedChannel::has_read_marks));
         }
         let device_channel = self.export_channel(&device_channel, &copied_epochs)?;
-        Ok(ExportedContacts { records: self.load_all_records()?, device_channel, positions })
+        Ok(ExportedContacts { records: self.load_all_records()?, device_channel, positions, is_from_snapshot: false })
     }
 
     /// Merges the contacts of an identity code. An inbox that this home already has keeps its own position.
@@ -227,12 +244,14 @@ impl Store {
         let has_contacts = self.find_current_location()?.is_some();
         let device_channel = &exported.device_channel;
         self.merge_hidden_channel(&device_channel.get_invite()?, &ChannelKind::Devices, device_channel.get_date(now))?;
+        self.record_other_devices()?;
         self.merge_update(&exported.records, now)?;
         for position in exported.positions.iter().chain([device_channel]) {
             if let Some(channel) = self.query_channels("secret = ? AND id > ?", (&position.secret, last_id))?.pop() {
                 self.import_position(channel, position)?;
             }
         }
+        self.execute("UPDATE device SET needs_linking = TRUE WHERE ?", [exported.is_from_snapshot])?;
         // A restored backup can have contacts that the other devices lack.
         if has_contacts { self.share_all_records() } else { Ok(()) }
     }

@@ -41,12 +41,17 @@ impl Store {
             return Ok(location);
         }
         let secret = hash_parts("selkie first inbox v1", &[owner_key.expose_seed()]);
-        self.add_inbox(&InboxRecord::new(&secret, 0, self.get_current_date(now)?))
+        let date = self.get_current_date(now)?;
+        self.add_device_channel(date)?;
+        // A copy of this home can have had contacts for a long time.
+        self.share_update(&DeviceUpdate { requests_all: true, ..Default::default() }, Some(b""))?;
+        self.add_inbox(&InboxRecord::new(&secret, 0, date))
     }
 
     /// Makes `key` the member's first inbox, or moves its start back to `start_time`.
     pub(crate) fn adopt_inbox(&self, key: &InboxKey, start_time: Timestamp) -> Result<()> {
         let date = InviteDate::new(Some(start_time), start_time);
+        self.add_device_channel(date)?;
         self.merge_inbox(&InboxRecord::new(key.expose_secret(), 0, date)).map(drop)
     }
 

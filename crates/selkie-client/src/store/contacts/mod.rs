@@ -277,6 +277,9 @@ impl Store {
         let sql = "UPDATE outbox SET is_pending = FALSE, is_held = FALSE, is_waiting = FALSE, epoch = NULL
                    WHERE channel_secret = ? AND (is_pending OR is_held)";
         self.execute(sql, [chat.expose_secret()])?;
+        let sql = "UPDATE outbox SET payload = x'', location = NULL, awaits_erasure = FALSE
+                   WHERE awaits_erasure AND channel_secret = ?";
+        self.execute(sql, [chat.expose_secret()])?;
         let sql = "DELETE FROM outbox_items WHERE channel_secret = ? AND message_sequence IS NULL";
         self.execute(sql, [chat.expose_secret()]).map(drop)
     }
@@ -298,6 +301,7 @@ impl Store {
         self.run_transaction(|| {
             let has_bound = self.bind_acceptances(now)?;
             let has_asked = self.resynchronize_devices(network)?;
+            self.erase_direct_texts(network, now)?;
             let has_announced = self.repeat_announcements(network, now)?;
             Ok(self.update_open_inboxes(network, now)? || has_bound || has_asked || has_announced)
         })

@@ -19,6 +19,8 @@ use crate::{Error, Result};
 const STAGING_NAME: &str = "database";
 /// Earlier versions exist only as backups, which an import migrates.
 const FIRST_WORKING_VERSION: u32 = 7;
+/// The original of a backup or of a copied database can still be in use, as another device.
+const REQUEST_LINKING: &str = "UPDATE device SET needs_linking = TRUE";
 
 /// Returns the path of the working database of `home` and a connection to it. A home without any content gets an empty
 /// database for `network_id`, and otherwise fails with [`Error::HomeReplaced`].
@@ -44,7 +46,15 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
         match find_defect(&path, open_working_file)? {
             Some(defect) => rebuild_database(home, &defect)?,
             None => match read_version(&open_working_file(&path)?)? {
-                FIRST_WORKING_VERSION.. => path,
+                FIRST_WORKING_VERSION.. => {
+                    // A home on a full disk must still open. It is then linked once it reads an update of another device.
+                    if home.is_copied(&path)
+                        && let Err(error) = open_working_file(&path)?.execute_batch(REQUEST_LINKING)
+                    {
+                        tracing::warn!(%error, "cannot record that the home is a copy");
+                    }
+                    path
+                }
                 version => rebuild_database(home, &format!("its version {version} is below {FIRST_WORKING_VERSION}"))?,
             },
         }
@@ -89,7 +99,8 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
         migrate_schema(connection)?;
         // The gateway and the chats can have later handles than the backup, so both are told these again.
         let sql = "UPDATE push_device SET has_unsent_handles = TRUE; DELETE FROM push_records WHERE origin = 'device'";
-        Ok(connection.execute_batch(sql)?)
+        connection.execute_batch(sql)?;
+        Ok(connection.execute_batch(REQUEST_LINKING)?)
     })?;
     home.remove_backup().map(|()| new_path)
 }
@@ -118,7 +129,7 @@ fn rebuild_database(home: &Home, defect: &str) -> Result<PathBuf> {
         migrate_schema(connection)?;
         // The lost database can have used any root so far, also if this clock is a minute slow.
         let sql = "UPDATE device SET rebuild_time_ms = unixepoch() * 1000, rebuild_cause = ?,
-                   has_lost_updates = TRUE, late_root_time_ms = (unixepoch() + 60) * 1000";
+                   needs_linking = TRUE, late_root_time_ms = (unixepoch() + 60) * 1000";
         Ok(connection.execute(sql, [defect]).map(drop)?)
     })
 }

@@ -33,7 +33,12 @@ fn member_without_a_second_device_spends_one_id_per_text() {
     let message_count = phones.messages.len();
     phones.send(alice, "bob", "text");
     outlast_retention(&mut phones, &[0, 1, 2]);
-    assert_eq!((message_count, phones.messages.len()), (4, 5));
+    let is_direct = |message: &&StoredMessage| {
+        message.tag
+            != phones.stores[message.sender].find_device_channel().unwrap().unwrap().invite.derive_tag(message.epoch)
+    };
+    assert_eq!((phones.messages.iter().filter(is_direct).count(), phones.messages.len()), (5, message_count + 1));
+    assert!(phones.stores.iter().all(|store| !store.has_other_devices().unwrap()));
 }
 
 #[test]
@@ -115,6 +120,29 @@ fn text_between_two_changes_of_an_inbox_is_repeated_whichever_announcement_is_re
         phones.rng = StdRng::seed_from_u64(seed);
         phones.run(&[alice, laptop, alice]);
         assert_eq!(phones.take_lines(alice), ["bob: to a closed inbox"], "seed {seed}");
+    }
+}
+
+#[test]
+fn home_without_history_keeps_a_text_until_it_knows_that_the_inbox_was_open() {
+    for is_announcement_expired in [false, true] {
+        let (mut phones, [alice, bob, carol]) = create_triangle();
+        phones.keeps_history = false;
+        let laptop = phones.add_device(bob);
+        phones.change_inbox(alice).unwrap();
+        phones.run(&[alice, bob, carol, alice, alice, alice, alice, alice]);
+        if is_announcement_expired {
+            outlast_retention(&mut phones, &[alice, bob]);
+        }
+        phones.send(laptop, "alice", "to a closed inbox");
+        phones.run(&[laptop, laptop, bob, laptop, alice]);
+        assert_eq!(phones.take_lines(alice), ["bob: to a closed inbox"], "{is_announcement_expired}");
+
+        match is_announcement_expired {
+            true => outlast_retention(&mut phones, &[laptop]),
+            false => phones.run(&[laptop]),
+        }
+        assert_eq!(phones.stores[laptop].list_history("alice", None, 9).unwrap()[0].payload, b"");
     }
 }
 

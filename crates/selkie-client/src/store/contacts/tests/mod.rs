@@ -2,6 +2,7 @@
 
 mod acceptors;
 mod cases;
+mod copied_homes;
 mod model;
 
 use std::sync::{Arc, LazyLock};
@@ -40,11 +41,18 @@ struct Phones {
     messages: Vec<StoredMessage>,
     time: Timestamp,
     rng: StdRng,
+    keeps_history: bool,
 }
 
 impl Phones {
     fn new(seed: u64) -> Self {
-        Self { stores: Vec::new(), messages: Vec::new(), time: TIME, rng: StdRng::seed_from_u64(seed) }
+        Self {
+            stores: Vec::new(),
+            messages: Vec::new(),
+            time: TIME,
+            rng: StdRng::seed_from_u64(seed),
+            keeps_history: true,
+        }
     }
 
     fn add_store(&mut self, store: Store, identity: Identity) -> Device {
@@ -60,7 +68,13 @@ impl Phones {
     }
 
     fn add_device(&mut self, source: Device) -> Device {
-        let exported = self.stores[source].export_contacts(&NETWORK, self.time).unwrap().encode_to_vec();
+        self.import_device(source, false)
+    }
+
+    fn import_device(&mut self, source: Device, is_from_snapshot: bool) -> Device {
+        let mut exported = self.stores[source].export_contacts(&NETWORK, self.time).unwrap();
+        exported.is_from_snapshot = is_from_snapshot;
+        let exported = exported.encode_to_vec();
         let identity = self.stores[source].load_registered_member().unwrap().identity;
         let device = self.add_store(Store::open_in_memory(&NETWORK.id).unwrap(), identity);
         self.stores[device].import_contacts(&ExportedContacts::decode(&exported[..]).unwrap(), self.time).unwrap();
@@ -118,7 +132,7 @@ impl Phones {
                 let tag = outgoing.destination.derive_tag(epoch);
                 let ciphertext = outgoing.destination.encrypt_content(epoch, &outgoing.content).unwrap();
                 self.messages.push(StoredMessage { sender: device, epoch, tag, ciphertext });
-                store.accept_message(outgoing.uid, epoch, true).unwrap();
+                store.accept_message(outgoing.uid, epoch, self.keeps_history).unwrap();
             }
         }
     }

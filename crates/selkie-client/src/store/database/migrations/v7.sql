@@ -128,12 +128,17 @@ ALTER TABLE channels ADD COLUMN uncertain_epochs BLOB NOT NULL DEFAULT x'';
 -- ChannelKind describes the values.
 ALTER TABLE channels ADD COLUMN kind TEXT NOT NULL DEFAULT 'channel';
 CREATE INDEX channel_kinds ON channels (kind);
--- Whether a rebuild may have lost updates that were queued for the member's other devices.
-ALTER TABLE device ADD COLUMN has_lost_updates INTEGER NOT NULL DEFAULT 0;
+-- Whether the member is known to have another device, which gets copies of the sent direct texts.
+ALTER TABLE device ADD COLUMN has_other_devices INTEGER NOT NULL DEFAULT 0;
+-- Whether this home is a copy, was rebuilt or has found another device, and has yet to exchange all records with the others.
+ALTER TABLE device ADD COLUMN needs_linking INTEGER NOT NULL DEFAULT 0;
 -- Whether the pending message waits for its contact's address.
 ALTER TABLE outbox ADD COLUMN is_waiting INTEGER NOT NULL DEFAULT 0;
--- For an accepted text to a contact, the inbox that it went to. Empty for a request, and NULL if the payload is not kept.
+-- For an accepted text to a contact, the inbox that it went to. Empty for a request, and NULL once the payload is erased.
 ALTER TABLE outbox ADD COLUMN location BLOB;
+-- Whether a home without history keeps the payload only because the text may have to be repeated.
+ALTER TABLE outbox ADD COLUMN awaits_erasure INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX unerased_outbox ON outbox (epoch) WHERE awaits_erasure;
 CREATE TABLE contacts (
     id INTEGER PRIMARY KEY,
     -- NULL for an ignored request, a split invite or a removed contact.
