@@ -2,6 +2,7 @@
 //!
 //! A phone announces its current inbox until the contact acknowledges it, twice in each retention period.
 
+use rusqlite::Params;
 use selkie_protocol::{Epoch, Network, Timestamp};
 
 use super::{Store, get_chat, read_record};
@@ -10,7 +11,7 @@ use crate::contact::record::{Announcement, ContactRecord, Standing};
 use crate::store::{ReceivedItem, get_oldest_retained_epoch};
 use crate::{Invite, ItemKind, MessageUid, Result};
 
-/// The sender's current [`Location`].
+/// The sender's current [`Location`], and then the last one that it knows the receiver to have acknowledged, if any.
 pub const ADDRESS_KIND: ItemKind = ItemKind(16);
 /// The receiver's [`Location`] that the sender writes to.
 pub const ACKNOWLEDGEMENT_KIND: ItemKind = ItemKind(17);
@@ -19,7 +20,8 @@ impl Store {
     /// Queues the current inbox's address for the contact.
     pub(super) fn announce_address(&self, record: &ContactRecord, now: Timestamp) -> Result<()> {
         let Some(location) = self.find_current_location()? else { return Ok(()) };
-        self.enqueue_contact_item(&get_chat(record), ADDRESS_KIND, &location.0, Some(b""))?;
+        let content = [&location.0[..], &record.acknowledged_location].concat();
+        self.enqueue_contact_item(&get_chat(record), ADDRESS_KIND, &content, Some(b""))?;
         self.postpone_announcement(record, now)
     }
 
@@ -59,18 +61,25 @@ impl Store {
         let sql = "SELECT record FROM contacts WHERE channel_id = ?";
         let record = self.query_optional(sql, [channel_id.0], read_record::<ContactRecord>)?;
         let record = record.filter(|record| record.standing() == Standing::Open);
-        let Some((mut record, location)) = record.zip(Location::decode(&item.content)) else { return Ok(false) };
+        let (location, known_location) = item.content.split_at_checked(Location::BYTES).unwrap_or_default();
+        let Some((mut record, location)) = record.zip(Location::decode(location)) else { return Ok(false) };
         if item.kind == ADDRESS_KIND {
             record.add_location(&location.0, epoch.0);
             // An outdated sender writes to an old inbox, which this member's other devices may have closed.
             self.merge_and_share(&record)?;
+            if known_location.len() == Location::BYTES {
+                // The contact can have restored a backup that lacks the inboxes in between. It gets each text only once more,
+                // so that it cannot use up this member's quota.
+                let condition = "location < ?2 AND location > ?3 AND NOT was_resupplied";
+                self.repeat_texts(condition, true, (&record.secret, location.0, known_location))?;
+            }
             return self.acknowledge_address(&record).map(|()| true);
         }
         // The inbox can be one that another device has made, and of which this one has yet to learn.
         record.acknowledged_location = location.0.into();
         let sql = "DELETE FROM outbox_items
-                   WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ? AND content <= ?";
-        self.execute(sql, (&record.secret, ADDRESS_KIND.0, location.0))?;
+                   WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ? AND substr(content, 1, ?) <= ?";
+        self.execute(sql, (&record.secret, ADDRESS_KIND.0, Location::BYTES, location.0))?;
         Ok(self.merge_contact(&record)?.is_some())
     }
 
@@ -112,20 +121,22 @@ impl Store {
     /// Releases the messages that have waited for the contact's address, and repeats those that it may not have read:
     /// a request, and each text that went to an inbox after a newer one was announced. Another device may have acknowledged that.
     pub(super) fn redirect_messages(&self, record: &ContactRecord) -> Result<()> {
-        let rows = "outbox WHERE channel_secret = ?1 AND location < ?2 AND (epoch >= ?3 OR location = x'')";
         for Announcement { location, epoch } in &record.announcements {
-            let parameters = (&record.secret, location, epoch);
-            self.execute(
-                &format!("DELETE FROM outbox_items WHERE message_sequence IN (SELECT sequence FROM {rows})"),
-                parameters,
-            )?;
-            let sql = format!(
-                "UPDATE outbox SET is_pending = TRUE, has_receipt = FALSE, is_deferred = FALSE, epoch = 0, location = NULL
-                 WHERE sequence IN (SELECT sequence FROM {rows})"
-            );
-            self.execute(&sql, parameters)?;
+            let condition = "location < ?2 AND (epoch >= ?3 OR location = x'')";
+            self.repeat_texts(condition, false, (&record.secret, location, epoch))?;
         }
         let sql = "UPDATE outbox SET is_waiting = FALSE WHERE channel_secret = ? AND is_waiting AND ?";
         self.execute(sql, (&record.secret, record.get_location().is_some())).map(drop)
+    }
+
+    /// Makes the accepted texts of the chat `?1` that meet `condition` pending again, without their items.
+    fn repeat_texts(&self, condition: &str, is_resupply: bool, parameters: impl Params + Copy) -> Result<()> {
+        let sequences = format!("SELECT sequence FROM outbox WHERE channel_secret = ?1 AND {condition}");
+        self.execute(&format!("DELETE FROM outbox_items WHERE message_sequence IN ({sequences})"), parameters)?;
+        let sql = format!(
+            "UPDATE outbox SET is_pending = TRUE, has_receipt = FALSE, is_deferred = FALSE, epoch = 0, location = NULL,
+             was_resupplied = was_resupplied OR {is_resupply} WHERE sequence IN ({sequences})"
+        );
+        self.execute(&sql, parameters).map(drop)
     }
 }

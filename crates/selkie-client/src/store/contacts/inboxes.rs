@@ -187,7 +187,7 @@ impl Store {
     }
 
     /// Stops reading each old inbox that no contact writes to any more, once it is read completely. Another device's contact
-    /// can make it necessary again. Returns whether an inbox has closed or opened.
+    /// can make it necessary again, and so can a rebuild, which loses its cursor. Returns whether an inbox has closed or opened.
     pub(super) fn update_open_inboxes(&self, network: &Network, now: Timestamp) -> Result<bool> {
         let Some(current) = self.find_current_location()? else { return Ok(false) };
         let oldest: Option<[u8; Location::BYTES]> = self.query_value("SELECT min(known_location) FROM contacts", [])?;
@@ -196,12 +196,14 @@ impl Store {
         let mut changed_count = self.reopen_inboxes(&oldest.0)?;
         let sql = "UPDATE inboxes SET end_epoch = ? WHERE NOT is_published AND location < ? AND end_epoch IS NULL";
         self.execute(sql, (time.epoch().0 + CLOSING_EPOCH_COUNT + 1, oldest.0))?;
+        let first_epoch = get_oldest_retained_epoch(network, time);
         let sql = "SELECT id, end_epoch FROM inboxes JOIN channels ON id = channel_id
-                   WHERE end_epoch IS NOT NULL AND kind = 'inbox'";
-        for (id, end_epoch) in self.query_rows(sql, [], |row| Ok((ChannelId(row.get(0)?), Epoch(row.get(1)?))))? {
-            if self.load_channel(id)?.list_gaps(get_oldest_retained_epoch(network, time)..end_epoch).is_empty() {
-                changed_count += self.execute("UPDATE channels SET kind = 'closed_inbox' WHERE id = ?", [id.0])?;
-            }
+                   WHERE end_epoch IS NOT NULL AND (kind = 'inbox' OR end_epoch > ?)";
+        let inboxes = self.query_rows(sql, [first_epoch.0], |row| Ok((ChannelId(row.get(0)?), Epoch(row.get(1)?))))?;
+        for (id, end_epoch) in inboxes {
+            let is_read = self.load_channel(id)?.list_gaps(first_epoch..end_epoch).is_empty();
+            let sql = "UPDATE channels SET kind = ?1 WHERE id = ?2 AND +kind != ?1";
+            changed_count += self.execute(sql, (if is_read { "closed_inbox" } else { "inbox" }, id.0))?;
         }
         Ok(changed_count > 0)
     }

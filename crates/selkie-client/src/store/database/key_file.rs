@@ -17,7 +17,7 @@ const KEY_TABLES: [(&str, &str); 8] = [
     ("credentials", "*"),
     ("channels", "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind, is_muted"),
     ("contacts", "id, channel_id, hint_key, code_hint_key, known_location, has_acknowledged, record"),
-    ("inboxes", "channel_id, location, is_published, record"),
+    ("inboxes", "channel_id, location, is_published, end_epoch, record"),
     ("push_device", "id, record_seed, gateway_id, secret, state, endpoint"),
     ("push_handles", "slot, generation, is_published, handle, min_interval_s, creation_time_ms, retirement_time_ms"),
 ];

@@ -281,6 +281,72 @@ fn backup_from_before_a_change_of_the_inbox_regains_its_contacts_with_another_ch
 }
 
 #[test]
+fn restored_backup_gets_the_texts_of_an_inbox_that_it_lacks() {
+    for is_update_expired in [false, true] {
+        let ((mut phones, [alice, bob, _]), home) = (create_triangle(), tempfile::tempdir().unwrap());
+        phones.stores[alice].write_backup(&home.path().join("client.sqlite")).unwrap();
+        phones.change_inbox(alice).unwrap();
+        phones.run(&[alice, bob]);
+        if is_update_expired {
+            outlast_retention(&mut phones, &[alice, bob]);
+        }
+        phones.send(bob, "alice", "before");
+        phones.run(&[bob, bob]);
+        phones.stores[alice] = Store::open(home.path(), &NETWORK.id).unwrap();
+        phones.skip_time(EPOCH_DURATION);
+        phones.change_inbox(alice).unwrap();
+        phones.run(&[alice, bob, alice]);
+        assert_eq!(phones.take_lines(alice), ["bob: before"], "{is_update_expired}");
+    }
+}
+
+#[test]
+fn contact_that_keeps_claiming_a_lost_inbox_gets_each_text_repeated_once() {
+    let ((mut phones, [alice, bob, _]), home) = (create_triangle(), tempfile::tempdir().unwrap());
+    phones.stores[alice].write_backup(&home.path().join("backup.sqlite")).unwrap();
+    let mut uid = None;
+    let epochs = [(); 3].map(|()| {
+        let copy_home = tempfile::tempdir().unwrap();
+        std::fs::copy(home.path().join("backup.sqlite"), copy_home.path().join("client.sqlite")).unwrap();
+        phones.stores[alice] = Store::open(copy_home.path(), &NETWORK.id).unwrap();
+        phones.skip_time(EPOCH_DURATION);
+        phones.change_inbox(alice).unwrap();
+        phones.flush(alice);
+        phones.run(&[bob]);
+        let uid = *uid.get_or_insert_with(|| phones.send(bob, "alice", "text"));
+        phones.run(&[bob]);
+        phones.stores[bob].get_send_state(uid).unwrap()
+    });
+    assert!(epochs[0] != epochs[1] && epochs[1] == epochs[2], "{epochs:?}");
+}
+
+#[test]
+fn rebuild_reads_a_closed_inbox_again_while_its_texts_are_retained() {
+    let (mut phones, home) = (Phones::new(1), tempfile::tempdir().unwrap());
+    let identity = Identity::generate(&mut phones.rng);
+    let alice = phones.add_store(Store::open(home.path(), &NETWORK.id).unwrap(), identity);
+    let bob = phones.add_member();
+    let rebuild_home = |phones: &mut Phones| {
+        std::fs::remove_file(crate::find_database(home.path()).unwrap().unwrap()).unwrap();
+        phones.stores[alice] = Store::open(home.path(), &NETWORK.id).unwrap();
+    };
+    phones.connect((alice, "alice"), (bob, "bob"));
+    phones.send(bob, "alice", "unread");
+    phones.run(&[bob, bob]);
+    phones.change_inbox(alice).unwrap();
+    phones.run(&[alice, bob, alice, alice, alice, alice, alice]);
+    assert_eq!(phones.list_inbox_tags(alice).len(), 1);
+    rebuild_home(&mut phones);
+    phones.run(&[alice]);
+    assert_eq!((phones.take_lines(alice), phones.list_inbox_tags(alice).len()), (vec!["bob: unread".into()], 1));
+
+    outlast_retention(&mut phones, &[alice]);
+    rebuild_home(&mut phones);
+    phones.stores[alice].maintain_contacts(&NETWORK, phones.time).unwrap();
+    assert_eq!(phones.list_inbox_tags(alice).len(), 1);
+}
+
+#[test]
 #[ignore = "a measurement for journal/contacts.md"]
 fn measure_contact_counts() {
     for (contact_count, is_on_disk) in

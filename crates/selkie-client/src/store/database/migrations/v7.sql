@@ -136,6 +136,8 @@ ALTER TABLE device ADD COLUMN needs_linking INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE outbox ADD COLUMN is_waiting INTEGER NOT NULL DEFAULT 0;
 -- For an accepted text to a contact, the inbox that it went to. Empty for a request, and NULL once the payload is erased.
 ALTER TABLE outbox ADD COLUMN location BLOB;
+-- Whether the text was repeated because its contact may have lost the key of that inbox.
+ALTER TABLE outbox ADD COLUMN was_resupplied INTEGER NOT NULL DEFAULT 0;
 -- Whether a home without history keeps the payload only because the text may have to be repeated.
 ALTER TABLE outbox ADD COLUMN awaits_erasure INTEGER NOT NULL DEFAULT 0;
 CREATE INDEX unerased_outbox ON outbox (epoch) WHERE awaits_erasure;
