@@ -37,8 +37,21 @@ Every message carries the introduction until the other side answers. So no text 
 The earliest acceptance wins, which is known only after the catch-up. Taking the first one seen would prefer the *latest*. A later user of the code
 becomes a request, so that the user notices it and no text is lost.
 
-**Limit.** Two devices that see two acceptances of the same two minutes in different orders can bind different people. They then converge on the earlier
-one, but texts that the other device has sent or shown meanwhile stay as they were. The merge is tested, and this schedule is not.
+At first, a tie within an epoch went to the lower pair secret, on each device and in the merge. In half of the cases a chat that had shown one person's text
+then silently became the other's, and that one read the replies. An acceptor could also grind its secret.
+
+| Option | Objection |
+|---|---|
+| The first binding stays on each device | One id then means two people, and copies and blocks go by id |
+| One pair keeps the id, and the other moves | The winner can already have a second record, from an accepted request |
+| Every acceptor gets its own record at once | Each acceptance would rekey a chat, and a block or removal would have to reach two records |
+| **Acceptances of adjacent epochs are left to the user, and two bindings *split* the invite** | Two devices can call different people by one name |
+
+A split gives both acceptors the records that they would have as requesters. Each device moves its chat to that of its own pair. A copy names its pair, because it
+can precede the split.
+
+**Limit.** The record of a removal has no pair. One that is made before the split has reached every device can delete the other acceptor's chat on
+another device, or be undone by that device's records. No test covers that.
 
 ## Messages that precede their key
 
@@ -46,7 +59,7 @@ They are held, up to 512 or 4 MiB per inbox. Evicting would let a flood delete a
 
 ## Devices
 
-Copies were to go to the member's own inbox. They use a hidden channel instead, which costs a member with a second device one more tag:
+Copies were to go to the member's own inbox. They use a hidden channel instead, which costs one more tag:
 
 - A device that was absent beyond the retention has only an inbox that the others have closed.
 - A contact who runs a relay would see when the member *sends*, to anybody.
@@ -55,11 +68,22 @@ Copies were to go to the member's own inbox. They use a hidden channel instead, 
 Records merge in any order. A device keeps one message pending on that channel, and sends two per epoch. Starting the copies only once an imported
 device has answered would spare exports that serve as backups, but the first copies would then wait until both devices had been online in turn.
 
+At first only an export created that channel. The original of a copied home then stopped receiving once the copy had changed the inbox. Now every home with an inbox
+reads it and writes its changes there, so an invite takes an id. In the `costs` tests the idle hour stayed at 55,883 bytes, and the returns after 15 minutes and 8 hours rose from 62 to 64 KB and from
+481 to 488 KB. Copies of texts start when a home exports, imports, finds its database copied or restored, or reads an item that it has not sent. It then also copies its retained texts.
+A home without an inbox does not read the channel, which would cost every user of channels alone a tag. That leaves a known issue.
+
 ## Changing the inbox
 
 "Read the old inbox until every contact has acknowledged" loses texts once a contact has two devices: one acknowledges, and the other, back from
 an absence, writes to the old inbox before it has caught up. Holding every send until the catch-up would delay the most common send. The sender instead
 repeats each text that went to an inbox after a newer one was announced, and the receiver's digest drops the duplicate.
+
+A home without history used to erase a text at its acceptance, and so could not repeat it. An inbox outlives its successor's announcement by more than an epoch, so the
+text can go once the phone has read all up to two epochs before it. For a phone that is online, that is at once.
+
+A restored backup can lack an inbox. Within the retention, the devices' channel supplies it. For older ones, an announcement names the last acknowledged inbox, and the contact repeats
+its texts to later ones. It repeats each only once, or else one message could take its whole quota again and again.
 
 Each inbox lists the contacts that were blocked before it. If two devices change the inbox at once and the winner lacks a block, both derive the same successor.
 

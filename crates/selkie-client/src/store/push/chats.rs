@@ -44,8 +44,9 @@ pub(crate) struct ExportedPushChat {
 }
 
 impl Store {
+    /// It omits the devices' channel while no other device is known.
     pub(super) fn list_push_chats(&self) -> Result<Vec<PushChat>> {
-        self.query_push_chats("TRUE", [])
+        self.query_push_chats("(+kind != 'devices' OR ?)", [self.has_other_devices()?])
     }
 
     /// Returns the chat whose row of `channels` has `value` in `column`.

@@ -7,7 +7,7 @@ impl Phones {
     fn clone_device(&mut self, source: Device) -> Device {
         let mut connection = rusqlite::Connection::open_in_memory().unwrap();
         let source = self.stores[source].database.connect().unwrap();
-        let backup = rusqlite::backup::Backup::new(&source, &mut connection).unwrap();
+        let backup = rusqlite::backup::Backup::new(source, &mut connection).unwrap();
         backup.run_to_completion(i32::MAX, Duration::ZERO, None).unwrap();
         drop(backup);
         self.stores
