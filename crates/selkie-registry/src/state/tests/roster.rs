@@ -90,7 +90,7 @@ fn replicas_and_the_last_five_relays_stay() {
 }
 
 #[test]
-fn relay_can_move_but_a_leased_removal_is_final_until_its_messages_expire() {
+fn relay_can_move_and_a_removed_one_stays_listed_until_its_messages_expire() {
     let mut fixture = Fixture::new(9);
     let entry = fixture.network.file.relays[8].to_wire().unwrap();
     let relay_id = fixture.keys.relay_keys[8].relay_id();
