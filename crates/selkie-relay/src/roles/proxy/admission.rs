@@ -1,5 +1,6 @@
 //! Turns an unauthenticated connection into a member's, and bans members.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use prost::Message;
@@ -8,6 +9,7 @@ use selkie_protocol::wire::proxy_frame::Body;
 use selkie_protocol::{Hash, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, hash_bytes, wire};
 use selkie_rln::{Nullifier, Proof, PublicInputs};
 
+use super::connection::Connection;
 use super::forwarding::Path;
 use super::limits::{
     ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, BAN_ACCUSER_COUNT, MAX_ADMISSION_BATCH, MAX_ADMISSION_BATCH_DELAY,
@@ -91,6 +93,24 @@ pub(super) struct PendingAdmission {
 
 /// A verified batch of claims, each with whether its proof is valid.
 pub(crate) struct Completion(Vec<(Claim, bool)>);
+
+impl Connection {
+    /// Echoes a new ticket's `signal_hash`. If it returns `false`, the connection must end without its frame.
+    pub(super) fn spend_ticket(
+        &mut self,
+        context: &mut Context,
+        members: &mut BTreeMap<Nullifier, Box<Member>>,
+        request_id: u64,
+        ticket: &wire::Ticket,
+    ) -> bool {
+        let member = self.member.filter(|_| !self.is_wakeup).and_then(|nullifier| members.get_mut(&nullifier));
+        let is_new = member.is_some_and(|member| TicketLog::spend_ticket(&mut member.ticket_log, ticket));
+        if is_new {
+            self.send_frame(context, request_id, Body::Echo(wire::Echo { signal_hash: ticket.signal_hash.clone() }));
+        }
+        is_new
+    }
+}
 
 impl Proxy {
     /// Makes every check that is cheaper than the proof's, and then queues the proof.
@@ -257,7 +277,7 @@ impl Proxy {
         if !is_wakeup || member.connection.is_none() {
             member.admit_hash = admit_hash;
         }
-        let ticket_log_id = if is_wakeup { 0 } else { member.open_ticket_log(context) };
+        let ticket_log_id = if is_wakeup { 0 } else { TicketLog::open(&mut member.ticket_log, context) };
         let replaced_id = member.find_replaced_connection(claim);
         if is_wakeup {
             member.wakeup_connections.push(id);

@@ -6,15 +6,9 @@
 //! A log outlasts its connection, so that a phone that reconnects keeps its placeholders. It lives in memory, and its id is
 //! random. The placeholders of a forgotten log therefore find no other.
 
-use std::collections::BTreeMap;
-
 use rand::RngExt;
-use selkie_protocol::wire::proxy_frame::Body;
 use selkie_protocol::{EPOCH_DURATION, Epoch, MESSAGE_LIMIT, TICKET_HASH_BYTES, Ticket, wire};
-use selkie_rln::Nullifier;
 
-use super::admission::Member;
-use super::connection::Connection;
 use super::limits::UNUSED_RECORD_LIFETIME;
 use crate::common::context::Context;
 
@@ -28,33 +22,18 @@ pub(super) struct TicketLog {
     tickets: SpentTickets,
 }
 
-impl Member {
-    /// Returns the id of the log for a new regular connection.
-    pub(super) fn open_ticket_log(&mut self, context: &mut Context) -> u64 {
-        let create_log = || TicketLog { id: context.rng.random(), tickets: SpentTickets::default() };
-        self.ticket_log.get_or_insert_with(create_log).id
+impl TicketLog {
+    /// Returns the id of a member's `log` for a new regular connection, and first creates the log if there is none.
+    pub fn open(log: &mut Option<Self>, context: &mut Context) -> u64 {
+        log.get_or_insert_with(|| Self { id: context.rng.random(), tickets: SpentTickets::default() }).id
     }
-}
 
-impl Connection {
-    /// Echoes a new ticket's `signal_hash`. If it returns `false`, the connection must end without its frame.
-    pub(super) fn spend_ticket(
-        &mut self,
-        context: &mut Context,
-        members: &mut BTreeMap<Nullifier, Box<Member>>,
-        request_id: u64,
-        ticket: &wire::Ticket,
-    ) -> bool {
-        let nullifier = self.member.filter(|_| !self.is_wakeup);
-        let Some(member) = nullifier.and_then(|nullifier| members.get_mut(&nullifier)) else { return false };
-        let is_new = (member.ticket_log.as_mut().zip(Ticket::from_wire(ticket).ok()))
-            .is_some_and(|(log, ticket)| log.tickets.insert(&ticket));
-        if is_new {
-            self.send_frame(context, request_id, Body::Echo(wire::Echo { signal_hash: ticket.signal_hash.clone() }));
-        } else {
-            // A log that is full, or has a ticket of a wrong epoch, would also end the next connections.
-            member.ticket_log = None;
-        }
+    /// Returns whether `ticket` is new to a member's `log`.
+    pub fn spend_ticket(log: &mut Option<Self>, ticket: &wire::Ticket) -> bool {
+        let is_new =
+            (log.as_mut().zip(Ticket::from_wire(ticket).ok())).is_some_and(|(log, ticket)| log.tickets.insert(&ticket));
+        // A log that is full, or has a ticket of a wrong epoch, would also end the next connections.
+        log.take_if(|_| !is_new);
         is_new
     }
 }
