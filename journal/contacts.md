@@ -25,7 +25,8 @@ The scan reads the keys from SQLite in the transaction that saves the message. A
 
 One run of `measure_contact_counts` on a loaded x86-64 machine, in the test profile. On disk, the commit of a text took 4 to 24 ms, which varied with
 the disk's load. An invite grows because it rewrites the key file. On a local network with real proofs, `contact accept` took 0.5 s, and `contact list` 0.1 to 0.8 s.
-One `contact list` that also confirmed an acceptance took 3.4 s, for a reason that was not found.
+One `contact list` that also confirmed an acceptance took 3.4 s. Such a call has to prove and send a message: in a debug build on three loaded cores, four of them took 1.3 to 1.7 s,
+and eight others 0.2 to 0.4 s. The 3.4 s did not recur, and were not traced.
 
 ## Invites
 

@@ -12,15 +12,8 @@ impl Client {
     /// Whoever has the code is a device of this member for good: no device can be revoked. The code holds no messages,
     /// and those that are still queued here leave only from this home.
     pub fn export_identity(&self) -> Result<String> {
-        self.build_identity_code(false)
-    }
-
-    /// `is_from_snapshot` says that the home will not see what the export changes in the store.
-    pub(super) fn build_identity_code(&self, is_from_snapshot: bool) -> Result<String> {
         self.update_store(|store| {
             let now = self.shared.get_time();
-            let mut contacts = store.export_contacts(&self.environment().network, now)?;
-            contacts.is_from_snapshot = is_from_snapshot;
             let Member { identity, state, leaf_index, included_height, .. } = store.load_registered_member()?;
             let backup = Backup {
                 network_id: self.environment().network.id.0,
@@ -32,7 +25,7 @@ impl Client {
                 included_height,
                 restore_time: store.load_restore_time()?,
                 channels: store.export_channels()?.into(),
-                contacts: Some(contacts).into(),
+                contacts: Some(store.export_contacts(&self.environment().network, now)?).into(),
                 push_chats: store.export_push_chats(store.estimate_network_time(now)?)?.into(),
             };
             Ok(backup.to_code())

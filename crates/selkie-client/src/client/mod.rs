@@ -250,7 +250,7 @@ impl Client {
         let store = Store::load_snapshot(home, &environment.network.id)?;
         // The copy has no driver, because it must never send.
         let client = Self { shared: Shared::new(environment, store, None, Claims::open(None)?)?, _driver: None };
-        Ok((client.build_identity_code(true)?, client.count_pending(None)? + client.count_held_messages()?))
+        Ok((client.export_identity()?, client.count_pending(None)? + client.count_held_messages()?))
     }
 
     /// Returns whether `home` has a database on a read-only file system, or one without write permission.

@@ -49,9 +49,6 @@ pub(crate) struct ExportedContacts {
     /// The read positions of the inboxes, and the read marks of the contacts.
     #[prost(message, repeated, tag = "3")]
     positions: Vec<ExportedChannel>,
-    /// The source is a snapshot of a home, which therefore knows nothing of this export.
-    #[prost(bool, tag = "4")]
-    pub is_from_snapshot: bool,
 }
 
 impl Store {
@@ -232,7 +229,7 @@ impl Store {
                 .extend(Some(self.export_channel(&contact, &expired_epochs)?).filter(ExportedChannel::has_read_marks));
         }
         let device_channel = self.export_channel(&device_channel, &copied_epochs)?;
-        Ok(ExportedContacts { records: self.load_all_records()?, device_channel, positions, is_from_snapshot: false })
+        Ok(ExportedContacts { records: self.load_all_records()?, device_channel, positions })
     }
 
     /// Merges the contacts of an identity code. An inbox that this home already has keeps its own position.
@@ -251,7 +248,10 @@ impl Store {
                 self.import_position(channel, position)?;
             }
         }
-        self.execute("UPDATE device SET needs_linking = TRUE WHERE ?", [exported.is_from_snapshot])?;
+        // A source that was read-only has not recorded the export, and learns of this device from any update.
+        if !exported.records.inboxes.is_empty() {
+            self.share_update(&DeviceUpdate::default(), None)?;
+        }
         // A restored backup can have contacts that the other devices lack.
         if has_contacts { self.share_all_records() } else { Ok(()) }
     }

@@ -92,6 +92,8 @@ fn old_inbox_is_read_until_its_last_contact_leaves_and_a_blocked_one_never_learn
 fn device_that_was_absent_beyond_the_retention_resynchronizes_and_repeats_its_misdirected_text() {
     let (mut phones, [alice, bob, carol]) = create_triangle();
     let (laptop, dave) = (phones.add_device(alice), phones.add_member());
+    // The import's update would take one of the laptop's two messages in the epoch of its return.
+    phones.flush(laptop);
     phones.connect((alice, "alice"), (dave, "dave"));
     phones.stores[alice].end_contact("carol", Standing::Removed).unwrap();
     [alice, bob].into_iter().for_each(|device| phones.change_inbox(device).unwrap());

@@ -72,7 +72,7 @@ fn home_whose_snapshot_was_exported_is_linked_by_the_import() {
     let [alice, bob] = [(); 2].map(|()| phones.add_member());
     phones.connect((alice, "alice"), (bob, "bob"));
     let snapshot = phones.clone_device(alice);
-    let laptop = phones.import_device(snapshot, true);
+    let laptop = phones.add_device(snapshot);
     phones.send(alice, "bob", "first");
     phones.run(&[laptop, alice, laptop]);
     assert_eq!(phones.take_lines(laptop), ["bob> first"]);

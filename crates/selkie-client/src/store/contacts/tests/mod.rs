@@ -68,13 +68,7 @@ impl Phones {
     }
 
     fn add_device(&mut self, source: Device) -> Device {
-        self.import_device(source, false)
-    }
-
-    fn import_device(&mut self, source: Device, is_from_snapshot: bool) -> Device {
-        let mut exported = self.stores[source].export_contacts(&NETWORK, self.time).unwrap();
-        exported.is_from_snapshot = is_from_snapshot;
-        let exported = exported.encode_to_vec();
+        let exported = self.stores[source].export_contacts(&NETWORK, self.time).unwrap().encode_to_vec();
         let identity = self.stores[source].load_registered_member().unwrap().identity;
         let device = self.add_store(Store::open_in_memory(&NETWORK.id).unwrap(), identity);
         self.stores[device].import_contacts(&ExportedContacts::decode(&exported[..]).unwrap(), self.time).unwrap();
