@@ -39,6 +39,8 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Replication, completeness and custody](completeness.md)
 - [Repair on slow links, and when a relay may go down](repair.md)
 - [Disk capacity](disk-capacity.md)
+- [Weights, marks and limits](weights.md)
+- [The speed of a repair, and a lost provider](repair-speed.md)
 
 ## The registry
 
@@ -55,6 +57,8 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Registration on starved relays](registry-overload.md)
 - [Where the registry departs from openraft's advice](registry-openraft.md)
 - [Replicas of two releases](registry-message-format.md)
+- [Suspension instead of the drop](suspension.md)
+- [Standby replicas and automatic backups](standbys-and-backups.md)
 
 ## The relay
 
@@ -105,6 +109,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Runs of floods, heavy users and overload](flood-runs.md)
 - [Attacks of members, and what the fault workloads found](member-attacks.md)
 - [The peak with every id reserved](peak-with-reservations.md)
+- [Simulating contacts, absences and suspended phones](simulated-sleepers.md)
 
 ## Testing
 
