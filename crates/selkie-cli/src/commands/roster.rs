@@ -262,10 +262,11 @@ impl CommandSigner {
 
     async fn admit_relay(&self, mut entry: RelaySection, declarations: &Declarations) -> Result<Summary> {
         declarations.apply_to(&mut entry.owner, &mut entry.provider);
-        let expected = RelayInfo::from_wire(entry.to_wire()?)?;
-        let (id, name) = (expected.id, &expected.name);
+        let mut expected = RelayInfo::from_wire(entry.to_wire()?)?;
+        let (id, name, entry_capacity) = (expected.id, &expected.name, expected.capacity);
         if let Some(known) = self.fetch_directory().await?.get_relay(id) {
             declarations.check_entry(&entry, known)?;
+            expected.capacity = known.capacity.or(entry_capacity);
         }
         self.submit_action(Action::AdmitRelay(entry.to_wire()?)).await?;
         let get_settings = |relay: &RelayInfo| {
@@ -280,7 +281,11 @@ impl CommandSigner {
             Some(epoch) => format!("Relay {name} ({id}) is in the roster from {}.", describe_epoch(Epoch(epoch))),
             None => format!("Relay {name} ({id}) is suspended, and returns by itself once it has been running again."),
         };
-        let text = text + &expected.capacity.map(|capacity| format!(" It declares {capacity}.")).unwrap_or_default();
+        let mut text =
+            text + &expected.capacity.map(|capacity| format!(" It declares {capacity}.")).unwrap_or_default();
+        if let Some(capacity) = entry_capacity.filter(|_| entry_capacity != expected.capacity) {
+            text += &format!(" The entry has {capacity}, but only `roster declare` changes a declared capacity.");
+        }
         Ok((text, json!({ "id": id.to_string(), "first_epoch": first_epoch })))
     }
 

@@ -102,6 +102,8 @@ async fn messages_flow_across_a_change_of_the_layout_and_of_owners() {
     workspace.expect_failure(&format!("roster admit alias.toml {OPERATOR}"), 1, "the roster has \"alice\"").await;
     workspace.run(&format!("roster admit alias.toml --owner alice {OPERATOR}")).await;
     workspace.run(&format!("roster declare i --bandwidth-mbit-s 7 --monthly-traffic-gb 500 {OPERATOR}")).await;
+    let output = workspace.run(&format!("roster admit i/entry.toml {OPERATOR}")).await;
+    assert!(output.contains("only `roster declare` changes a declared capacity"), "{output}");
     let report = workspace.run_json(&status).await;
     let relay = report["relays"].as_array().unwrap().iter().find(|relay| relay["name"] == "i").unwrap();
     assert_eq!(["declared", "credited"].map(|key| &relay["capacity"][key]["bandwidth_mbit_s"]), [7, 3]);

@@ -28,8 +28,9 @@ pub struct DirectoryEditor<'a> {
 }
 
 impl DirectoryEditor<'_> {
-    /// Adds a relay. For a known one, updates its name, address, owner, provider, capacity and choice to coordinate, and undoes a
-    /// removal. A suspension ends only when the relay confirms again.
+    /// Adds a relay. For a known one, updates its name, address, owner, provider and choice to coordinate, and undoes a
+    /// removal. A suspension ends only when the relay confirms again. A declared capacity stays, because an entry file lacks
+    /// the changes of [`Self::declare_relay`].
     pub fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Arc<Directory>, Rejection> {
         let mut relay =
             RelayInfo { first_epoch: self.lease_end_epoch, end_epoch: None, ..RelayInfo::from_wire(entry)? };
@@ -48,6 +49,7 @@ impl DirectoryEditor<'_> {
             }
             relay.suspensions = self.list_suspensions_at_admission(known);
             relay.first_epoch = known.first_epoch;
+            relay.capacity = known.capacity.or(relay.capacity);
             let leased_epochs = known.coordination_toggle_epochs.iter().filter(|&&epoch| epoch < self.lease_end_epoch);
             relay.coordination_toggle_epochs.extend(leased_epochs);
             self.keep_known_domains(known, &mut relay);

@@ -93,6 +93,34 @@ fn restore_keeps_a_declaration_that_an_entry_contradicts() {
     assert_eq!(["alice", "alias"].map(count_relays), [1, 4]);
 }
 
+#[test]
+fn admission_and_restore_keep_a_declared_capacity_and_its_credit() {
+    let mut fixture = Fixture::new(9);
+    let create_capacity = |bandwidth_kbit_s| Some(wire::Capacity { bandwidth_kbit_s, ..wire::Capacity::DEFAULT });
+    let to_entry = |section: &selkie_protocol::RelaySection| wire::RelayEntry {
+        capacity: create_capacity(5000),
+        ..section.to_wire().unwrap()
+    };
+    let entries = Vec::from_iter(fixture.network.file.relays[..5].iter().map(to_entry));
+    let public_key = entries[0].public_key.clone();
+    let relay_id = selkie_protocol::PublicKey::from_bytes(&public_key).unwrap().relay_id();
+    let get_capacity =
+        |directory: &Directory| directory.get_relay(relay_id).map(|it| (it.capacity, it.credit)).unwrap();
+    let declaration = wire::Declaration { public_key, capacity: create_capacity(900_000), ..Default::default() };
+    fixture.run_command(Action::Declare(declaration)).unwrap();
+    let expected = get_capacity(&fixture.create_checkpoint_after(MINUTE).directory);
+    assert!(expected.0 == create_capacity(900_000) && expected.1.is_some(), "{expected:?}");
+
+    fixture.run_command(Action::AdmitRelay(entries[0].clone())).unwrap();
+    let directory = fixture.create_checkpoint_after(MINUTE).directory.clone();
+    assert_eq!(get_capacity(&directory), expected);
+
+    let chain = crate::state::PublishedChain { directory, ..fixture.describe_chain() };
+    let (operator_keys, kind) = (&fixture.keys.operator_keys, wire::RestoreKind::Conditional);
+    let restored = fixture.registry.continue_chain(&chain, operator_keys, &entries, fixture.now, kind).unwrap();
+    assert_eq!(get_capacity(&restored.directory), expected);
+}
+
 /// A successor that changed later would lack the messages, and the former one would hold them unknown to readers.
 #[test]
 fn no_command_or_restore_changes_the_seats_or_custodians_of_a_leased_or_retained_epoch() {
