@@ -110,8 +110,7 @@ async fn run_event_loop(
 
     let (input_queues, receivers) = create_input_queues();
     let shared = Arc::new(Shared::new(&setup.keys, environment, input_queues, &config));
-    let bandwidth = create_link_rate(config.bandwidth_budget_mbit_s.get().into());
-    traffic_record::restore_traffic(&shared.send_limiter, &storage, bandwidth, shared.environment.get_wall_time());
+    traffic_record::restore_traffic(&shared.send_limiter, &storage, shared.environment.get_wall_time());
     let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
     let mut relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
     let replica_network = registry::check_network_file(&config, &network, &storage)?;
@@ -145,7 +144,7 @@ async fn run_event_loop(
     ));
 
     // As a task, the driver is woken without a system call; the future that a runtime blocks on is not.
-    let driver = Driver::new(shared.clone(), relay, storage, lanes, registry.handle.clone());
+    let driver = Driver::new(shared.clone(), relay, storage.clone(), lanes, registry.handle.clone());
     let mut driver = tokio::spawn(driver.drive_relay(receivers, stop_signal));
     let outcome = tokio::select! {
         outcome = &mut driver => outcome,
@@ -163,6 +162,7 @@ async fn run_event_loop(
         }
     })
     .await;
+    traffic_record::record_final_traffic(&shared.send_limiter, &storage, shared.environment.get_wall_time()).await;
     unwrap_outcome(outcome)
 }
 

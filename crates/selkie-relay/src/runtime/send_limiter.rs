@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use selkie_protocol::{Rate, TRAFFIC_PERIOD_S, TokenBucket};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Config;
@@ -36,6 +37,8 @@ const SATURATION_GAP: Duration = Duration::from_secs(1);
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(3);
 /// Acknowledgements are not charged while writes wait this long.
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(2);
+/// A write that has reached `recorded_bytes` tries again after this long.
+const RECORD_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// A relay's socket, below TLS.
 pub(super) type Socket = LimitedStream<TcpStream>;
@@ -59,6 +62,8 @@ struct State {
     /// A simulated link, whose waits the relay does not learn of.
     link: Option<TokenBucket>,
     sent_bytes: u64,
+    /// The `sent_bytes` that the record of the monthly traffic covers. Writes wait there, so a crash forgets none.
+    recorded_bytes: u64,
     /// The start and the end of the last saturation.
     saturation: Option<(Duration, Duration)>,
 }
@@ -69,6 +74,8 @@ pub(super) struct SendLimiter {
     bandwidth_rate: Rate,
     traffic_rate: Option<Rate>,
     state: Mutex<State>,
+    /// Notified when `sent_bytes` grows, if there is a monthly limit.
+    sent_bytes_changed: Notify,
 }
 
 impl SendLimiter {
@@ -80,25 +87,37 @@ impl SendLimiter {
             traffic: traffic_rate.map(TokenBucket::new),
             link: link_rate.map(TokenBucket::new),
             sent_bytes: 0,
+            recorded_bytes: u64::MAX,
             saturation: None,
         };
-        Self { start_time: Instant::now(), bandwidth_rate, traffic_rate, state: Mutex::new(state) }
+        Self {
+            start_time: Instant::now(),
+            bandwidth_rate,
+            traffic_rate,
+            state: Mutex::new(state),
+            sent_bytes_changed: Notify::new(),
+        }
     }
 
     pub fn wrap_stream<S>(self: &Arc<Self>, stream: S) -> LimitedStream<S> {
         LimitedStream { stream, limiter: self.clone(), reserved_bytes: 0, timer: None }
     }
 
-    /// Reserves up to `byte_count` bytes. Returns their number, and the delay before they may be written.
+    /// Reserves up to `byte_count` bytes. Returns their number, which can be zero, and the delay before the next step.
     fn reserve_bytes(&self, byte_count: usize) -> (usize, Option<Duration>) {
         let (now, mut state) = (self.start_time.elapsed(), self.state.lock());
-        let State { bandwidth, traffic, link, sent_bytes, saturation } = &mut *state;
+        let State { bandwidth, traffic, link, sent_bytes, recorded_bytes, saturation } = &mut *state;
+        let byte_count = recorded_bytes.saturating_sub(*sent_bytes).min(byte_count as u64) as usize;
+        if byte_count == 0 {
+            return (0, Some(RECORD_RETRY_DELAY));
+        }
         let get_cost = |byte_count: usize| byte_count + byte_count.div_ceil(SEGMENT_BYTES) * HEADER_BYTES;
         let mut buckets = [Some(bandwidth), traffic.as_mut(), link.as_mut()];
         let is_affordable =
             buckets.iter().flatten().all(|bucket| bucket.get_balance(now) >= get_cost(byte_count) as f64);
         let byte_count = if is_affordable { byte_count } else { byte_count.min(TURN_BYTES) };
         *sent_bytes += get_cost(byte_count) as u64;
+        self.notify_recorder();
         let [bandwidth_delay, traffic_delay, link_delay] = buckets.each_mut().map(|bucket| {
             let bucket = bucket.as_mut()?;
             bucket.charge(now, get_cost(byte_count) as f64);
@@ -119,11 +138,30 @@ impl SendLimiter {
         let State { bandwidth, traffic, link, sent_bytes, .. } = &mut *state;
         let cost = received_bytes.div_ceil(2 * SEGMENT_BYTES) * HEADER_BYTES;
         *sent_bytes += cost as u64;
+        self.notify_recorder();
         for bucket in [Some(bandwidth), traffic.as_mut(), link.as_mut()].into_iter().flatten() {
             if bucket.get_refill_delay(now) < Some(MAX_ACKNOWLEDGEMENT_DELAY) {
                 bucket.charge(now, cost as f64);
             }
         }
+    }
+
+    fn notify_recorder(&self) {
+        if self.traffic_rate.is_some() {
+            self.sent_bytes_changed.notify_one();
+        }
+    }
+
+    /// Returns once [`Self::get_sent_bytes`] has reached `byte_count`. It needs a monthly limit, and supports one caller.
+    pub async fn wait_for_sent_bytes(&self, byte_count: u64) {
+        while self.get_sent_bytes() < byte_count {
+            self.sent_bytes_changed.notified().await;
+        }
+    }
+
+    /// Makes writes wait once [`Self::get_sent_bytes`] has reached `byte_count`.
+    pub fn set_recorded_bytes(&self, byte_count: u64) {
+        self.state.lock().recorded_bytes = byte_count;
     }
 
     /// The bytes since the start, with their packets' headers.
@@ -188,13 +226,16 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for LimitedStream<S> {
 
     fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
         let (this, total_bytes) = (self.get_mut(), slices.iter().map(|slice| slice.len()).sum());
-        if this.reserved_bytes == 0 {
+        loop {
+            if let Some(timer) = &mut this.timer {
+                ready!(timer.as_mut().poll(context));
+                this.timer = None;
+            }
+            if this.reserved_bytes > 0 || total_bytes == 0 {
+                break;
+            }
             let (reserved_bytes, delay) = this.limiter.reserve_bytes(total_bytes);
             (this.reserved_bytes, this.timer) = (reserved_bytes, delay.map(|delay| Box::pin(sleep(delay))));
-        }
-        if let Some(timer) = &mut this.timer {
-            ready!(timer.as_mut().poll(context));
-            this.timer = None;
         }
         let stream = Pin::new(&mut this.stream);
         let written_bytes = ready!(match slices.iter().find(|slice| !slice.is_empty()) {

@@ -1,9 +1,10 @@
 //! Carries what is left of the monthly traffic over a restart or crash.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Rate, Timestamp};
+use selkie_protocol::Timestamp;
 use selkie_storage::{SegmentId, Storage};
 use tracing::warn;
 
@@ -12,13 +13,17 @@ use super::send_limiter::SendLimiter;
 
 /// Its one record is the wall time in milliseconds and the used bytes of the burst, each as a u64le.
 const SEGMENT: SegmentId = SegmentId { kind: "traffic-v1", number: 0 };
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The record is rewritten whenever this part of the burst has been sent.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// The record runs ahead of the use by at most this part of the burst, which is what a crash costs.
 const RECORD_STEP_SHARE: f64 = 1.0 / 256.0;
 
-/// Charges `limiter` with the recorded traffic, and with the most that can have followed it at `bandwidth`.
-pub(super) fn restore_traffic(limiter: &SendLimiter, storage: &Storage, bandwidth: Rate, wall_time: Timestamp) {
-    let Some((rate, _)) = limiter.get_traffic().filter(|_| storage.get_length(SEGMENT) > 0) else { return };
+/// Charges `limiter` with the recorded traffic. If it has a monthly limit, its writes then wait for [`record_traffic`].
+pub(super) fn restore_traffic(limiter: &SendLimiter, storage: &Storage, wall_time: Timestamp) {
+    let Some((rate, _)) = limiter.get_traffic() else { return };
+    limiter.set_recorded_bytes(0);
+    if storage.get_length(SEGMENT) == 0 {
+        return;
+    }
     let records = storage.scan_intact(SEGMENT).unwrap_or_default();
     let used_bytes = match records.first().map(|(_, record)| record.as_chunks().0) {
         Some(&[time_ms, used_bytes]) => {
@@ -30,44 +35,66 @@ pub(super) fn restore_traffic(limiter: &SendLimiter, storage: &Storage, bandwidt
             rate.burst
         }
     };
-    let unrecorded_bytes = RECORD_STEP_SHARE * rate.burst + bandwidth.burst + bandwidth.per_second;
-    limiter.charge_traffic((used_bytes + unrecorded_bytes).min(rate.burst));
+    limiter.charge_traffic(used_bytes.min(rate.burst));
 }
 
-/// Keeps the record up to date, if there is a limit.
+/// Keeps the record ahead of the use, if there is a limit. While the disk refuses it, the relay sends without it.
 pub(super) async fn record_traffic(limiter: Arc<SendLimiter>, storage: Storage, environment: Arc<dyn Environment>) {
-    let (mut due_bytes, mut has_failed) = (0, false);
-    while let Some((rate, balance)) = limiter.get_traffic() {
+    let Some((rate, _)) = limiter.get_traffic() else { return };
+    let (step_bytes, mut has_failed) = ((RECORD_STEP_SHARE * rate.burst) as u64, false);
+    loop {
         let sent_bytes = limiter.get_sent_bytes();
-        if sent_bytes >= due_bytes {
-            let numbers = [environment.get_wall_time().0, (rate.burst - balance) as u64].map(u64::to_le_bytes);
-            let storage = storage.clone();
-            let result = tokio::task::spawn_blocking(move || storage.replace(SEGMENT, [numbers.as_flattened()])).await;
-            match result {
-                Ok(Err(error)) if !std::mem::replace(&mut has_failed, true) => {
-                    warn!(%error, "cannot record the monthly traffic; retrying")
+        match write_record(&limiter, &storage, environment.get_wall_time(), step_bytes).await {
+            Ok(()) => {
+                has_failed = false;
+                limiter.set_recorded_bytes(sent_bytes + step_bytes);
+                limiter.wait_for_sent_bytes(sent_bytes + step_bytes / 2).await;
+            }
+            Err(error) => {
+                if !std::mem::replace(&mut has_failed, true) {
+                    warn!(%error, "cannot record the monthly traffic; retrying");
                 }
-                Ok(Ok(_)) => (due_bytes, has_failed) = (sent_bytes + (RECORD_STEP_SHARE * rate.burst) as u64, false),
-                _ => {}
+                limiter.set_recorded_bytes(u64::MAX);
+                tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Records the exact use, once [`record_traffic`] and all connections have ended.
+pub(super) async fn record_final_traffic(limiter: &SendLimiter, storage: &Storage, wall_time: Timestamp) {
+    if let Err(error) = write_record(limiter, storage, wall_time, 0).await {
+        warn!(%error, "cannot record the monthly traffic at shutdown");
+    }
+}
+
+/// Records the used bytes plus `extra_bytes`, if there is a limit.
+async fn write_record(
+    limiter: &SendLimiter,
+    storage: &Storage,
+    wall_time: Timestamp,
+    extra_bytes: u64,
+) -> io::Result<()> {
+    let Some((rate, balance)) = limiter.get_traffic() else { return Ok(()) };
+    let numbers = [wall_time.0, (rate.burst - balance) as u64 + extra_bytes].map(u64::to_le_bytes);
+    let storage = storage.clone();
+    let result = tokio::task::spawn_blocking(move || storage.replace(SEGMENT, [numbers.as_flattened()])).await?;
+    result.map(drop).map_err(io::Error::other)
 }
 
 #[cfg(test)]
 mod tests {
     use selkie_storage::MemoryDisk;
+    use tokio::io::{AsyncWriteExt, sink};
 
     use super::*;
     use crate::runtime::SystemEnvironment;
-    use crate::runtime::send_limiter::create_link_rate;
     use crate::runtime::send_limiter::tests::{create_limiter, flood_stream};
 
     /// Starts a relay with 20 Mbit/s and 1 GB a month, floods it for 20 s, crashes it, and returns what it has sent.
     async fn run_until_crash(storage: &Storage, wall_time: Timestamp) -> usize {
         let limiter = create_limiter(20, 1);
-        restore_traffic(&limiter, storage, create_link_rate(20.0), wall_time);
+        restore_traffic(&limiter, storage, wall_time);
         tokio::select! {
             sent_bytes = flood_stream(&limiter, Duration::from_secs(20)) => sent_bytes,
             () = record_traffic(limiter.clone(), storage.clone(), Arc::new(SystemEnvironment)) => unreachable!(),
@@ -84,5 +111,41 @@ mod tests {
         assert!((105_000_000..125_000_000).contains(&total_bytes), "{total_bytes}");
         let later_bytes = run_until_crash(&storage, now + Duration::from_secs(86_400)).await;
         assert!((20_000_000..28_300_000).contains(&later_bytes), "{later_bytes}");
+    }
+
+    /// Starts a relay with 5,000 Mbit/s and 20 GB a month, and sends `byte_count` bytes. Returns the use that it started with.
+    async fn run_fast_relay(storage: &Storage, byte_count: usize, is_crash: bool) -> f64 {
+        let (limiter, wall_time) = (create_limiter(5000, 20), Timestamp(0));
+        restore_traffic(&limiter, storage, wall_time);
+        let (rate, balance) = limiter.get_traffic().unwrap();
+        let (mut stream, bytes) = (limiter.wrap_stream(sink()), vec![0; byte_count]);
+        tokio::select! {
+            result = stream.write_all(&bytes) => result.unwrap(),
+            () = record_traffic(limiter.clone(), storage.clone(), Arc::new(SystemEnvironment)) => unreachable!(),
+        }
+        if !is_crash {
+            record_final_traffic(&limiter, storage, wall_time).await;
+        }
+        rate.burst - balance
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn restart_costs_no_traffic_and_a_crash_at_most_one_step_whatever_the_bandwidth() {
+        let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
+        for _ in 0..3 {
+            run_fast_relay(&storage, 60_000, false).await;
+        }
+        let used_bytes = run_fast_relay(&storage, 100_000_000, true).await;
+        assert!((180_000.0..190_000.0).contains(&used_bytes), "{used_bytes}");
+        // Headers add 5.4%, and one step is 9.8 MB.
+        let used_bytes = run_fast_relay(&storage, 0, false).await;
+        assert!((105_000_000.0..116_000_000.0).contains(&used_bytes), "{used_bytes}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn relay_sends_while_its_disk_refuses_the_record() {
+        let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap().with_budget(0);
+        tokio::time::timeout(Duration::from_secs(1), run_fast_relay(&storage, 30_000_000, true)).await.unwrap();
+        assert_eq!(storage.get_length(SEGMENT), 0);
     }
 }
