@@ -179,9 +179,12 @@ async fn bandwidth_budget_holds_and_a_read_over_it_counts_as_a_rejection() {
     let mut link = Connection::new(stream, FrameLimits::PEER);
     link.sender().send_frame(&PeerFrame::default()).unwrap();
     let ping = PeerFrame { body: Some(peer_frame::Body::Ping(Heartbeat { sequence: u64::MAX, ..Default::default() })) };
-    let read = Forward { kind: RequestKind::Read.into(), ..Forward::default() };
-    let read = ClientFrame { request_id: 1, body: Some(client_frame::Body::Forward(read)) };
-    // Pongs use up the budget. Until then, the core refuses the read for lack of an admission.
+    let requests =
+        [(1, RequestKind::Read), (2, RequestKind::Tree), (3, RequestKind::Read)].map(|(request_id, kind)| {
+            let forward = Forward { kind: kind.into(), ..Forward::default() };
+            ClientFrame { request_id, body: Some(client_frame::Body::Forward(forward)) }
+        });
+    // Pongs use up the budget. A request that reaches the core is refused for lack of an admission.
     let (mut refusal_count, start_time) = (0, Instant::now());
     finish_in_time(async {
         loop {
@@ -196,11 +199,16 @@ async fn bandwidth_budget_holds_and_a_read_over_it_counts_as_a_rejection() {
                 }
             }
             let mut phone = cluster.connect_phone(PHONE_ADDRESS).await.unwrap();
-            phone.sender().send_frame(&read).unwrap();
-            let answer = phone.receive_frame::<ProxyFrame>().await.unwrap().unwrap();
-            let Some(proxy_frame::Body::Refusal(refusal)) = answer.body else { panic!("the read was not refused") };
-            refusal_count += 1;
-            if refusal.detail.contains("bandwidth budget") {
+            requests.iter().for_each(|request| _ = phone.sender().send_frame(request).unwrap());
+            let mut over_budget_ids = Vec::new();
+            for _ in &requests {
+                let answer = phone.receive_frame::<ProxyFrame>().await.unwrap().unwrap();
+                let Some(proxy_frame::Body::Refusal(refusal)) = answer.body else { panic!("expected a refusal") };
+                refusal_count += 1;
+                over_budget_ids.extend(refusal.detail.contains("bandwidth budget").then_some(answer.request_id));
+            }
+            assert!(!over_budget_ids.contains(&2), "the bandwidth budget has refused a tree request");
+            if over_budget_ids == [1, 3] {
                 break;
             }
         }
