@@ -23,6 +23,7 @@ const MAX_MISSING_DIVISOR: usize = 5;
 /// What the check judges.
 pub(super) struct CheckInput<'a> {
     pub epoch: Epoch,
+    pub first_retained_epoch: Epoch,
     pub directory: &'a Directory,
     pub relays: &'a [RelayReport],
     pub departures: &'a [Departure],
@@ -67,6 +68,11 @@ pub(super) fn list_stoppable_relays<'a>(
     let get_limit =
         |(group, quorum): (Group, usize)| (Vec::from_iter(group.ids()), MAX_MISSING_COUNT.min(group.size() - quorum));
     let mut limits = Vec::from_iter(input.list_rosters().flat_map(|(_, roster)| list_groups(roster)).map(get_limit));
+    limits.extend(input.list_past_groups().into_iter().map(|(ids, successor_count)| {
+        // Each epoch draws other successors, so any relay of the round can be one. Still, one more member may go down.
+        let missing_count = ids.iter().filter(|id| missing_ids.contains(id)).count();
+        (ids, MAX_MISSING_COUNT.saturating_sub(successor_count).max(missing_count + 1).min(MAX_MISSING_COUNT))
+    }));
     limits.push((input.relays.iter().filter(|relay| relay.replica.is_some()).map(|relay| relay.id).collect(), 1));
     let active_ids = Vec::from_iter(input.relays.iter().filter(|relay| !relay.is_inactive).map(|relay| relay.id));
     let max_total_count = (active_ids.len() / MAX_MISSING_DIVISOR).max(MAX_MISSING_COUNT);
@@ -152,6 +158,25 @@ impl CheckInput<'_> {
         (!has_leader).then(|| "the registry has no leader".into())
     }
 
+    /// Lists the groups of stores of the retained rosters before the current one. Each has the members that still hold its
+    /// messages, and the number of those that have a successor.
+    fn list_past_groups(&self) -> BTreeSet<(Vec<RelayId>, usize)> {
+        let retained_epochs = self.first_retained_epoch..=self.epoch;
+        let changes = self.directory.list_roster_changes().filter(|epoch| retained_epochs.contains(epoch));
+        let mut first_epochs = BTreeSet::from_iter(changes.chain([self.first_retained_epoch]));
+        first_epochs.pop_last();
+        let mut groups = BTreeSet::new();
+        for epoch in first_epochs {
+            for group in self.directory.get_roster(epoch).into_iter().flat_map(|roster| roster.list_store_groups()) {
+                let custodians = self.directory.get_group_custodians(epoch, group, self.epoch);
+                let ids = Vec::from_iter(custodians.iter().map(|relay| relay.id).filter(|&id| group.contains(id)));
+                let successor_count = group.size() - ids.len();
+                groups.insert((ids, successor_count));
+            }
+        }
+        groups
+    }
+
     /// Lists the current roster and each published one, with its first epoch.
     fn list_rosters(&self) -> impl Iterator<Item = (Epoch, &Roster)> {
         let changes = self.directory.list_roster_changes();
@@ -202,8 +227,10 @@ impl<'a> Check<'a> {
             }
         }
         let mut crowded_ids = BTreeSet::<RelayId>::new();
-        for (group, _) in self.input.list_rosters().flat_map(|(_, roster)| list_groups(roster)) {
-            let ids = Vec::from_iter(absent_relays.iter().map(|relay| relay.id).filter(|&id| group.contains(id)));
+        let groups = self.input.list_rosters().flat_map(|(_, roster)| list_groups(roster));
+        let past_groups = self.input.list_past_groups().into_iter().map(|(member_ids, _)| member_ids);
+        for member_ids in groups.map(|(group, _)| Vec::from_iter(group.ids())).chain(past_groups) {
+            let ids = Vec::from_iter(absent_relays.iter().map(|relay| relay.id).filter(|id| member_ids.contains(id)));
             crowded_ids.extend(ids.iter().filter(|_| ids.len() >= MAX_MISSING_COUNT));
         }
         absent_relays.retain(|relay| crowded_ids.contains(&relay.id));
@@ -268,6 +295,9 @@ mod tests {
         handover: Option<Handover>,
         uncertain_periods: Vec<[u64; 2]>,
         allows_lost_epochs: bool,
+        first_retained_epoch: Epoch,
+        /// The first epoch of the seat table.
+        seat_table_epoch: Option<Epoch>,
     }
 
     impl Fixture {
@@ -288,6 +318,8 @@ mod tests {
                 handover: None,
                 uncertain_periods: Vec::new(),
                 allows_lost_epochs: false,
+                first_retained_epoch: Epoch(0),
+                seat_table_epoch: None,
             }
         }
 
@@ -300,7 +332,8 @@ mod tests {
 
         fn judge_input<T>(&self, judge: impl FnOnce(&CheckInput) -> T) -> T {
             let encoded = wire::Directory { relays: self.entries.clone(), ..Default::default() }.encode_to_vec();
-            let directory = &Directory::decode(&TestNetwork::new(5).network, encoded.into()).unwrap();
+            let directory = Directory::decode(&TestNetwork::new(5).network, encoded.into()).unwrap();
+            let directory = &self.seat_table_epoch.map(|epoch| directory.plan_seats(epoch)).unwrap_or(directory);
             let departures = &mut list_departures(directory, Epoch(0), &Default::default());
             departures
                 .iter_mut()
@@ -308,6 +341,7 @@ mod tests {
             let Self { ref relays, ref ignored_names, allows_lost_epochs, .. } = *self;
             let input = CheckInput {
                 epoch: EPOCH,
+                first_retained_epoch: self.first_retained_epoch,
                 directory,
                 relays,
                 departures,
@@ -338,6 +372,37 @@ mod tests {
             let labels = Vec::from_iter(indices.into_iter().map(|index| index.to_string()));
             let parse_names = |relays: Vec<&RelayReport>| relays.iter().map(|it| it.name.parse().unwrap()).collect();
             self.judge_input(|input| list_stoppable_relays(input, &labels).map(parse_names).unwrap_or_default())
+        }
+
+        /// Removes the last `relay_count` relays in epoch 5.
+        fn remove_relays(&mut self, relay_count: usize) {
+            self.relays.truncate(self.relays.len() - relay_count);
+            self.entries[self.relays.len()..].iter_mut().for_each(|entry| entry.end_epoch = Some(5));
+            self.handover = Some(Handover::Done);
+        }
+
+        /// Returns the most of `indices` among the custodians of one group of stores, in any epoch up to `EPOCH`.
+        fn count_custodians(&self, indices: &[usize]) -> usize {
+            let ids = BTreeSet::from_iter(indices.iter().map(|&index| self.relays[index].id));
+            self.judge_input(|&CheckInput { directory, .. }| {
+                let counts = (0..=EPOCH.0).map(Epoch).flat_map(|epoch| {
+                    let groups = directory.get_roster(epoch).unwrap().list_store_groups();
+                    groups.map(move |group| directory.get_group_custodians(epoch, group, EPOCH))
+                });
+                counts.map(|relays| relays.iter().filter(|relay| ids.contains(&relay.id)).count()).max().unwrap()
+            })
+        }
+
+        /// Restarts all relays in rounds, and returns the most custodians of one group that a round has stopped.
+        fn count_stopped_custodians(&self) -> usize {
+            let (mut remaining, mut max_count) = (BTreeSet::from_iter(0..self.relays.len()), 0);
+            while !remaining.is_empty() {
+                let batch = self.list_stoppable(remaining.clone());
+                assert!(!batch.is_empty(), "none of {remaining:?} is stoppable");
+                max_count = max_count.max(self.count_custodians(&batch));
+                remaining.retain(|index| !batch.contains(index));
+            }
+            max_count
         }
 
         /// Returns the most of `indices` in one cell or group of stores.
@@ -376,6 +441,47 @@ mod tests {
             remaining.retain(|index| !batch.contains(index));
         }
         assert_eq!(remaining, BTreeSet::new());
+    }
+
+    #[test]
+    fn groups_of_past_rosters_count_until_their_messages_expire() {
+        let mut fixture = Fixture { seat_table_epoch: Some(Epoch(5)), ..Fixture::new(60) };
+        // With shared owners, the seat table differs from the ring.
+        fixture.entries.iter_mut().enumerate().for_each(|(index, entry)| entry.owner = format!("owner{}", index % 8));
+        assert_eq!(fixture.count_stopped_custodians(), 2);
+        let is_past_pair =
+            |pair: &[usize; 2]| fixture.count_in_one_group(pair) == 1 && fixture.count_custodians(pair) == 2;
+        let absent_indices = (6..60).map(|index| [5, index]).find(is_past_pair).unwrap();
+        absent_indices.iter().for_each(|&index| fixture.relays[index].state = "unreachable");
+        assert!(fixture.list_reasons().starts_with("too many relays are absent"));
+
+        fixture.first_retained_epoch = Epoch(5);
+        assert_eq!(fixture.list_reasons(), "");
+    }
+
+    #[test]
+    fn round_leaves_room_for_the_successor_of_a_departed_store() {
+        let mut fixture = Fixture::new(60);
+        fixture.remove_relays(1);
+        assert_eq!(fixture.count_stopped_custodians(), 2);
+    }
+
+    #[test]
+    #[should_panic(expected = "custodians of one group")]
+    fn known_issue_round_stops_three_custodians_after_several_departures() {
+        let mut fixture = Fixture::new(60);
+        fixture.remove_relays(15);
+        let stopped_count = fixture.count_stopped_custodians();
+        assert!(stopped_count <= 2, "a round stops {stopped_count} custodians of one group");
+    }
+
+    #[test]
+    fn restarted_relay_delays_the_next_round_until_it_is_ready_unless_it_is_inactive() {
+        let mut fixture = Fixture::new(7);
+        fixture.relays[5..].iter_mut().for_each(|relay| relay.state = "not_ready");
+        assert!(fixture.list_stoppable(0..5).is_empty());
+        fixture.relays[6].is_inactive = true;
+        assert_eq!(fixture.list_stoppable(0..5), [0]);
     }
 
     #[test]

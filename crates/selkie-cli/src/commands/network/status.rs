@@ -72,6 +72,8 @@ struct Report {
     standbys: Vec<String>,
     #[serde(skip)]
     has_registry_answered: bool,
+    #[serde(skip)]
+    first_retained_epoch: Epoch,
     /// Why the registry does not work, beyond a missing leader or replica.
     registry_problems: Vec<String>,
     /// The first and last epoch of each retained period whose rosters a restore may have changed.
@@ -180,6 +182,7 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
     drop(spinner);
     let input = CheckInput {
         epoch: Epoch(report.epoch),
+        first_retained_epoch: report.first_retained_epoch,
         directory: &report.directory,
         relays: &report.relays,
         departures: &report.departures,
@@ -254,6 +257,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     });
     stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).count().await;
     Ok(Report {
+        first_retained_epoch,
         pending_replacement: replacement
             .map(|ids| PendingReplacement { replica: ids.old_id.map(get_name), successor: ids.new_id.map(get_name) }),
         uncertain_periods: (directory.uncertain_periods().iter().filter(|period| period.end > first_retained_epoch))
