@@ -11,6 +11,7 @@ writes wait at its end, and a shutdown makes it exact. A disk that hangs therefo
 **`--stoppable` and `--check` ignored past rosters,** whose groups hold messages for the whole retention. They now count. Each epoch draws its own
 successors, so two stopped members of a group with a successor would exclude nearly every other relay from the round. A successor instead takes one of the
 two seats that may be missing, and one more member may always go down. After several departures, a round can still have three custodians.
+The registry's early handover had the same gap, and now also looks at the retained rosters, though not at successors.
 
 **Tests:** `admission_and_restore_keep_a_declared_capacity_and_its_credit`, `restart_costs_no_traffic_and_a_crash_at_most_one_step_whatever_the_bandwidth`,
 `groups_of_past_rosters_count_until_their_messages_expire`, `known_issue_round_stops_three_custodians_after_several_departures`.

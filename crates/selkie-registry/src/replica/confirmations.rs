@@ -108,7 +108,7 @@ impl Confirmations {
         directory: &Directory,
         (now, epoch): (Instant, Epoch),
         signed_height: u64,
-        evidence_retention: Duration,
+        [retention, evidence_retention]: [Duration; 2],
     ) -> Absences {
         let was_partitioned = self.partition_time.is_some_and(|time| now - time < HANDOVER_TIMEOUT);
         let min_timeout = match was_partitioned || self.is_partitioned(directory, now, epoch) {
@@ -121,12 +121,17 @@ impl Confirmations {
         let is_absent_custodian = |relay: &RelayInfo| {
             is_silent(relay) && get_handover_epoch(relay).or(relay.end_epoch).is_none_or(|end_epoch| epoch < end_epoch)
         };
+        let first_retained_epoch = (epoch.start_time() - retention).epoch();
         let leaves_too_few_copies = |relay: &RelayInfo| {
             let last_epoch =
                 relay.get_open_suspension().map_or(epoch, |it| epoch.min(Epoch(it.first_epoch).previous()));
-            let mut groups =
-                directory.get_roster(last_epoch).into_iter().flat_map(|it| it.list_store_groups_of(relay.id));
-            groups.any(|group| group.members().any(|other| other.id != relay.id && is_absent_custodian(other)))
+            let is_other_absent = |other: &RelayInfo| other.id != relay.id && is_absent_custodian(other);
+            let changes = directory.list_roster_changes().filter(|&it| first_retained_epoch < it && it <= last_epoch);
+            let rosters = changes.chain([first_retained_epoch]).filter_map(|it| directory.get_roster(it));
+            let mut groups = rosters.flat_map(|roster| roster.list_store_groups_of(relay.id));
+            // The first test saves building the past rosters.
+            directory.relays().any(|other| is_other_absent(other))
+                && groups.any(|group| group.members().any(|other| is_other_absent(other)))
         };
         let is_lost = |relay: &RelayInfo| {
             is_silent(relay)
@@ -222,7 +227,7 @@ mod tests {
     }
 
     fn list_absences(confirmations: &Confirmations, directory: &Directory, now: Instant) -> Absences {
-        confirmations.list_absences(directory, (now, Epoch(0)), 9, DAY)
+        confirmations.list_absences(directory, (now, Epoch(0)), 9, [DAY; 2])
     }
 
     #[test]
@@ -252,6 +257,30 @@ mod tests {
             (are_neighbors, list_absences(&confirmations, &network.directory, now).lost_ids.len())
         });
         assert_eq!(std::collections::BTreeSet::from_iter(counts), [(false, 0), (true, 2)].into());
+    }
+
+    #[test]
+    fn two_silent_relays_are_lost_at_once_while_a_past_group_of_both_holds_messages() {
+        let network = TestNetwork::with_edit(60, |file| {
+            file.relays.iter_mut().enumerate().for_each(|(index, relay)| relay.owner = format!("owner{}", index % 8));
+        });
+        let (directory, now) = (network.network.genesis.plan_seats(Epoch(5)), Instant::now());
+        let find_past_pair = |relay_id| {
+            let [past_ids, current_ids] =
+                [4, 5].map(|it| directory.get_roster(Epoch(it)).unwrap().list_neighbors(relay_id));
+            Some([relay_id, past_ids.into_iter().find(|id| !current_ids.contains(id))?])
+        };
+        let silent_ids = directory.relays().find_map(|relay| find_past_pair(relay.id)).unwrap();
+        let mut confirmations = Confirmations::default();
+        confirmations.track_relays(&directory, now, Epoch(0));
+        for relay in directory.relays().filter(|relay| !silent_ids.contains(&relay.id)) {
+            confirmations.record_height(relay.id, 9, now + SUSPENSION_TIMEOUT);
+        }
+        let count_lost_relays = |epoch| {
+            let (time, retentions) = ((now + SUSPENSION_TIMEOUT, Epoch(epoch)), [10 * EPOCH_DURATION, DAY]);
+            confirmations.list_absences(&directory, time, 9, retentions).lost_ids.len()
+        };
+        assert_eq!([14, 15].map(count_lost_relays), [2, 0]);
     }
 
     #[test]
@@ -355,7 +384,7 @@ mod tests {
     fn partitioned_side_gets_a_day_whatever_the_evidence_retention() {
         let (network, confirmations, now) = confirm_except(&[1, 2, 3, 4, 5], DAY / 2);
         assert_eq!(
-            confirmations.list_absences(&network.directory, (now, Epoch(0)), 9, HANDOVER_TIMEOUT).silent_ids,
+            confirmations.list_absences(&network.directory, (now, Epoch(0)), 9, [DAY, HANDOVER_TIMEOUT]).silent_ids,
             []
         );
     }

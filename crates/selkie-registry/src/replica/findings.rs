@@ -15,9 +15,10 @@ impl Node {
     /// Returns the findings for the next observation.
     pub fn collect_findings(&self, registry: &Registry, confirmations: &Confirmations) -> wire::Findings {
         let (directory, time) = (registry.get_directory(), (Instant::now(), self.host.get_time().epoch()));
-        let evidence_retention = self.machine.network.parameters().evidence_retention();
+        let parameters = self.machine.network.parameters();
+        let retentions = [parameters.retention(), parameters.evidence_retention()];
         let Absences { silent_ids, lost_ids, returned_ids } = match registry.is_batch_due() {
-            true => confirmations.list_absences(directory, time, self.get_signed_height(), evidence_retention),
+            true => confirmations.list_absences(directory, time, self.get_signed_height(), retentions),
             false => Absences::default(),
         };
         let encode_ids = |ids: Vec<RelayId>| ids.iter().take(MAX_LISTED_RELAY_COUNT).map(|id| id.0).collect();
