@@ -53,9 +53,11 @@ fn busy_channel_is_read_in_pages_before_and_after_the_freeze() {
 fn cursor_from_before_a_lost_disk_skips_nothing() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
+    let mut ids = Vec::new();
     for _ in 0..6 {
         let message = cluster.make_message_with(EPOCH, TAG.into(), MAX_PAYLOAD_BYTES);
         cluster.write_message(&message, &stores);
+        ids.push(message.envelope().id());
     }
     cluster.run_past_freeze(EPOCH);
     let read = make_read(EPOCH, [Tag::from(TAG).prefix()]);
@@ -65,8 +67,11 @@ fn cursor_from_before_a_lost_disk_skips_nothing() {
 
     cluster.replace_disk(stores[0], MemoryDisk::new());
     cluster.run_for(Duration::from_secs(5));
+    // Several sources repair the log at once, so its order can differ from the original one.
+    cluster.assert_complete(&stores[..1], EPOCH, &ids);
+    let repaired_ids = cluster.read_tag(stores[0], EPOCH).ids;
     let read = wire::Read { cursor: listing.cursor, ..read };
-    assert_eq!(cluster.send_read(stores[0], &read).delivered_ids, first_page.delivered_ids);
+    assert_eq!(cluster.send_read(stores[0], &read).delivered_ids, repaired_ids[..4]);
 }
 
 #[test]
