@@ -67,6 +67,25 @@ The coordinator checked the five grants, which the phone checks again. It now ch
 
 A reservation's packets and bytes are unchanged, and a message costs 33.5 KB on 400 relays. One reservation for several ids was not built: the ids of an epoch have different cells.
 
+## Messages that the peak does not offer
+
+Three real runs of 90 s at `--scale 0.05` left 933 to 1,098 messages unoffered, up to 1.2%, and three of 0.3.0 left none. The first guess was that placeholders waste ids.
+
+But the plan does this before any client runs. The peak's rate is exactly the phones' whole quota, so a phone that is offline at an epoch's end leaves ids that no other can use.
+`Plan::build_schedule` gives these counts over all 60 start seconds:
+
+| Duration | Start within its epoch | Messages without a sender |
+|---|---|---|
+| 90 s | 1 to 29 s, so that no epoch is whole | 0 |
+| 90 s | Any other second | 580 to 1,133, or 0.6 to 1.3% |
+| 180 s | Any second | 1,266 to 2,286, or 0.7 to 1.3% |
+
+0.3.0 chooses senders in the same way, and left 0.9 to 1.0% in earlier runs. The six runs' start times were not recorded, so the phase is a likely explanation and a few wasted ids are not ruled out.
+Runs that compare this figure need the same phase.
+
+Those runs also took 6.57 ms of CPU time per message instead of 4.39. It was already 5.3 ms before this work, and `message_cost` prices this work at 0.65 ms more on 20 relays:
+0.85 more proofs, in nearly three times as many batches, and 0.7 more commits of shares. The remaining 0.6 ms are unexplained, because no real run was profiled.
+
 ## Fault tests
 
 `backlog_uses_the_spare_capacity_beside_new_messages` failed for two reasons.
