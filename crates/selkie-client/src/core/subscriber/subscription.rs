@@ -42,6 +42,9 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(30);
 /// while their own reads would start together and complete nothing.
 const COMPLETION_EXTENSION: Range<Duration> = Duration::from_secs(80)..Duration::from_secs(140);
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(4);
+/// On the minority's side of a partition, this many failures of fanouts do not prolong the backoff. Most relays are
+/// unreachable there, so draws keep failing until the views show the whole cut.
+const MAX_CUT_FAILURES: u32 = 3;
 /// A failure that follows the previous retry within this time prolongs the backoff, even if the fanout had confirmed.
 const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 /// No delivery waits for a witness, so replacements are spread over this period, or half of the time until the freeze.
@@ -246,13 +249,15 @@ impl Subscription {
             && context.get_network_time() >= self.epoch.close_time()
             && !requests.connections.get_view().is_some_and(|view| self.lacks_stores(&view));
         let spread = WITNESS_RETRY_SPREAD.min(self.epoch.freeze_time().duration_since(context.get_network_time()) / 2);
+        let is_cut_off = role == Role::Fanout && requests.connections.get_view().is_some_and(|view| view.is_minority());
         let request = self.get_request(role);
         if let Some(request_id) = request.id.take() {
             requests.cancel_request(context, request_id);
         }
         let is_repeated = context.now < request.retry_time + FAILURE_MEMORY;
         request.failure_count = if is_repeated { request.failure_count + 1 } else { 1 };
-        request.retry_time = context.get_retry_time(request.failure_count, RETRY_DELAYS);
+        let ignored_count = if is_cut_off { request.failure_count.saturating_sub(2).min(MAX_CUT_FAILURES) } else { 0 };
+        request.retry_time = context.get_retry_time(request.failure_count - ignored_count, RETRY_DELAYS);
         if role == Role::Witness {
             let spread_time = context.get_network_time() + spread.mul_f64(context.rng.random());
             request.release_time = request.release_time.max(spread_time);
