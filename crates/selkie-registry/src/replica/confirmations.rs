@@ -284,6 +284,29 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a silent store and a silent successor")]
+    fn known_issue_silent_successor_starts_no_early_handover() {
+        let directory = TestNetwork::new(60).edit_directory(|directory| directory.relays[10].end_epoch = Some(5));
+        let rosters = [4, 5].map(|epoch| directory.get_roster(Epoch(epoch)).unwrap());
+        let find_pair = |group| {
+            let custodians = directory.get_group_custodians(Epoch(4), group, Epoch(9));
+            let mut pairs = custodians.iter().flat_map(|first| custodians.iter().map(|second| [first.id, second.id]));
+            pairs.find(|[first, second]| {
+                first != second && rosters.iter().all(|it| !it.list_neighbors(*first).contains(second))
+            })
+        };
+        let silent_ids = rosters[0].list_store_groups().find_map(find_pair).unwrap();
+        let (mut confirmations, now) = (Confirmations::default(), Instant::now());
+        confirmations.track_relays(&directory, now, Epoch(0));
+        for relay in directory.relays().filter(|relay| !silent_ids.contains(&relay.id)) {
+            confirmations.record_height(relay.id, 9, now + SUSPENSION_TIMEOUT);
+        }
+        let absences = confirmations.list_absences(&directory, (now + SUSPENSION_TIMEOUT, Epoch(9)), 9, [DAY; 2]);
+        assert_eq!(absences.silent_ids.len(), 2);
+        assert_eq!(absences.lost_ids.len(), 2, "a silent store and a silent successor hold the same messages");
+    }
+
+    #[test]
     fn provider_with_a_third_of_the_relays_is_no_partition_unless_it_exceeds_its_seats() {
         for (provider_size, expected_count) in [(7, 7), (16, 0)] {
             let network = TestNetwork::with_edit(21, |file| {
