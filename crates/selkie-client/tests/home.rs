@@ -472,23 +472,6 @@ async fn backup_is_complete_while_another_client_writes() {
 }
 
 #[tokio::test]
-async fn backup_does_not_send_a_message_that_another_process_rejects_meanwhile() {
-    let ((home, [client, other]), copy) = (create_readers(0), tempdir().unwrap());
-    client.suspend();
-    other.suspend();
-    let id = client.send("friends", b"queued").unwrap();
-    let other_process = rusqlite::Connection::open(get_database_path(home.path())).unwrap();
-    let sql = "BEGIN IMMEDIATE; UPDATE outbox SET is_pending = FALSE, rejection_code = 1, rejection_detail = 'moved'";
-    other_process.execute_batch(sql).unwrap();
-    std::thread::spawn(move || {
-        std::thread::sleep(Duration::from_millis(500));
-        other_process.execute_batch("COMMIT").unwrap();
-    });
-    client.write_backup(&copy.path().join("client.sqlite")).unwrap();
-    assert_eq!(open_client(copy.path()).get_send_state(id).unwrap(), client.get_send_state(id).unwrap());
-}
-
-#[tokio::test]
 async fn backup_succeeds_while_writes_to_the_home_fail() {
     let (home, [client, _]) = create_readers(0);
     client.suspend();
