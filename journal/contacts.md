@@ -52,7 +52,7 @@ A split gives both acceptors the records that they would have as requesters. Eac
 can precede the split.
 
 **Limit.** The record of a removal has no pair. One that is made before the split has reached every device can delete the other acceptor's chat on
-another device, or be undone by that device's records. No test covers that.
+another device, or be undone by that device's records. An expected failure covers the undoing; the deletion follows from the code, and was not reproduced.
 
 ## Messages that precede their key
 

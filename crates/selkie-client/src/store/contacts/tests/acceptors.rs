@@ -103,3 +103,22 @@ fn devices_that_have_bound_different_acceptors_keep_their_chats_and_gain_the_oth
         assert_eq!((lines.len(), std::collections::BTreeSet::from_iter(pairs).len()), (6, 2), "seed {seed}: {lines:?}");
     }
 }
+
+/// The record of a removal names the invite, and not the acceptor that its device has bound.
+#[test]
+#[should_panic(expected = "known issue: the removal of one acceptor")]
+fn known_issue_removal_of_one_acceptor_is_undone_by_the_other_device() {
+    let (mut phones, [phone, laptop, bob, carol]) = create_reused_invite(1);
+    phones.flush(bob);
+    while phones.read(phone, 1.0) {}
+    let earlier_messages = std::mem::take(&mut phones.messages);
+    phones.flush(carol);
+    while phones.read(laptop, 1.0) {}
+    phones.messages.extend(earlier_messages);
+    assert_eq!([phones.take_lines(phone), phones.take_lines(laptop)], [["bob: from bob"], ["bob: from carol"]]);
+    phones.stores[laptop].end_contact("bob", Standing::Removed).unwrap();
+    phones.flush(laptop);
+    phones.run(&[phone, laptop, phone, laptop, phone]);
+    assert_eq!(phones.stores[phone].list_history("bob", None, 9).unwrap().len(), 1);
+    assert_eq!(list_names(&phones, laptop).len(), 1, "known issue: the removal of one acceptor is undone");
+}
