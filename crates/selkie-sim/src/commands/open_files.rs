@@ -10,6 +10,8 @@ use selkie_sim::workload::FaultAction;
 const FILES_PER_PHONE: f64 = 2.2;
 /// The further proxies that a subscriber holds, by the roster sizes up to which they apply.
 const EXTRA_PROXY_COUNTS: [(u32, f64); 4] = [(19, 0.0), (29, 3.8), (59, 2.5), (240, 1.2)];
+/// A further margin in a run with suspended phones, whose setup has used over four files per subscriber.
+const PUSH_FILES_PER_PHONE: f64 = 3.0;
 /// The open files that a run needs for each relay: pipes, a port reservation and probes.
 const FILES_PER_RELAY: f64 = 12.0;
 /// Up to half of the connections cross a partition. A phone closes and replaces them, but their sockets stay open, so
@@ -31,7 +33,8 @@ pub(super) fn count_processes(plan: &Plan, shard: &Shard, max_file_count: u64) -
     let relay_count = (0..plan.relay_regions.len() as u32).filter(|relay| shard.has_relay(*relay)).count();
     let subscriber_count = plan.members.online.clone().filter(|member| shard.has_phone(*member)).count();
     let extra_count = EXTRA_PROXY_COUNTS.iter().find(|(max_size, _)| plan.topology.relay_count <= *max_size);
-    let extra_files = extra_count.map_or(0.0, |(_, count)| count * subscriber_count as f64);
+    let push_count = if plan.members.suspended.is_empty() { 0.0 } else { PUSH_FILES_PER_PHONE };
+    let extra_files = (extra_count.map_or(0.0, |(_, count)| *count) + push_count) * subscriber_count as f64;
     let factor = if plan.workload.has_fault(&[FaultAction::Partition]) { PARTITION_FILE_FACTOR } else { 1.0 };
     let file_count =
         factor * (FILES_PER_PHONE * phone_count as f64 + extra_files) + FILES_PER_RELAY * relay_count as f64;
