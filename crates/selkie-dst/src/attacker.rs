@@ -65,7 +65,7 @@ impl World<'_> {
         let validators: Vec<_> = roster.get_validators(&envelope.ballot().nullifier).members().collect();
         let rng = self.streams.get_rng("attacker", 0);
         let Some(coordinator) = validators.choose(rng) else { return };
-        let publish = wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof), reservation: None };
+        let publish = wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof), ..Default::default() };
         let (sealed, _) =
             seal_request(&coordinator.sealing_key, RequestKind::Publish, &publish, rng).expect("the key is valid");
         let open = wire::StreamOpen {

@@ -1,4 +1,4 @@
-//! The Merkle trees of signed batches.
+//! The Merkle trees of signed batches and of parts.
 
 use crate::{Hash, wire};
 
@@ -35,8 +35,13 @@ pub(crate) fn build_tree(leaves: &[Hash]) -> (Hash, Vec<u8>) {
 
 /// The root to which the path of `signature` leads from `statement`, or `None` if the path is malformed.
 pub(crate) fn compute_root(statement: Hash, signature: &wire::BatchSignature) -> Option<Hash> {
-    let ((siblings, rest), index) = (signature.path.as_chunks(), signature.index as usize);
+    follow_path(statement, signature.index, &signature.path)
+}
+
+/// The root to which `path` leads from the `leaf` with `index`, or `None` if the path is malformed.
+pub(crate) fn follow_path(leaf: Hash, index: u32, path: &[u8]) -> Option<Hash> {
+    let ((siblings, rest), index) = (path.as_chunks(), index as usize);
     let is_valid = rest.is_empty() && siblings.len() <= MAX_PATH_LENGTH && index >> siblings.len() == 0;
     let levels = siblings.iter().enumerate();
-    is_valid.then(|| levels.fold(statement, |node, (height, &sibling)| hash_parent(index >> height, node, sibling)))
+    is_valid.then(|| levels.fold(leaf, |node, (height, &sibling)| hash_parent(index >> height, node, sibling)))
 }

@@ -9,7 +9,9 @@ use crate::batch_signature::hash_root;
 use crate::batch_tree::compute_root;
 use crate::ed25519::SIGNATURE_BYTES;
 use crate::vote::{Vote, are_consistent};
-use crate::{Envelope, Epoch, Group, Hash, Rejection, RejectionCode, Roster, SignatureChecker, hash_parts, wire};
+use crate::{
+    Ballot, Envelope, Epoch, Group, Hash, Rejection, RejectionCode, Roster, SignatureChecker, hash_parts, wire,
+};
 
 pub(crate) fn reject_certificate(detail: impl Into<Cow<'static, str>>) -> Rejection {
     Rejection::new(RejectionCode::BadCertificate, detail)
@@ -35,6 +37,40 @@ fn decode_ring_vote(vote: &wire::RingVote, group: Group) -> Result<Vote, Rejecti
     Vote::new(group, vote.signer_index as usize, &vote.incarnations, signature)
 }
 
+fn check_consistency(votes: &[Vote]) -> Result<(), Rejection> {
+    let is_consistent = are_consistent(votes.iter());
+    is_consistent.then_some(()).ok_or_else(|| reject_certificate("the certificate has a repeated or outdated vote"))
+}
+
+/// `ring_votes` is empty, or has the batch path of each of `votes`.
+fn check_signatures(
+    votes: &[Vote],
+    ring_votes: &[wire::RingVote],
+    ballot: &Ballot,
+    roster: &Roster,
+    checker: &SignatureChecker,
+) -> Result<(), Rejection> {
+    let claims = votes.iter().enumerate().map(|(index, vote)| {
+        let statement = vote.hash_statement(roster, ballot);
+        let path = ring_votes.get(index).and_then(|vote| vote.signature.as_ref());
+        let root = path.and_then(|path| compute_root(statement, path)).unwrap_or(statement);
+        vote.to_claim(roster.get_validators(&ballot.nullifier), hash_root(&root))
+    });
+    checker
+        .are_valid(claims)
+        .then_some(())
+        .ok_or_else(|| reject_certificate("the certificate has an invalid signature"))
+}
+
+impl wire::Certificate {
+    /// Checks that this certifies `ballot`, whose epoch has `roster`.
+    pub fn verify(&self, ballot: &Ballot, roster: &Roster, checker: &SignatureChecker) -> Result<(), Rejection> {
+        let votes = decode_votes(self, roster.get_validators(&ballot.nullifier))?;
+        check_consistency(&votes)?;
+        check_signatures(&votes, &[], ballot, roster, checker)
+    }
+}
+
 /// A message whose certificate has the form and size of a valid one. Its signatures may be invalid.
 #[derive(Clone)]
 pub struct UncheckedMessage {
@@ -56,26 +92,14 @@ impl UncheckedMessage {
             }
             _ => return Err(reject_certificate("the message has no certificate")),
         };
-        if !are_consistent(votes.iter()) {
-            return Err(reject_certificate("the certificate has a repeated or outdated vote"));
-        }
+        check_consistency(&votes)?;
         Ok(Self { envelope, encoded_votes: message, votes })
     }
 
     /// Verifies the signatures. `roster` is the one that [`Self::from_wire`] was given.
     pub fn check(self, roster: &Roster, checker: &SignatureChecker) -> Result<CertifiedMessage, Rejection> {
-        let ballot = self.envelope.ballot();
-        let claims = self.votes.iter().enumerate().map(|(index, vote)| {
-            let statement = vote.hash_statement(roster, ballot);
-            let path = self.encoded_votes.ring_votes.get(index).and_then(|vote| vote.signature.as_ref());
-            let root = path.and_then(|path| compute_root(statement, path)).unwrap_or(statement);
-            vote.to_claim(roster.get_validators(&ballot.nullifier), hash_root(&root))
-        });
-        if checker.are_valid(claims) {
-            Ok(CertifiedMessage(self))
-        } else {
-            Err(reject_certificate("the certificate has an invalid signature"))
-        }
+        check_signatures(&self.votes, &self.encoded_votes.ring_votes, self.envelope.ballot(), roster, checker)?;
+        Ok(CertifiedMessage(self))
     }
 
     /// Takes the word of two relays that have checked a message with the same [`Self::compute_digest`].

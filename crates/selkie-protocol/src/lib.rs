@@ -25,6 +25,7 @@ mod member_status;
 mod network;
 mod nodes;
 mod owners;
+mod part;
 mod placement;
 pub mod push;
 mod rate_limit;
@@ -37,6 +38,7 @@ mod reservation_key;
 mod roster;
 mod sealing;
 mod seats;
+mod shard_stores;
 mod signature_checker;
 mod standbys;
 mod suspension;
@@ -93,6 +95,10 @@ pub use network::{
 };
 pub use nodes::{decode_nodes, encode_nodes};
 pub use owners::MIN_SEPARATING_ROSTER;
+pub use part::{
+    MAX_LOST_SHARDS, MAX_OPEN_SHARD_REQUESTS, MAX_PART_BYTES, MAX_SHARD_COUNT, PART_UNIT_BYTES, Part, PartLayout,
+    PartName, count_shards,
+};
 pub use placement::{Group, GroupId, MIN_RELAY_COUNT, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
 pub use rate_limit::{
     ADMISSION_LIMIT, ADMISSION_ROOT_AGE, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAGE_LIMIT, MembershipProof, Pass,

@@ -193,14 +193,21 @@ impl TestNetwork {
         sign_vote(keys, self.roster(), envelope.ballot(), get_incarnation).expect("the keys are from the group")
     }
 
-    /// Certifies `envelope` with the votes of the first validators of its group.
-    pub fn certify(&self, envelope: Envelope) -> CertifiedMessage {
-        let group = self.roster().get_validators(&envelope.ballot().nullifier);
-        let mut votes = VoteSet::new(self.roster().clone(), *envelope.ballot());
-        for index in 0..group.vote_quorum() {
-            votes.insert(&self.sign_vote(&envelope, index, vec![1; group.size()]), None).expect("the vote is valid");
+    /// Certifies `ballot` with the votes of the first validators of its group.
+    pub fn certify_ballot(&self, ballot: crate::Ballot) -> wire::Certificate {
+        let group = self.roster().get_validators(&ballot.nullifier);
+        let mut votes = VoteSet::new(self.roster().clone(), ballot);
+        for id in group.ids().take(group.vote_quorum()) {
+            let vote =
+                sign_vote(self.get_keys(id), self.roster(), &ballot, |_| 1).expect("the keys are from the group");
+            votes.insert(&vote, None).expect("the vote is valid");
         }
-        let message = wire::CertifiedEnvelope::new(&envelope, votes.build_certificate().expect("a quorum has voted"));
+        votes.build_certificate().expect("a quorum has voted")
+    }
+
+    /// Attaches the certificate of [`Self::certify_ballot`] to `envelope`.
+    pub fn certify(&self, envelope: Envelope) -> CertifiedMessage {
+        let message = wire::CertifiedEnvelope::new(&envelope, self.certify_ballot(*envelope.ballot()));
         CertifiedMessage::from_wire(message, self.roster(), &SignatureChecker::default()).expect("the votes are valid")
     }
 

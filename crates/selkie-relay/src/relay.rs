@@ -601,7 +601,9 @@ impl Relay {
             RequestKind::Read => self.store.handle_request(context, request),
             RequestKind::Tree | RequestKind::Registry => chain.handle_request(context, request),
             RequestKind::Pass => carry_pass_request(context, request),
-            RequestKind::Unspecified => request.refuse(context, Rejection::malformed("request kind is unknown")),
+            RequestKind::ShardWrite | RequestKind::ShardRead | RequestKind::Unspecified => {
+                request.refuse(context, Rejection::malformed("request kind is unknown"))
+            }
         }
     }
 }

@@ -161,7 +161,7 @@ impl Online {
                 RequestKind::Subscribe => self.subscriber.handle_reply(context, requests, receive_state, reply),
                 RequestKind::Read => self.catch_up.handle_reply(context, requests, receive_state, reply),
                 RequestKind::Pass => {}
-                RequestKind::Registry | RequestKind::Unspecified => {
+                RequestKind::Registry | RequestKind::ShardWrite | RequestKind::ShardRead | RequestKind::Unspecified => {
                     unreachable!("a member connection carries no such request")
                 }
             }

@@ -243,7 +243,7 @@ impl Session {
             .prove(secret, path, claim, Envelope::compute_signal_with_tokens(epoch, &tag, &payload, &tokens))
             .await?;
         let envelope = Envelope::with_tokens(epoch, tag, payload, tokens, nullifier)?;
-        Ok(wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof), reservation: None })
+        Ok(wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof), ..Default::default() })
     }
 
     /// Sends `publish` to `coordinator`, or to the first reachable one of its group, and checks the receipts.

@@ -283,6 +283,8 @@ impl Inspection<'_> {
             RequestKind::Tree => open_plaintext::<wire::GetTree>(keys, &request)?.encode_to_vec(),
             RequestKind::Registry => open_plaintext::<wire::RegistryRequest>(keys, &request)?.encode_to_vec(),
             RequestKind::Pass => open_plaintext::<wire::PassRequest>(keys, &request)?.encode_to_vec(),
+            RequestKind::ShardWrite => open_plaintext::<wire::ShardWrite>(keys, &request)?.encode_to_vec(),
+            RequestKind::ShardRead => open_plaintext::<wire::ShardRead>(keys, &request)?.encode_to_vec(),
             RequestKind::Unspecified => return None,
         };
         self.inspect_data(Evidence::Frame, "a request that it decrypted", &[bytes, &plaintext].concat());

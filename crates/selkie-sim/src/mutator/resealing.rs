@@ -19,6 +19,8 @@ pub fn reseal_request<R: CryptoRng>(
         RequestKind::Read => reseal_plaintext::<wire::Read, R>,
         RequestKind::Tree => reseal_plaintext::<wire::GetTree, R>,
         RequestKind::Pass => reseal_plaintext::<wire::PassRequest, R>,
+        RequestKind::ShardWrite => reseal_plaintext::<wire::ShardWrite, R>,
+        RequestKind::ShardRead => reseal_plaintext::<wire::ShardRead, R>,
         RequestKind::Registry | RequestKind::Unspecified => reseal_plaintext::<wire::RegistryRequest, R>,
     };
     reseal(keys, kind, sealed, rng)

@@ -81,7 +81,7 @@ const DELIVERY_RATE: Rate = Rate { per_second: MIB as f64, burst: 32.0 * MIB as 
 /// messages many times, and not one whose channels are busy.
 pub(super) const MAX_CHARGED_DELIVERY_BYTES: usize = 3 * MIB / 2;
 
-pub(super) const KIND_COUNT: usize = RequestKind::Pass as usize + 1;
+pub(super) const KIND_COUNT: usize = RequestKind::ShardRead as usize + 1;
 
 /// The rate limits of one admission nullifier. They outlive its connections.
 pub(super) struct Quotas {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame;
-use selkie_protocol::{MAX_OPEN_READS, Rate, Rejection, RejectionCode, RelayId, RequestKind, wire};
+use selkie_protocol::{
+    MAX_OPEN_READS, MAX_OPEN_SHARD_REQUESTS, Rate, Rejection, RejectionCode, RelayId, RequestKind, wire,
+};
 
 use crate::common::context::Context;
 use crate::network::flow::{MIN_LARGE_BYTES, Subject};
@@ -52,6 +54,8 @@ pub(crate) fn get_request_limits(kind: RequestKind) -> RequestLimits {
         RequestKind::Tree => (32, 30, 2.0, 120.0, false),
         RequestKind::Registry => (8, 60, 2.0, 60.0, false),
         RequestKind::Pass => (64, 10, 0.02, 100.0, true),
+        RequestKind::ShardWrite => (MAX_OPEN_SHARD_REQUESTS, 60, 8.0, 800.0, true),
+        RequestKind::ShardRead => (MAX_OPEN_SHARD_REQUESTS, 60, 40.0, 4000.0, true),
         RequestKind::Unspecified => (0, 0, 0.0, 0.0, true),
     };
     RequestLimits {

@@ -66,7 +66,11 @@ impl RequestFactory {
             Envelope::new(self.get_epoch(), tag, payload, selkie_rln::Nullifier::from_bytes(&draw_scalar())?)?;
         self.seal(
             RequestKind::Publish,
-            &wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(self.forge_proof()), reservation: None },
+            &wire::Publish {
+                envelope: Some(envelope.to_wire()),
+                proof: Some(self.forge_proof()),
+                ..Default::default()
+            },
         )
     }
 

@@ -175,7 +175,7 @@ impl Model {
 
         if let Some(proxy) = send.proxy {
             let publish =
-                wire::Publish { envelope: Some(envelope.clone()), proof: Some(proof.clone()), reservation: None };
+                wire::Publish { envelope: Some(envelope.clone()), proof: Some(proof.clone()), ..Default::default() };
             self.record_request(proxy as usize, coordinator, RequestKind::Publish, &publish);
         }
         let request = wire::VoteRequest { ballot: ballot.clone(), proof: Some(proof), ..Default::default() };

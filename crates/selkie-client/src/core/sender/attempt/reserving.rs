@@ -69,7 +69,7 @@ impl Attempt {
             let x = message.envelope.ballot().x;
             message.proof = Some(message.claim.finish_proof(&self.id.secret, prepared, x).1);
         }
-        wire::Publish { envelope: Some(message.envelope.to_wire()), proof: message.proof.clone(), reservation: None }
+        wire::Publish { envelope: Some(message.envelope.to_wire()), proof: message.proof.clone(), ..Default::default() }
     }
 
     /// Spends a held placeholder on a message that is about to take `connection_id`, and returns the ticket for its frame.

@@ -77,7 +77,7 @@ fn publish_within(
     let build_request = |message: &Message, _| wire::Publish {
         envelope: Some(message.envelope.to_wire()),
         proof: Some(message.proof.to_wire()),
-        reservation: None,
+        ..Default::default()
     };
     let replies = send_requests(cluster, messages, timeout, build_request);
     let check_reply = |(reply, (message, _)): (Result<_, _>, &(&Message, _))| match reply? {
