@@ -196,7 +196,7 @@ impl Script<'_> {
         Ok(wire::Publish {
             envelope: Some(envelope.to_wire()),
             proof: self.build_proof(y.as_bytes()),
-            reservation: None,
+            ..Default::default()
         })
     }
 
