@@ -31,6 +31,12 @@ pub struct Counters {
     pub stored_messages: u64,
     /// Messages sent to subscribers and readers.
     pub deliveries: u64,
+    /// Parts of attachments that this relay coordinated to a certificate.
+    pub certified_parts: u64,
+    /// Shards written to this relay's disk.
+    pub stored_shards: u64,
+    /// Shards sent to readers.
+    pub served_shards: u64,
     /// Phones' requests refused.
     pub rejections: BTreeMap<RejectionCode, u64>,
 }

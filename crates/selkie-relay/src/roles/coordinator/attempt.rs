@@ -1,10 +1,10 @@
-//! One attempt to get a message certified and stored.
+//! One attempt to get a message certified and stored, or a part of an attachment certified.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::reply;
-use selkie_protocol::{Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, wire};
+use selkie_protocol::{Ballot, Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, Tag, wire};
 
 use super::store_order::{LoadBias, order_stores};
 use super::voting::Voting;
@@ -34,7 +34,9 @@ pub enum Phase {
 }
 
 pub struct Attempt {
-    pub envelope: Envelope,
+    pub ballot: Ballot,
+    /// `None` for a part, whose certificate goes to the phone.
+    pub envelope: Option<Envelope>,
     pub priority: Priority,
     /// The phone's first request and its retries.
     pub responders: Vec<Responder>,
@@ -54,12 +56,14 @@ impl Attempt {
     pub fn new(
         context: &Context,
         roster: Arc<Roster>,
-        envelope: Envelope,
+        ballot: Ballot,
+        envelope: Option<Envelope>,
         priority: Priority,
         rate_share: f64,
     ) -> Self {
         let deadline = context.uptime + ATTEMPT_TIMEOUT;
         Self {
+            ballot,
             envelope,
             priority,
             responders: Vec::new(),
@@ -77,9 +81,17 @@ impl Attempt {
         matches!(self.phase, Phase::Verifying)
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.envelope.as_ref().map_or(0, Envelope::count_bytes)
+    }
+
+    pub fn get_tag(&self) -> Option<Tag> {
+        self.envelope.as_ref().map(Envelope::tag)
+    }
+
     /// The payload's size if its frames are large, and otherwise 0.
     pub fn count_large_bytes(&self) -> usize {
-        Some(self.envelope.count_bytes()).filter(|&byte_count| byte_count >= MIN_LARGE_BYTES).unwrap_or(0)
+        Some(self.count_bytes()).filter(|&byte_count| byte_count >= MIN_LARGE_BYTES).unwrap_or(0)
     }
 
     /// Keeps waiting for a copy that is queued on its way to `store` or from there, and tells the phone.
@@ -114,10 +126,10 @@ impl Attempt {
         bias: LoadBias,
     ) {
         if self.is_verifying() {
-            let voting = Voting::new(context, &self.roster, *self.envelope.ballot(), proof, has_own_vote);
-            let stores = order_stores(context, &self.roster, self.envelope.tag().prefix(), bias);
-            self.phase = match voting.filter(|_| !stores.is_empty()) {
-                Some(voting) => Phase::Voting { voting: voting.into(), stores },
+            let voting = Voting::new(context, &self.roster, self.ballot, proof, has_own_vote);
+            let stores = self.get_tag().map(|tag| order_stores(context, &self.roster, tag.prefix(), bias));
+            self.phase = match voting.filter(|_| !stores.as_ref().is_some_and(Vec::is_empty)) {
+                Some(voting) => Phase::Voting { voting: voting.into(), stores: stores.unwrap_or_default() },
                 None => Phase::Refusing,
             };
         }
@@ -143,7 +155,7 @@ impl Attempt {
     }
 
     pub fn handle_write_result(&mut self, context: &mut Context, store: RelayId, result: wire::write_result::Body) {
-        let Phase::Writing { voting, writing } = &mut self.phase else { return };
+        let (Phase::Writing { voting, writing }, Some(envelope)) = (&mut self.phase, &self.envelope) else { return };
         if !writing.is_awaiting(store) {
             return;
         }
@@ -153,7 +165,7 @@ impl Attempt {
                 // The phone checks the receipts, and repeats its request if they are invalid.
                 let is_first_request = self.priority == Priority::First && self.responders.len() == 1;
                 let is_trusted = is_first_request && accepted.is_well_formed() && !context.needs_spot_check(store);
-                if !is_trusted && accepted.verify_receipts(&self.envelope, &self.roster, &context.checker).is_err() {
+                if !is_trusted && accepted.verify_receipts(envelope, &self.roster, &context.checker).is_err() {
                     context.record_lie(store);
                     return writing.record_refusal(store);
                 }
@@ -164,7 +176,7 @@ impl Attempt {
             wire::write_result::Body::PartlyStored(partial) if writing.is_final_result(context, &partial) => {
                 // A single receipt can be the liar's, and then says nothing about the certificate.
                 let has_one_signer = partial.receipts.len() < wire::PartlyStored::SUFFICIENT_RECEIPTS;
-                if partial.verify_receipts(&self.envelope, &self.roster, &context.checker).is_err()
+                if partial.verify_receipts(envelope, &self.roster, &context.checker).is_err()
                     || (has_one_signer && voting.expose_invalid_votes(context))
                 {
                     context.record_lie(store);
@@ -182,22 +194,40 @@ impl Attempt {
         }
     }
 
+    /// No store tells the coordinator whether a part's certificate is valid, and only a valid one settles its shares.
+    fn check_part_certificate(
+        &mut self,
+        context: &mut Context,
+        voting: &Voting,
+        certificate: wire::Certificate,
+    ) -> Outcome {
+        if certificate.verify(&self.ballot, &self.roster, &context.checker).is_err() {
+            voting.expose_invalid_votes(context);
+            return Err(reject_timeout());
+        }
+        self.settled_voters = voting.list_asked_voters();
+        Ok(reply::Body::Certificate(certificate))
+    }
+
     /// Sends whatever is due, and returns the outcome once there is one. A hedge waits for a round trip plus `hedge_slack`.
     pub fn advance(&mut self, context: &mut Context, hedge_slack: Duration) -> Option<Outcome> {
         let slack = context.peers.get_timeout_slack();
         self.deadline = self.deadline.max(self.start_time + compute_attempt_timeout(context));
         let hedge_slack = hedge_slack + slack;
-        let write_slack = hedge_slack + self.envelope.estimate_transfer_time();
+        let write_slack = hedge_slack + self.envelope.as_ref().map_or(Duration::ZERO, Envelope::estimate_transfer_time);
         if let Phase::Voting { voting, .. } = &self.phase
             && let Some(certificate) = voting.votes.build_certificate()
             && let Phase::Voting { voting, mut stores } = std::mem::replace(&mut self.phase, Phase::Verifying)
         {
             voting.record_late_validators(context, hedge_slack);
-            stores.sort_by_key(|&store| voting.is_awaiting(store));
-            let message = wire::CertifiedEnvelope::new(&self.envelope, certificate);
-            self.phase = Phase::Writing {
-                voting,
-                writing: Writing::start(context, self.envelope.id(), message, stores, write_slack).into(),
+            self.phase = match &self.envelope {
+                Some(envelope) => {
+                    stores.sort_by_key(|&store| voting.is_awaiting(store));
+                    let message = wire::CertifiedEnvelope::new(envelope, certificate);
+                    let writing = Writing::start(context, envelope.id(), message, stores, write_slack).into();
+                    Phase::Writing { voting, writing }
+                }
+                None => Phase::Finished(self.check_part_certificate(context, &voting, certificate)),
             };
         }
         let is_overdue = context.uptime >= self.deadline;

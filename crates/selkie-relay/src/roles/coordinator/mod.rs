@@ -16,7 +16,7 @@ use std::time::Duration;
 use selkie_protocol::wire::reply;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
-    Ballot, Envelope, Epoch, MembershipProof, MessageId, Rejection, RejectionCode, RelayId, WRITE_QUORUM,
+    Ballot, Envelope, Epoch, MembershipProof, MessageId, Rejection, RejectionCode, RelayId, Roster, WRITE_QUORUM,
     require_field, wire,
 };
 
@@ -125,8 +125,8 @@ impl Coordinator {
             }
             match plan_attempt(context, chain, &self.busy_tags, publish, priority) {
                 Ok((mut attempt, proof)) => {
-                    attempt.has_uncounted_share = is_new_share(attempt.envelope.ballot());
-                    let request = VoteRequest::new(context, *attempt.envelope.ballot(), proof);
+                    attempt.has_uncounted_share = is_new_share(&attempt.ballot);
+                    let request = VoteRequest::new(context, attempt.ballot, proof);
                     vote_requests.extend(self.start_attempt(context, attempt, responder).then_some(request));
                 }
                 Err(rejection) => responder.refuse(context, rejection),
@@ -149,7 +149,10 @@ impl Coordinator {
 
     /// Returns whether `attempt` has started.
     fn start_attempt(&mut self, context: &mut Context, mut attempt: Attempt, responder: Responder) -> bool {
-        let (message_id, tag) = (attempt.envelope.id(), attempt.envelope.tag());
+        let (message_id, tag) = (
+            attempt.envelope.as_ref().map_or_else(|| attempt.ballot.compute_message_id(), Envelope::id),
+            attempt.get_tag(),
+        );
         if let Some(running) = self.attempts.get_mut(&message_id) {
             // A retry must not fail with another sender's invalid proof for the same envelope.
             if !running.is_verifying() && running.responders.len() < MAX_RESPONDERS_PER_ATTEMPT {
@@ -160,16 +163,15 @@ impl Coordinator {
             }
             return false;
         }
-        let unverified =
-            self.attempts.values().filter(|other| other.has_uncounted_share && other.envelope.tag() == tag);
-        if let Err(rejection) = self.tag_limiter.check_rate(tag, || unverified.count()) {
+        let unverified = self.attempts.values().filter(|other| other.has_uncounted_share && other.get_tag() == tag);
+        if let Some(Err(rejection)) = tag.map(|tag| self.tag_limiter.check_rate(tag, || unverified.count())) {
             responder.refuse(context, rejection);
             return false;
         }
         attempt.responders.push(responder);
         self.windows.add_attempt(attempt.priority);
         self.byte_window.add_attempt(attempt.count_large_bytes());
-        self.attempt_payload_bytes += attempt.envelope.count_bytes();
+        self.attempt_payload_bytes += attempt.count_bytes();
         self.timeouts.insert((attempt.get_timeout(), message_id));
         self.attempts.insert(message_id, Box::new(attempt));
         true
@@ -180,8 +182,10 @@ impl Coordinator {
         let Some(attempt) = self.attempts.get_mut(&message_id) else { return };
         let bias = LoadBias::new(&self.windows, attempt.priority);
         // Forged proofs and replays need no quota, so they must not count toward their channel's rate.
-        if std::mem::take(&mut attempt.has_uncounted_share) {
-            self.tag_limiter.record_message(attempt.envelope.tag(), attempt.rate_share);
+        if std::mem::take(&mut attempt.has_uncounted_share)
+            && let Some(tag) = attempt.get_tag()
+        {
+            self.tag_limiter.record_message(tag, attempt.rate_share);
         }
         self.update_attempt(context, message_id, |context, attempt| {
             attempt.handle_proof_verified(context, valid.proof, valid.will_vote, bias)
@@ -255,13 +259,14 @@ impl Coordinator {
         let Some(attempt) = self.attempts.remove(&message_id) else { return };
         self.windows.remove_attempt(attempt.priority);
         self.byte_window.remove_attempt(attempt.count_large_bytes(), context.uptime - attempt.start_time);
-        self.attempt_payload_bytes -= attempt.envelope.count_bytes();
-        let Ballot { epoch, nullifier, .. } = *attempt.envelope.ballot();
+        self.attempt_payload_bytes -= attempt.count_bytes();
+        let Ballot { epoch, nullifier, .. } = attempt.ballot;
         for voter in attempt.settled_voters {
             self.notices.entry((voter, epoch)).or_default().extend(nullifier.as_bytes());
             context.set_timer(Timer::Coordinator, self.notice_time);
         }
         context.counters.accepted_messages += u64::from(matches!(outcome, Ok(reply::Body::Accepted(_))));
+        context.counters.certified_parts += u64::from(matches!(outcome, Ok(reply::Body::Certificate(_))));
         for responder in attempt.responders {
             match outcome.clone() {
                 Ok(body) => responder.finish(context, body),
@@ -281,21 +286,35 @@ fn plan_attempt(
     publish: wire::Publish,
     priority: Priority,
 ) -> Result<(Attempt, MembershipProof), Rejection> {
-    let envelope = Envelope::from_wire(publish.envelope)?;
-    envelope.require_tokens()?;
+    let (ballot, envelope) = match &publish.part {
+        Some(part) => (part.decode_ballot()?, None),
+        None => Envelope::from_wire(publish.envelope).map(|envelope| (*envelope.ballot(), Some(envelope)))?,
+    };
+    envelope.iter().try_for_each(Envelope::require_tokens)?;
     let proof = MembershipProof::from_wire(publish.proof.as_ref())?;
     if context.is_clock_checked {
-        envelope.epoch().check_within(&context.now.open_epochs())?;
+        ballot.epoch.check_within(&context.now.open_epochs())?;
     }
-    let roster = chain.get_roster(envelope.epoch())?.clone();
-    let rate_share = check_room(context, &roster, &envelope)?;
-    busy_tags.check_spare_rate(context, &roster, &envelope)?;
+    let roster = chain.get_roster(ballot.epoch)?.clone();
+    let rate_share = envelope.as_ref().map_or(Ok(1.0), |it| check_stores(context, &roster, busy_tags, it))?;
+    Ok((Attempt::new(context, roster, ballot, envelope, priority, rate_share), proof))
+}
+
+/// Refuses a message that its stores cannot take now. Returns the share of its channel's rate that their disks allow.
+fn check_stores(
+    context: &mut Context,
+    roster: &Roster,
+    busy_tags: &BusyTagNotices,
+    envelope: &Envelope,
+) -> Result<f64, Rejection> {
+    let rate_share = check_room(context, roster, envelope)?;
+    busy_tags.check_spare_rate(context, roster, envelope)?;
     let stores = roster.get_stores(envelope.tag().prefix());
     let backlogged_count = stores.ids().filter(|&store| context.peers.is_backlogged(store)).count();
     if backlogged_count > stores.size() - WRITE_QUORUM && envelope.count_bytes() < MIN_LARGE_BYTES {
         return Err(Rejection::new(RejectionCode::Overloaded, "the links to the stores have a backlog"));
     }
-    Ok((Attempt::new(context, roster, envelope, priority, rate_share), proof))
+    Ok(rate_share)
 }
 
 impl Role for Coordinator {
