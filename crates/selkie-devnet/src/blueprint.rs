@@ -112,7 +112,7 @@ impl RelayBlueprint {
             listen_address,
         );
         config.allow_test_key = true;
-        config.verifier_threads = Some(NonZeroUsize::MIN);
+        (config.verifier_threads, config.socket_threads) = (Some(NonZeroUsize::MIN), Some(1));
         edit(&mut config);
         if let Some(CapacitySection { cores, bandwidth_mbit_s, disk_mb, monthly_traffic_gb }) = self.capacity {
             (config.cores, config.bandwidth_budget_mbit_s) = (Some(cores), bandwidth_mbit_s);

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 const DEFAULT_METRICS_PORT: u16 = 9740;
 /// Holds a week of one relay's share, among 400, of a third of 20,000 messages/s.
 pub(crate) const DEFAULT_DISK_BUDGET_MB: NonZeroU32 = NonZeroU32::new(160_000).unwrap();
+/// They have about twice as much work as the protocol's thread, which more of them would only wait for.
+const MAX_DEFAULT_SOCKET_THREADS: usize = 4;
 const DEFAULT_BANDWIDTH_BUDGET_MBIT_S: NonZeroU32 = NonZeroU32::new(100).unwrap();
 
 /// An operator's settings for one relay.
@@ -54,6 +56,8 @@ pub struct Config {
     pub max_member_connections: Option<usize>,
     /// Threads that verify members' proofs. Unset: one less than the available cores, from 1 to 4.
     pub verifier_threads: Option<NonZeroUsize>,
+    /// Threads that serve the connections. With 0, the protocol's thread does. Unset: one less than `cores`, up to 4.
+    pub socket_threads: Option<u8>,
 }
 
 /// Why a configuration file could not be loaded.
@@ -93,6 +97,7 @@ impl Config {
             memory_mb: None,
             max_member_connections: None,
             verifier_threads: None,
+            socket_threads: None,
         }
     }
 
@@ -127,6 +132,12 @@ impl Config {
             disk_mb: self.disk_budget_mb,
             monthly_traffic_gb: self.monthly_traffic_gb,
         }
+    }
+
+    /// Returns `socket_threads` or its default.
+    pub fn count_socket_threads(&self) -> usize {
+        let spare_count = (self.get_capacity().cores as usize).saturating_sub(1);
+        self.socket_threads.map_or(spare_count.min(MAX_DEFAULT_SOCKET_THREADS), usize::from)
     }
 
     /// Returns the text of the configuration file.

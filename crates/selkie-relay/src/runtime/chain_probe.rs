@@ -36,7 +36,7 @@ pub(super) async fn probe_chain(shared: &Shared, stream: BoxedStream, score: u32
 async fn run_probe(shared: &Shared, stream: BoxedStream) {
     let request_answer = async {
         let (sender, probe) = oneshot::channel();
-        shared.input_queues.control.send(Input::UnknownRelayConnected(sender)).await.ok()?;
+        shared.input_queues.send_control(Input::UnknownRelayConnected(sender)).await;
         let Probe { message, accepts_snapshot } = probe.await.ok()?;
         let head_limits = FrameLimits { max_inbound_frame_bytes: MAX_HEAD_FRAME_BYTES, ..FrameLimits::PEER };
         let mut connection = Connection::new(stream, if accepts_snapshot { FrameLimits::PEER } else { head_limits });
@@ -50,7 +50,7 @@ async fn run_probe(shared: &Shared, stream: BoxedStream) {
         None
     };
     if let Ok(Some(answer)) = timeout(ANSWER_TIMEOUT, request_answer).await {
-        _ = shared.input_queues.control.send(Input::ChainProbeAnswer(answer)).await;
+        shared.input_queues.send_control(Input::ChainProbeAnswer(answer)).await;
     }
     sleep(PROBE_HOLD_TIME).await;
 }
@@ -63,7 +63,7 @@ pub(super) async fn answer_probe(
     connection: &mut Connection<BoxedStream>,
 ) -> Result<(), TransportError> {
     let (sender, receiver) = oneshot::channel();
-    _ = shared.input_queues.control.send(Input::ChainProbe { relay_id, probe, answer: sender }).await;
+    shared.input_queues.send_control(Input::ChainProbe { relay_id, probe, answer: sender }).await;
     if let Ok(Some(answer)) = receiver.await {
         connection.sender().send_frame(&PeerFrame { body: Some(Body::Chain(answer)) })?;
         // The other relay closes once it has the answer.
@@ -89,9 +89,9 @@ mod tests {
         let (input_queues, mut receivers) = create_input_queues();
         let shared = Shared::with_defaults(keys, input_queues);
         let run_core = async {
-            let mut buffer = Vec::new();
             loop {
-                for input in receivers.receive_burst(&mut buffer).await {
+                receivers.wait_for_input().await;
+                for input in receivers.take_burst() {
                     if let Input::UnknownRelayConnected(sender) = input {
                         _ = sender.send(Probe { message: ChainMessage::default(), accepts_snapshot: true });
                     }

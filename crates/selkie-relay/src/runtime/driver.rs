@@ -17,8 +17,9 @@ use super::lanes::Lanes;
 use super::member_credits::CREDIT_PERIOD;
 use super::mesh::{MAINTENANCE_INTERVAL, Mesh};
 use super::phone::create_overload_refusal;
-use super::phone_table::PhoneTable;
 use super::registry::RegistryHandle;
+use super::sender_table::Output;
+use super::socket_groups::OutputBatches;
 use super::usage::USAGE_HALF_LIFE;
 use super::{RelayStatus, RunError, Shared};
 use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, OwnLimits, Relay};
@@ -28,8 +29,6 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 /// How long a stopping relay waits for its phones to move their placeholders, which can take a dial and a proof.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
-/// After this many inputs a connection may have stopped reading, because its queue or Tokio's task budget ran out.
-const MIN_FULL_BURST: usize = 100;
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
@@ -40,7 +39,9 @@ pub(super) struct Driver {
     mesh: Mesh,
     forwarder: Forwarder,
     dial_back: DialBackCheck,
-    phones: PhoneTable,
+    outputs: OutputBatches,
+    /// Bytes of the tokens for the gateways.
+    token_bytes: u64,
     status: RelayStatus,
     maintenance_count: u128,
 }
@@ -57,7 +58,8 @@ impl Driver {
             mesh: Mesh::new(shared.clone(), relay.get_network().genesis.clone()),
             forwarder: Forwarder::new(shared.clone()),
             dial_back: DialBackCheck::default(),
-            phones: PhoneTable::default(),
+            outputs: OutputBatches::new(&shared.socket_groups),
+            token_bytes: 0,
             status: RelayStatus::default(),
             maintenance_count: 0,
             shared,
@@ -76,22 +78,20 @@ impl Driver {
         mut stop_signal: oneshot::Receiver<()>,
     ) -> Result<(), RunError> {
         let mut stop_time = None;
-        let (mut buffer, mut maintenance_time) = (Vec::new(), Duration::ZERO);
+        let mut maintenance_time = Duration::ZERO;
         loop {
             let delay = self.relay.poll_timeout().min(maintenance_time).saturating_sub(self.shared.get_uptime());
-            let burst = tokio::select! {
+            tokio::select! {
                 biased;
                 _ = &mut stop_signal, if stop_time.is_none() => {
                     stop_time = Some(self.shared.get_uptime() + STOP_TIMEOUT);
                     self.handle_event(Event::Stopping);
-                    None
                 }
-                burst = receivers.receive_burst(&mut buffer) => Some(burst),
-                () = async { if !delay.is_zero() { sleep(delay).await } } => None,
-            };
+                () = receivers.wait_for_input() => {}
+                () = async { if !delay.is_zero() { sleep(delay).await } } => {}
+            }
             let start_time = self.shared.get_uptime();
-            let input_count =
-                burst.into_iter().flatten().try_fold(0, |count, input| self.handle_input(input).map(|()| count + 1))?;
+            receivers.take_burst().try_for_each(|input| self.handle_input(input))?;
             if self.shared.get_uptime() >= maintenance_time {
                 maintenance_time = self.shared.get_uptime() + MAINTENANCE_INTERVAL;
                 self.run_maintenance();
@@ -107,12 +107,15 @@ impl Driver {
             self.relay.flush(now);
             self.registry.set_network_time(self.relay.get_time(), now.uptime);
             self.perform_queued_actions();
+            self.outputs.hand_over(&self.shared.socket_groups);
             run_ready_tasks().await;
             if stop_time.is_some_and(|time| now.uptime >= time || !self.relay.has_phones()) {
                 return Ok(());
             }
             let read_time = self.relay.finish_round(self.shared.get_uptime() - start_time);
-            if input_count < MIN_FULL_BURST && !receivers.has_backlog() {
+            let has_backlog = self.shared.input_queues.driver.take_unread_frames() || receivers.has_backlog();
+            // Socket threads pace the inputs themselves.
+            if !has_backlog && !self.shared.socket_groups.has_threads() {
                 // The sockets are not watched meanwhile. A worker's result unparks the thread.
                 std::thread::park_timeout(read_time.saturating_sub(self.shared.get_uptime()));
             }
@@ -141,21 +144,14 @@ impl Driver {
             Input::UnknownRelayConnected(probe) => _ = probe.send(self.relay.make_probe()),
             Input::ChainProbe { relay_id, probe, answer } => _ = answer.send(self.relay.answer_probe(relay_id, probe)),
             Input::ChainProbeAnswer(answer) => self.relay.handle_probe_answer(answer),
-            Input::PhoneOpened { id, sender, answers } => {
-                self.phones.insert_phone(id, sender, answers);
-                self.handle_event(Event::Client(ClientEvent::Connected(id)));
-            }
+            Input::PhoneOpened(id) => self.handle_event(Event::Client(ClientEvent::Connected(id))),
             Input::PhoneFrame(id, frame) => self.handle_phone_frame(id, frame),
-            Input::PhoneClosed(id) => {
-                self.phones.remove_phone(id);
-                self.handle_event(Event::Client(ClientEvent::Disconnected(id)));
-            }
+            Input::PhoneClosed(id) => self.handle_event(Event::Client(ClientEvent::Disconnected(id))),
             Input::ReplicaFrame(relay_id, _) if !self.may_replica_reach(relay_id) => {}
             Input::ReplicaFrame(relay_id, frame) => self.perform_intercepted_action(Action::Send(relay_id, frame)),
             Input::Completed(completion) => self.handle_event(Event::Completed(completion)),
             Input::TaskPanicked(lane) => return Err(RunError::TaskPanicked(lane)),
         }
-        // The frames are encoded while they are in the cache, and their memory serves the next input.
         self.perform_queued_actions();
         Ok(())
     }
@@ -179,7 +175,7 @@ impl Driver {
                 }
             }
             Some(peer_frame::Body::Tokens(batch)) => {
-                self.status.sent_bytes += self.forwarder.handle_batch(from, &batch) as u64
+                self.token_bytes += self.forwarder.handle_batch(from, &batch) as u64
             }
             Some(peer_frame::Body::DialBack(_)) => self.mesh.handle_dial_back(from, self.shared.get_uptime()),
             Some(peer_frame::Body::DialBackResult(result)) => {
@@ -239,16 +235,18 @@ impl Driver {
     }
 
     fn perform_action(&mut self, action: Action) {
-        let sent_bytes = match action {
+        match action {
             Action::Send(relay_id, frame) if relay_id == self.shared.relay_id => {
-                return self.route_inbound_frame(relay_id, frame);
+                self.route_inbound_frame(relay_id, frame)
             }
-            Action::Send(relay_id, frame) => self.mesh.send_frame(relay_id, &frame),
-            Action::Client(ClientAction::Send(id, frame)) => self.phones.send_frame(id, &frame),
-            Action::Client(ClientAction::Close(id)) => return self.phones.close_phone(id),
-            Action::Spawn(lane, task) => return self.lanes.submit_task(lane, task),
-        };
-        self.status.sent_bytes += sent_bytes as u64;
+            Action::Send(relay_id, frame) => {
+                if let Some(link_id) = self.mesh.record_send(relay_id, &frame) {
+                    self.outputs.add_output(&self.shared.socket_groups, Output::Link(link_id, frame));
+                }
+            }
+            Action::Client(action) => self.outputs.add_output(&self.shared.socket_groups, Output::Phone(action)),
+            Action::Spawn(lane, task) => self.lanes.submit_task(lane, task),
+        }
     }
 
     fn run_maintenance(&mut self) {
@@ -261,13 +259,16 @@ impl Driver {
         let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);
         self.handle_events(events);
         if let Some(relay_id) = self.dial_back.poll_request(uptime, self.mesh.list_linked_relays()) {
-            self.mesh.send_frame(relay_id, &PeerFrame { body: Some(peer_frame::Body::DialBack(DialBack {})) });
+            self.perform_action(Action::Send(
+                relay_id,
+                PeerFrame { body: Some(peer_frame::Body::DialBack(DialBack {})) },
+            ));
         }
         self.shared.passes.lock().update(self.relay.get_time().hour(), self.relay.take_passes());
         self.status.linked_peer_count = self.mesh.count_links();
         self.update_status();
         if self.is_due(SWEEP_INTERVAL) {
-            self.phones.sweep_phones();
+            self.shared.socket_groups.list_groups().for_each(|group| group.senders.lock().phones.sweep_phones());
             self.update_metrics();
         }
         if self.is_due(WARNING_INTERVAL) && self.maintenance_count > 0 && !self.relay.is_clock_checked() {
@@ -317,6 +318,8 @@ impl Driver {
             self.shared.first_checkpoint.notify_one();
         }
         self.status.is_ready = is_ready;
+        let frame_bytes = self.shared.socket_groups.list_groups().map(|group| group.senders.lock().sent_bytes);
+        self.status.sent_bytes = frame_bytes.sum::<u64>() + self.token_bytes;
         self.status.link_bytes = self.shared.send_limiter.get_sent_bytes();
         self.status.chain_height = heartbeat.chain_height;
         self.status.verified_proofs = self.relay.get_counters().verified_proofs;
@@ -327,7 +330,9 @@ impl Driver {
 
     fn update_metrics(&self) {
         let (metrics, now) = (&self.shared.metrics, self.relay.get_time());
-        let (member_count, unauthenticated_count) = self.phones.count_phones();
+        let counts = self.shared.socket_groups.list_groups().map(|group| group.senders.lock().phones.count_phones());
+        let (member_count, unauthenticated_count) =
+            counts.fold((0, 0), |sums, counts| (sums.0 + counts.0, sums.1 + counts.1));
         let clock_offset_ms = self.shared.environment.get_wall_time().0 as f64 - now.0 as f64;
         metrics.over_budget.set(self.shared.send_limiter.is_overloaded().into());
         metrics.backup_age_seconds.set(self.registry.get_backup_age().unwrap_or_default().as_secs());

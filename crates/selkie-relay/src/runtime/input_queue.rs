@@ -1,17 +1,19 @@
 //! The queues from connections and workers to the driver.
 
-use std::future::poll_fn;
+use std::collections::VecDeque;
 use std::iter;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use selkie_protocol::RelayId;
 use selkie_protocol::wire::{ChainMessage, ClientFrame, PeerFrame};
 use selkie_transport::{FrameClass, FrameSender};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::coop::{consume_budget, has_budget_remaining};
 use tokio::time::Instant;
 
+use super::event_loop::LoopHandle;
 use super::frame_class::classify_received_frame;
 use crate::chain::Probe;
 use crate::common::fair_queue::FairQueue;
@@ -19,7 +21,6 @@ use crate::{Completion, ConnectionId, Lane};
 
 // What one burst takes from each queue, which is also each class's share of a saturated relay. Connections stop
 // reading while their queue is full.
-const MAX_LOCAL_BURST: usize = 1024;
 const MAX_CONTROL_INPUTS: usize = 512;
 const MAX_DATA_BURST: usize = 512;
 const MAX_MEMBER_INPUTS: usize = 128;
@@ -62,102 +63,163 @@ pub(super) enum Input {
         answer: oneshot::Sender<Option<ChainMessage>>,
     },
     ChainProbeAnswer(ChainMessage),
-    PhoneOpened {
-        id: ConnectionId,
-        sender: FrameSender,
-        answers: mpsc::UnboundedSender<Answer>,
-    },
+    PhoneOpened(ConnectionId),
     PhoneFrame(ConnectionId, ClientFrame),
     PhoneClosed(ConnectionId),
 }
 
-/// A data frame that waits for the driver, with its share of [`MAX_QUEUED_DATA_BYTES`].
-type QueuedFrame = (Input, OwnedSemaphorePermit);
-
-/// Sending fails only once the driver has stopped, and every sender is about to be stopped too.
-pub(super) struct InputQueues {
-    /// From workers and the replica, which bound their own output.
-    pub(super) local: mpsc::UnboundedSender<Input>,
+/// The inputs whose number is limited, by priority.
+#[derive(Clone, Copy)]
+pub(super) enum InputClass {
     /// Links' control frames and changes of state.
-    pub(super) control: mpsc::Sender<Input>,
-    data: mpsc::UnboundedSender<(RelayId, QueuedFrame)>,
-    data_memory: Arc<Semaphore>,
-    pub(super) members: mpsc::Sender<Input>,
-    pub(super) unauthenticated: mpsc::Sender<Input>,
+    Control,
+    Member,
+    Unauthenticated,
+}
+
+/// A data frame that waits for the driver, with its sender and its share of [`MAX_QUEUED_DATA_BYTES`].
+type QueuedFrame = (RelayId, usize, Input);
+
+/// One lock covers all queues, so that a burst never has a link's frame without that link's opening.
+#[derive(Default)]
+struct Inputs {
+    /// From workers and the replica, which bound their own output.
+    local: Vec<Input>,
+    /// By [`InputClass`].
+    limited: [Vec<Input>; 3],
+    data: VecDeque<QueuedFrame>,
+}
+
+/// A connection's input wakes only the loop that runs the connection, so the driver gets a whole round of them at once.
+pub(super) struct InputQueues {
+    pub(super) driver: Arc<LoopHandle>,
+    inputs: Mutex<Inputs>,
+    /// By [`InputClass`].
+    permits: [Semaphore; 3],
+    data_memory: Semaphore,
+}
+
+/// Waits for `count` permits, and for the task's turn. The driver returns them.
+async fn take_permits(event_loop: &LoopHandle, semaphore: &Semaphore, count: usize) {
+    consume_budget().await;
+    if !has_budget_remaining() {
+        event_loop.record_unread_frames();
+    }
+    let permit = match semaphore.try_acquire_many(count as u32) {
+        Ok(permit) => permit,
+        Err(_) => {
+            event_loop.record_unread_frames();
+            semaphore.acquire_many(count as u32).await.expect("the semaphore is never closed")
+        }
+    };
+    permit.forget();
 }
 
 impl InputQueues {
-    /// Queues a frame of `frame_bytes` from a link. Waits while the queue of its class is full.
-    pub(super) async fn send_peer_frame(&self, relay_id: RelayId, link_id: u64, frame: PeerFrame, frame_bytes: usize) {
+    /// Queues the input of a worker or the replica, for the driver's next round.
+    pub(super) fn send_local(&self, input: Input) {
+        self.inputs.lock().local.push(input);
+        self.driver.request_round();
+    }
+
+    /// Queues a rare input, and has the driver handle it at once.
+    pub(super) async fn send_control(&self, input: Input) {
+        self.send_input(&self.driver, InputClass::Control, input).await;
+        self.driver.start_round();
+    }
+
+    /// Queues the input of a connection on `event_loop`. Waits while the queue of `class` is full.
+    pub(super) async fn send_input(&self, event_loop: &LoopHandle, class: InputClass, input: Input) {
+        take_permits(event_loop, &self.permits[class as usize], 1).await;
+        self.inputs.lock().limited[class as usize].push(input);
+        event_loop.record_input();
+    }
+
+    /// The same for a frame of `frame_bytes` from a link.
+    pub(super) async fn send_peer_frame(
+        &self,
+        event_loop: &LoopHandle,
+        (relay_id, link_id): (RelayId, u64),
+        frame: PeerFrame,
+        frame_bytes: usize,
+    ) {
         let (class, charged_bytes) = (classify_received_frame(&frame), frame_bytes + DECODED_FRAME_BYTES);
         let input = Input::PeerFrame { relay_id, link_id, frame };
         if class == FrameClass::Control {
-            _ = self.control.send(input).await;
-        } else if let Ok(permit) = self.data_memory.clone().acquire_many_owned(charged_bytes as u32).await {
-            _ = self.data.send((relay_id, (input, permit)));
+            return self.send_input(event_loop, InputClass::Control, input).await;
         }
+        take_permits(event_loop, &self.data_memory, charged_bytes).await;
+        self.inputs.lock().data.push_back((relay_id, charged_bytes, input));
+        event_loop.record_input();
     }
 }
 
 pub(super) struct Receivers {
-    local: mpsc::UnboundedReceiver<Input>,
-    control: mpsc::Receiver<Input>,
-    data: mpsc::UnboundedReceiver<(RelayId, QueuedFrame)>,
-    /// What has left `data`. Relays take turns, so that one's backlog delays no other. The frames' permits bound it.
+    queues: Arc<InputQueues>,
+    /// The current burst.
+    taken: Inputs,
+    /// The data frames that did not fit into their burst. Relays take turns, so that one's backlog delays no other.
     data_backlog: FairQueue<RelayId, QueuedFrame>,
-    /// Members first.
-    phones: [mpsc::Receiver<Input>; 2],
 }
 
-pub(super) fn create_input_queues() -> (InputQueues, Receivers) {
-    let (local, local_receiver) = mpsc::unbounded_channel();
-    let (data, data_receiver) = mpsc::unbounded_channel();
-    let [(control, control_receiver), (members, member_receiver), (unauthenticated, unauthenticated_receiver)] =
-        [MAX_CONTROL_INPUTS, MAX_MEMBER_INPUTS, MAX_UNAUTHENTICATED_INPUTS].map(mpsc::channel);
-    let receivers = Receivers {
-        local: local_receiver,
-        control: control_receiver,
-        data: data_receiver,
-        data_backlog: FairQueue::new(usize::MAX),
-        phones: [member_receiver, unauthenticated_receiver],
-    };
-    let data_memory = Arc::new(Semaphore::new(MAX_QUEUED_DATA_BYTES));
-    (InputQueues { local, control, data, data_memory, members, unauthenticated }, receivers)
+pub(super) fn create_input_queues() -> (Arc<InputQueues>, Receivers) {
+    let queues = Arc::new(InputQueues {
+        driver: Arc::default(),
+        inputs: Mutex::default(),
+        permits: [MAX_CONTROL_INPUTS, MAX_MEMBER_INPUTS, MAX_UNAUTHENTICATED_INPUTS].map(Semaphore::new),
+        data_memory: Semaphore::new(MAX_QUEUED_DATA_BYTES),
+    });
+    (queues.clone(), Receivers { queues, taken: Inputs::default(), data_backlog: FairQueue::new(usize::MAX) })
 }
 
 impl Receivers {
-    /// Waits for an input, and returns the next burst, by priority. `buffer` must be empty. Cancel-safe.
-    pub(super) async fn receive_burst<'a>(&'a mut self, buffer: &'a mut Vec<Input>) -> impl Iterator<Item = Input> {
-        poll_fn(|context| {
-            _ = self.local.poll_recv_many(context, buffer, MAX_LOCAL_BURST);
-            _ = self.control.poll_recv_many(context, buffer, MAX_CONTROL_INPUTS);
-            for receiver in &mut self.phones {
-                _ = receiver.poll_recv_many(context, buffer, receiver.max_capacity());
-            }
-            self.collect_data_frames(context);
-            if buffer.is_empty() && !self.has_backlog() { Poll::Pending } else { Poll::Ready(()) }
-        })
-        .await;
+    /// Waits until there may be an input. Cancel-safe.
+    pub(super) async fn wait_for_input(&mut self) {
+        if !self.has_backlog() {
+            self.queues.driver.wait_for_request().await;
+        }
+    }
+
+    /// Returns the next burst, by priority. The caller must exhaust it.
+    pub(super) fn take_burst(&mut self) -> impl Iterator<Item = Input> {
+        let Self { queues, taken, data_backlog } = self;
+        queues.driver.take_new_inputs();
+        std::mem::swap(taken, &mut queues.inputs.lock());
+        let Inputs { local, limited, data } = taken;
+        queues.permits.iter().zip(&*limited).for_each(|(permits, inputs)| permits.add_permits(inputs.len()));
+        if data_backlog.len() > 0 {
+            extend_backlog(data_backlog, data);
+        }
         // The time counts from the first data frame, so that other inputs cannot starve those.
-        let mut deadline = None;
+        let (mut deadline, mut frame_count, mut taken_bytes) = (None, 0, 0);
         let pop_data_frame = move || {
             let now = Instant::now();
-            (now < *deadline.get_or_insert(now + MAX_DATA_DURATION)).then(|| self.data_backlog.pop())?
+            if frame_count < MAX_DATA_BURST
+                && now < *deadline.get_or_insert(now + MAX_DATA_DURATION)
+                && let Some((_, charged_bytes, input)) = data.pop_front().or_else(|| data_backlog.pop())
+            {
+                (frame_count, taken_bytes) = (frame_count + 1, taken_bytes + charged_bytes);
+                return Some(input);
+            }
+            extend_backlog(data_backlog, data);
+            queues.data_memory.add_permits(std::mem::take(&mut taken_bytes));
+            None
         };
-        buffer.drain(..).chain(iter::from_fn(pop_data_frame).take(MAX_DATA_BURST).map(|(input, _permit)| input))
+        local
+            .drain(..)
+            .chain(limited.iter_mut().flat_map(|inputs| inputs.drain(..)))
+            .chain(iter::from_fn(pop_data_frame))
     }
 
     /// Whether data frames are left over from the last burst.
     pub(super) fn has_backlog(&self) -> bool {
         self.data_backlog.len() > 0
     }
+}
 
-    fn collect_data_frames(&mut self, context: &mut Context) {
-        let Poll::Ready(first) = self.data.poll_recv(context) else { return };
-        for (relay_id, frame) in first.into_iter().chain(iter::from_fn(|| self.data.try_recv().ok())) {
-            _ = self.data_backlog.push(relay_id, frame);
-        }
-    }
+fn extend_backlog(backlog: &mut FairQueue<RelayId, QueuedFrame>, frames: &mut VecDeque<QueuedFrame>) {
+    frames.drain(..).for_each(|frame| _ = backlog.push(frame.0, frame));
+    frames.shrink_to(2 * MAX_DATA_BURST);
 }
 
 /// What the driver tells an unauthenticated connection's task about each frame that the proxy sends on it.
@@ -178,7 +240,9 @@ mod tests {
     /// Returns whether the input queue had room for the frame.
     fn try_send_frame(input_queues: &InputQueues, body: Body, frame_bytes: usize) -> bool {
         let frame = PeerFrame { body: Some(body) };
-        unconstrained(input_queues.send_peer_frame(RelayId(1), 1, frame, frame_bytes)).now_or_never().is_some()
+        unconstrained(input_queues.send_peer_frame(&input_queues.driver, (RelayId(1), 1), frame, frame_bytes))
+            .now_or_never()
+            .is_some()
     }
 
     #[tokio::test(start_paused = true)]
@@ -189,7 +253,7 @@ mod tests {
         assert_eq!(queued_count, MAX_QUEUED_DATA_BYTES / (4 * DECODED_FRAME_BYTES));
         assert!(try_send_frame(&input_queues, Body::Ping(Heartbeat::default()), 20));
 
-        let burst = Vec::from_iter(receivers.receive_burst(&mut Vec::new()).await);
+        let burst = Vec::from_iter(receivers.take_burst());
         assert!(matches!(burst[0], Input::PeerFrame { frame: PeerFrame { body: Some(Body::Ping(_)) }, .. }));
         assert_eq!(burst.len(), 1 + MAX_DATA_BURST);
         assert!(receivers.has_backlog() && send_write());
@@ -200,7 +264,7 @@ mod tests {
         let (input_queues, mut receivers) = create_input_queues();
         assert!((0..100).all(|_| try_send_frame(&input_queues, Body::Write(Write::default()), 500)));
         let mut frame_count = 0;
-        for _ in receivers.receive_burst(&mut Vec::new()).await {
+        for _ in receivers.take_burst() {
             frame_count += 1;
             tokio::time::advance(MAX_DATA_DURATION / 2).await;
         }
@@ -212,11 +276,13 @@ mod tests {
         let (input_queues, mut receivers) = create_input_queues();
         let frame = || PeerFrame { body: Some(Body::Write(Write::default())) };
         while try_send_frame(&input_queues, Body::Write(Write::default()), 500) {}
-        let mut send = Box::pin(unconstrained(input_queues.send_peer_frame(RelayId(2), 2, frame(), 500)).fuse());
+        let mut send = Box::pin(
+            unconstrained(input_queues.send_peer_frame(&input_queues.driver, (RelayId(2), 2), frame(), 500)).fuse(),
+        );
         let mut preceding_count = 0;
         loop {
             _ = (&mut send).now_or_never();
-            let burst = Vec::from_iter(receivers.receive_burst(&mut Vec::new()).await);
+            let burst = Vec::from_iter(receivers.take_burst());
             if burst.iter().any(|input| matches!(input, Input::PeerFrame { link_id: 2, .. })) {
                 break;
             }

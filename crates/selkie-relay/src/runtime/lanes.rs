@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle, Thread};
+use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
 
@@ -40,10 +40,8 @@ impl Lanes {
             for _ in 0..thread_count {
                 let (shared, services, tasks) = (shared.clone(), services.clone(), tasks.clone());
                 let builder = thread::Builder::new().name(format!("{lane:?}"));
-                let (event_loop, cpu_budget) = (thread::current(), cpu_budget.clone());
-                threads.push(
-                    builder.spawn(move || run_tasks(lane, &tasks, &shared, &services, &event_loop, &cpu_budget))?,
-                );
+                let cpu_budget = cpu_budget.clone();
+                threads.push(builder.spawn(move || run_tasks(lane, &tasks, &shared, &services, &cpu_budget))?);
             }
         }
         Ok((Self(queues), threads))
@@ -60,7 +58,6 @@ fn run_tasks(
     tasks: &flume::Receiver<Task>,
     shared: &Shared,
     services: &Services,
-    event_loop: &Thread,
     cpu_budget: &Mutex<CpuBudget>,
 ) {
     // Only Linux has a nice value for each thread.
@@ -84,9 +81,9 @@ fn run_tasks(
             }
             _ => run_task(),
         };
-        _ = shared.input_queues.local.send(result.map_or(Input::TaskPanicked(lane), Input::Completed));
+        shared.input_queues.send_local(result.map_or(Input::TaskPanicked(lane), Input::Completed));
         if lane != Lane::Messages {
-            event_loop.unpark();
+            shared.input_queues.driver.start_round();
         }
     }
 }

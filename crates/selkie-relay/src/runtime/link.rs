@@ -26,7 +26,12 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const HELLO: PeerFrame = PeerFrame { body: None };
 
 /// `file_directory` is that of the network file.
-pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_directory: Arc<Directory>) {
+pub(super) async fn dial_link(
+    shared: Arc<Shared>,
+    link_id: u64,
+    relay: Arc<RelayInfo>,
+    file_directory: Arc<Directory>,
+) {
     let (shared, public_key) = (&shared, relay.public_key.as_bytes());
     let connect = |address| async move {
         let stream = connect_tcp(address).await?;
@@ -36,7 +41,7 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_d
         Ok(prepare_stream(stream.into())?)
     };
     match dial_relay(&relay, &file_directory, connect).await {
-        Ok(stream) => serve_link(shared, relay.id, stream).await,
+        Ok(stream) => serve_link(shared, relay.id, link_id, stream).await,
         Err(error)
             if (error.is_version_mismatch() || error.is_lookup_failure())
                 && shared.reported_relays.lock().insert(relay.id) =>
@@ -45,7 +50,7 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_d
         }
         Err(error) => debug!(relay = %relay.id, %error, "cannot dial the relay"),
     }
-    _ = shared.input_queues.control.send(Input::DialEnded(relay.id)).await;
+    shared.input_queues.send_control(Input::DialEnded(relay.id)).await;
 }
 
 /// Calls `connect` with the addresses of `relay`, and applies the timeout.
@@ -59,13 +64,18 @@ pub(super) async fn dial_relay<'a, T, F: Future<Output = Result<T, TransportErro
 }
 
 /// Starts no link unless `public_key` is in the directory.
-pub(super) async fn serve_accepted_link(shared: &Shared, stream: ServerStream<Socket>, public_key: PublicKey) {
+pub(super) async fn serve_accepted_link(
+    shared: &Shared,
+    link_id: u64,
+    stream: ServerStream<Socket>,
+    public_key: PublicKey,
+) {
     let (Ok(address), Ok(stream)) = (stream.get_ref().0.stream.peer_addr(), prepare_stream(stream.into())) else {
         return;
     };
     let relay_id = shared.known_relays.write().record_address(&public_key, address.ip());
     match relay_id {
-        Some(relay_id) => serve_link(shared, relay_id, stream).await,
+        Some(relay_id) => serve_link(shared, relay_id, link_id, stream).await,
         None => {
             shared.metrics.failed_handshakes.inc();
             let source = shared.usage.lock().derive_source(address.ip());
@@ -75,13 +85,13 @@ pub(super) async fn serve_accepted_link(shared: &Shared, stream: ServerStream<So
     }
 }
 
-async fn serve_link(shared: &Shared, relay_id: RelayId, stream: BoxedStream) {
+async fn serve_link(shared: &Shared, relay_id: RelayId, link_id: u64, stream: BoxedStream) {
     let mut connection = Connection::new(shared.environment.wrap_link(relay_id, stream), FrameLimits::PEER);
-    let link_id = shared.allocate_id();
     if let Err(error) = forward_frames(shared, relay_id, link_id, &mut connection).await {
         debug!(relay = %relay_id, %error, "the link failed");
     }
-    _ = shared.input_queues.control.send(Input::LinkClosed { relay_id, link_id }).await;
+    shared.socket_groups.get_group(link_id).senders.lock().links.remove(&link_id);
+    shared.input_queues.send_control(Input::LinkClosed { relay_id, link_id }).await;
 }
 
 async fn forward_frames(
@@ -100,17 +110,15 @@ async fn forward_frames(
         }
         Some(_) => {}
     }
-    _ = shared
-        .input_queues
-        .control
-        .send(Input::LinkOpened { relay_id, link_id, sender: connection.sender().clone() })
-        .await;
+    let (group, sender) = (shared.socket_groups.get_group(link_id), connection.sender().clone());
+    group.senders.lock().links.insert(link_id, (relay_id, sender.clone()));
+    shared.input_queues.send_control(Input::LinkOpened { relay_id, link_id, sender }).await;
     while let Some(body) = connection.receive_body().await? {
         let (frame_bytes, frame) = (body.len(), PeerFrame::decode(body)?);
         // A full input queue stops the reading, but not the writing.
         tokio::select! {
             biased;
-            () = shared.input_queues.send_peer_frame(relay_id, link_id, frame, frame_bytes) => {}
+            () = shared.input_queues.send_peer_frame(&group.event_loop, (relay_id, link_id), frame, frame_bytes) => {}
             result = connection.write_until_closed() => return result,
         }
     }

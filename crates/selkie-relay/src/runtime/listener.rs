@@ -164,13 +164,12 @@ pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
         tier.wait_for_core().await;
         let Arrival { stream, source, score } = tier.cpu_gate.wait_for_turn(UNMETERED_COST).await;
         turns.charge(shared.get_uptime(), 1.0);
-        let Ok(stream) = register_socket(stream) else { continue };
-        let slot = Slot { id: shared.allocate_id(), tier: tier.clone(), source };
+        let slot = Slot { id: shared.socket_groups.allocate_id(), tier: tier.clone(), source };
         let (eviction_sender, eviction) = oneshot::channel();
         if tier.slots.lock().push(score, (slot.id, eviction_sender)).is_some() {
             shared.metrics.shed_connections.inc();
         }
-        shared.spawn(serve_connection(shared.clone(), stream, slot, eviction));
+        shared.spawn_connection(slot.id, serve_connection(shared.clone(), stream, slot, eviction));
         if turn_number.is_multiple_of(MAX_HANDSHAKE_BATCH) {
             tokio::task::yield_now().await;
         }
@@ -183,7 +182,8 @@ fn register_socket(stream: std::net::TcpStream) -> io::Result<TcpStream> {
     TcpStream::from_std(stream)
 }
 
-async fn serve_connection(shared: Arc<Shared>, stream: TcpStream, slot: Slot, mut eviction: Eviction) {
+async fn serve_connection(shared: Arc<Shared>, stream: std::net::TcpStream, slot: Slot, mut eviction: Eviction) {
+    let Ok(stream) = register_socket(stream) else { return };
     let stream = shared.send_limiter.wrap_stream(stream);
     let result = tokio::select! {
         result = meter_future(timeout(HANDSHAKE_TIMEOUT, shared.endpoint.accept(stream)), |cost| slot.tier.cpu_gate.charge(cost)) => result,
@@ -192,8 +192,9 @@ async fn serve_connection(shared: Arc<Shared>, stream: TcpStream, slot: Slot, mu
     match result {
         Ok(Ok((stream, Remote::Phone))) => phone::serve_phone(&shared, stream, slot, eviction).await,
         Ok(Ok((stream, Remote::Relay(public_key)))) => {
+            let link_id = slot.id;
             drop(slot);
-            Box::pin(link::serve_accepted_link(&shared, stream, public_key)).await;
+            Box::pin(link::serve_accepted_link(&shared, link_id, stream, public_key)).await;
         }
         Ok(Err(_)) | Err(_) => _ = shared.metrics.failed_handshakes.inc(),
     }

@@ -11,7 +11,6 @@ use tracing::{debug, warn};
 
 use super::Shared;
 use super::dial_back::MIN_REQUEST_INTERVAL;
-use super::frame_class::classify_frame;
 use super::link::{HELLO, dial_back, dial_link};
 use crate::Event;
 
@@ -78,19 +77,13 @@ impl Mesh {
         self.peers.iter().filter(|(_, peer)| peer.link.is_some()).map(|(&relay_id, _)| relay_id)
     }
 
-    /// Returns the frame's size, or 0 if it was dropped. A full send queue closes the link.
-    pub(super) fn send_frame(&mut self, relay_id: RelayId, frame: &wire::PeerFrame) -> usize {
-        let Some(link) = self.peers.get_mut(&relay_id).and_then(|peer| peer.link.as_mut()) else { return 0 };
+    /// Notes that `frame` is about to be sent to `relay_id`, and returns the id of the link, if there is one.
+    pub(super) fn record_send(&mut self, relay_id: RelayId, frame: &wire::PeerFrame) -> Option<u64> {
+        let link = self.peers.get_mut(&relay_id)?.link.as_mut()?;
         if matches!(frame.body, Some(Body::Ping(_))) {
             link.ping_age = Some(Duration::ZERO);
         }
-        link.sender.send_frame_as(classify_frame(frame), frame).unwrap_or_else(|error| {
-            if !matches!(error, selkie_transport::TransportError::Closed) {
-                warn!(relay = %relay_id, %error, "closing the link, because a frame cannot be queued");
-            }
-            link.sender.abort();
-            0
-        })
+        Some(link.id)
     }
 
     /// Notes a frame on `link_id`, and returns whether that is the relay's current link.
@@ -165,7 +158,9 @@ impl Mesh {
                 && peer.next_dial_time.take_if(|time| *time <= uptime).is_some()
             {
                 dial_count += 1;
-                self.shared.spawn(dial_link(self.shared.clone(), peer.info.clone(), self.file_directory.clone()));
+                let link_id = self.shared.socket_groups.allocate_id();
+                let dial = dial_link(self.shared.clone(), link_id, peer.info.clone(), self.file_directory.clone());
+                self.shared.spawn_connection(link_id, dial);
             }
         }
         events
@@ -236,7 +231,7 @@ mod tests {
             [Body::Ping, Body::Pong].map(|wrap| wire::PeerFrame { body: Some(wrap(Default::default())) });
 
         for (answer, expected_count) in [(&pong, 1), (&ping, 0)] {
-            mesh.send_frame(peer_id, &ping);
+            mesh.record_send(peer_id, &ping);
             mesh.record_frame(peer_id, 0, answer);
             assert_eq!(count_links_after_timeout(&mut mesh), expected_count);
         }

@@ -1,7 +1,7 @@
 //! Runs a [`Relay`] on real sockets, threads and clocks.
 //!
-//! The core and all sockets share one thread, so a frame is read, handled and answered without a thread
-//! switch. Proofs, disk access and the registry replica run on threads of their own.
+//! On one core, the state machine and all sockets share a thread, so a frame is read, handled and answered without a
+//! thread switch. With more cores the sockets move to threads of their own. Proofs, disk access and the registry replica run on threads of their own.
 
 mod chain_probe;
 #[cfg(target_os = "linux")]
@@ -34,7 +34,9 @@ mod registry;
 mod repair_pacer;
 mod score_queue;
 mod send_limiter;
+mod sender_table;
 mod shared;
+mod socket_groups;
 #[cfg(target_os = "linux")]
 mod syn_filter;
 mod tier;
@@ -58,6 +60,7 @@ use self::input_queue::{Input, create_input_queues};
 use self::lanes::Lanes;
 use self::registry::RegistryHost;
 use self::shared::Shared;
+use self::socket_groups::SocketGroups;
 use crate::chain::install_restore;
 use crate::common::task::Groth16Verifiers;
 use crate::{Config, Relay, RelaySetup, Services, read_key_file};
@@ -109,7 +112,9 @@ async fn run_event_loop(
         .map_err(|cause| RunError::RestoreFile { path: config.data_directory.clone(), cause })?;
 
     let (input_queues, receivers) = create_input_queues();
-    let shared = Arc::new(Shared::new(&setup.keys, environment, input_queues, &config));
+    let socket_groups =
+        SocketGroups::start(config.count_socket_threads(), &input_queues.driver).map_err(RunError::Thread)?;
+    let shared = Arc::new(Shared::new(&setup.keys, environment, input_queues, socket_groups, &config));
     traffic_record::restore_traffic(&shared.send_limiter, &storage, shared.environment.get_wall_time());
     let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
     let mut relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;

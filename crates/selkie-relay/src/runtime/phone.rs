@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::cpu_meter::meter_future;
-use super::input_queue::Answer;
+use super::input_queue::{Answer, InputClass};
 use super::send_limiter::Socket;
 use super::tier::{Eviction, Slot};
 use super::{Input, Shared};
@@ -31,9 +31,10 @@ pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<Socket>, s
     let id = ConnectionId(slot.id);
     let mut connection = Connection::new(stream, FrameLimits::UNAUTHENTICATED);
     let (answer_sender, answers) = mpsc::unbounded_channel();
-    let mut input_queue = &shared.input_queues.unauthenticated;
+    let (senders, mut class) = (&shared.socket_groups.get_group(id.0).senders, InputClass::Unauthenticated);
+    senders.lock().phones.insert_phone(id, connection.sender().clone(), answer_sender);
     let backlog_entry = slot.tier.enter_backlog();
-    _ = input_queue.send(Input::PhoneOpened { id, sender: connection.sender().clone(), answers: answer_sender }).await;
+    send_input(shared, id, class, Input::PhoneOpened(id)).await;
     drop(backlog_entry);
 
     let tier = slot.tier.clone();
@@ -43,14 +44,19 @@ pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<Socket>, s
         _ = eviction => None,
     };
     if admission.is_some() {
-        input_queue = &shared.input_queues.members;
+        class = InputClass::Member;
         connection.sender().set_limits(FrameLimits::MEMBER);
         while let Some(frame) = receive_with_reports(&mut connection).await {
-            _ = input_queue.send(Input::PhoneFrame(id, frame)).await;
+            send_input(shared, id, class, Input::PhoneFrame(id, frame)).await;
         }
     }
     drop(connection);
-    _ = input_queue.send(Input::PhoneClosed(id)).await;
+    senders.lock().phones.remove_phone(id);
+    send_input(shared, id, class, Input::PhoneClosed(id)).await;
+}
+
+async fn send_input(shared: &Shared, id: ConnectionId, class: InputClass, input: Input) {
+    shared.input_queues.send_input(&shared.socket_groups.get_group(id.0).event_loop, class, input).await;
 }
 
 /// Waits for a member's next frame, and reports its progress. The phone cannot otherwise tell a slow upload from a stalled one.
@@ -133,7 +139,9 @@ impl UnauthenticatedSession<'_> {
             }
             self.reserved_requests.push(frame.request_id);
         }
-        self.shared.input_queues.unauthenticated.send(Input::PhoneFrame(ConnectionId(self.slot.id), frame)).await.ok()
+        let id = ConnectionId(self.slot.id);
+        send_input(self.shared, id, InputClass::Unauthenticated, Input::PhoneFrame(id, frame)).await;
+        Some(())
     }
 
     async fn wait_for_download_turn(&mut self) -> bool {

@@ -1,4 +1,4 @@
-//! The driver's handles on phones' connections.
+//! The handles on the phones' connections of one thread.
 
 use std::collections::HashMap;
 
@@ -20,15 +20,20 @@ struct Phone {
     answers: Option<mpsc::UnboundedSender<Answer>>,
 }
 
-#[derive(Default)]
 pub(super) struct PhoneTable {
     phones: HashMap<ConnectionId, Phone>,
     /// Closed connections that may still be writing: those since the last sweep, and those before it.
     closing: [Vec<FrameSender>; 2],
     uncounted_bytes: usize,
+    table_count: usize,
 }
 
 impl PhoneTable {
+    /// Creates one of `table_count` tables, which have equal shares of the memory limit.
+    pub(super) fn new(table_count: usize) -> Self {
+        Self { phones: HashMap::new(), closing: Default::default(), uncounted_bytes: 0, table_count }
+    }
+
     pub(super) fn insert_phone(
         &mut self,
         id: ConnectionId,
@@ -68,7 +73,7 @@ impl PhoneTable {
             phone.answers.take_if(|_| is_admission);
         }
         self.uncounted_bytes += frame_bytes;
-        if self.uncounted_bytes > RECOUNT_BYTES {
+        if self.uncounted_bytes > RECOUNT_BYTES / self.table_count {
             self.abort_slowest_phones();
         }
         frame_bytes
@@ -85,7 +90,10 @@ impl PhoneTable {
 
     fn abort_slowest_phones(&mut self) {
         self.uncounted_bytes = 0;
-        abort_slowest_connections(self.phones.values().map(|phone| &phone.sender), MAX_TOTAL_BUFFERED_BYTES);
+        abort_slowest_connections(
+            self.phones.values().map(|phone| &phone.sender),
+            MAX_TOTAL_BUFFERED_BYTES / self.table_count,
+        );
     }
 }
 
@@ -98,7 +106,7 @@ mod tests {
 
     #[test]
     fn stalled_phones_are_closed_at_the_memory_limit_and_the_others_are_not() {
-        let mut table = PhoneTable::default();
+        let mut table = PhoneTable::new(1);
         let connect = |index| {
             let connection = Connection::new(tokio::io::empty(), FrameLimits::MEMBER);
             table.insert_phone(ConnectionId(index), connection.sender().clone(), mpsc::unbounded_channel().0);

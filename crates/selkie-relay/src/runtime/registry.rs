@@ -53,8 +53,8 @@ impl RegistryHost {
             let (shared, start_time_ms) = (shared.clone(), start_time_ms.clone());
             Arc::new(move || Timestamp(start_time_ms.load(Ordering::Relaxed)) + shared.get_uptime())
         };
-        let input_queue = shared.input_queues.local.clone();
-        let outbound = Arc::new(move |relay_id, frame| _ = input_queue.send(Input::ReplicaFrame(relay_id, frame)));
+        let input_queues = shared.input_queues.clone();
+        let outbound = Arc::new(move |relay_id, frame| input_queues.send_local(Input::ReplicaFrame(relay_id, frame)));
         let (bulk_load_file, backup_directory) = (config.bulk_load_file.clone(), config.get_backup_directory());
         let open_backup: Option<BackupOpener> = Some(Arc::new(move || {
             let storage = FileDisk::open(&backup_directory).and_then(|disk| Storage::new(Arc::new(disk)));

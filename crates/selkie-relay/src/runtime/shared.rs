@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustix::time::{ClockId, clock_gettime};
 use selkie_protocol::{Rate, RelayId, RelayKeys, wire};
 use selkie_transport::Endpoint;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
@@ -23,6 +23,7 @@ use super::metrics::Metrics;
 use super::pass_table::PassTable;
 use super::score_queue::ScoreQueue;
 use super::send_limiter::SendLimiter;
+use super::socket_groups::SocketGroups;
 use super::tier::Tier;
 use super::usage::UsageTable;
 use crate::{Config, Now};
@@ -54,7 +55,8 @@ pub(super) struct Shared {
     /// What the configuration allows.
     pub(super) capacity: wire::Capacity,
     pub(super) send_limiter: Arc<SendLimiter>,
-    pub(super) input_queues: InputQueues,
+    pub(super) input_queues: Arc<InputQueues>,
+    pub(super) socket_groups: SocketGroups,
     pub(super) metrics: Metrics,
     pub(super) known_relays: RwLock<KnownRelays>,
     /// The relays whose incompatible version or unresolvable name has been logged.
@@ -74,7 +76,6 @@ pub(super) struct Shared {
     pub(super) first_checkpoint: Notify,
     /// `None` once the relay stops.
     tasks: Mutex<Option<JoinSet<()>>>,
-    next_id: AtomicU64,
     started_at: Duration,
 }
 
@@ -82,7 +83,8 @@ impl Shared {
     pub(super) fn new(
         keys: &RelayKeys,
         environment: Arc<dyn Environment>,
-        input_queues: InputQueues,
+        input_queues: Arc<InputQueues>,
+        socket_groups: SocketGroups,
         config: &Config,
     ) -> Self {
         let capacity = config.get_capacity().to_wire().unwrap_or(wire::Capacity::DEFAULT);
@@ -96,6 +98,7 @@ impl Shared {
             capacity,
             environment,
             input_queues,
+            socket_groups,
             metrics: Metrics::new(),
             known_relays: RwLock::default(),
             reported_relays: Mutex::default(),
@@ -111,14 +114,15 @@ impl Shared {
             waiting_probes: Mutex::new(ScoreQueue::new(MAX_WAITING_PROBES)),
             first_checkpoint: Notify::new(),
             tasks: Mutex::new(Some(JoinSet::new())),
-            next_id: AtomicU64::new(0),
             started_at: read_boot_time(),
         }
     }
 
     #[cfg(test)]
-    pub(super) fn with_defaults(keys: &RelayKeys, input_queues: InputQueues) -> Self {
-        Self::new(keys, Arc::new(super::SystemEnvironment), input_queues, &Config::new("", "", "", ([0; 4], 0).into()))
+    pub(super) fn with_defaults(keys: &RelayKeys, input_queues: Arc<InputQueues>) -> Self {
+        let socket_groups = SocketGroups::start(0, &input_queues.driver).unwrap();
+        let config = Config::new("", "", "", ([0; 4], 0).into());
+        Self::new(keys, Arc::new(super::SystemEnvironment), input_queues, socket_groups, &config)
     }
 
     pub(super) fn get_uptime(&self) -> Duration {
@@ -129,16 +133,23 @@ impl Shared {
         Now { uptime: self.get_uptime(), wall_time: self.environment.get_wall_time() }
     }
 
-    /// Returns an id for a connection or link that no other has had.
-    pub(super) fn allocate_id(&self) -> u64 {
-        self.next_id.fetch_add(1, Ordering::Relaxed)
+    /// Starts a task on the calling thread, which [`Shared::stop_tasks`] aborts.
+    pub(super) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_on(&Handle::current(), task);
     }
 
-    /// Starts a task that [`Shared::stop_tasks`] aborts.
-    pub(super) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+    /// The same on the thread of the connection with `connection_id`.
+    pub(super) fn spawn_connection(&self, connection_id: u64, task: impl Future<Output = ()> + Send + 'static) {
+        match &self.socket_groups.get_group(connection_id).runtime {
+            Some(runtime) => self.spawn_on(runtime, task),
+            None => self.spawn(task),
+        }
+    }
+
+    fn spawn_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
         if let Some(tasks) = &mut *self.tasks.lock() {
             while tasks.try_join_next().is_some() {}
-            tasks.spawn(task);
+            tasks.spawn_on(task, runtime);
         }
     }
 

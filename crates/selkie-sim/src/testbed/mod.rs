@@ -173,6 +173,7 @@ impl Testbed {
                 config.disk_budget_mb = self.plan.workload.network.disk_budget_mb.unwrap_or(config.disk_budget_mb);
                 config.max_member_connections = Some(self.plan.members.online.len()).filter(|&count| count > 8192);
                 config.verifier_threads = NonZeroUsize::new(core_count.saturating_sub(1).max(1));
+                config.socket_threads = (core_count == 0).then_some(0);
             })?;
             // Consecutive ports are unique on a host. Random ones spread concurrent runs over the cores.
             let slot = match self.shard.get_machine_count() {
