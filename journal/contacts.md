@@ -51,8 +51,9 @@ then silently became the other's, and that one read the replies. An acceptor cou
 A split gives both acceptors the records that they would have as requesters. Each device moves its chat to that of its own pair. A copy names its pair, because it
 can precede the split.
 
-**Limit.** The record of a removal has no pair. One that is made before the split has reached every device can delete the other acceptor's chat on
-another device, or be undone by that device's records. An expected failure covers the undoing; the deletion follows from the code, and was not reproduced.
+The record of a removal at first had no pair, so it deleted the other acceptor's chat on another device, or was undone by that device's records.
+It now names the acceptor's own id, and a device with another pair answers with a split. Splitting at every removal would be simpler, but would keep the
+invite's secret, which decrypts the removed contact's introductions. Copies and an inbox's exclusions name that id too: a change of the inbox had blocked the other acceptor.
 
 ## Messages that precede their key
 

@@ -32,11 +32,14 @@ pub enum Standing {
     Ignored = 0,
     Open = 1,
     Blocked = 2,
+    /// A bound invite that the user has removed. The record has only its id and `removed_acceptor_id`. A device that has bound
+    /// another acceptor splits it.
+    AcceptorRemoved = 3,
     /// An invite whose acceptors have records of their own, because the devices had bound different ones. It has no pair,
     /// and gets no chat.
-    Split = 3,
+    Split = 4,
     /// The record has only its id.
-    Removed = 4,
+    Removed = 5,
 }
 
 #[derive(Message, Clone, PartialEq, Zeroize)]
@@ -76,6 +79,9 @@ pub struct ContactRecord {
     /// Whether nobody can tell who has accepted the invite first, so that only the user may bind it.
     #[prost(bool, tag = "13")]
     pub is_contested: bool,
+    /// The [`Self::derive_pair_record_id`] of an invite before it became [`Standing::AcceptorRemoved`].
+    #[prost(sfixed64, optional, tag = "14")]
+    pub removed_acceptor_id: Option<i64>,
 }
 
 /// One of a contact's inboxes.
@@ -142,6 +148,19 @@ impl ContactRecord {
         Self { standing, pair_secret: vec![], announcements: vec![], acknowledged_location: vec![], ..self.clone() }
     }
 
+    /// Returns the record of this contact's removal.
+    #[must_use]
+    pub fn to_removed(&self) -> Self {
+        let removed_acceptor_id = self.extract_acceptor().map(|acceptor| acceptor.id);
+        let standing = if removed_acceptor_id.is_some() { Standing::AcceptorRemoved } else { Standing::Removed };
+        Self { removed_acceptor_id, ..Self::from_standing(self.id, standing) }
+    }
+
+    /// Returns an id that means the same pair on all devices, which the id of a bound invite need not.
+    pub fn derive_pair_record_id(&self) -> i64 {
+        self.extract_acceptor().map_or(self.id, |acceptor| acceptor.id)
+    }
+
     /// For a bound invite, returns the record that its acceptor would have as a requester.
     pub fn extract_acceptor(&self) -> Option<Self> {
         let pair_secret = self.pair_secret.as_slice().try_into().ok().filter(|_| self.role() == Role::Inviter)?;
@@ -173,7 +192,9 @@ impl ContactRecord {
         let winner = std::cmp::min_by_key(self, other, rank_pair);
         let mut merged = Self { standing: standing.into(), ..winner.clone() };
         if !merged.has_chat() {
-            return Self::from_standing(self.id, standing);
+            let removed_acceptor_id = self.removed_acceptor_id.max(other.removed_acceptor_id);
+            let removed_acceptor_id = removed_acceptor_id.filter(|_| standing == Standing::AcceptorRemoved);
+            return Self { removed_acceptor_id, ..Self::from_standing(self.id, standing) };
         }
         for record in [self, other].into_iter().filter(|record| record.has_chat()) {
             merged.name = merged.name.min(record.name.clone());
@@ -281,7 +302,8 @@ pub struct InboxRecord {
     pub is_published: bool,
     #[prost(bool, tag = "6")]
     pub is_withdrawn: bool,
-    /// The contacts that were blocked before its creation, and must never learn its address. Sorted.
+    /// The contacts that were blocked before its creation, and must never learn its address, each by its
+    /// [`ContactRecord::derive_pair_record_id`]. Sorted.
     #[prost(sfixed64, repeated, tag = "7")]
     pub excluded_ids: Vec<i64>,
 }
@@ -334,6 +356,9 @@ mod tests {
             assert!(first.merge(&second) == second.merge(&first), "{index}");
             assert!(first.merge(&second).merge(&third) == first.merge(&second.merge(&third)), "{index}");
             assert!(first.merge(&second).is_valid(), "{index}");
+            // A removal erases the fields that a split would restore, so the two are not associative.
+            let removed = third.to_removed();
+            assert!(removed.merge(&removed) == removed && first.merge(&removed) == removed.merge(&first), "{index}");
         }
     }
 }

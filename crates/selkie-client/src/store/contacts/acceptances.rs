@@ -6,7 +6,7 @@ use super::requests::read_request;
 use super::{StoredContact, get_chat, read_record};
 use crate::Result;
 use crate::contact::record::{ContactRecord, Role, Standing};
-use crate::store::Store;
+use crate::store::{ChannelId, Store};
 
 /// A sender chooses among the open epochs, so two messages whose epochs differ by at most this have no known order.
 const MAX_UNORDERED_EPOCH_DIFFERENCE: u64 = 1;
@@ -23,7 +23,7 @@ impl Store {
                        WHERE invite_id = ?1 AND epoch <= (SELECT min(epoch) FROM requests WHERE invite_id = ?1) + ?2";
             let acceptors = self.query_rows(sql, (invite.id, MAX_UNORDERED_EPOCH_DIFFERENCE), read_request)?;
             match <[_; 1]>::try_from(acceptors) {
-                Ok([acceptor]) => self.bind_invite(invite.clone(), acceptor).map(drop)?,
+                Ok([acceptor]) => self.bind_invite(invite.clone(), acceptor, now).map(drop)?,
                 Err(_) => self.merge_and_share(&ContactRecord { is_contested: true, ..invite.clone() }).map(drop)?,
             }
         }
@@ -34,53 +34,86 @@ impl Store {
     }
 
     /// Gives `invite` the pair of `acceptor`, and returns the result.
-    pub(super) fn bind_invite(&self, invite: ContactRecord, acceptor: ContactRecord) -> Result<ContactRecord> {
+    pub(super) fn bind_invite(
+        &self,
+        invite: ContactRecord,
+        acceptor: ContactRecord,
+        now: Timestamp,
+    ) -> Result<ContactRecord> {
         let record =
             ContactRecord { pair_secret: acceptor.pair_secret, announcements: acceptor.announcements, ..invite };
         self.merge_and_share(&record)?;
-        self.acknowledge_address(&record).map(|()| record)
+        self.acknowledge_address(&record)?;
+        self.enforce_exclusions(now).map(|()| record)
     }
 
     /// Merges `record` if it would give an invite a second pair, or a pair a second chat, and then returns the result. That
     /// splits the invite: each acceptor gets the record that it would have as a requester, which is the same on all devices.
     pub(super) fn separate_acceptors(&self, record: &ContactRecord) -> Result<Option<ContactRecord>> {
+        if let Some(acceptor_id) = record.removed_acceptor_id {
+            self.merge_record(&ContactRecord::from_standing(acceptor_id, Standing::Removed), None)?;
+        }
         let stored = self.load_contact(record.id)?.map(|stored| stored.record);
         let merged = stored.as_ref().unwrap_or(record).merge(record);
-        let hint_key = record.derive_receiving_key().map(|key| key.derive_hint_key().0);
-        let sql = "SELECT record FROM contacts WHERE hint_key = ? AND id != ?";
-        let twin: Option<ContactRecord> = self.query_optional(sql, (hint_key, record.id), read_record)?;
-        let has_conflict = merged.standing() == Standing::Split || twin.is_some();
-        if !has_conflict || merged.role() != Role::Inviter || !merged.has_chat() {
-            if let Some(invite) = twin.filter(|twin| twin.role() == Role::Inviter) {
-                self.split_invite(&invite)?;
-            }
-            return Ok(None);
-        }
-        self.split_invite(&merged)?;
-        record.extract_acceptor().map(|acceptor| self.merge_and_share(&acceptor)).transpose()?;
-        Ok(Some(merged.to_split()))
+        let acceptor = record.extract_acceptor();
+        let invite = match merged.standing() {
+            Standing::Split => Some(merged),
+            Standing::AcceptorRemoved => stored.into_iter().chain([record.clone()]).find(|invite| {
+                invite.extract_acceptor().is_some_and(|acceptor| Some(acceptor.id) != merged.removed_acceptor_id)
+            }),
+            Standing::Open | Standing::Blocked if self.has_own_record(acceptor.as_ref())? => Some(merged),
+            _ => None,
+        };
+        let Some(invite) = invite else {
+            let hint_key = record.derive_receiving_key().map(|key| key.derive_hint_key().0);
+            let sql = "SELECT record FROM contacts WHERE hint_key = ? AND id != ?";
+            let twin: Option<ContactRecord> = self.query_optional(sql, (hint_key, record.id), read_record)?;
+            let invite = twin.filter(|twin| twin.role() == Role::Inviter);
+            return invite.map_or(Ok(()), |invite| self.split_invite(&invite)).map(|()| None);
+        };
+        self.split_invite(&invite)?;
+        acceptor.map(|acceptor| self.merge_and_share(&acceptor)).transpose()?;
+        Ok(Some(invite.to_split()))
+    }
+
+    /// Whether the user has accepted `acceptor` as a requester, and maybe blocked or removed it since.
+    fn has_own_record(&self, acceptor: Option<&ContactRecord>) -> Result<bool> {
+        let stored = acceptor.map(|acceptor| self.load_contact(acceptor.id)).transpose()?.flatten();
+        Ok(stored.is_some_and(|stored| stored.record.standing() != Standing::Ignored))
     }
 
     /// Moves this device's chat of `invite`, with its name and messages, to the record of the acceptor that it has bound.
     fn split_invite(&self, invite: &ContactRecord) -> Result<()> {
-        if let Some(StoredContact { record, channel_id: Some(chat_id) }) = self.load_contact(invite.id)?
-            && let Some(acceptor) = record.extract_acceptor()
-        {
-            self.execute("UPDATE contacts SET channel_id = NULL, hint_key = NULL WHERE id = ?", [invite.id])?;
-            for (table, column) in
-                [("channels", "secret"), ("outbox", "channel_secret"), ("outbox_items", "channel_secret")]
-            {
-                self.execute(
-                    &format!("UPDATE {table} SET {column} = ? WHERE {column} = ?"),
-                    [&acceptor.secret, &record.secret],
-                )?;
-            }
-            // Another device can have removed the acceptor's own record already.
-            match self.merge_record(&acceptor, Some(chat_id))? {
-                Some(merged) => self.share_record(merged)?,
-                None => self.delete_chat(chat_id, &get_chat(&acceptor))?,
+        if let Some(StoredContact { record, channel_id: Some(chat_id) }) = self.load_contact(invite.id)? {
+            let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE channel_secret = ?)";
+            match record.extract_acceptor() {
+                Some(acceptor) => self.move_chat(chat_id, &record, &acceptor)?,
+                // The chat stays, as a blocked one, to show the texts that have no recipient.
+                None if self.query_value(sql, [&record.secret])? => {}
+                None => self.delete_unbound_chat(chat_id, &record)?,
             }
         }
         self.merge_record(&invite.to_split(), None)?.map_or(Ok(()), |merged| self.share_record(merged))
+    }
+
+    fn move_chat(&self, chat_id: ChannelId, invite: &ContactRecord, acceptor: &ContactRecord) -> Result<()> {
+        self.execute("UPDATE contacts SET channel_id = NULL, hint_key = NULL WHERE id = ?", [invite.id])?;
+        for (table, column) in
+            [("channels", "secret"), ("outbox", "channel_secret"), ("outbox_items", "channel_secret")]
+        {
+            let sql = format!("UPDATE {table} SET {column} = ? WHERE {column} = ?");
+            self.execute(&sql, [&acceptor.secret, &invite.secret])?;
+        }
+        // Another device can have removed the acceptor's own record already.
+        match self.merge_record(acceptor, Some(chat_id))? {
+            Some(merged) => self.share_record(merged),
+            None => self.delete_chat(chat_id, &get_chat(acceptor)),
+        }
+    }
+
+    /// Deletes this device's chat of a split `invite`. The record stays, because the acceptors' introductions need its key.
+    pub(super) fn delete_unbound_chat(&self, chat_id: ChannelId, invite: &ContactRecord) -> Result<()> {
+        self.execute("UPDATE contacts SET channel_id = NULL WHERE id = ?", [invite.id])?;
+        self.delete_chat(chat_id, &get_chat(invite))
     }
 }

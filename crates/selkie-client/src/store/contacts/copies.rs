@@ -3,6 +3,8 @@
 use prost::Message;
 use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, Timestamp};
 
+use super::read_record;
+use crate::contact::record::ContactRecord;
 use crate::store::{ChannelId, Delivery, Store};
 use crate::{ItemKind, MessageUid, Result};
 
@@ -14,6 +16,7 @@ const MAX_PART_BYTES: usize = MAX_PAYLOAD_BYTES - 64;
 #[derive(Message)]
 #[prost(skip_debug)]
 struct CopyPart {
+    /// See [`ContactRecord::derive_pair_record_id`]. It tells whether the contact was removed.
     #[prost(sfixed64, tag = "1")]
     contact_id: i64,
     #[prost(bytes, tag = "2")]
@@ -28,7 +31,7 @@ struct CopyPart {
     part_index: u32,
     #[prost(bytes, tag = "6")]
     content: Vec<u8>,
-    /// The first 8 bytes of the contact's `hint_key`. Two devices can have bound one `contact_id` to different people.
+    /// The first 8 bytes of the contact's `hint_key`, which find its chat.
     #[prost(bytes, tag = "7")]
     pair_id: Vec<u8>,
 }
@@ -40,16 +43,14 @@ impl Store {
             return Ok(());
         }
         let Some(device_channel) = self.find_device_channel()? else { return Ok(()) };
-        let sql = "SELECT contacts.id, substr(hint_key, 1, 8), payload FROM outbox JOIN channels ON secret = channel_secret
+        let sql = "SELECT record, substr(hint_key, 1, 8), payload FROM outbox JOIN channels ON secret = channel_secret
                    JOIN contacts ON channel_id = channels.id WHERE uid = ? AND silent_length IS NULL AND +hint_key IS NOT NULL";
-        let Some((contact_id, pair_id, text)) =
-            self.query_optional(sql, [uid.0], |row| <(i64, Vec<u8>, Vec<u8>)>::try_from(row))?
-        else {
-            return Ok(());
-        };
+        let row: Option<(ContactRecord, Vec<u8>, Vec<u8>)> =
+            self.query_optional(sql, [uid.0], |row| Ok((read_record(row)?, row.get(1)?, row.get(2)?)))?;
+        let Some((record, pair_id, text)) = row else { return Ok(()) };
         for (part_index, content) in (0..).zip(text.chunks(MAX_PART_BYTES).chain(text.is_empty().then_some(&[][..]))) {
             let part = CopyPart {
-                contact_id,
+                contact_id: record.derive_pair_record_id(),
                 pair_id: pair_id.clone(),
                 uid: uid.0.into(),
                 epoch: u32::try_from(epoch.0).unwrap_or(u32::MAX),

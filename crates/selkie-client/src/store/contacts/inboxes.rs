@@ -66,7 +66,7 @@ impl Store {
         let records: Vec<ContactRecord> =
             self.query_rows("SELECT record FROM contacts WHERE known_location IS NULL", [], read_record)?;
         let has_ended = |record: &&ContactRecord| matches!(record.standing(), Standing::Blocked | Standing::Removed);
-        let ended_ids = records.iter().filter(has_ended).map(|record| record.id);
+        let ended_ids = records.iter().filter(has_ended).map(ContactRecord::derive_pair_record_id);
         self.add_successor(secret, ended_ids.collect(), self.get_current_date(now)?, now)
     }
 
@@ -76,9 +76,12 @@ impl Store {
         let records = self.load_inbox_records("NOT is_published")?;
         let Some(current) = records.last() else { return Ok(()) };
         let excluded_ids = collect_excluded_ids(&records, BTreeSet::new());
-        for &id in &excluded_ids {
-            if let Some(stored) = self.load_contact(id)?.filter(|stored| stored.record.standing() == Standing::Open) {
-                self.merge_contact(&ContactRecord { standing: Standing::Blocked.into(), ..stored.record })?;
+        if !excluded_ids.is_empty() {
+            let sql = "SELECT record FROM contacts WHERE known_location IS NOT NULL";
+            for record in self.query_rows(sql, [], read_record::<ContactRecord>)? {
+                if [record.id, record.derive_pair_record_id()].iter().any(|id| excluded_ids.binary_search(id).is_ok()) {
+                    self.merge_contact(&ContactRecord { standing: Standing::Blocked.into(), ..record })?;
+                }
             }
         }
         if excluded_ids == current.excluded_ids {

@@ -125,8 +125,12 @@ impl Store {
 
     /// Blocks or removes the contact `name`, on all devices.
     pub(crate) fn end_contact(&self, name: &str, standing: Standing) -> Result<()> {
-        let record = ContactRecord { standing: standing.into(), ..self.find_contact(name)? };
-        self.merge_and_share_urgently(&record)
+        let record = self.find_contact(name)?;
+        match (record.standing(), standing) {
+            (Standing::Split, Standing::Removed) => self.delete_unbound_chat(self.find_channel(name)?.id, &record),
+            (_, Standing::Removed) => self.merge_and_share_urgently(&record.to_removed()),
+            _ => self.merge_and_share_urgently(&ContactRecord { standing: standing.into(), ..record }),
+        }
     }
 
     /// Returns the contacts in the order of their creation on this device.

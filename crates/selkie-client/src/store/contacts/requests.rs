@@ -73,6 +73,11 @@ impl Store {
 
     /// Deletes the request that has become `record`, and for a blocked or removed invite all of its requests.
     pub(super) fn settle_request(&self, record: &ContactRecord) -> Result<()> {
+        if record.standing() == Standing::AcceptorRemoved {
+            // Another device can have bound one of the requesters, and will then supply its key.
+            let sql = "UPDATE held_messages SET request_id = NULL WHERE request_id IN (SELECT id FROM requests WHERE invite_id = ?)";
+            self.execute(sql, [record.id])?;
+        }
         if !matches!(record.standing(), Standing::Open | Standing::Split) {
             return self.execute("DELETE FROM requests WHERE ? IN (id, invite_id)", [record.id]).map(drop);
         }
@@ -105,7 +110,7 @@ impl Store {
         let sql = "SELECT record FROM requests JOIN contacts ON contacts.id = invite_id JOIN channels ON channels.id = channel_id
                    WHERE requests.id = ? AND name = ? AND hint_key IS NULL AND known_location IS NOT NULL";
         let record = match self.query_optional(sql, (record.id, name), read_record)? {
-            Some(invite) => self.bind_invite(invite, record)?,
+            Some(invite) => self.bind_invite(invite, record, now)?,
             None => {
                 self.add_contact(&record)?;
                 self.announce_address(&record, now)?;

@@ -15,6 +15,17 @@ fn create_reused_invite(seed: u64) -> (Phones, [Device; 4]) {
     (phones, [phone, laptop, bob, carol])
 }
 
+/// Each device gets one acceptance first: the phone Bob's, and the laptop Carol's.
+fn bind_different_acceptors(phones: &mut Phones, [phone, laptop, bob, carol]: [Device; 4]) {
+    phones.flush(bob);
+    while phones.read(phone, 1.0) {}
+    let earlier_messages = std::mem::take(&mut phones.messages);
+    phones.flush(carol);
+    while phones.read(laptop, 1.0) {}
+    phones.messages.extend(earlier_messages);
+    assert_eq!([phones.take_lines(phone), phones.take_lines(laptop)], [["bob: from bob"], ["bob: from carol"]]);
+}
+
 fn list_names(phones: &Phones, device: Device) -> Vec<String> {
     let mut names = Vec::from_iter(phones.stores[device].list_contacts().unwrap().into_iter().map(|entry| entry.name));
     names.sort();
@@ -66,14 +77,7 @@ fn devices_that_have_bound_different_acceptors_keep_their_chats_and_gain_the_oth
     for seed in 0..24 {
         let (mut phones, [phone, laptop, bob, carol]) = create_reused_invite(seed);
         let tablet = phones.add_device(phone);
-        // Each device gets one acceptance first.
-        phones.flush(bob);
-        while phones.read(phone, 1.0) {}
-        let earlier_messages = std::mem::take(&mut phones.messages);
-        phones.flush(carol);
-        while phones.read(laptop, 1.0) {}
-        phones.messages.extend(earlier_messages);
-        assert_eq!([phones.take_lines(phone), phones.take_lines(laptop)], [["bob: from bob"], ["bob: from carol"]]);
+        bind_different_acceptors(&mut phones, [phone, laptop, bob, carol]);
         // The phone's user can also have accepted Carol's request.
         let carol_name = if seed % 2 == 0 { "bob-2" } else { "carol" };
         if carol_name == "carol" {
@@ -104,21 +108,88 @@ fn devices_that_have_bound_different_acceptors_keep_their_chats_and_gain_the_oth
     }
 }
 
-/// The record of a removal names the invite, and not the acceptor that its device has bound.
 #[test]
-#[should_panic(expected = "known issue: the removal of one acceptor")]
-fn known_issue_removal_of_one_acceptor_is_undone_by_the_other_device() {
+fn removal_of_one_acceptor_holds_on_all_devices_and_spares_the_other() {
+    for seed in 0..24 {
+        let (mut phones, [phone, laptop, bob, carol]) = create_reused_invite(seed);
+        let tablet = phones.add_device(phone);
+        bind_different_acceptors(&mut phones, [phone, laptop, bob, carol]);
+        if seed % 2 == 0 {
+            phones.flush(laptop);
+        }
+        // The laptop lists Bob's acceptance as a request.
+        if seed % 3 == 0 {
+            while phones.read(laptop, 1.0) {}
+        }
+        phones.stores[laptop].end_contact("bob", Standing::Removed).unwrap();
+        phones.send(phone, "bob", "for bob");
+        // Both still carry their introductions.
+        for device in [bob, carol] {
+            phones.send(device, "alice", "again");
+            phones.flush(device);
+        }
+        let mut devices = [phone, laptop, tablet];
+        for _ in 0..3 {
+            devices.shuffle(&mut phones.rng);
+            phones.run(&devices);
+        }
+        phones.run(&[bob, carol]);
+        assert_eq!(phones.take_lines(phone), ["bob: again"], "seed {seed}");
+        assert_eq!(phones.stores[phone].list_history("bob", None, 9).unwrap().len(), 3, "seed {seed}");
+        for device in [laptop, tablet] {
+            let [name] = &list_names(&phones, device)[..] else { panic!("seed {seed}: expected one contact") };
+            let lines = [": again", ": from bob", "> for bob"].map(|suffix| format!("{name}{suffix}"));
+            assert_eq!(phones.take_lines(device), lines, "seed {seed}");
+        }
+        assert_eq!(list_names(&phones, phone), ["bob"], "seed {seed}");
+        assert!(devices.iter().all(|&device| phones.stores[device].list_contact_requests().unwrap().is_empty()));
+        assert_eq!([phones.take_lines(bob), phones.take_lines(carol)], [vec!["alice: for bob"], vec![]]);
+    }
+}
+
+#[test]
+fn removal_of_the_only_acceptor_erases_the_invite_on_all_devices() {
+    for seed in 0..8 {
+        let (mut phones, [phone, laptop, bob, carol]) = create_reused_invite(seed);
+        phones.run(&[bob, phone]);
+        phones.stores[phone].end_contact("bob", Standing::Removed).unwrap();
+        phones.run(&[phone, carol, laptop, phone]);
+        for store in [&phones.stores[phone], &phones.stores[laptop]] {
+            let records: Vec<ContactRecord> = store.query_rows(SELECT_CONTACTS, [], read_record).unwrap();
+            assert!(records.iter().all(|record| record.secret.is_empty()), "seed {seed}");
+            assert!(store.list_contact_requests().unwrap().is_empty());
+        }
+    }
+}
+
+#[test]
+fn requester_that_was_removed_does_not_return_as_the_acceptor_of_another_device() {
     let (mut phones, [phone, laptop, bob, carol]) = create_reused_invite(1);
-    phones.flush(bob);
-    while phones.read(phone, 1.0) {}
-    let earlier_messages = std::mem::take(&mut phones.messages);
     phones.flush(carol);
     while phones.read(laptop, 1.0) {}
-    phones.messages.extend(earlier_messages);
-    assert_eq!([phones.take_lines(phone), phones.take_lines(laptop)], [["bob: from bob"], ["bob: from carol"]]);
-    phones.stores[laptop].end_contact("bob", Standing::Removed).unwrap();
-    phones.flush(laptop);
-    phones.run(&[phone, laptop, phone, laptop, phone]);
-    assert_eq!(phones.stores[phone].list_history("bob", None, 9).unwrap().len(), 1);
-    assert_eq!(list_names(&phones, laptop).len(), 1, "known issue: the removal of one acceptor is undone");
+    phones.run(&[bob]);
+    while phones.read(phone, 1.0) {}
+    let (store, time) = (&phones.stores[phone], phones.time);
+    store.accept_contact_request(&store.list_contact_requests().unwrap()[0].id, "carol", time).unwrap();
+    store.end_contact("carol", Standing::Removed).unwrap();
+    phones.run(&[laptop, phone, laptop]);
+    for device in [phone, laptop] {
+        let contacts = phones.stores[device].list_contacts().unwrap();
+        assert!(contacts.iter().all(|contact| contact.state != ContactState::Active));
+        assert_eq!(phones.stores[device].list_contact_requests().unwrap()[0].text, b"from bob");
+    }
+}
+
+#[test]
+fn inbox_that_excludes_one_acceptor_does_not_block_the_other() {
+    for seed in 0..8 {
+        let (mut phones, [phone, laptop, bob, carol]) = create_reused_invite(seed);
+        bind_different_acceptors(&mut phones, [phone, laptop, bob, carol]);
+        phones.stores[laptop].end_contact("bob", Standing::Blocked).unwrap();
+        phones.change_inbox(laptop).unwrap();
+        phones.run(&[laptop, phone, laptop, phone]);
+        let contacts = phones.stores[phone].list_contacts().unwrap();
+        let states = Vec::from_iter(contacts.iter().map(|contact| (&contact.name[..], contact.state)));
+        assert_eq!(states, [("bob", ContactState::Active), ("bob-2", ContactState::Blocked)], "seed {seed}");
+    }
 }
