@@ -23,6 +23,8 @@ pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_fi
 pub use network::clock::Now;
 pub use network::load_reporter::OwnLimits;
 pub use relay::{Relay, RelaySetup};
+pub use roles::shard_store::scan_stored_shards;
+pub use roles::shared::status::ShardStatus;
 #[cfg(any(test, feature = "testing"))]
 pub use roles::store::import_complete_epoch;
 pub use roles::store::{compute_sustained_rate, scan_stored_messages};

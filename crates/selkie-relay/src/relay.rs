@@ -1,5 +1,6 @@
 //! Routes events to the roles.
 
+mod bulk_frames;
 mod completions;
 mod large_frames;
 
@@ -19,19 +20,20 @@ use crate::common::context::Context;
 use crate::common::read_pacer::ReadPacer;
 use crate::common::stream::{SealedRequest, StreamKey};
 use crate::common::timers::{Timer, find_slot};
+use crate::network::bulk::Destination;
 use crate::network::clock::{ChainHead, ClockSample, EpochFloor, MAX_DISAGREEMENT_MS, NetworkClock};
-use crate::network::flow::Subject;
 use crate::network::load_reporter::{LoadReporter, OwnLimits};
 use crate::roles::Role;
 use crate::roles::coordinator::Coordinator;
 use crate::roles::fanout::Fanout;
 use crate::roles::proxy::{Proxy, carry_pass_request};
 use crate::roles::second_hop::SecondHop;
+use crate::roles::shard_store::ShardStore;
 use crate::roles::shared::forwarding::Priority;
-use crate::roles::shared::status::Status;
+use crate::roles::shared::status::{ShardStatus, Status};
 use crate::roles::store::Store;
 use crate::roles::validator::{Validator, ValidatorEvent};
-use crate::{Action, Counters, Event, Now};
+use crate::{Action, ClientAction, Counters, Event, Now};
 
 /// What a relay is made from.
 pub struct RelaySetup {
@@ -66,6 +68,7 @@ pub struct Relay {
     store: Store,
     fanout: Fanout,
     second_hop: SecondHop,
+    shard_store: ShardStore,
 }
 
 /// What the roles' timeouts depend on, besides their own state.
@@ -91,7 +94,9 @@ impl Relay {
         let validator = Validator::load(&mut context, storage, setup.verifier_threads)?;
         let store = Store::load(&mut context, storage)?;
         let (clock_records, lease) = (ClockRecords::load(context.id, storage), setup.network.parameters().lease());
-        let status = Status { store: store.get_status().clone(), ..Status::default() };
+        let shard_store = ShardStore::load(storage)?;
+        let status =
+            Status { store: store.get_status().clone(), shards: shard_store.get_status(), ..Status::default() };
         Ok(Self {
             clock: NetworkClock::new(
                 context.id,
@@ -112,6 +117,7 @@ impl Relay {
             store,
             fanout: Fanout::new(),
             second_hop: SecondHop::new(setup.max_member_connections),
+            shard_store,
             chain,
             context,
         })
@@ -206,6 +212,11 @@ impl Relay {
         &self.status.store.custody
     }
 
+    /// The shards of attachments that the relay holds.
+    pub fn get_shard_status(&self) -> ShardStatus {
+        self.shard_store.get_status()
+    }
+
     /// Totals since the start.
     pub fn get_counters(&self) -> &Counters {
         &self.context.counters
@@ -257,9 +268,14 @@ impl Relay {
     /// Takes the next action.
     pub fn poll_action(&mut self) -> Option<Action> {
         let action = self.context.actions.pop_front();
-        if action.is_none() {
+        match &action {
+            Some(Action::Send(_, frame)) => self.context.bulk.record_frame(self.context.uptime, frame),
+            Some(Action::Client(ClientAction::Send(_, frame))) => {
+                self.context.bulk.record_frame(self.context.uptime, frame)
+            }
+            Some(_) => {}
             // Rewinds the ring, which would otherwise cycle through all the memory of its longest burst.
-            self.context.actions.clear();
+            None => self.context.actions.clear(),
         }
         action
     }
@@ -276,6 +292,7 @@ impl Relay {
             Event::LinkDown(peer) => {
                 self.context.peers.get_writable().handle_link_down(peer);
                 self.context.flow.handle_link_down(peer);
+                self.context.bulk.remove_destination(Destination::Peer(peer));
                 self.chain.handle_link_down(peer);
                 self.for_each_role(|role, context, chain| role.handle_link_down(context, chain, peer));
                 self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
@@ -326,6 +343,7 @@ impl Relay {
             self.context.send(peer, report);
         }
         self.context.set_timer(Timer::Peers, self.context.peers.poll_timeout());
+        self.flush_bulk_frames();
     }
 
     fn set_time(&mut self, now: Now) {
@@ -337,13 +355,14 @@ impl Relay {
     }
 
     fn for_each_role(&mut self, mut visit: impl FnMut(&mut dyn Role, &mut Context, &Chain)) {
-        let roles: [&mut dyn Role; 6] = [
+        let roles: [&mut dyn Role; 7] = [
             &mut self.proxy,
             &mut self.coordinator,
             &mut self.validator,
             &mut self.store,
             &mut self.fanout,
             &mut self.second_hop,
+            &mut self.shard_store,
         ];
         for role in roles {
             visit(role, &mut self.context, &self.chain);
@@ -413,6 +432,7 @@ impl Relay {
         let (context, chain) = (&mut self.context, &mut self.chain);
         if std::mem::replace(&mut self.conditions, conditions) != conditions {
             context.timers.expire_all();
+            context.bulk.handle_timeout(context.uptime, chain.get_directory(), self.load_reporter.own_limits);
             chain.list_marked_relays().clone_into(&mut context.marked_ids);
         }
         if context.take_timer(Timer::DeferredFrames) {
@@ -457,7 +477,7 @@ impl Relay {
     }
 
     fn update_status(&mut self) {
-        self.status.store = self.store.get_status().clone();
+        (self.status.store, self.status.shards) = (self.store.get_status().clone(), self.shard_store.get_status());
         // The relays that stay report whether they need a departed relay's messages.
         let own_entry = self.chain.get_directory().get_relay(self.context.id);
         if own_entry.is_some_and(|relay| relay.has_departed(self.context.now.epoch())) {
@@ -524,10 +544,12 @@ impl Relay {
             }
             Body::Fragment(fragment) => log_refused_frame(self.handle_fragment(peer, &fragment)),
             Body::Acknowledgement(acknowledgement) => self.handle_acknowledgement(peer, acknowledgement),
+            Body::BulkFragment(fragment) => log_refused_frame(self.handle_bulk_fragment(peer, &fragment)),
+            Body::BulkAcknowledgement(sequence) => self.handle_bulk_acknowledgement(peer, sequence),
             Body::DelayNotice(notice) => self.handle_delay_notice(peer, notice),
             Body::StreamOpen(open) => self.handle_request(peer, open),
             Body::StreamCancel(wire::StreamCancel { stream_id }) => {
-                context.flow.cancel_frames(peer, Subject::Stream(stream_id));
+                context.cancel_frames(peer, stream_id);
                 self.for_each_role(|role, context, _| {
                     role.handle_cancel(context, StreamKey { proxy: peer, stream_id })
                 });
@@ -601,9 +623,8 @@ impl Relay {
             RequestKind::Read => self.store.handle_request(context, request),
             RequestKind::Tree | RequestKind::Registry => chain.handle_request(context, request),
             RequestKind::Pass => carry_pass_request(context, request),
-            RequestKind::ShardWrite | RequestKind::ShardRead | RequestKind::Unspecified => {
-                request.refuse(context, Rejection::malformed("request kind is unknown"))
-            }
+            RequestKind::ShardWrite | RequestKind::ShardRead => self.shard_store.handle_request(context, request),
+            RequestKind::Unspecified => request.refuse(context, Rejection::malformed("request kind is unknown")),
         }
     }
 }

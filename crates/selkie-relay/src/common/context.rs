@@ -13,6 +13,7 @@ use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureCheck
 use super::pauses::Pauses;
 use super::task::TaskResult;
 use super::timers::{Timer, Timers};
+use crate::network::bulk::{Bulk, Destination};
 use crate::network::flow::{Flow, Subject};
 use crate::network::peers::{Duty, Lateness, Liars, Peers};
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
@@ -82,6 +83,7 @@ pub(crate) struct Context {
     pub rng: ChaCha12Rng,
     pub peers: ReadOnly<Peers>,
     pub flow: Flow,
+    pub bulk: Bulk,
     pub checker: Arc<SignatureChecker>,
     pub counters: Counters,
     pub actions: VecDeque<Action>,
@@ -102,6 +104,7 @@ impl Context {
         Self {
             id,
             keys,
+            bulk: Bulk::new(id, network.genesis.clone()),
             network,
             now: now.wall_time,
             is_clock_checked: false,
@@ -147,6 +150,20 @@ impl Context {
             return Some(body);
         }
         self.flow.queue_frame(self.uptime, relay_id, subject, body)
+    }
+
+    /// Like [`Self::send_payload`], for a frame with a shard. The caller has made [`Bulk::check_room`].
+    pub fn send_shard(&mut self, relay_id: RelayId, stream_id: u64, body: Body) {
+        match relay_id != self.id && self.peers.is_linked(relay_id) {
+            true => self.bulk.queue_frame(self.uptime, relay_id, stream_id, body),
+            false => self.send(relay_id, body),
+        }
+    }
+
+    /// Drops the frames of a stream that still wait for the link to `peer`.
+    pub fn cancel_frames(&mut self, peer: RelayId, stream_id: u64) {
+        self.flow.cancel_frames(peer, Subject::Stream(stream_id));
+        self.bulk.cancel_frames(Destination::Peer(peer), stream_id);
     }
 
     /// Whether a frame of `subject` is on its way here over a slow link.

@@ -9,10 +9,13 @@ use selkie_protocol::{EncodedReply, Rejection, RelayId, ReplySealer, RequestKind
 use selkie_transport::FrameLimits;
 
 use super::context::Context;
+use crate::network::bulk::Destination;
 use crate::network::flow::Subject;
 
 /// Above the largest Publish. Only lists of tags, prefixes and ids make a request larger.
 pub(crate) const MAX_REGULAR_REQUEST_BYTES: usize = 72 << 10;
+/// Above the largest ShardRead.
+const MAX_SHARD_READ_BYTES: usize = 1 << 10;
 
 /// Identifies a request. It names the proxy, so it stays in this relay's memory and cannot be printed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,6 +31,14 @@ impl StreamKey {
 
     pub fn send(self, context: &mut Context, body: stream_reply::Body) {
         context.send_payload(self.proxy, Subject::Stream(self.stream_id), self.wrap_reply(body, false));
+    }
+
+    /// Sends a reply with a shard after all other frames, or ends the stream if too many wait.
+    pub fn send_shard(self, context: &mut Context, body: stream_reply::Body) {
+        match context.bulk.check_room(Destination::Peer(self.proxy)) {
+            Ok(()) => context.send_shard(self.proxy, self.stream_id, self.wrap_reply(body, false)),
+            Err(rejection) => self.refuse_openly(context, rejection),
+        }
     }
 
     /// Tells the phone to keep waiting.
@@ -60,7 +71,10 @@ impl SealedRequest {
     pub fn from_wire(context: &mut Context, proxy: RelayId, open: &wire::StreamOpen) -> Option<Self> {
         let (key, kind, length) = (StreamKey { proxy, stream_id: open.stream_id }, open.kind(), open.sealed.len());
         let max_bytes = match kind {
-            RequestKind::Subscribe | RequestKind::Read => FrameLimits::MEMBER.max_inbound_frame_bytes,
+            RequestKind::Subscribe | RequestKind::Read | RequestKind::ShardWrite => {
+                FrameLimits::MEMBER.max_inbound_frame_bytes
+            }
+            RequestKind::ShardRead => MAX_SHARD_READ_BYTES,
             _ => MAX_REGULAR_REQUEST_BYTES,
         };
         if length > max_bytes {
@@ -141,9 +155,11 @@ impl Responder {
         let is_from_registry = matches!(body, reply::Body::Registry(_));
         // These are their streams' only replies, and a new member must not wait for them behind large messages.
         let is_urgent = is_from_registry || matches!(body, reply::Body::Tree(_));
+        let is_shard = matches!(body, reply::Body::Shard(_));
         let reply = wire::SealedReply { ciphertext: self.sealer.seal_reply(body), is_last, is_deferrable };
         match stream_reply::Body::Reply(reply) {
             body if is_urgent => context.send(self.key.proxy, self.key.wrap_reply(body, is_from_registry)),
+            body if is_shard => self.key.send_shard(context, body),
             body => self.key.send(context, body),
         }
     }

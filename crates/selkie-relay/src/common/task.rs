@@ -68,11 +68,13 @@ pub enum Lane {
     Repair,
     /// Reads old messages for another store, as far as the bandwidth that other work leaves free allows.
     RepairReads,
+    /// Checks, writes and reads the shards of attachments.
+    Shards,
 }
 
 impl Lane {
     /// Every lane.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::MessageProofs,
         Self::AdmissionProofs,
         Self::Records,
@@ -82,6 +84,7 @@ impl Lane {
         Self::Reads,
         Self::Repair,
         Self::RepairReads,
+        Self::Shards,
     ];
 }
 

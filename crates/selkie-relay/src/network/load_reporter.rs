@@ -35,6 +35,8 @@ pub struct OwnLimits {
     pub capacity: Option<wire::Capacity>,
     /// Whether its writes keep waiting for those limits.
     pub is_exceeded: bool,
+    /// Whether it has used half of the burst of its bandwidth or of its monthly traffic, so that shards must give way.
+    pub lacks_spare_bytes: bool,
 }
 
 #[derive(Default)]

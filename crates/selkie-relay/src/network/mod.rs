@@ -1,5 +1,6 @@
 //! What a relay knows about the other relays: their health, the load of their links, and the network time.
 
+pub(crate) mod bulk;
 pub(crate) mod clock;
 pub(crate) mod disk_pressure;
 pub(crate) mod flow;

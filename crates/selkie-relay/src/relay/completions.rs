@@ -4,10 +4,11 @@ use super::Relay;
 use crate::chain;
 use crate::common::clock_records;
 use crate::common::task::{Completion, TaskResult};
-use crate::roles::{proxy, store, validator};
+use crate::roles::{proxy, shard_store, store, validator};
 
 impl TaskResult for store::Completion {}
 impl TaskResult for validator::Completion {}
+impl TaskResult for shard_store::Completion {}
 impl TaskResult for proxy::Completion {}
 impl TaskResult for proxy::VerifiedPasses {}
 impl TaskResult for chain::Completion {}
@@ -20,6 +21,7 @@ impl Relay {
             .or_else(|other| other.downcast().map(|result| self.validator.handle_completion(context, chain, *result)))
             .or_else(|other| other.downcast().map(|result| self.proxy.handle_completion(context, chain, *result)))
             .or_else(|other| other.downcast().map(|result| self.proxy.passes.handle_completion(*result)))
+            .or_else(|other| other.downcast().map(|result| self.shard_store.handle_completion(context, *result)))
             .or_else(|other| other.downcast().map(|result| chain.handle_completion(context, *result)))
             .or_else(|other| {
                 other.downcast::<clock_records::Completion>().map(|_| self.clock_records.finish_write(context))

@@ -4,6 +4,7 @@ pub(crate) mod coordinator;
 pub(crate) mod fanout;
 pub(crate) mod proxy;
 pub(crate) mod second_hop;
+pub(crate) mod shard_store;
 pub(crate) mod shared;
 pub(crate) mod store;
 pub(crate) mod validator;

@@ -20,7 +20,7 @@ use crate::common::stream::{SealedRequest, StreamKey};
 use crate::network::flow::{MIN_LARGE_BYTES, Subject};
 use crate::roles::Role;
 use crate::roles::shared::forwarding::{
-    MIN_COUNTED_REPLY_BYTES, Priority, cancel_stream, check_backlog, get_request_limits,
+    MIN_COUNTED_REPLY_BYTES, Priority, cancel_stream, check_backlog, get_request_limits, is_shard_reply,
 };
 
 /// The least limit on the weight of the open streams of one kind.
@@ -145,6 +145,7 @@ impl SecondHop {
     ) -> Option<wire::StreamReply> {
         let Some(&key) = self.proxy_keys.get(&(target, reply.stream_id)) else { return Some(reply) };
         let (stream, body) = (self.streams.get_mut(&key)?, reply.body?);
+        let kind = stream.kind;
         stream.reply_bytes += body.encoded_len().max(MIN_COUNTED_REPLY_BYTES);
         if stream.reply_bytes > get_request_limits(stream.kind).max_reply_bytes {
             self.fail_streams(context, "has exceeded max_reply_bytes", |other| other.stream_id == reply.stream_id);
@@ -160,7 +161,10 @@ impl SecondHop {
         if !matches!(&body, stream_reply::Body::Reply(sealed) if !sealed.is_last) {
             self.remove_stream(key);
         }
-        key.send(context, body);
+        match &body {
+            stream_reply::Body::Reply(sealed) if is_shard_reply(kind, sealed) => key.send_shard(context, body),
+            _ => key.send(context, body),
+        }
         None
     }
 
@@ -182,9 +186,9 @@ impl SecondHop {
         priority: Priority,
     ) -> Result<(), Rejection> {
         let (proxy, kind) = (request.key.proxy, request.kind);
-        if !matches!(kind, RequestKind::Read | RequestKind::Publish) || target == context.id {
+        if !matches!(kind, RequestKind::Read | RequestKind::ShardRead | RequestKind::Publish) || target == context.id {
             return Err(Rejection::malformed(
-                "next_relay_id must name another relay, and requires a Read or a Publish",
+                "next_relay_id must name another relay, and requires a Read, a ShardRead or a Publish",
             ));
         }
         if !context.peers.is_reachable(target) {
@@ -195,9 +199,9 @@ impl SecondHop {
         }
         check_backlog(context, target, kind, request.sealed.len())?;
         let has_capacity = self.has_capacity(kind, proxy, target)
-            && (kind == RequestKind::Read || self.has_flow_capacity(context, (proxy, target, priority)));
+            && (kind != RequestKind::Publish || self.has_flow_capacity(context, (proxy, target, priority)));
         let quota = match kind {
-            RequestKind::Read => {
+            RequestKind::Read | RequestKind::ShardRead => {
                 Some(self.read_quotas.entry(proxy).or_insert_with(|| TokenBucket::new(NETWORK_READ_RATE)))
             }
             _ => self.throttles.get_mut(&(proxy, target, priority)).map(|throttle| &mut throttle.quota),
@@ -272,7 +276,7 @@ impl Role for SecondHop {
     /// A message that has left stays open for its verdict, so that cancelling does not avoid the throttle.
     fn handle_cancel(&mut self, context: &mut Context, key: StreamKey) {
         if let Some(&Stream { target, stream_id, kind, .. }) = self.streams.get(&key)
-            && (kind == RequestKind::Read || context.flow.is_queued(target, Subject::Stream(stream_id)))
+            && (kind != RequestKind::Publish || context.flow.is_queued(target, Subject::Stream(stream_id)))
         {
             self.remove_stream(key);
             cancel_stream(context, target, stream_id);

@@ -297,7 +297,11 @@ impl Driver {
 
     fn update_status(&mut self) {
         let (capacity, is_exceeded) = (Some(self.shared.capacity), self.shared.send_limiter.is_overloaded());
-        self.relay.set_own_limits(OwnLimits { capacity, is_exceeded });
+        self.relay.set_own_limits(OwnLimits {
+            capacity,
+            is_exceeded,
+            lacks_spare_bytes: !self.shared.send_limiter.has_spare_bytes(),
+        });
         self.relay.set_replica_failure(self.registry.has_failed());
         let is_undialable = matches!(self.dial_back.dialability(), Dialability::Undialable(_));
         self.relay.set_undialable(is_undialable);
@@ -348,6 +352,9 @@ impl Driver {
         );
         metrics.repair_backlog_epochs.set(self.relay.get_repair_backlog());
         metrics.lost_epochs.set(self.relay.get_custody().unrecoverable_epochs);
+        let shards = self.relay.get_shard_status();
+        metrics.shard_bytes.set(shards.stored_bytes);
+        metrics.shard_pressure_ratio.set(shards.pressure);
         metrics.disk_used_bytes.set(self.storage.get_used_bytes());
         metrics.disk_budget_bytes.set(self.storage.get_budget_bytes());
         let heartbeat = self.relay.get_heartbeat();

@@ -9,6 +9,7 @@ use selkie_transport::FrameClass;
 pub(super) fn classify_frame(frame: &PeerFrame) -> FrameClass {
     let is_control = match &frame.body {
         Some(Body::Ping(_) | Body::Pong(_) | Body::FailureReport(_) | Body::Acknowledgement(_)) => true,
+        Some(Body::BulkAcknowledgement(_)) => true,
         Some(Body::Registry(message)) => !matches!(message.body, Some(registry_message::Body::BulkReplication(_))),
         Some(Body::Chain(message)) => !message.body.as_ref().is_some_and(is_bucket_transfer),
         Some(Body::StreamOpen(open)) => open.kind() == RequestKind::Registry,

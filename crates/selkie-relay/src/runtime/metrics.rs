@@ -56,6 +56,8 @@ define_metrics! {
     disk_budget_bytes: Gauge = "Configured maximum size of the data directory",
     disk_shortfall_bytes: Gauge = "By how much the file system is too small for the disk budget",
     disk_pressure_ratio: Gauge<f64> = "How far writes are ahead of what the disk sustains; refusals start at 0.37",
+    shard_bytes: Gauge = "Size of the shards of attachments in the data directory",
+    shard_pressure_ratio: Gauge<f64> = "How far shards are ahead of what the spare disk sustains; refusals start at 0.5",
     over_budget: Gauge = "1 if writes keep waiting for the bandwidth budget, or little of the monthly traffic is left",
     marked: Gauge = "1 if the checkpoint marks the relay as slow, so that phones avoid it",
     clock_offset_seconds: Gauge<f64> = "The wall clock minus the network time",
@@ -64,6 +66,9 @@ define_metrics! {
     accepted_messages: Counter = "Messages that the relay coordinated to acceptance",
     stored_messages: Counter = "Messages written to the store",
     deliveries: Counter = "Messages sent to subscribers and readers",
+    certified_parts: Counter = "Parts of attachments that the relay coordinated to a certificate",
+    stored_shards: Counter = "Shards written to the disk",
+    served_shards: Counter = "Shards sent to readers",
     forwarded_tokens: Counter = "Push tokens that a gateway has acknowledged",
     dropped_tokens: Counter = "Push tokens dropped because a gateway was unreachable or a store sent too many",
     rejections: Family<[(&'static str, String); 1], Counter> = "Phones' requests refused, by code",
@@ -117,6 +122,9 @@ impl Metrics {
         set_total(&self.accepted_messages, counters.accepted_messages);
         set_total(&self.stored_messages, counters.stored_messages);
         set_total(&self.deliveries, counters.deliveries);
+        set_total(&self.certified_parts, counters.certified_parts);
+        set_total(&self.stored_shards, counters.stored_shards);
+        set_total(&self.served_shards, counters.served_shards);
         for (code, &count) in &counters.rejections {
             set_total(&self.rejections.get_or_create(&[("code", code.name())]), count);
         }

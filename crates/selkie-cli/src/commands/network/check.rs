@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, ensure};
-use selkie_protocol::{Directory, Epoch, Group, RelayId, RelayInfo, Roster, WRITE_QUORUM};
+use selkie_protocol::{Directory, Epoch, Group, MAX_LOST_SHARDS, RelayId, RelayInfo, Roster, WRITE_QUORUM};
 
 use super::departures::{Departure, Handover};
 use super::links::{BrokenLinks, find_cut_off_relays};
@@ -32,6 +32,8 @@ pub(super) struct CheckInput<'a> {
     /// The relays with these names or ids count as unreachable.
     pub ignored_names: &'a [String],
     pub allows_lost_epochs: bool,
+    /// Whether the relay that goes down is certain to return with its disk.
+    pub keeps_disk: bool,
 }
 
 /// The input, and the relays that do not count although they have answered.
@@ -107,6 +109,7 @@ pub(super) fn check_network(input: &CheckInput) -> Result<()> {
     reasons.extend_from_slice(input.registry_problems);
     reasons.extend(check.find_roster_reason());
     reasons.extend(check.list_custody_reasons());
+    reasons.extend(check.find_shard_reason().filter(|_| !input.keeps_disk));
     if reasons.is_empty() {
         return Ok(());
     }
@@ -256,6 +259,26 @@ impl<'a> Check<'a> {
         })
     }
 
+    /// Nobody knows all stores of a part, so any relays that have lost shards of its epoch may be among them.
+    fn find_shard_reason(&self) -> Option<String> {
+        let relays = self.input.relays.iter().map(|relay| match self.is_unreachable_or_ignored(relay) {
+            true => (relay.id, &relay.name, u64::MAX),
+            false => (relay.id, &relay.name, relay.lost_end_epoch),
+        });
+        let departures = self.input.departures.iter().filter(|departure| departure.end_epoch <= self.input.epoch.0);
+        let losses = relays.chain(departures.map(|it| (it.id, &it.name, it.get_lost_end_epoch())));
+        let losses = Vec::from_iter(losses.filter(|&(.., end_epoch)| end_epoch > 0));
+        self.input.relays.iter().filter(|relay| !self.is_unreachable_or_ignored(relay)).find_map(|relay| {
+            let first_epoch = relay.first_shard_epoch?;
+            let others = losses.iter().filter(|&&(id, _, end_epoch)| id != relay.id && end_epoch > first_epoch);
+            let names = Vec::from_iter(others.map(|(_, name, _)| name.as_str()));
+            (names.len() >= MAX_LOST_SHARDS).then(|| {
+                let names = names.join(", ");
+                format!("a wipe could lose attachments, because {names} lack their shards (see --keep-disk)")
+            })
+        })
+    }
+
     fn list_custody_reasons(&self) -> impl Iterator<Item = String> {
         let present_relays =
             self.input.relays.iter().filter(|relay| !self.is_absent(relay) && !self.input.allows_lost_epochs);
@@ -267,7 +290,7 @@ impl<'a> Check<'a> {
             .filter(|departure| match departure.handover {
                 Handover::Pending => departure.end_epoch <= self.input.epoch.0,
                 Handover::PendingShares => !self.ignored_ids.contains(&departure.id),
-                Handover::Missing | Handover::Unreachable | Handover::Done => false,
+                Handover::Missing | Handover::PendingShards | Handover::Unreachable | Handover::Done => false,
             })
             .map(|departure| format!("the handover from {} is pending", departure.name));
         let uncertain_periods = self.input.uncertain_periods.iter().filter(|_| !self.input.allows_lost_epochs);
@@ -295,6 +318,7 @@ mod tests {
         handover: Option<Handover>,
         uncertain_periods: Vec<[u64; 2]>,
         allows_lost_epochs: bool,
+        keeps_disk: bool,
         first_retained_epoch: Epoch,
         /// The first epoch of the seat table.
         seat_table_epoch: Option<Epoch>,
@@ -318,6 +342,7 @@ mod tests {
                 handover: None,
                 uncertain_periods: Vec::new(),
                 allows_lost_epochs: false,
+                keeps_disk: false,
                 first_retained_epoch: Epoch(0),
                 seat_table_epoch: None,
             }
@@ -349,6 +374,7 @@ mod tests {
                 uncertain_periods: &self.uncertain_periods,
                 ignored_names,
                 allows_lost_epochs,
+                keeps_disk: self.keeps_disk,
             };
             judge(&input)
         }
@@ -413,6 +439,24 @@ mod tests {
                 list_groups(input.directory.get_roster(EPOCH).unwrap()).map(count_members).max().unwrap()
             })
         }
+    }
+
+    #[test]
+    fn fourth_loss_of_shards_is_refused_until_the_older_shards_have_expired() {
+        let mut fixture = Fixture::new(12);
+        fixture.remove_relays(1);
+        fixture.relays.iter_mut().for_each(|relay| relay.first_shard_epoch = Some(4));
+        fixture.relays[5..7].iter_mut().for_each(|it| (it.lost_end_epoch, it.first_shard_epoch) = (8, Some(8)));
+        assert_eq!(fixture.list_reasons(), "");
+        fixture.handover = Some(Handover::Unreachable);
+        let expected = "a wipe could lose attachments, because 5, 6, 11 lack their shards (see --keep-disk)";
+        assert_eq!(fixture.list_reasons(), expected);
+        fixture.relays.iter_mut().for_each(|relay| relay.first_shard_epoch = relay.first_shard_epoch.max(Some(5)));
+        assert_eq!(fixture.list_reasons(), "");
+        fixture.relays[7].state = "unreachable";
+        assert_eq!(fixture.list_reasons(), expected.replace("11", "7"));
+        fixture.keeps_disk = true;
+        assert_eq!(fixture.list_reasons(), "");
     }
 
     #[test]

@@ -19,6 +19,9 @@ pub(super) struct Departure {
     pub id: RelayId,
     pub end_epoch: u64,
     pub handover: Handover,
+    /// It has said that it has lost its shards of the epochs before this one.
+    #[serde(skip)]
+    reported_lost_end_epoch: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -30,6 +33,8 @@ pub(super) enum Handover {
     Missing,
     /// Its messages are handed over, but a validator that stays may lack one of its shares.
     PendingShares,
+    /// Nothing else is pending, but it holds shards of attachments, which are not handed over.
+    PendingShards,
     /// Its messages are handed over, and it does not answer, so nothing is known of its shares.
     Unreachable,
     Done,
@@ -44,11 +49,24 @@ impl Departure {
             Some(statistics)
                 if statistics.repair_backlog_epochs == 0 && statistics.custody.as_ref().is_some_and(is_current) =>
             {
-                Handover::Done
+                if statistics.first_shard_epoch.is_some() {
+                    Handover::PendingShards
+                } else {
+                    Handover::Done
+                }
             }
             Some(_) => Handover::PendingShares,
             None => Handover::Unreachable,
         };
+        self.reported_lost_end_epoch = statistics.map_or(0, |statistics| statistics.lost_end_epoch);
+    }
+
+    /// Its shards of the epochs before the result count as lost.
+    pub fn get_lost_end_epoch(&self) -> u64 {
+        match self.handover {
+            Handover::Missing | Handover::Unreachable => self.end_epoch,
+            _ => self.reported_lost_end_epoch.min(self.end_epoch),
+        }
     }
 }
 
@@ -66,7 +84,7 @@ pub(super) fn list_departures(directory: &Directory, first_epoch: Epoch, reports
         };
         let is_name_reused = directory.relays().any(|other| other.name == relay.name && other.id != relay.id);
         let name = if is_name_reused { format!("{} (former id {})", relay.name, relay.id) } else { relay.name.clone() };
-        Some(Departure { name, id: relay.id, end_epoch, handover })
+        Some(Departure { name, id: relay.id, end_epoch, handover, reported_lost_end_epoch: 0 })
     };
     let mut departures: Vec<_> = directory.relays().filter_map(describe).collect();
     departures.sort_by(|left, right| (left.end_epoch, &left.name).cmp(&(right.end_epoch, &right.name)));
@@ -100,6 +118,9 @@ pub(super) fn render_departures(departures: &[Departure]) -> String {
             Handover::Pending => "pending: keep it running",
             Handover::Missing => "missing: start it or keep it running, a lost epoch needs its copy",
             Handover::PendingShares => "pending_shares: keep it running, its shares may expose an offender",
+            Handover::PendingShards => {
+                "pending_shards: keep it running until its attachments expire, within three days"
+            }
             Handover::Unreachable => "unreachable: its messages are copied; if it runs, keep it until it answers",
             Handover::Done => "done: it may stop",
         };
@@ -154,6 +175,20 @@ mod tests {
         let departures =
             list_departures(&Directory::decode(&network, encoded.into()).unwrap(), Epoch(0), &BTreeMap::new());
         assert!(departures[0].name.ends_with(&format!("(former id {})", departures[0].id)));
+    }
+
+    #[test]
+    fn departed_relay_is_done_only_without_shards() {
+        let directory = TestNetwork::new(5).edit_directory(|_| {});
+        let custody =
+            Some(wire::CustodyReport { directory_hash: directory.hash().to_vec().into(), ..Default::default() });
+        let (name, id, handover) = (String::new(), RelayId(1), Handover::Done);
+        let mut departure = Departure { name, id, end_epoch: END_EPOCH, handover, reported_lost_end_epoch: 0 };
+        for (first_shard_epoch, expected) in [(Some(3), Handover::PendingShards), (None, Handover::Done)] {
+            let statistics = wire::Statistics { custody: custody.clone(), first_shard_epoch, ..Default::default() };
+            departure.apply_statistics(&directory, Some(&statistics));
+            assert_eq!((departure.handover, departure.get_lost_end_epoch()), (expected, 0));
+        }
     }
 
     #[test]

@@ -50,6 +50,9 @@ pub struct Arguments {
     /// Pass although epochs are lost or uncertain, which otherwise fail the check until they expire
     #[arg(long, requires = "verdict")]
     allow_lost_epochs: bool,
+    /// The relay to be taken down keeps its disk, so pass although a wipe could lose attachments
+    #[arg(long, requires = "check")]
+    keep_disk: bool,
 }
 
 #[derive(Serialize)]
@@ -129,6 +132,11 @@ pub(super) struct RelayReport {
     pub repair_backlog_epochs: Option<u64>,
     /// The epochs that it cannot complete from the reachable relays.
     pub lost_epochs: Option<u64>,
+    /// The oldest epoch of which it holds shards of attachments.
+    pub first_shard_epoch: Option<u64>,
+    /// It has lost its shards of the epochs before this one.
+    #[serde(skip)]
+    pub lost_end_epoch: u64,
     #[serde(skip)]
     custody: Option<wire::CustodyReport>,
     /// The relays that it cannot reach.
@@ -190,6 +198,7 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
         uncertain_periods: &report.uncertain_periods,
         ignored_names: &arguments.ignore,
         allows_lost_epochs: arguments.allow_lost_epochs,
+        keeps_disk: arguments.keep_disk,
     };
     if let Some(candidate_labels) = &arguments.stoppable {
         let names = Vec::from_iter(list_stoppable_relays(&input, candidate_labels)?.iter().map(|it| it.name.as_str()));
@@ -242,10 +251,11 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     let get_name = |id| directory.get_relay(RelayId(id)).map_or(RelayId(id).to_string(), |relay| relay.name.clone());
     let replacement = registry.as_ref().and_then(|status| status.pending_replacement);
     let mut departures = list_departures(&directory, first_retained_epoch, &custody_reports);
-    let first_share_epoch = (view_time - environment.network.parameters().evidence_retention()).epoch();
+    let parameters = environment.network.parameters();
+    let first_needed_epoch = (view_time - parameters.evidence_retention().max(parameters.shard_retention())).epoch();
     let queries = departures.iter_mut().map(async |departure| {
         if departure.handover == Handover::Done
-            && departure.end_epoch > first_share_epoch.0
+            && departure.end_epoch > first_needed_epoch.0
             && let Some(relay) = directory.get_relay(departure.id)
         {
             let answer = apply_relay_timeout(relay, QUERY_TIMEOUT, fetch_statistics(environment, relay)).await;
@@ -339,6 +349,8 @@ async fn query_relay(
         state: if statistics.is_ready { "ready" } else { "not_ready" },
         repair_backlog_epochs: Some(statistics.repair_backlog_epochs),
         lost_epochs: statistics.custody.as_ref().map(|custody| custody.unrecoverable_epochs),
+        first_shard_epoch: statistics.first_shard_epoch,
+        lost_end_epoch: statistics.lost_end_epoch,
         custody: statistics.custody,
         unreachable_ids,
         undialable_ids: statistics.undialable_relay_ids,

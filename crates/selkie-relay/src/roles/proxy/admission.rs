@@ -9,11 +9,11 @@ use selkie_protocol::wire::proxy_frame::Body;
 use selkie_protocol::{Hash, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, hash_bytes, wire};
 use selkie_rln::{Nullifier, Proof, PublicInputs};
 
-use super::connection::Connection;
+use super::connection::{Connection, Purpose};
 use super::forwarding::Path;
 use super::limits::{
     ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, BAN_ACCUSER_COUNT, MAX_ADMISSION_BATCH, MAX_ADMISSION_BATCH_DELAY,
-    MAX_QUEUED_ADMISSIONS, MAX_WAKEUP_CONNECTIONS, MEMBER_RECORDS_PER_CONNECTION, MIN_FORGED_ADMISSION_BATCH,
+    MAX_EXTRA_CONNECTIONS, MAX_QUEUED_ADMISSIONS, MEMBER_RECORDS_PER_CONNECTION, MIN_FORGED_ADMISSION_BATCH,
     MIN_MEMBER_RECORDS, Quotas, UNUSED_RECORD_LIFETIME, WAKEUP_DURATION, create_quota_rejection,
 };
 use super::tickets::TicketLog;
@@ -27,8 +27,8 @@ pub(super) struct Member {
     pub(super) quotas: Quotas,
     connection: Option<ConnectionId>,
     pub(super) ticket_log: Option<TicketLog>,
-    /// Oldest first.
-    wakeup_connections: Vec<ConnectionId>,
+    /// Those for wake-ups and transfers, oldest first.
+    extra_connections: Vec<(ConnectionId, Purpose)>,
     is_banned: bool,
     /// The path of each report of an invalid proof. They are disjoint, and get no further message of this admission.
     accusers: Vec<Path>,
@@ -58,18 +58,19 @@ impl Member {
     pub(super) fn remove_connection(&mut self, uptime: Duration, id: ConnectionId) {
         self.last_use_time = uptime;
         self.connection.take_if(|other_id| *other_id == id);
-        self.wakeup_connections.retain(|&other_id| other_id != id);
+        self.extra_connections.retain(|&(other_id, _)| other_id != id);
     }
 
     fn list_connections(&self) -> impl Iterator<Item = ConnectionId> {
-        self.connection.iter().chain(&self.wakeup_connections).copied()
+        self.connection.into_iter().chain(self.extra_connections.iter().map(|&(id, _)| id))
     }
 
     /// Returns the connection that the admission of `claim` would close.
     fn find_replaced_connection(&self, claim: &Claim) -> Option<ConnectionId> {
-        match claim.is_wakeup {
-            true => self.wakeup_connections.iter().rev().nth(MAX_WAKEUP_CONNECTIONS - 1).copied(),
-            false => self.connection,
+        let mut similar = self.extra_connections.iter().rev().filter(|&&(_, purpose)| purpose == claim.purpose);
+        match claim.purpose {
+            Purpose::Regular => self.connection,
+            _ => similar.nth(MAX_EXTRA_CONNECTIONS - 1).map(|&(id, _)| id),
         }
     }
 }
@@ -82,7 +83,7 @@ struct Claim {
     hour: u64,
     admit_hash: Hash,
     keeps_other_devices: bool,
-    is_wakeup: bool,
+    purpose: Purpose,
 }
 
 pub(super) struct PendingAdmission {
@@ -103,7 +104,8 @@ impl Connection {
         request_id: u64,
         ticket: &wire::Ticket,
     ) -> bool {
-        let member = self.member.filter(|_| !self.is_wakeup).and_then(|nullifier| members.get_mut(&nullifier));
+        let member =
+            self.member.filter(|_| self.purpose == Purpose::Regular).and_then(|nullifier| members.get_mut(&nullifier));
         let is_new = member.is_some_and(|member| TicketLog::spend_ticket(&mut member.ticket_log, ticket));
         if is_new {
             self.send_frame(context, request_id, Body::Echo(wire::Echo { signal_hash: ticket.signal_hash.clone() }));
@@ -132,9 +134,11 @@ impl Proxy {
             request_id,
             nullifier,
             hour: admit.hour,
-            admit_hash: hash_bytes(&wire::Admit { is_wakeup: false, ..admit.clone() }.encode_to_vec()),
+            admit_hash: hash_bytes(
+                &wire::Admit { is_wakeup: false, is_transfer: false, ..admit.clone() }.encode_to_vec(),
+            ),
             keeps_other_devices: admit.keeps_other_devices,
-            is_wakeup: admit.is_wakeup,
+            purpose: Purpose::from_admit(admit),
         };
         self.check_eligibility(chain, &claim)?;
         if self.members.get(&nullifier).is_some_and(|member| member.admit_hash == claim.admit_hash) {
@@ -244,7 +248,7 @@ impl Proxy {
         let replaces_connection = member.is_some_and(|member| member.find_replaced_connection(claim).is_some());
         // A device keeps its proof for the hour, so only its own reconnection has the same bytes.
         let is_other_device = member.is_some_and(|member| member.admit_hash != claim.admit_hash);
-        if replaces_connection && is_other_device && claim.keeps_other_devices && !claim.is_wakeup {
+        if replaces_connection && is_other_device && claim.keeps_other_devices && claim.purpose == Purpose::Regular {
             return Err(create_in_use_rejection());
         }
         if !replaces_connection && self.member_connection_count >= self.max_member_connections {
@@ -255,13 +259,14 @@ impl Proxy {
 
     /// Binds the verified claim's nullifier to its connection, and closes the connection that had it.
     fn admit_member(&mut self, context: &mut Context, claim: &Claim) -> Result<(), Rejection> {
-        let &Claim { id, request_id, nullifier, hour, admit_hash, is_wakeup, .. } = claim;
+        let &Claim { id, request_id, nullifier, hour, admit_hash, purpose, .. } = claim;
+        let is_regular = purpose == Purpose::Regular;
         let create_member = || {
             Box::new(Member {
                 quotas: Quotas::new(),
                 connection: None,
                 ticket_log: None,
-                wakeup_connections: Vec::new(),
+                extra_connections: Vec::new(),
                 is_banned: false,
                 accusers: Vec::new(),
                 hour,
@@ -274,25 +279,25 @@ impl Proxy {
             return Err(create_quota_rejection("the member reconnects too often".into()));
         }
         // The hash also identifies the device that has the regular connection.
-        if !is_wakeup || member.connection.is_none() {
+        if is_regular || member.connection.is_none() {
             member.admit_hash = admit_hash;
         }
-        let ticket_log_id = if is_wakeup { 0 } else { TicketLog::open(&mut member.ticket_log, context) };
+        let ticket_log_id = if is_regular { TicketLog::open(&mut member.ticket_log, context) } else { 0 };
         let replaced_id = member.find_replaced_connection(claim);
-        if is_wakeup {
-            member.wakeup_connections.push(id);
-        } else {
+        if is_regular {
             member.connection = Some(id);
+        } else {
+            member.extra_connections.push((id, purpose));
         }
         if let Some(replaced_id) = replaced_id {
-            if !is_wakeup {
+            if is_regular {
                 self.send_frame(context, replaced_id, 0, Body::Refusal(create_in_use_rejection().into()));
             }
             self.close_connection(context, replaced_id);
         }
         self.connections.entry(id).and_modify(|connection| {
-            (connection.member, connection.is_wakeup) = (Some(nullifier), is_wakeup);
-            connection.admission_end_time = match is_wakeup {
+            (connection.member, connection.purpose) = (Some(nullifier), purpose);
+            connection.admission_end_time = match purpose == Purpose::Wakeup {
                 true => context.now + WAKEUP_DURATION,
                 false => Timestamp::from_hour(hour + 2) - ADMISSION_EXPIRY_SPREAD.mul_f64(context.rng.random()),
             };

@@ -14,6 +14,32 @@ use super::limits::{
 use super::{ClientAction, ConnectionId};
 use crate::common::context::Context;
 
+/// What a member's `Admit` has asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Regular,
+    Wakeup,
+    Transfer,
+}
+
+impl Purpose {
+    pub(super) fn from_admit(admit: &wire::Admit) -> Self {
+        match (admit.is_wakeup, admit.is_transfer) {
+            (true, _) => Self::Wakeup,
+            (false, true) => Self::Transfer,
+            (false, false) => Self::Regular,
+        }
+    }
+
+    pub(super) fn can_carry(self, kind: RequestKind) -> bool {
+        match kind {
+            RequestKind::Publish => self != Self::Wakeup,
+            RequestKind::Subscribe => self == Self::Regular,
+            _ => true,
+        }
+    }
+}
+
 /// Where an open request is.
 #[derive(Clone, Copy)]
 pub(super) enum Route {
@@ -57,8 +83,7 @@ pub(super) struct Connection {
     id: ConnectionId,
     /// The admission nullifier, once it is verified.
     pub(super) member: Option<Nullifier>,
-    /// Whether its `Admit` had `is_wakeup`.
-    pub(super) is_wakeup: bool,
+    pub(super) purpose: Purpose,
     /// When a member's connection ends.
     pub(super) admission_end_time: Timestamp,
     /// While an admission proof is being verified, the frames that arrived behind it.
@@ -82,7 +107,7 @@ impl Connection {
         Self {
             id,
             member: None,
-            is_wakeup: false,
+            purpose: Purpose::Regular,
             admission_end_time: Timestamp(0),
             backlog: None,
             requests: OpenRequests::default(),

@@ -10,7 +10,7 @@ use selkie_protocol::wire::{peer_frame, proxy_frame, stream_reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, RequestKind, Timestamp, wire};
 use selkie_rln::Nullifier;
 
-use super::connection::{OpenRequest, Route};
+use super::connection::{OpenRequest, Purpose, Route};
 use super::limits::{
     HELD_BYTES_PER_CONNECTION, MAX_CHARGED_DELIVERY_BYTES, MAX_HELD_REQUEST_BYTES, MAX_HOLD_DURATION,
     MAX_UNAUTHENTICATED_REQUESTS, MIN_HELD_BYTES, create_quota_rejection,
@@ -18,8 +18,11 @@ use super::limits::{
 use super::{ConnectionId, Proxy};
 use crate::chain::Chain;
 use crate::common::context::Context;
+use crate::network::bulk::Destination;
 use crate::network::flow::{MIN_LARGE_BYTES, NOTICE_INTERVAL, Subject};
-use crate::roles::shared::forwarding::{MIN_COUNTED_REPLY_BYTES, cancel_stream, check_backlog, get_request_limits};
+use crate::roles::shared::forwarding::{
+    MIN_COUNTED_REPLY_BYTES, cancel_stream, check_backlog, get_request_limits, is_shard_reply,
+};
 use crate::roles::shared::stores::MAX_SHORT_READ_BYTES;
 
 /// Unsealed, these concern the phone's admission, which a target knows nothing about.
@@ -32,7 +35,7 @@ const LIAR_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) type Path = [RelayId; 2];
 
 fn get_path(context: &Context, forward: &wire::Forward) -> Path {
-    let can_have_hop = matches!(forward.kind(), RequestKind::Publish | RequestKind::Read);
+    let can_have_hop = matches!(forward.kind(), RequestKind::Publish | RequestKind::Read | RequestKind::ShardRead);
     let second_hop_id = forward.second_hop_id.filter(|&id| can_have_hop && id != context.id.0);
     [second_hop_id.unwrap_or(forward.relay_id), forward.relay_id].map(RelayId)
 }
@@ -117,13 +120,18 @@ impl Proxy {
         let is_held = kind == RequestKind::Subscribe && release_time > context.now;
         let path = get_path(context, &forward);
         // A second hop can reach a store that the proxy cannot.
-        let checked_count = if kind == RequestKind::Read { 1 } else { 2 };
+        let checked_count = if matches!(kind, RequestKind::Read | RequestKind::ShardRead) { 1 } else { 2 };
         for relay_id in path.into_iter().take(checked_count).filter(|_| !is_held) {
             // Before the quota: a phone's search for a live target costs it nothing.
             check_reachable(context, relay_id)?;
             self.warn_of_liar(context, id, kind, relay_id)?;
         }
         check_backlog(context, path[0], kind, forward.sealed.len())?;
+        match kind {
+            RequestKind::ShardWrite => context.bulk.check_room(Destination::Peer(path[0]))?,
+            RequestKind::ShardRead => context.bulk.check_room(Destination::Phone(id.0))?,
+            _ => {}
+        }
         if let Some(member) = self.get_member_mut(id) {
             if let Some(accuser) = member.find_accuser(path).filter(|_| kind == RequestKind::Publish) {
                 let detail = format!("relay {accuser} has reported an invalid proof from this admission");
@@ -213,6 +221,7 @@ impl Proxy {
 
     pub(super) fn cancel_request(&mut self, context: &mut Context, id: ConnectionId, request_id: u64) {
         let request = self.connections.get_mut(&id).and_then(|connection| connection.requests.remove(request_id));
+        context.bulk.cancel_frames(Destination::Phone(id.0), request_id);
         if let Some(request) = request {
             self.abandon_request(context, id, request_id, &request);
         }
@@ -302,8 +311,9 @@ impl Proxy {
         let limits = get_request_limits(kind);
         let max_open = match connection.member {
             _ if kind == RequestKind::Unspecified => return Err(Rejection::malformed("request kind is unknown")),
-            Some(_) if connection.is_wakeup && matches!(kind, RequestKind::Publish | RequestKind::Subscribe) => {
-                return Err(Rejection::malformed(format!("a connection with is_wakeup carries no {kind:?} request")));
+            Some(_) if !connection.purpose.can_carry(kind) => {
+                let flag = if connection.purpose == Purpose::Wakeup { "is_wakeup" } else { "is_transfer" };
+                return Err(Rejection::malformed(format!("a connection with {flag} carries no {kind:?} request")));
             }
             Some(_) => limits.max_open,
             None if limits.needs_admission => {
@@ -358,7 +368,10 @@ impl Proxy {
             is_retry,
             next_relay_id: (path[0] != path[1]).then_some(forward.relay_id),
         };
-        context.send_payload(target, Subject::Stream(stream_id), peer_frame::Body::StreamOpen(open));
+        match peer_frame::Body::StreamOpen(open) {
+            body if kind == RequestKind::ShardWrite => context.send_shard(target, stream_id, body),
+            body => context.send_payload(target, Subject::Stream(stream_id), body),
+        }
     }
 
     fn set_route(&mut self, id: ConnectionId, request_id: u64, kind: RequestKind, route: Route) {
@@ -386,10 +399,8 @@ impl Proxy {
 
     fn deliver_reply(&mut self, context: &mut Context, stream: &Stream, reply: wire::SealedReply) {
         let Some((id, request_id)) = stream.requester else { return };
-        if matches!(stream.kind, RequestKind::Read | RequestKind::Tree)
-            && let Some(member) = self.get_member_mut(id)
-        {
-            member.quotas.bytes.charge(context.uptime, reply.ciphertext.len() as f64);
+        if let Some(member) = self.get_member_mut(id) {
+            member.quotas.charge_reply(context.uptime, stream.kind, reply.ciphertext.len());
         }
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if reply.is_last {
@@ -398,7 +409,12 @@ impl Proxy {
         if connection.member.is_none() {
             connection.last_activity_time = context.uptime;
         }
-        if stream.defers_replies && reply.is_deferrable {
+        if is_shard_reply(stream.kind, &reply) {
+            match context.bulk.check_room(Destination::Phone(id.0)) {
+                Ok(()) => context.bulk.queue_reply(context.uptime, id.0, request_id, &reply.ciphertext),
+                Err(rejection) => connection.send_refusal(context, request_id, rejection),
+            }
+        } else if stream.defers_replies && reply.is_deferrable {
             // The copy lets go of the target's frame, which can be padded.
             let reply = wire::SealedReply { ciphertext: Bytes::copy_from_slice(&reply.ciphertext), ..reply };
             connection.defer_frame(context, request_id, proxy_frame::Body::Reply(reply));

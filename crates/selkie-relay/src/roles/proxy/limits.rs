@@ -33,8 +33,9 @@ pub(super) const MEMBER_IDLE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 pub(super) const ADMISSION_EXPIRY_SPREAD: Duration = Duration::from_secs(30 * 60);
 /// How long a connection with `is_wakeup` lasts.
 pub(super) const WAKEUP_DURATION: Duration = Duration::from_secs(60);
-/// Such connections of one admission nullifier. One push can wake several devices, and a further one closes the oldest.
-pub(super) const MAX_WAKEUP_CONNECTIONS: usize = 4;
+/// Such connections of one admission nullifier, and likewise those with `is_transfer`. One push can wake several devices,
+/// and a further one closes the oldest.
+pub(super) const MAX_EXTRA_CONNECTIONS: usize = 4;
 
 /// An admission proof is accepted from this long before its hour until this long after it.
 pub(super) const ADMISSION_HOUR_SLACK: Duration = Duration::from_secs(5 * 60);
@@ -74,6 +75,8 @@ const FRAME_RATE: Rate = Rate { per_second: 200.0, burst: 28_000.0 };
 const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 60.0 };
 /// Requests, and the replies to everything but subscriptions.
 const BYTE_RATE: Rate = Rate { per_second: MIB as f64, burst: 128.0 * MIB as f64 };
+/// Shards in both directions.
+const SHARD_BYTE_RATE: Rate = Rate { per_second: 4.0 * MIB as f64, burst: 256.0 * MIB as f64 };
 
 /// The first [`MAX_CHARGED_DELIVERY_BYTES`] of each subscription's replies.
 const DELIVERY_RATE: Rate = Rate { per_second: MIB as f64, burst: 32.0 * MIB as f64 };
@@ -89,6 +92,7 @@ pub(super) struct Quotas {
     pub(super) admissions: TokenBucket,
     pub(super) bytes: TokenBucket,
     pub(super) deliveries: TokenBucket,
+    shard_bytes: TokenBucket,
     requests: [TokenBucket; KIND_COUNT],
     /// Of the coordinators that have had publish requests recently.
     coordinator_shares: BTreeMap<RelayId, TokenBucket>,
@@ -102,6 +106,7 @@ impl Quotas {
             admissions: TokenBucket::new(ADMISSION_RATE),
             bytes: TokenBucket::new(BYTE_RATE),
             deliveries: TokenBucket::new(DELIVERY_RATE),
+            shard_bytes: TokenBucket::new(SHARD_BYTE_RATE),
             requests: std::array::from_fn(|index| TokenBucket::new(get_rate(index))),
             coordinator_shares: BTreeMap::new(),
         }
@@ -109,7 +114,9 @@ impl Quotas {
 
     /// Whether these are as new ones.
     pub(super) fn are_full(&self, now: Duration) -> bool {
-        let buckets = [&self.frames, &self.admissions, &self.bytes, &self.deliveries].into_iter().chain(&self.requests);
+        let buckets = [&self.frames, &self.admissions, &self.bytes, &self.deliveries, &self.shard_bytes]
+            .into_iter()
+            .chain(&self.requests);
         buckets.chain(self.coordinator_shares.values()).all(|bucket| bucket.is_full(now))
     }
 
@@ -135,6 +142,15 @@ impl Quotas {
         Err(create_quota_rejection(format!("the member exceeds {} bytes per second", BYTE_RATE.per_second)))
     }
 
+    /// Charges a reply that has arrived, so the next request of its kind may be refused.
+    pub(super) fn charge_reply(&mut self, now: Duration, kind: RequestKind, byte_count: usize) {
+        match kind {
+            RequestKind::Read | RequestKind::Tree => self.bytes.charge(now, byte_count as f64),
+            RequestKind::ShardRead => self.shard_bytes.charge(now, byte_count as f64),
+            _ => {}
+        }
+    }
+
     pub(super) fn check_deliveries(&self, now: Duration) -> Result<(), Rejection> {
         if self.deliveries.get_refill_delay(now).is_none() {
             return Ok(());
@@ -157,6 +173,12 @@ impl Quotas {
         }
         if kind == RequestKind::Subscribe {
             self.check_deliveries(now)?;
+        }
+        if matches!(kind, RequestKind::ShardWrite | RequestKind::ShardRead) {
+            let per_second = SHARD_BYTE_RATE.per_second;
+            return (self.shard_bytes.try_take(now, sealed_bytes as f64).then_some(())).ok_or_else(|| {
+                create_quota_rejection(format!("the member's shards exceed {per_second} bytes per second"))
+            });
         }
         // Members can still publish and subscribe while their history downloads are over quota.
         if kind == RequestKind::Read || kind == RequestKind::Tree || sealed_bytes > MAX_REGULAR_REQUEST_BYTES {

@@ -50,7 +50,10 @@ impl Proxy {
         }
         let is_marked = |relay_id| alerts.marked_ids.contains(&relay_id);
         for connection in self.connections.values_mut() {
-            if connection.member.is_none() || connection.is_wakeup || connection.view_height >= alerts.mark_height {
+            if connection.member.is_none()
+                || connection.purpose != super::connection::Purpose::Regular
+                || connection.view_height >= alerts.mark_height
+            {
                 continue;
             }
             let is_awake = context.uptime < connection.last_activity_time + AWAKE_PERIOD;

@@ -35,6 +35,7 @@ use self::watch::Alerts;
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::event::{ClientAction, ClientEvent, ConnectionId};
+use crate::network::bulk::Destination;
 use crate::roles::Role;
 use crate::roles::shared::status::Status;
 
@@ -105,7 +106,8 @@ impl Proxy {
         if std::mem::replace(&mut self.is_stopping, true) {
             return;
         }
-        let is_regular = |connection: &Connection| connection.member.is_some() && !connection.is_wakeup;
+        let is_regular =
+            |connection: &Connection| connection.member.is_some() && connection.purpose == connection::Purpose::Regular;
         for (id, is_regular) in Vec::from_iter(self.connections.iter().map(|(&id, other)| (id, is_regular(other)))) {
             match is_regular {
                 true => self.send_frame(context, id, 0, proxy_frame::Body::Stopping(wire::Stopping {})),
@@ -201,6 +203,7 @@ impl Proxy {
 
     fn remove_connection(&mut self, context: &mut Context, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
+        context.bulk.remove_destination(Destination::Phone(id.0));
         if let Some(member) = connection.member.and_then(|nullifier| self.members.get_mut(&nullifier)) {
             member.remove_connection(context.uptime, id);
             self.member_connection_count -= 1;

@@ -54,6 +54,8 @@ impl EpochTotals {
             deliveries: current.deliveries - previous.deliveries,
             rejections: rejections.filter(|rejection| rejection.count > 0).collect(),
             limited_size_class: find_limited_class(self.heartbeat.disk_pressure).map(|class| class as u32),
+            first_shard_epoch: status.shards.first_epoch.map(|epoch| epoch.0),
+            lost_end_epoch: status.store.lost_end_epoch.0,
             disk_shortfall_mb: self.heartbeat.disk_shortfall_mb,
         }
     }

@@ -8,7 +8,7 @@ use selkie_protocol::{
 };
 
 use crate::common::context::Context;
-use crate::network::flow::{MIN_LARGE_BYTES, Subject};
+use crate::network::flow::MIN_LARGE_BYTES;
 
 /// A reply counts as at least this size, which bounds the number of replies.
 pub(crate) const MIN_COUNTED_REPLY_BYTES: usize = 256;
@@ -67,8 +67,13 @@ pub(crate) fn get_request_limits(kind: RequestKind) -> RequestLimits {
     }
 }
 
+/// Whether a reply to a request of `kind` is long enough to be a shard. It then ends its stream.
+pub(crate) fn is_shard_reply(kind: RequestKind, reply: &wire::SealedReply) -> bool {
+    kind == RequestKind::ShardRead && reply.is_last && reply.ciphertext.len() >= MIN_LARGE_BYTES
+}
+
 pub(crate) fn cancel_stream(context: &mut Context, target: RelayId, stream_id: u64) {
-    context.flow.cancel_frames(target, Subject::Stream(stream_id));
+    context.cancel_frames(target, stream_id);
     context.send(target, peer_frame::Body::StreamCancel(wire::StreamCancel { stream_id }));
 }
 

@@ -1,6 +1,6 @@
 //! What the other roles have last reported about the relay, which the proxy shows to phones and operators.
 
-use selkie_protocol::wire;
+use selkie_protocol::{Epoch, wire};
 
 /// The store's state at its last timeout.
 #[derive(Clone, Default)]
@@ -13,11 +13,25 @@ pub(crate) struct StoreStatus {
     pub custody: wire::CustodyReport,
     /// As `View.rollback_ranges`.
     pub rollback_ranges: Vec<wire::RollbackRange>,
+    /// As `Statistics.lost_end_epoch`.
+    pub lost_end_epoch: Epoch,
+}
+
+/// The shards of attachments that a relay holds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ShardStatus {
+    /// The oldest epoch that has one.
+    pub first_epoch: Option<Epoch>,
+    /// The size of their files.
+    pub stored_bytes: u64,
+    /// How far they are ahead of the rate that the spare disk sustains, from 0 to 1.
+    pub pressure: f64,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Status {
     pub store: StoreStatus,
+    pub shards: ShardStatus,
     /// Whether an error or a conflict has stopped the relay's registry replica.
     pub has_replica_failed: bool,
     /// Whether other relays fail to dial this one.

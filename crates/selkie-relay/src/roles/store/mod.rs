@@ -466,6 +466,7 @@ impl Role for Store {
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.handle_timeout(context, &holdings);
         self.scrubber.start_check(context, self.lifecycle.get_retained_epochs());
+        self.status.lost_end_epoch = self.lifecycle.get_lost_end_epoch(context);
         self.status.repair_backlog_epochs = self.count_backlog_epochs(context);
         // Without a checked clock, the lifecycle has not scheduled the epochs for this directory.
         if context.is_clock_checked && context.uptime >= self.report_time {

@@ -3,6 +3,7 @@
 mod admission;
 mod forwarding;
 mod second_hop;
+mod transfers;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,0 +1,280 @@
+//! Sends shards with the bandwidth that all other frames leave.
+//!
+//! While shards wait, every frame of the relay draws on one budget of 80% of its bandwidth, and only shards wait for that.
+//! Between relays they travel in short fragments, so that no text queues behind a whole shard. Destinations take turns.
+//! `journal/shards.md` has the measurements.
+
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::wire::{self, peer_frame::Body};
+use selkie_protocol::{Directory, Rate, Reassembler, Rejection, RejectionCode, RelayId, TokenBucket};
+use selkie_transport::FrameLimits;
+
+use self::link::Link;
+use super::load_reporter::OwnLimits;
+
+/// The share of its bandwidth up to which a relay sends shards.
+const MAX_UTILIZATION: f64 = 0.8;
+/// The share of a peer's bandwidth at which it gets shards. Others may be sending it some too.
+const MAX_PEER_UTILIZATION: f64 = 0.5;
+/// Shards run ahead of a rate by this much. It is two ticks of the timers.
+const BURST_DURATION: Duration = Duration::from_millis(20);
+/// After other frames have exceeded the budget, shards resume within this long.
+const MAX_DEBT_DURATION: Duration = Duration::from_secs(2);
+/// Of all queues together. A destination can have as much as remains free.
+const MAX_QUEUED_BYTES: usize = 48 << 20;
+/// A queue takes no frame that would wait longer at its full rate.
+const MAX_PLANNED_DELAY: Duration = Duration::from_secs(20);
+/// The request of an older frame has timed out.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(60);
+
+/// Where a shard goes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Destination {
+    Peer(RelayId),
+    /// The number of a connection.
+    Phone(u64),
+}
+
+/// What may leave now.
+pub(crate) enum Output {
+    Fragment(RelayId, wire::Fragment),
+    /// The number of a connection, the phone's request id, and the reply.
+    Reply(u64, u64, wire::SealedReply),
+}
+
+struct QueuedFrame {
+    /// A stream id, or a phone's request id.
+    id: u64,
+    /// What is unsent of an encoded `PeerFrame`, or the ciphertext of a phone's last reply.
+    data: Bytes,
+    is_started: bool,
+    queue_time: Duration,
+}
+
+#[derive(Default)]
+struct Queue {
+    frames: VecDeque<QueuedFrame>,
+    byte_count: usize,
+}
+
+pub(crate) struct Bulk {
+    own_id: RelayId,
+    directory: Arc<Directory>,
+    /// None is empty.
+    queues: BTreeMap<Destination, Queue>,
+    queued_bytes: usize,
+    last_served: Option<Destination>,
+    links: BTreeMap<RelayId, Link>,
+    bytes_per_second: f64,
+    budget: TokenBucket,
+    /// Whether frames draw on `budget`. They do not while it is full and no shard waits, which saves measuring them.
+    is_metering: bool,
+    lacks_spare_bytes: bool,
+    reassembler: Reassembler<RelayId>,
+}
+
+fn create_bucket(bytes_per_second: f64) -> TokenBucket {
+    TokenBucket::new(Rate { per_second: bytes_per_second, burst: bytes_per_second * BURST_DURATION.as_secs_f64() })
+}
+
+fn to_bytes_per_second(capacity: wire::Capacity) -> f64 {
+    f64::from(capacity.fold_traffic_limit().bandwidth_kbit_s) * 125.0
+}
+
+/// With the headers of TLS, TCP and IP.
+fn estimate_link_bytes(frame_bytes: usize) -> f64 {
+    (frame_bytes + frame_bytes / 16 + 40) as f64
+}
+
+impl Bulk {
+    pub fn new(own_id: RelayId, directory: Arc<Directory>) -> Self {
+        let mut bulk = Self {
+            own_id,
+            directory: directory.clone(),
+            queues: BTreeMap::new(),
+            queued_bytes: 0,
+            last_served: None,
+            links: BTreeMap::new(),
+            bytes_per_second: 0.0,
+            budget: create_bucket(1.0),
+            is_metering: false,
+            lacks_spare_bytes: false,
+            reassembler: Reassembler::new(FrameLimits::PEER.max_inbound_frame_bytes),
+        };
+        bulk.handle_timeout(Duration::ZERO, &directory, OwnLimits::default());
+        bulk
+    }
+
+    /// Follows the relays' bandwidths, and drops the frames that nobody waits for any more.
+    pub fn handle_timeout(&mut self, uptime: Duration, directory: &Arc<Directory>, own_limits: OwnLimits) {
+        (self.directory, self.lacks_spare_bytes) = (directory.clone(), own_limits.lacks_spare_bytes);
+        let configured = own_limits.capacity.map_or(f64::MAX, to_bytes_per_second);
+        let bytes_per_second = MAX_UTILIZATION * self.get_bandwidth(self.own_id).min(configured);
+        if std::mem::replace(&mut self.bytes_per_second, bytes_per_second) != bytes_per_second {
+            self.budget = create_bucket(bytes_per_second);
+        }
+        for destination in Vec::from_iter(self.queues.keys().copied()) {
+            self.retain_frames(destination, |frame| uptime < frame.queue_time + MAX_QUEUE_DELAY);
+        }
+    }
+
+    /// In bytes per second.
+    fn get_bandwidth(&self, relay_id: RelayId) -> f64 {
+        to_bytes_per_second(self.directory.get_relay(relay_id).map_or(wire::Capacity::DEFAULT, |it| it.get_own_limit()))
+    }
+
+    fn get_link_rate(&self, peer: RelayId) -> f64 {
+        (MAX_PEER_UTILIZATION * self.get_bandwidth(peer)).min(self.bytes_per_second)
+    }
+
+    /// Refuses a further frame for `destination`, if its queue or all queues together are too long.
+    pub fn check_room(&self, destination: Destination) -> Result<(), Rejection> {
+        let own_bytes = self.queues.get(&destination).map_or(0, |queue| queue.byte_count);
+        let to_limit = |bytes_per_second: f64| (bytes_per_second * MAX_PLANNED_DELAY.as_secs_f64()) as usize;
+        let max_own_bytes = match destination {
+            Destination::Peer(peer) if peer == self.own_id => return Ok(()),
+            Destination::Peer(peer) => to_limit(self.get_link_rate(peer)),
+            Destination::Phone(_) => usize::MAX,
+        };
+        let max_bytes = to_limit(self.bytes_per_second).min(MAX_QUEUED_BYTES);
+        if self.lacks_spare_bytes || own_bytes >= max_own_bytes || self.queued_bytes + own_bytes >= max_bytes {
+            return Err(Rejection::new(RejectionCode::Overloaded, "the relay has no bandwidth to spare for shards"));
+        }
+        Ok(())
+    }
+
+    /// Queues a frame of `stream_id`. The caller has made [`Self::check_room`].
+    pub fn queue_frame(&mut self, uptime: Duration, peer: RelayId, stream_id: u64, body: Body) {
+        let (data, rate) = (wire::PeerFrame { body: Some(body) }.encode_to_vec().into(), self.get_link_rate(peer));
+        self.links.entry(peer).or_insert_with(|| Link::new(rate)).set_rate(rate);
+        self.push_frame(Destination::Peer(peer), stream_id, data, uptime);
+    }
+
+    /// Queues the last reply to a phone's request. The caller has made [`Self::check_room`].
+    pub fn queue_reply(&mut self, uptime: Duration, connection: u64, request_id: u64, ciphertext: &[u8]) {
+        // The copy lets go of the target's frame, which can be padded.
+        self.push_frame(Destination::Phone(connection), request_id, Bytes::copy_from_slice(ciphertext), uptime);
+    }
+
+    fn push_frame(&mut self, destination: Destination, id: u64, data: Bytes, queue_time: Duration) {
+        let queue = self.queues.entry(destination).or_default();
+        queue.byte_count += data.len();
+        self.queued_bytes += data.len();
+        queue.frames.push_back(QueuedFrame { id, data, is_started: false, queue_time });
+    }
+
+    fn retain_frames(&mut self, destination: Destination, is_kept: impl Fn(&QueuedFrame) -> bool) {
+        let Some(mut queue) = self.queues.remove(&destination) else { return };
+        queue.frames.retain(is_kept);
+        let byte_count = queue.frames.iter().map(|frame| frame.data.len()).sum();
+        self.queued_bytes -= std::mem::replace(&mut queue.byte_count, byte_count) - byte_count;
+        if !queue.frames.is_empty() {
+            self.queues.insert(destination, queue);
+        }
+    }
+
+    /// Drops the frames with `id`, even one of which fragments have left.
+    pub fn cancel_frames(&mut self, destination: Destination, id: u64) {
+        self.retain_frames(destination, |frame| frame.id != id);
+    }
+
+    /// Forgets a link or a connection that is gone.
+    pub fn remove_destination(&mut self, destination: Destination) {
+        self.retain_frames(destination, |_| false);
+        if let Destination::Peer(peer) = destination {
+            self.links.remove(&peer);
+            self.reassembler.remove_link(&peer);
+        }
+    }
+
+    /// Charges a frame that leaves the relay, whether or not it came from here.
+    pub fn record_frame(&mut self, uptime: Duration, frame: &impl Message) {
+        if self.is_metering && self.budget.get_refill_delay(uptime) < Some(MAX_DEBT_DURATION) {
+            self.budget.charge(uptime, estimate_link_bytes(frame.encoded_len()));
+        }
+    }
+
+    /// Takes what the budget and the links allow now. Also returns the delay after which more may follow without an event.
+    pub fn take_outputs(&mut self, uptime: Duration) -> (Vec<Output>, Option<Duration>) {
+        self.is_metering = !self.queues.is_empty() || (self.is_metering && !self.budget.is_full(uptime));
+        let (mut outputs, mut balance) = (Vec::new(), self.budget.get_balance(uptime));
+        while balance >= 0.0
+            && let Some(destination) = self.find_next_destination(uptime)
+        {
+            let (output, byte_count) = self.take_output(uptime, destination);
+            balance -= estimate_link_bytes(byte_count);
+            outputs.push(output);
+        }
+        let get_delay = |destination: &Destination| match destination {
+            Destination::Peer(peer) => self.links[peer].get_delay(uptime),
+            Destination::Phone(_) => Some(Duration::ZERO),
+        };
+        let budget_delay = Duration::from_secs_f64((-balance).max(0.0) / self.bytes_per_second);
+        (outputs, self.queues.keys().filter_map(get_delay).min().map(|delay| delay.max(budget_delay)))
+    }
+
+    fn find_next_destination(&self, uptime: Duration) -> Option<Destination> {
+        let start = self.last_served.map_or(Bound::Unbounded, Bound::Excluded);
+        let destinations = self.queues.range((start, Bound::Unbounded)).chain(&self.queues).map(|(&key, _)| key);
+        destinations.take(self.queues.len()).find(|destination| match destination {
+            Destination::Peer(peer) => self.links[peer].get_delay(uptime) == Some(Duration::ZERO),
+            Destination::Phone(_) => true,
+        })
+    }
+
+    /// Returns the next fragment or reply of `destination`, and its length.
+    fn take_output(&mut self, uptime: Duration, destination: Destination) -> (Output, usize) {
+        self.last_served = Some(destination);
+        let queue = self.queues.get_mut(&destination).expect("the destination has a queue");
+        let frame = queue.frames.front_mut().expect("no queue is empty");
+        let previous_bytes = frame.data.len();
+        let output = match destination {
+            Destination::Peer(peer) => {
+                let link = self.links.get_mut(&peer).expect("a peer with a queue has a link");
+                let data = frame.data.split_to(previous_bytes.min(link.get_fragment_bytes()));
+                let (sequence, is_last) = (link.start_flight(uptime, data.len()), frame.data.is_empty());
+                let is_first = !std::mem::replace(&mut frame.is_started, true);
+                Output::Fragment(peer, wire::Fragment { sequence, data, is_first, is_last })
+            }
+            Destination::Phone(connection) => {
+                let ciphertext = std::mem::take(&mut frame.data);
+                Output::Reply(
+                    connection,
+                    frame.id,
+                    wire::SealedReply { ciphertext, is_last: true, is_deferrable: false },
+                )
+            }
+        };
+        let byte_count = previous_bytes - frame.data.len();
+        queue.byte_count -= byte_count;
+        self.queued_bytes -= byte_count;
+        queue.frames.pop_front_if(|frame| frame.data.is_empty());
+        if queue.frames.is_empty() {
+            self.queues.remove(&destination);
+        }
+        (output, byte_count)
+    }
+
+    /// `round_trip` is that of the pings to `peer`.
+    pub fn handle_acknowledgement(&mut self, uptime: Duration, peer: RelayId, sequence: u64, round_trip: Duration) {
+        self.links.entry(peer).and_modify(|link| link.handle_acknowledgement(uptime, sequence, round_trip));
+    }
+
+    /// Returns the frame that `fragment` completes, if any.
+    pub fn handle_fragment(&mut self, peer: RelayId, fragment: &wire::Fragment) -> Result<Option<Body>, Rejection> {
+        match self.reassembler.add_fragment(peer, fragment)?.and_then(|frame| frame.body) {
+            body @ (None | Some(Body::StreamOpen(_) | Body::StreamReply(_))) => Ok(body),
+            Some(_) => Err(Rejection::malformed("bulk fragments carry a frame that belongs to no stream")),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The shards on disk. Each epoch has a log, and from its freeze on an index, which is rebuilt if it is missing or damaged.
+//!
+//! A record of the log is a part's name and an encoded `Shard`. The only record of the index has an entry for each: the
+//! first 16 bytes of the name, and the location in 8 little-endian bytes. The entries are sorted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::{Epoch, Hash, PartName, Rejection, RejectionCode, take_prefix, wire};
+use selkie_storage::{Integrity, Location, SegmentId, Storage, StorageError};
+
+const LOG_KIND: &str = "shards-v1";
+const INDEX_KIND: &str = "shard-index-v1";
+const KEY_BYTES: usize = 16;
+const ENTRY_BYTES: usize = KEY_BYTES + size_of::<u64>();
+/// Three epochs can be unfrozen. The others are those whose index could not be written yet.
+const MAX_OPEN_INDEXES: usize = 8;
+
+fn get_log_segment(epoch: Epoch) -> SegmentId {
+    SegmentId { kind: LOG_KIND, number: epoch.0 }
+}
+
+fn get_index_segment(epoch: Epoch) -> SegmentId {
+    SegmentId { kind: INDEX_KIND, number: epoch.0 }
+}
+
+fn decode_record(record: &Bytes) -> Option<(PartName, wire::Shard)> {
+    let name = PartName(*record.first_chunk()?);
+    Some((name, wire::Shard::decode(record.slice(size_of::<Hash>()..)).ok()?))
+}
+
+pub(super) fn reject_disk_error(error: StorageError) -> Rejection {
+    tracing::warn!(%error, "cannot access shards");
+    match error {
+        StorageError::BudgetExceeded { .. } => Rejection::new(RejectionCode::StorageFull, "the store's disk is full"),
+        _ => Rejection::new(RejectionCode::DiskFailure, "the store cannot access its shards"),
+    }
+}
+
+/// Calls `visit` with the epoch, the part's name and the content of each intact shard in `storage`. It writes nothing.
+pub fn scan_stored_shards(
+    storage: &Storage,
+    mut visit: impl FnMut(Epoch, PartName, wire::Shard),
+) -> Result<(), StorageError> {
+    for epoch in storage.list(LOG_KIND)?.into_iter().map(Epoch) {
+        storage.inspect_segment(get_log_segment(epoch), |_, record| {
+            decode_record(&record).into_iter().for_each(|(name, shard)| visit(epoch, name, shard))
+        })?;
+    }
+    Ok(())
+}
+
+/// The index of a log, in memory.
+#[derive(Default)]
+pub(super) struct OpenIndex {
+    locations: BTreeMap<[u8; KEY_BYTES], Location>,
+    /// A read of the log has failed, so a later scan may find more.
+    is_partial: bool,
+}
+
+impl OpenIndex {
+    fn scan_log(storage: &Storage, epoch: Epoch) -> Result<Self, StorageError> {
+        let mut locations = BTreeMap::new();
+        let integrity = storage.inspect_segment(get_log_segment(epoch), |location, record| {
+            locations.extend(record.first_chunk().map(|&key| (key, location)))
+        })?;
+        Ok(Self { locations, is_partial: integrity == Integrity::Unreadable })
+    }
+
+    pub fn contains(&self, name: &PartName) -> bool {
+        self.locations.contains_key(&take_prefix(&name.0))
+    }
+
+    pub fn count_shards(&self) -> usize {
+        self.locations.len()
+    }
+}
+
+pub(super) struct Archive {
+    /// Those with a log or an index.
+    epochs: BTreeSet<Epoch>,
+    open_indexes: BTreeMap<Epoch, OpenIndex>,
+}
+
+impl Archive {
+    /// Reads no file.
+    pub fn load(storage: &Storage) -> Result<Self, StorageError> {
+        let numbers = storage.list(LOG_KIND)?.into_iter().chain(storage.list(INDEX_KIND)?);
+        Ok(Self { epochs: numbers.map(Epoch).collect(), open_indexes: BTreeMap::new() })
+    }
+
+    pub fn get_first_epoch(&self) -> Option<Epoch> {
+        self.epochs.first().copied()
+    }
+
+    /// The length of each epoch's files, oldest first.
+    pub fn list_lengths(&self, storage: &Storage) -> Vec<(Epoch, u64)> {
+        let get_length =
+            |epoch| storage.get_length(get_log_segment(epoch)) + storage.get_length(get_index_segment(epoch));
+        self.epochs.iter().map(|&epoch| (epoch, get_length(epoch))).collect()
+    }
+
+    /// Returns the index of `epoch` in memory, for which it may scan the log.
+    pub fn open_index(&mut self, storage: &Storage, epoch: Epoch) -> Result<&mut OpenIndex, StorageError> {
+        if !self.open_indexes.contains_key(&epoch) {
+            let index = OpenIndex::scan_log(storage, epoch)?;
+            if self.open_indexes.len() >= MAX_OPEN_INDEXES {
+                self.open_indexes.pop_first();
+            }
+            self.open_indexes.insert(epoch, index);
+        }
+        Ok(self.open_indexes.entry(epoch).or_default())
+    }
+
+    /// Makes `shards` durable, and all that the log of `epoch` already has.
+    pub fn append_shards(
+        &mut self,
+        storage: &Storage,
+        epoch: Epoch,
+        shards: &BTreeMap<PartName, wire::Shard>,
+    ) -> Result<(), StorageError> {
+        if shards.is_empty() && !self.epochs.contains(&epoch) {
+            return Ok(());
+        }
+        self.open_index(storage, epoch)?;
+        self.epochs.insert(epoch);
+        // It exists only if the clock has gone back.
+        storage.remove(get_index_segment(epoch))?;
+        let records = shards.iter().map(|(name, shard)| [&name.0[..], &shard.encode_to_vec()].concat());
+        let result = storage.append(get_log_segment(epoch), records);
+        if matches!(result, Err(StorageError::Corrupt { .. })) {
+            self.open_indexes.remove(&epoch);
+            storage.discard_damage(get_log_segment(epoch))?;
+        }
+        let entries = shards.keys().map(|name| take_prefix(&name.0)).zip(result?);
+        self.open_indexes.entry(epoch).or_default().locations.extend(entries);
+        Ok(())
+    }
+
+    fn find_location(
+        &mut self,
+        storage: &Storage,
+        epoch: Epoch,
+        name: &PartName,
+    ) -> Result<Option<Location>, StorageError> {
+        let (key, mut stored_index) = (take_prefix(&name.0), None);
+        if !self.open_indexes.contains_key(&epoch) {
+            storage.inspect_segment(get_index_segment(epoch), |_, record| stored_index = Some(record))?;
+        }
+        let Some(record) = stored_index else {
+            return Ok(self.open_index(storage, epoch)?.locations.get(&key).copied());
+        };
+        let (entries, _) = record.as_chunks::<ENTRY_BYTES>();
+        let entry = entries.binary_search_by(|entry| entry[..KEY_BYTES].cmp(&key)).ok().map(|index| &entries[index]);
+        Ok(entry.and_then(|entry| entry.last_chunk()).map(|&bytes| Location(u64::from_le_bytes(bytes))))
+    }
+
+    /// Returns `None` if the shard was never stored, has expired or is damaged.
+    pub fn read_shard(
+        &mut self,
+        storage: &Storage,
+        epoch: Epoch,
+        name: &PartName,
+    ) -> Result<Option<wire::Shard>, StorageError> {
+        if !self.epochs.contains(&epoch) {
+            return Ok(None);
+        }
+        let Some(location) = self.find_location(storage, epoch, name)? else { return Ok(None) };
+        match storage.read(get_log_segment(epoch), location) {
+            Ok(record) => Ok(decode_record(&record).filter(|(other, _)| other == name).map(|(_, shard)| shard)),
+            Err(StorageError::Corrupt { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Moves the indexes of the epochs before `end_epoch` from memory to the disk.
+    pub fn write_indexes_before(&mut self, storage: &Storage, end_epoch: Epoch) -> Result<(), StorageError> {
+        while let Some(entry) = self.open_indexes.first_entry().filter(|entry| *entry.key() < end_epoch) {
+            if !entry.get().is_partial && self.epochs.contains(entry.key()) {
+                let entries = entry.get().locations.iter();
+                let bytes = entries.flat_map(|(&key, location)| key.into_iter().chain(location.0.to_le_bytes()));
+                storage.replace(get_index_segment(*entry.key()), [Vec::from_iter(bytes)])?;
+            }
+            entry.remove();
+        }
+        Ok(())
+    }
+
+    pub fn remove_epochs_before(&mut self, storage: &Storage, end_epoch: Epoch) -> Result<(), StorageError> {
+        while let Some(epoch) = self.get_first_epoch().filter(|&epoch| epoch < end_epoch) {
+            storage.remove(get_index_segment(epoch))?;
+            storage.remove(get_log_segment(epoch))?;
+            self.open_indexes.remove(&epoch);
+            self.epochs.remove(&epoch);
+        }
+        Ok(())
+    }
+}
