@@ -60,6 +60,8 @@ fn name_frame(frame: &wire::PeerFrame) -> &'static str {
             Some(validation_message::Body::VoteRequest(_)) => "vote request",
             Some(validation_message::Body::Vote(_)) => "vote",
             Some(validation_message::Body::Attestation(_)) => "proof attestation",
+            Some(validation_message::Body::ReservationRequest(_)) => "reservations",
+            Some(validation_message::Body::ReservationAnswer(_)) => "grants",
             _ => "other validation",
         },
         Some(Body::Fragment(_) | Body::Acknowledgement(_) | Body::DelayNotice(_)) => "flow control",

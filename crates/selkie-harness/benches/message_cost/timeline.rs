@@ -16,11 +16,12 @@ pub const END_S: u32 = 105;
 /// Each phone fetches the epoch's root then, so that a short run's messages do not each need a fetch.
 pub const ROOT_FETCH_S: Range<u32> = 40..48;
 /// A short run's load, and the idle seconds before it, precede the freeze and the bursts of work that follow it.
-const SHORT_LOAD_S: Range<u32> = 57..62;
-const SHORT_SAMPLE_S: Range<u32> = 59..62;
-const BASELINE_S: Range<u32> = 52..57;
-/// The load's last announcements and listings are over after these seconds.
-const SHORT_BUSY_S: Range<u32> = 57..68;
+const SHORT_LOAD_S: Range<u32> = 56..61;
+/// The reservations precede their messages by 2 s, and these seconds have the full rate of both.
+const SHORT_SAMPLE_S: Range<u32> = 57..59;
+const BASELINE_S: Range<u32> = 49..54;
+/// From the load's first reservations until its last announcements and listings.
+const SHORT_BUSY_S: Range<u32> = 54..67;
 
 pub fn get_wall_time(second: u32) -> Timestamp {
     FIRST_EPOCH.next().start_time() + Duration::from_secs(second.into()) - Duration::from_secs(EPOCH_S.start.into())
