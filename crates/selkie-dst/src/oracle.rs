@@ -218,7 +218,8 @@ impl World<'_> {
                 self.observe_votes(message_id.expect("an honest vote names its message"), cast.vote.as_slice(), false);
             }
             Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) => {
-                self.oracle.totals.add("reservation conflicts", u64::from(!answer.other_digests.is_empty()));
+                let conflict_count = answer.statuses.iter().filter(|status| !status.other_digests.is_empty()).count();
+                self.oracle.totals.add("reservation conflicts", conflict_count as u64);
                 self.oracle.totals.add("reservation answers", 1);
             }
             Body::Write(wire::Write { message: Some(message), .. }) => self.observe_message(message.clone()),

@@ -3,7 +3,7 @@
 use crate::{Hash, wire};
 
 const MAX_PATH_LENGTH: usize = 8;
-/// The most leaves in a tree that a store signs. Each doubling halves the signatures, but adds 32 bytes to every path.
+/// The most leaves in a tree that a store or a validator signs. Each doubling halves the signatures, but adds 32 bytes to every path.
 pub(crate) const MAX_LEAF_COUNT: usize = 16;
 /// The sibling of the last node of a level with an odd length.
 const PADDING: Hash = [0; 32];

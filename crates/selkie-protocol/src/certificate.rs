@@ -7,8 +7,8 @@ use prost::Message;
 
 use crate::batch_signature::hash_root;
 use crate::batch_tree::compute_root;
-use crate::ed25519::SIGNATURE_BYTES;
-use crate::vote::{Vote, are_consistent};
+use crate::ed25519::{SIGNATURE_BYTES, count_aggregate_bytes};
+use crate::vote::{Vote, are_consistent, list_signer_indices};
 use crate::{
     Ballot, Envelope, Epoch, Group, Hash, Rejection, RejectionCode, Roster, SignatureChecker, hash_parts, wire,
 };
@@ -20,14 +20,21 @@ pub(crate) fn reject_certificate(detail: impl Into<Cow<'static, str>>) -> Reject
 fn decode_votes(certificate: &wire::Certificate, group: Group) -> Result<Vec<Vote>, Rejection> {
     let (wire::Certificate { signer_mask, signatures, incarnations }, quorum) = (certificate, group.vote_quorum());
     if signer_mask.count_ones() as usize != quorum
-        || signatures.len() != quorum * SIGNATURE_BYTES
+        || ![count_aggregate_bytes(quorum), quorum * SIGNATURE_BYTES].contains(&signatures.len())
         || ![group.size(), quorum * group.size()].contains(&incarnations.len())
     {
         return Err(reject_certificate(format!("the certificate does not have {quorum} votes")));
     }
-    let signer_indices = (0..u32::BITS as usize).filter(|index| signer_mask >> index & 1 == 1);
-    (signer_indices.zip(incarnations.chunks(group.size()).cycle()).zip(signatures.chunks(SIGNATURE_BYTES)))
-        .map(|((signer_index, incarnations), signature)| Vote::new(group, signer_index, incarnations, signature))
+    let decode_vote = |(position, (signer_index, incarnations))| match certificate.get_aggregate() {
+        Some(_) => Vote::without_signature(group, signer_index, incarnations),
+        None => {
+            Vote::new(group, signer_index, incarnations, &signatures[position * SIGNATURE_BYTES..][..SIGNATURE_BYTES])
+        }
+    };
+    list_signer_indices(*signer_mask)
+        .zip(incarnations.chunks(group.size()).cycle())
+        .enumerate()
+        .map(decode_vote)
         .collect()
 }
 
@@ -42,9 +49,10 @@ fn check_consistency(votes: &[Vote]) -> Result<(), Rejection> {
     is_consistent.then_some(()).ok_or_else(|| reject_certificate("the certificate has a repeated or outdated vote"))
 }
 
-/// `ring_votes` is empty, or has the batch path of each of `votes`.
+/// `votes` are those of `certificate`, or else of `ring_votes`.
 fn check_signatures(
     votes: &[Vote],
+    certificate: Option<&wire::Certificate>,
     ring_votes: &[wire::RingVote],
     ballot: &Ballot,
     roster: &Roster,
@@ -56,18 +64,27 @@ fn check_signatures(
         let root = path.and_then(|path| compute_root(statement, path)).unwrap_or(statement);
         vote.to_claim(roster.get_validators(&ballot.nullifier), hash_root(&root))
     });
-    checker
-        .are_valid(claims)
-        .then_some(())
-        .ok_or_else(|| reject_certificate("the certificate has an invalid signature"))
+    let is_valid = match certificate.and_then(wire::Certificate::get_aggregate) {
+        Some(aggregate) => {
+            checker.is_aggregate_valid(&Vec::from_iter(claims.map(|claim| (claim.signer, claim.digest))), aggregate)
+        }
+        None => checker.are_valid(claims),
+    };
+    is_valid.then_some(()).ok_or_else(|| reject_certificate("the certificate has an invalid signature"))
 }
 
 impl wire::Certificate {
+    /// `None` for the separate signatures that releases before 0.4.0 have stored.
+    fn get_aggregate(&self) -> Option<&[u8]> {
+        let signer_count = self.signer_mask.count_ones() as usize;
+        (self.signatures.len() == count_aggregate_bytes(signer_count)).then_some(&self.signatures)
+    }
+
     /// Checks that this certifies `ballot`, whose epoch has `roster`.
     pub fn verify(&self, ballot: &Ballot, roster: &Roster, checker: &SignatureChecker) -> Result<(), Rejection> {
         let votes = decode_votes(self, roster.get_validators(&ballot.nullifier))?;
         check_consistency(&votes)?;
-        check_signatures(&votes, &[], ballot, roster, checker)
+        check_signatures(&votes, Some(self), &[], ballot, roster, checker)
     }
 }
 
@@ -98,7 +115,8 @@ impl UncheckedMessage {
 
     /// Verifies the signatures. `roster` is the one that [`Self::from_wire`] was given.
     pub fn check(self, roster: &Roster, checker: &SignatureChecker) -> Result<CertifiedMessage, Rejection> {
-        check_signatures(&self.votes, &self.encoded_votes.ring_votes, self.envelope.ballot(), roster, checker)?;
+        let wire::CertifiedEnvelope { certificate, ring_votes, .. } = &self.encoded_votes;
+        check_signatures(&self.votes, certificate.as_ref(), ring_votes, self.envelope.ballot(), roster, checker)?;
         Ok(CertifiedMessage(self))
     }
 

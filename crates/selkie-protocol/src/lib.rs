@@ -15,6 +15,7 @@ mod domains;
 mod ed25519;
 mod envelope;
 mod evidence;
+mod grant;
 mod hash;
 mod inbox;
 mod kem;
@@ -80,6 +81,7 @@ pub use envelope::{
     Ballot, Envelope, MAX_PAYLOAD_BYTES, MessageId, PAYLOAD_OVERHEAD_BYTES, SIZE_CLASSES, Tag, get_size_class,
 };
 pub use evidence::Evidence;
+pub use grant::{Grant, MAX_RESERVATION_BATCH};
 pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, take_prefix, to_array};
 pub use inbox::{InboxAddress, InboxKey, InboxSignature};
 pub use keys::{PublicKey, RelayId, RelayKeys};

@@ -5,10 +5,7 @@
 use bytes::Bytes;
 use selkie_rln::IdentitySecret;
 
-use crate::vote::{Vote, find_consistent_quorum};
-use crate::{
-    Epoch, Group, Hash, Rejection, ReservationKey, Roster, SignatureChecker, hash_parts, split_chunks, to_array, wire,
-};
+use crate::{Epoch, Rejection, ReservationKey, hash_parts, split_chunks, to_array, wire};
 
 const NONCE_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 48;
@@ -36,6 +33,10 @@ impl ReservationDigest {
         *self == Self::authenticate_nonce(secret, key, &self.0[..NONCE_BYTES])
     }
 
+    pub(crate) fn as_bytes(&self) -> &[u8; DIGEST_BYTES] {
+        &self.0
+    }
+
     /// Decodes a wire field that concatenates at most `max_count` digests.
     pub fn decode_list(bytes: &[u8], max_count: usize) -> Result<Vec<Self>, Rejection> {
         let chunks = split_chunks("other_digests", bytes)?;
@@ -49,10 +50,6 @@ impl ReservationDigest {
     pub fn encode_list(digests: impl IntoIterator<Item = Self>) -> Bytes {
         digests.into_iter().flat_map(|digest| digest.0).collect()
     }
-}
-
-fn decode_grant(group: Group<'_>, grant: &wire::ReservationGrant) -> Option<Vote> {
-    Vote::new(group, grant.signer_index as usize, &grant.incarnations, &grant.signature).ok()
 }
 
 /// Claims a message id at the validators of its nullifier.
@@ -79,53 +76,6 @@ impl Reservation {
         })
     }
 
-    /// The statement that a validator signs once the reservation is on its disk. `roster` is that of the epoch, and
-    /// `incarnations` has the newest one that the signer knows of each validator.
-    pub fn hash_grant(&self, roster: &Roster, other_digests: &[u8], incarnations: &[u64]) -> Hash {
-        let epoch = self.epoch.0.to_le_bytes();
-        let numbers = Vec::from_iter(incarnations.iter().flat_map(|number| number.to_le_bytes()));
-        let parts =
-            [&roster.hash()[..], &epoch, self.key.locator().as_bytes(), &self.digest.0, other_digests, &numbers];
-        hash_parts("selkie reservation grant v2", &parts)
-    }
-
-    /// Whether `grant` has a signer of the cell, a vector of incarnations and a signature. It checks no signature.
-    pub fn is_grant_well_formed(&self, grant: &wire::ReservationGrant, roster: &Roster) -> bool {
-        decode_grant(roster.get_validators(self.key.locator()), grant).is_some()
-    }
-
-    /// Whether `grants` are well formed, and signed for this reservation.
-    pub fn are_grants_valid(
-        &self,
-        grants: &[wire::ReservationGrant],
-        roster: &Roster,
-        checker: &SignatureChecker,
-    ) -> bool {
-        let group = roster.get_validators(self.key.locator());
-        let build_claim = |grant: &wire::ReservationGrant| {
-            let vote = decode_grant(group, grant)?;
-            Some(vote.to_claim(group, self.hash_grant(roster, &grant.other_digests, &grant.incarnations)))
-        };
-        Option::<Vec<_>>::from_iter(grants.iter().map(build_claim)).is_some_and(|claims| checker.are_valid(claims))
-    }
-
-    /// Returns the `grants` of a vote quorum, of which none comes from an incarnation that another knows to be over: its
-    /// successor can have merged before the reservation reached the others. It checks no signature.
-    pub fn select_quorum(
-        &self,
-        grants: &[wire::ReservationGrant],
-        roster: &Roster,
-    ) -> Option<Vec<wire::ReservationGrant>> {
-        let group = roster.get_validators(self.key.locator());
-        let grants = &grants[..grants.len().min(group.size())];
-        let votes = Option::<Vec<_>>::from_iter(grants.iter().map(|grant| decode_grant(group, grant)))?;
-        // The identity of the vote selects the grant, because a signer can occur twice in `grants`.
-        let quorum = find_consistent_quorum(&votes, group.vote_quorum())?;
-        let selected =
-            grants.iter().zip(&votes).filter(|(_, vote)| quorum.clone().any(|other| std::ptr::eq(*vote, other)));
-        Some(selected.map(|(grant, _)| grant.clone()).collect())
-    }
-
     /// Encodes the reservation.
     pub fn to_wire(&self) -> wire::Reservation {
         wire::Reservation {
@@ -137,64 +87,12 @@ impl Reservation {
     }
 }
 
-/// A signer's index and its signature.
-const PACKED_GRANT_BYTES: usize = 1 + 64;
-
-impl wire::Reserved {
-    /// Encodes `grants`, with only one copy of their incarnations if those are equal, and the usual ones packed.
-    pub fn new(other_digests: Bytes, mut grants: Vec<wire::ReservationGrant>) -> Self {
-        let mut incarnations = Vec::new();
-        if grants.iter().all(|grant| grant.incarnations == grants[0].incarnations) {
-            grants.iter_mut().for_each(|grant| incarnations = std::mem::take(&mut grant.incarnations));
-        }
-        let is_plain = |grant: &mut wire::ReservationGrant| {
-            grant.incarnations.is_empty()
-                && grant.other_digests.is_empty()
-                && grant.signature.len() == PACKED_GRANT_BYTES - 1
-        };
-        let mut packed_grants = Vec::new();
-        for grant in grants.extract_if(.., is_plain) {
-            packed_grants.push(grant.signer_index as u8);
-            packed_grants.extend(grant.signature);
-        }
-        Self { other_digests, grants, incarnations, packed_grants: packed_grants.into() }
-    }
-
-    /// Returns the grants, each with its incarnations, up to the size of a group.
-    pub fn list_grants(&self) -> Vec<wire::ReservationGrant> {
-        let unpack_grant = |bytes: &[u8]| wire::ReservationGrant {
-            signer_index: bytes[0].into(),
-            signature: Bytes::copy_from_slice(&bytes[1..]),
-            ..Default::default()
-        };
-        let packed = self.packed_grants.chunks_exact(PACKED_GRANT_BYTES).map(unpack_grant);
-        let mut grants = Vec::from_iter(self.grants.iter().cloned().chain(packed).take(crate::VALIDATOR_GROUP_SIZE));
-        for grant in grants.iter_mut().filter(|grant| grant.incarnations.is_empty()) {
-            grant.incarnations.clone_from(&self.incarnations);
-        }
-        grants
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
     use super::*;
-
-    #[test]
-    fn grants_keep_their_fields_whether_or_not_they_are_packed() {
-        let create_grant = |signer_index, digest_bytes| wire::ReservationGrant {
-            signer_index,
-            other_digests: vec![7; digest_bytes].into(),
-            signature: vec![signer_index as u8; 64].into(),
-            incarnations: vec![1, 2],
-        };
-        let grants = vec![create_grant(4, DIGEST_BYTES), create_grant(0, 0), create_grant(7, 0)];
-        let reserved = wire::Reserved::new(Bytes::new(), grants.clone());
-        assert!(reserved.grants.len() == 1 && reserved.list_grants() == grants);
-    }
 
     #[test]
     fn digest_is_authentic_only_unchanged_and_for_its_secret_and_key() {

@@ -5,7 +5,10 @@ use std::collections::HashSet;
 use parking_lot::Mutex;
 
 use crate::Hash;
-use crate::ed25519::{ARCHIVE_TABLES, LIVE_TABLES, SharedTables, SignedDigest, verify_signatures, verify_with_tables};
+use crate::ed25519::{
+    ARCHIVE_TABLES, LIVE_TABLES, SharedTables, SignedDigest, Statement, count_aggregate_bytes, hash_statements,
+    verify_aggregate, verify_signatures, verify_with_tables,
+};
 
 /// The checker remembers between one and two times this many signatures.
 const GENERATION_SIZE: usize = 14_000;
@@ -47,12 +50,31 @@ impl SignatureChecker {
         if !self.tables.map_or_else(|| verify_signatures(&unknown), |tables| verify_with_tables(tables, &unknown)) {
             return false;
         }
+        self.record_valid(claims.iter().map(|(cache_key, _)| *cache_key));
+        true
+    }
+
+    /// Whether `aggregate` has a signature for each of `statements`, in their order.
+    pub(crate) fn is_aggregate_valid(&self, statements: &[Statement], aggregate: &[u8]) -> bool {
+        if aggregate.len() != count_aggregate_bytes(statements.len()) {
+            return false;
+        }
+        let (commitments, sum) = aggregate.split_at(aggregate.len() - 32);
+        let cache_key: Hash = hash_statements(statements, commitments.as_chunks().0).update(sum).finalize().into();
+        if self.generations.lock().iter().any(|generation| generation.contains(&cache_key)) {
+            return true;
+        }
+        let is_valid = verify_aggregate(statements, aggregate);
+        self.record_valid(is_valid.then_some(cache_key));
+        is_valid
+    }
+
+    fn record_valid(&self, cache_keys: impl IntoIterator<Item = Hash>) {
         let mut generations = self.generations.lock();
         if generations[0].len() >= GENERATION_SIZE {
             generations.swap(0, 1);
             generations[0].clear();
         }
-        generations[0].extend(claims.iter().map(|(cache_key, _)| cache_key));
-        true
+        generations[0].extend(cache_keys);
     }
 }

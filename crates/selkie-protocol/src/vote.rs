@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::batch_signature::hash_root;
 use crate::certificate::reject_certificate;
-use crate::ed25519::{SIGNATURE_BYTES, SignedDigest};
+use crate::ed25519::{SIGNATURE_BYTES, SignedDigest, Statement, aggregate_signatures};
 use crate::{
     Ballot, Group, Hash, Rejection, RelayId, RelayKeys, Roster, SignatureChecker, VALIDATOR_GROUP_SIZE, hash_parts,
     wire,
@@ -37,7 +37,7 @@ pub fn sign_vote(
 /// A vote that fits its ballot's group. Its signature may be invalid.
 #[derive(Clone, Copy)]
 pub(crate) struct Vote {
-    signer_index: usize,
+    pub signer_index: usize,
     /// Zero beyond the size of the group.
     pub incarnations: [u64; VALIDATOR_GROUP_SIZE],
     signature: [u8; SIGNATURE_BYTES],
@@ -52,14 +52,22 @@ impl Vote {
         Ok(Self { signer_index, incarnations, signature: signature.ok_or_else(reject_vote)? })
     }
 
+    /// For a signer of an aggregate.
+    pub fn without_signature(group: Group, signer_index: usize, incarnations: &[u64]) -> Result<Self, Rejection> {
+        Self::new(group, signer_index, incarnations, &[0; SIGNATURE_BYTES])
+    }
+
     pub fn hash_statement(&self, roster: &Roster, ballot: &Ballot) -> Hash {
         hash_vote(roster, ballot, &self.incarnations[..roster.get_validators(&ballot.nullifier).size()])
     }
 
     /// The claim that the vote's signature is on `digest`.
     pub fn to_claim(self, group: Group<'_>, digest: Hash) -> SignedDigest<'_> {
-        let signer = group.get_member(self.signer_index).expect("the vote was made for this group");
-        SignedDigest { signer: &signer.public_key, digest, signature: self.signature }
+        SignedDigest { signer: self.to_statement(group, digest).0, digest, signature: self.signature }
+    }
+
+    pub fn to_statement(self, group: Group<'_>, digest: Hash) -> Statement<'_> {
+        (&group.get_member(self.signer_index).expect("the vote was made for this group").public_key, digest)
     }
 }
 
@@ -72,16 +80,24 @@ pub(crate) fn are_consistent<'a>(votes: impl Iterator<Item = &'a Vote> + Clone) 
     get_signer_mask(votes.clone()).count_ones() as usize == votes.clone().count() && votes.clone().all(is_current)
 }
 
-/// Returns `quorum` of `votes` that are consistent. It searches the subsets, at most 2^8, because a liar's vote may claim
-/// to outdate all the honest ones.
-pub(crate) fn find_consistent_quorum(votes: &[Vote], quorum: usize) -> Option<impl Iterator<Item = &Vote> + Clone> {
-    let select = |mask: u32| (0..).zip(votes).filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, vote)| vote);
-    let masks = ((1u32 << quorum) - 1..1 << votes.len()).filter(|mask| mask.count_ones() as usize == quorum);
-    masks.map(select).find(|votes| are_consistent(votes.clone()))
+/// Returns `quorum` of `items` whose votes are consistent. It searches the subsets, at most 2^8, because a liar's vote may
+/// claim to outdate all the honest ones.
+pub(crate) fn find_consistent_quorum<T>(
+    items: &[T],
+    get_vote: fn(&T) -> &Vote,
+    quorum: usize,
+) -> Option<impl Iterator<Item = &T> + Clone> {
+    let select = |mask: u32| (0..).zip(items).filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, item)| item);
+    let masks = ((1u32 << quorum) - 1..1 << items.len()).filter(|mask| mask.count_ones() as usize == quorum);
+    masks.map(select).find(|items| are_consistent(items.clone().map(get_vote)))
 }
 
-fn get_signer_mask<'a>(votes: impl Iterator<Item = &'a Vote>) -> u32 {
+pub(crate) fn get_signer_mask<'a>(votes: impl Iterator<Item = &'a Vote>) -> u32 {
     votes.fold(0, |mask, vote| mask | 1 << vote.signer_index)
+}
+
+pub(crate) fn list_signer_indices(signer_mask: u32) -> impl Iterator<Item = usize> {
+    (0..u32::BITS as usize).filter(move |index| signer_mask >> index & 1 == 1)
 }
 
 /// The votes on one ballot so far: the latest of each validator.
@@ -119,9 +135,12 @@ impl VoteSet {
         Ok(())
     }
 
+    fn to_claim(&self, vote: &Vote) -> SignedDigest<'_> {
+        vote.to_claim(self.get_group(), hash_root(&vote.hash_statement(&self.roster, &self.ballot)))
+    }
+
     fn is_signed(&self, vote: &Vote, checker: &SignatureChecker) -> bool {
-        checker
-            .are_valid([vote.to_claim(self.get_group(), hash_root(&vote.hash_statement(&self.roster, &self.ballot)))])
+        checker.are_valid([self.to_claim(vote)])
     }
 
     /// The validators whose votes have invalid signatures.
@@ -133,12 +152,12 @@ impl VoteSet {
     /// Encodes a quorum of votes of which none outdates another, if there is one.
     pub fn build_certificate(&self) -> Option<wire::Certificate> {
         let (quorum, group_size) = (self.get_group().vote_quorum(), self.get_group().size());
-        let votes = find_consistent_quorum(&self.votes, quorum)?;
+        let votes = find_consistent_quorum(&self.votes, |vote| vote, quorum)?;
         let first = votes.clone().next()?;
         let vector_count = if votes.clone().all(|vote| vote.incarnations == first.incarnations) { 1 } else { quorum };
         Some(wire::Certificate {
             signer_mask: get_signer_mask(votes.clone()),
-            signatures: Vec::from_iter(votes.clone().map(|vote| vote.signature)).into_flattened().into(),
+            signatures: aggregate_signatures(&Vec::from_iter(votes.clone().map(|vote| self.to_claim(vote)))),
             incarnations: votes.take(vector_count).flat_map(|vote| &vote.incarnations[..group_size]).copied().collect(),
         })
     }

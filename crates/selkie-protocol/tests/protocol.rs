@@ -152,7 +152,7 @@ fn a_liar_that_outdates_every_vote_does_not_block_the_certificate() {
 fn a_certificate_has_one_incarnation_vector_unless_they_differ() {
     let test = TestNetwork::new(9);
     let envelope = make_envelope(&test, 0);
-    for (last_number, expected_bytes) in [(1, 335), (2, 367)] {
+    for (last_number, expected_bytes) in [(1, 207), (2, 239)] {
         let mut votes = VoteSet::new(test.roster().clone(), *envelope.ballot());
         for signer_index in [4, 0, 3, 1, 2] {
             let incarnations = [vec![1; 7], vec![if signer_index == 3 { last_number } else { 1 }]].concat();

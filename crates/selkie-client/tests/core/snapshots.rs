@@ -245,12 +245,9 @@ fn lying_coordinator_gets_no_copy_slashed() {
         |_| reply::Body::Reserved(wire::Reserved::default()),
         |_| reply::Body::Refusal(Rejection::malformed("envelope is missing").into()),
         |_| {
-            let forge_grant = |signer_index| wire::ReservationGrant {
-                signer_index,
-                signature: vec![1; 64].into(),
-                ..Default::default()
-            };
-            reply::Body::Reserved(wire::Reserved { grants: (0..5).map(forge_grant).collect(), ..Default::default() })
+            let grants = vec![wire::ReservationGrant { incarnations: vec![1; 8], ..Default::default() }];
+            let signature = vec![1; 6 * 32].into();
+            reply::Body::Reserved(wire::Reserved { signer_mask: 0b1_1111, grants, signature, ..Default::default() })
         },
     ];
     for tell_lie in lies {

@@ -3,6 +3,7 @@
 //! Each signature gets the verdict of [`PublicKey::has_signed`]. A random linear combination would be faster, but can
 //! accept a signature with a small-order component that a phone then refuses.
 
+mod aggregate;
 mod comb;
 mod field;
 #[cfg(target_arch = "x86_64")]
@@ -12,6 +13,9 @@ mod tables;
 use aws_lc_rs::digest::{SHA512, digest};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 
+pub(crate) use self::aggregate::{
+    Statement, aggregate_signatures, count_aggregate_bytes, hash_statements, verify_aggregate,
+};
 pub(crate) use self::tables::{ARCHIVE_TABLES, LIVE_TABLES, SharedTables};
 use crate::{Hash, PublicKey, take_prefix};
 
@@ -30,13 +34,21 @@ impl SignedDigest<'_> {
         take_prefix(&self.signature)
     }
 
+    fn get_response(&self) -> [u8; 32] {
+        std::array::from_fn(|index| self.signature[32 + index])
+    }
+
     /// Returns `s` and `k` of `R = s B - k A` in RFC 8032, section 5.1.7, or `None` if `s` is not canonical.
     fn decode_scalars(&self) -> Option<(Scalar, Scalar)> {
-        let s = Scalar::from_canonical_bytes(*self.signature.last_chunk()?).into_option()?;
-        let hash = digest(&SHA512, [self.get_commitment(), *self.signer.as_bytes(), self.digest].as_flattened());
-        let k = Scalar::from_bytes_mod_order_wide(hash.as_ref().first_chunk()?);
-        Some((s, k))
+        let s = Scalar::from_canonical_bytes(self.get_response()).into_option()?;
+        Some((s, compute_challenge(self.get_commitment(), self.signer, self.digest)))
     }
+}
+
+/// Returns `k` of RFC 8032, section 5.1.7.
+fn compute_challenge(commitment: [u8; 32], signer: &PublicKey, message: Hash) -> Scalar {
+    let hash = digest(&SHA512, [commitment, *signer.as_bytes(), message].as_flattened());
+    Scalar::from_bytes_mod_order_wide(hash.as_ref().first_chunk().expect("SHA-512 has 64 bytes"))
 }
 
 /// Returns whether all `claims` are valid. They share one field inversion.
@@ -65,7 +77,7 @@ mod tests {
     const SECRET: Scalar = Scalar::ONE;
 
     /// Signs `message` for `signer`, whose prime-order part has [`SECRET`], with `torsion` added to the commitment.
-    fn sign_with_torsion(signer: &PublicKey, message: Hash, torsion: EdwardsPoint) -> [u8; SIGNATURE_BYTES] {
+    pub fn sign_with_torsion(signer: &PublicKey, message: Hash, torsion: EdwardsPoint) -> [u8; SIGNATURE_BYTES] {
         let nonce = Scalar::from_bytes_mod_order(message);
         let commitment = (EdwardsPoint::mul_base(&nonce) + torsion).compress().0;
         let hash = digest(&SHA512, [commitment, *signer.as_bytes(), message].as_flattened());
@@ -90,7 +102,7 @@ mod tests {
         expected.into_iter().filter(|&is_valid| is_valid).count()
     }
 
-    fn make_signer(torsion: EdwardsPoint) -> PublicKey {
+    pub fn make_signer(torsion: EdwardsPoint) -> PublicKey {
         PublicKey::from_bytes((EdwardsPoint::mul_base(&SECRET) + torsion).compress().as_bytes()).unwrap()
     }
 

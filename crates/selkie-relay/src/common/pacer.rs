@@ -15,6 +15,8 @@ use super::timers::find_slot;
 pub(crate) const PROOF_SLOT: Duration = Duration::from_millis(20);
 /// A delivery waits for one commit of a validator.
 pub(crate) const VOTE_SLOT: Duration = Duration::from_millis(10);
+/// Only an unprepared message waits for a batch of reservations.
+pub(crate) const RESERVATION_SLOT: Duration = Duration::from_millis(40);
 /// Only the sender's receipts wait for a store's commit.
 pub(crate) const WRITE_SLOT: Duration = Duration::from_millis(100);
 /// A delivery's batches can make up for this many unused slots. Requests arrive at random, so even on a relay with few

@@ -209,7 +209,7 @@ impl Inspection<'_> {
         if let Some(peer_frame::Body::Validation(message)) = &frame.body
             && let Some(validation_message::Body::ReservationRequest(request)) = &message.body
         {
-            request.reservation.iter().for_each(|reservation| self.inspect_reservation(reservation));
+            request.reservations.iter().for_each(|reservation| self.inspect_reservation(reservation));
         }
         let Some(slot) = get_nullifier(&frame).and_then(|nullifier| self.inspector.subjects.find_slot(nullifier))
         else {

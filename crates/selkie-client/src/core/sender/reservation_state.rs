@@ -148,19 +148,16 @@ impl ReservableId {
         checker: &SignatureChecker,
         reserved: &wire::Reserved,
     ) -> Option<ReservationOutcome> {
-        let (other_digests, grants) = (&reserved.other_digests, &reserved.list_grants());
+        let wire::Reserved { other_digests, grants, .. } = reserved;
         let max_count = VALIDATOR_GROUP_SIZE * Reservation::MAX_OTHER_DIGESTS;
         let mut digests = BTreeSet::from_iter(ReservationDigest::decode_list(other_digests, max_count).ok()?);
-        for grant in grants {
+        for grant in grants.iter().take(VALIDATOR_GROUP_SIZE) {
             digests.extend(ReservationDigest::decode_list(&grant.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
         }
         digests.remove(&reservation.digest);
         Some(if digests.iter().any(|other| other.is_authentic(&self.secret, &reservation.key)) {
             ReservationOutcome::Conflict
-        } else if reservation
-            .select_quorum(grants, roster)
-            .is_some_and(|quorum| reservation.are_grants_valid(&quorum, roster, checker))
-        {
+        } else if reserved.has_quorum(&reservation, roster, checker) {
             ReservationOutcome::Granted
         } else {
             ReservationOutcome::NoQuorum

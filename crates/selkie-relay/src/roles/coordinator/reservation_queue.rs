@@ -9,21 +9,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, GroupId, Rejection, RelayId, Reservation, Roster, TokenBucket, wire};
+use selkie_protocol::{
+    Epoch, GroupId, MAX_RESERVATION_BATCH, Rejection, RelayId, Reservation, Roster, TokenBucket, wire,
+};
 
-use super::reserving::ReservationRounds;
+use super::reserving::{Requester, ReservationRounds};
 use super::window::Windows;
 use super::{MAX_QUEUE_DELAY, MAX_QUEUED_REQUESTS, reject_overload};
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::fair_queue::FairQueue;
+use crate::common::pacer::{Pacer, RESERVATION_SLOT};
 use crate::common::stream::Responder;
 use crate::roles::shared::forwarding::Priority;
 use crate::roles::shared::reservation_rate::ReservationRate;
 use crate::roles::shared::vote_request::find_shared_group;
 
 /// For each epoch and cell. That allows a seat its whole rate while a round takes up to 400 ms.
-const MAX_OPEN_ROUNDS: usize = 1024;
+const MAX_OPEN_RESERVATIONS: usize = 1024;
 
 struct QueuedReservation {
     reservation: Reservation,
@@ -39,21 +42,51 @@ struct CellQueue {
     queues: [FairQueue<RelayId, QueuedReservation>; Priority::COUNT],
     /// First requests and retries take turns.
     is_retry_next: bool,
+    pacer: Pacer,
     rounds: ReservationRounds,
 }
 
 impl CellQueue {
     /// The newest of a source goes first, so that a flood's standing queue expires and delays nothing.
     fn start_rounds(&mut self, context: &mut Context, windows: &mut Windows) {
-        while self.rounds.len() < MAX_OPEN_ROUNDS
-            && let Some(priority) = self.choose_class(windows)
-            && self.quota.get_refill_delay(context.uptime).is_none_or(|delay| context.is_due(context.uptime + delay))
+        if self.choose_class(windows).is_none() || !self.has_capacity(context, 0) || !self.is_batch_due(context) {
+            return;
+        }
+        // A roster without fixed cells has many groups.
+        let (mut batches, mut batched_count) = (BTreeMap::<GroupId, Vec<_>>::new(), 0);
+        while let Some(priority) = self.choose_class(windows)
+            && self.has_capacity(context, batched_count)
             && let Some(QueuedReservation { reservation, responder, .. }) = self.queues[priority as usize].pop_newest()
         {
             self.quota.charge(context.uptime, 1.0);
             self.is_retry_next = priority == Priority::First;
-            self.rounds.start_round(context, windows, self.roster.clone(), reservation, responder, priority);
+            windows.add_attempt(priority);
+            batched_count += 1;
+            let batch = batches.entry(self.roster.get_validators(reservation.key.locator()).id()).or_default();
+            batch.push((reservation, Requester::new(responder, priority)));
+            if batch.len() == MAX_RESERVATION_BATCH {
+                batched_count -= batch.len();
+                self.rounds.start_round(context, windows, self.roster.clone(), std::mem::take(batch));
+            }
         }
+        for batch in batches.into_values().filter(|batch| !batch.is_empty()) {
+            self.rounds.start_round(context, windows, self.roster.clone(), batch);
+        }
+    }
+
+    /// Whether another reservation may start, beside `batched_count` that have no round yet.
+    fn has_capacity(&mut self, context: &mut Context, batched_count: usize) -> bool {
+        self.rounds.count_reservations() + batched_count < MAX_OPEN_RESERVATIONS
+            && self.quota.get_refill_delay(context.uptime).is_none_or(|delay| context.is_due(context.uptime + delay))
+    }
+
+    /// A retry has lost time already.
+    fn is_batch_due(&mut self, context: &mut Context) -> bool {
+        let queued_count: usize = self.queues.iter().map(FairQueue::len).sum();
+        if queued_count > self.queues[Priority::First as usize].len() {
+            self.pacer.expedite_batch();
+        }
+        queued_count >= MAX_RESERVATION_BATCH || self.pacer.take_slot(context)
     }
 
     fn choose_class(&self, windows: &Windows) -> Option<Priority> {
@@ -62,7 +95,7 @@ impl CellQueue {
     }
 
     fn flush(&mut self, context: &mut Context, windows: &mut Windows) {
-        self.rounds.finish_rounds(context, windows);
+        self.rounds.advance_rounds(context, windows);
         // A new round sends a frame to this relay's validator, so another flush follows and sets its timers.
         self.start_rounds(context, windows);
         for queue in &mut self.queues {
@@ -73,7 +106,7 @@ impl CellQueue {
     }
 
     fn is_idle(&self) -> bool {
-        self.rounds.len() == 0 && self.queues.iter().all(|queue| queue.len() == 0)
+        self.rounds.count_reservations() == 0 && self.queues.iter().all(|queue| queue.len() == 0)
     }
 }
 
@@ -122,6 +155,7 @@ impl ReservationQueues {
             quota: TokenBucket::new(rate.for_coordinator()),
             queues: std::array::from_fn(|_| FairQueue::new(MAX_QUEUED_REQUESTS)),
             is_retry_next: false,
+            pacer: Pacer::new(RESERVATION_SLOT),
             rounds: ReservationRounds::default(),
         });
         // A restore of the registry can change the roster of an open epoch.

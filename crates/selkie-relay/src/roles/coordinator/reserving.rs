@@ -1,4 +1,4 @@
-//! Takes a phone's reservation to its cell, and returns the grants of a vote quorum.
+//! Takes a batch of phones' reservations to their cell, and returns the grants of a vote quorum for each.
 //!
 //! Two quorums share an honest validator, so of two reservations of one nullifier at least one learns of the other.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use selkie_protocol::wire::reply;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, wire};
+use selkie_protocol::{Grant, Group, Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, wire};
 
 use super::window::Windows;
 use crate::common::context::Context;
@@ -18,36 +18,61 @@ use crate::roles::shared::forwarding::Priority;
 use crate::roles::shared::stores::compute_attempt_timeout;
 use crate::roles::shared::vote_request::send_validation;
 
-struct Round {
+/// A phone that waits for the grants of its reservation.
+pub struct Requester {
     responder: Responder,
     priority: Priority,
-    reservation: Reservation,
+    grants: Vec<Grant>,
+    other_digests: BTreeSet<ReservationDigest>,
+}
+
+impl Requester {
+    pub fn new(responder: Responder, priority: Priority) -> Self {
+        Self { responder, priority, grants: Vec::new(), other_digests: BTreeSet::new() }
+    }
+
+    /// At least 1: if a quorum's number of grants do not suffice, one of them is outdated.
+    fn count_missing_grants(&self, cell: Group) -> usize {
+        cell.vote_quorum().saturating_sub(self.grants.len()).max(1)
+    }
+
+    fn send_reply(self, context: &mut Context, windows: &mut Windows, cell: Group) {
+        windows.remove_attempt(self.priority);
+        let quorum = Grant::select_quorum(&self.grants, cell);
+        // A digest can show a conflict without any grant.
+        if quorum.is_some() || !self.other_digests.is_empty() {
+            let other_digests = ReservationDigest::encode_list(self.other_digests);
+            let grants = quorum.unwrap_or_else(|| self.grants.iter().collect());
+            self.responder.finish(context, reply::Body::Reserved(wire::Reserved::new(other_digests, grants, cell)));
+        } else {
+            let rejection = Rejection::new(RejectionCode::NoQuorum, "too few validators have taken the reservation");
+            self.responder.refuse(context, rejection);
+        }
+    }
+}
+
+struct Round {
+    /// Not empty, and of one epoch and cell.
+    reservations: Vec<Reservation>,
+    /// That of each reservation, until it has its reply.
+    requesters: Vec<Option<Requester>>,
     roster: Arc<Roster>,
     /// Nearest first.
     unasked_ids: Vec<RelayId>,
     hedge_time: Duration,
     /// When each validator that has not answered was asked.
     request_times: BTreeMap<RelayId, Duration>,
-    grants: Vec<wire::ReservationGrant>,
-    /// Whether `grants` are a consistent quorum.
-    has_quorum: bool,
-    other_digests: BTreeSet<ReservationDigest>,
     deadline: Duration,
 }
 
 impl Round {
-    /// At least 1: if a quorum's number of grants do not suffice, one of them is outdated.
-    fn count_missing_grants(&self) -> usize {
-        self.roster
-            .get_validators(self.reservation.key.locator())
-            .vote_quorum()
-            .saturating_sub(self.grants.len())
-            .max(1)
-    }
-
     /// Asks the next `count` validators.
     fn ask_validators(&mut self, context: &mut Context, request_id: u64, count: usize, hedge_slack: Duration) {
-        let request = wire::ReservationRequest { request_id, reservation: Some(self.reservation.to_wire()) };
+        if self.unasked_ids.is_empty() {
+            return;
+        }
+        let reservations = self.reservations.iter().map(Reservation::to_wire).collect();
+        let request = wire::ReservationRequest { request_id, reservations };
         for relay_id in self.unasked_ids.drain(..count.min(self.unasked_ids.len())) {
             send_validation(context, relay_id, Validation::ReservationRequest(request.clone()));
             self.hedge_time = context.uptime + context.peers.get_round_trip(relay_id) + hedge_slack;
@@ -55,40 +80,59 @@ impl Round {
         }
     }
 
-    /// Whether the awaited answers can complete the quorum.
-    fn can_reach_quorum(&self, context: &Context) -> bool {
-        self.request_times.keys().filter(|&&id| context.peers.is_reachable(id)).count() >= self.count_missing_grants()
+    fn count_awaited_answers(&self, context: &Context) -> usize {
+        self.request_times.keys().filter(|&&id| context.peers.is_reachable(id)).count()
     }
 
-    /// The phone checks the signatures, and repeats its request if one is invalid.
-    fn is_grant_usable(&self, context: &mut Context, validator: RelayId, grant: &[wire::ReservationGrant; 1]) -> bool {
-        if !self.reservation.is_grant_well_formed(&grant[0], &self.roster) {
-            return false;
-        }
-        let is_trusted = self.priority == Priority::First && !context.needs_spot_check(validator);
-        let is_valid = is_trusted || self.reservation.are_grants_valid(grant, &self.roster, &context.checker);
-        if !is_valid {
-            context.record_lie(validator);
-        }
-        is_valid
-    }
-
+    /// Replies to the requesters that the answer gives a quorum.
     fn handle_answer(
         &mut self,
         context: &mut Context,
+        windows: &mut Windows,
         validator: RelayId,
-        answer: wire::ReservationAnswer,
+        answer: &wire::ReservationAnswer,
     ) -> Option<()> {
-        self.other_digests
-            .extend(ReservationDigest::decode_list(&answer.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
-        let signer_index = self.roster.get_validators(self.reservation.key.locator()).get_index(validator)? as u32;
-        let wire::ReservationAnswer { other_digests, signature, incarnations, .. } = answer;
-        let grants = [wire::ReservationGrant { signer_index, other_digests, signature, incarnations }];
-        if !self.has_quorum && self.is_grant_usable(context, validator, &grants) {
-            self.grants.extend(grants);
-            (self.grants, self.has_quorum) = (self.reservation.select_quorum(&self.grants, &self.roster)?, true);
+        let cell = self.roster.get_validators(self.reservations[0].key.locator());
+        for (requester, status) in self.requesters.iter_mut().zip(&answer.statuses) {
+            let digests = ReservationDigest::decode_list(&status.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?;
+            requester.iter_mut().for_each(|requester| requester.other_digests.extend(&digests));
+        }
+        let grants = answer.list_grants(&self.roster, &self.reservations, cell.get_index(validator)?);
+        // The phones check the signatures, and repeat their requests if one is invalid.
+        let has_retry = self.requesters.iter().flatten().any(|requester| requester.priority != Priority::First);
+        let needs_check = has_retry || context.needs_spot_check(validator);
+        if needs_check && !grants.first()?.1.is_signed(cell, &context.checker) {
+            context.record_lie(validator);
+            return None;
+        }
+        for (index, grant) in grants {
+            let add_grant = |requester: &mut Requester| {
+                requester.grants.push(grant);
+                Grant::select_quorum(&requester.grants, cell).is_some()
+            };
+            if let Some(requester) = self.requesters[index].take_if(add_grant) {
+                requester.send_reply(context, windows, cell);
+            }
         }
         Some(())
+    }
+
+    /// Asks the remaining validators if answers are late or too few, and replies to the requesters that can get no quorum.
+    fn advance(&mut self, context: &mut Context, windows: &mut Windows, request_id: u64, hedge_slack: Duration) {
+        let roster = self.roster.clone();
+        let cell = roster.get_validators(self.reservations[0].key.locator());
+        let missing_counts = self.requesters.iter().flatten().map(|requester| requester.count_missing_grants(cell));
+        let Some(missing_count) = missing_counts.max() else { return };
+        let mut awaited_count = self.count_awaited_answers(context);
+        if awaited_count < missing_count || context.is_due(self.hedge_time) {
+            self.ask_validators(context, request_id, usize::MAX, hedge_slack);
+            awaited_count = self.count_awaited_answers(context);
+        }
+        let is_overdue = context.is_due(self.deadline);
+        let has_failed = |requester: &mut Requester| is_overdue || awaited_count < requester.count_missing_grants(cell);
+        for requester in self.requesters.iter_mut().filter_map(|requester| requester.take_if(has_failed)) {
+            requester.send_reply(context, windows, cell);
+        }
     }
 }
 
@@ -99,53 +143,45 @@ fn compute_hedge_slack(context: &Context, windows: &Windows) -> Duration {
 
 /// The open rounds, by a random request id, so that no answer from before a restart counts.
 #[derive(Default)]
-pub struct ReservationRounds(BTreeMap<u64, Round>);
+pub struct ReservationRounds {
+    rounds: BTreeMap<u64, Round>,
+    /// Of all `rounds` together.
+    reservation_count: usize,
+}
 
 impl ReservationRounds {
-    pub fn len(&self) -> usize {
-        self.0.len()
+    pub fn count_reservations(&self) -> usize {
+        self.reservation_count
     }
 
     pub fn contains(&self, request_id: u64) -> bool {
-        self.0.contains_key(&request_id)
+        self.rounds.contains_key(&request_id)
     }
 
+    /// `batch` is not empty, and of one epoch and cell. Each of its requesters counts as an attempt in `windows`.
     pub fn start_round(
         &mut self,
         context: &mut Context,
-        windows: &mut Windows,
+        windows: &Windows,
         roster: Arc<Roster>,
-        reservation: Reservation,
-        responder: Responder,
-        priority: Priority,
+        batch: Vec<(Reservation, Requester)>,
     ) {
-        let group = roster.get_validators(reservation.key.locator());
-        let mut unasked_ids = Vec::from_iter(group.ids().filter(|&relay_id| context.peers.is_reachable(relay_id)));
+        let cell = roster.get_validators(batch[0].0.key.locator());
+        let mut unasked_ids = Vec::from_iter(cell.ids().filter(|&relay_id| context.peers.is_reachable(relay_id)));
         unasked_ids.sort_by_key(|&relay_id| {
             (relay_id != context.id, context.marked_ids.contains(&relay_id), context.peers.get_round_trip(relay_id))
         });
-        let (hedge_time, request_times, grants, other_digests) = Default::default();
         // An id is in eight frames, so it is short. The signatures show an answer to another round.
         let mut request_ids = std::iter::repeat_with(|| u64::from(context.rng.next_u32()));
-        let request_id = request_ids.find(|id| !self.0.contains_key(id)).expect("the ids do not end");
-        let deadline = context.uptime + compute_attempt_timeout(context);
-        let mut round = Round {
-            responder,
-            priority,
-            reservation,
-            roster: roster.clone(),
-            unasked_ids,
-            hedge_time,
-            request_times,
-            grants,
-            has_quorum: false,
-            other_digests,
-            deadline,
-        };
-        let hedge_slack = compute_hedge_slack(context, windows);
-        round.ask_validators(context, request_id, group.vote_quorum(), hedge_slack);
-        windows.add_attempt(priority);
-        self.0.insert(request_id, round);
+        let request_id = request_ids.find(|id| !self.rounds.contains_key(id)).expect("the ids do not end");
+        self.reservation_count += batch.len();
+        let (reservations, requesters) =
+            batch.into_iter().map(|(reservation, requester)| (reservation, Some(requester))).unzip();
+        let (quorum, deadline) = (cell.vote_quorum(), context.uptime + compute_attempt_timeout(context));
+        let (hedge_time, request_times) = Default::default();
+        let mut round = Round { reservations, requesters, roster, unasked_ids, hedge_time, request_times, deadline };
+        round.ask_validators(context, request_id, quorum, compute_hedge_slack(context, windows));
+        self.rounds.insert(request_id, round);
     }
 
     pub fn handle_answer(
@@ -155,40 +191,26 @@ impl ReservationRounds {
         validator: RelayId,
         answer: wire::ReservationAnswer,
     ) {
-        if let Some(round) = self.0.get_mut(&answer.request_id)
+        if let Some(round) = self.rounds.get_mut(&answer.request_id)
             && let Some(request_time) = round.request_times.remove(&validator)
         {
             // An answer without a grant has waited for no fsync.
-            if !answer.signature.is_empty() {
-                windows.record_vote(validator, context.uptime - request_time, context.peers.get_round_trip(validator));
+            let round_trip = context.peers.get_round_trip(validator);
+            for _ in round.reservations.iter().filter(|_| !answer.signature.is_empty()) {
+                windows.record_vote(validator, context.uptime - request_time, round_trip);
             }
-            round.handle_answer(context, validator, answer);
+            round.handle_answer(context, windows, validator, &answer);
         }
     }
 
-    /// Answers the phones whose rounds have a quorum, or can no longer get one.
-    pub fn finish_rounds(&mut self, context: &mut Context, windows: &mut Windows) {
+    /// Sends what is due, and ends the rounds whose requesters all have their replies.
+    pub fn advance_rounds(&mut self, context: &mut Context, windows: &mut Windows) {
         let hedge_slack = compute_hedge_slack(context, windows);
-        let is_finished = |&request_id: &u64, round: &mut Round| {
-            if round.has_quorum {
-                return true;
-            }
-            if !round.can_reach_quorum(context) || context.is_due(round.hedge_time) {
-                round.ask_validators(context, request_id, usize::MAX, hedge_slack);
-            }
-            !round.can_reach_quorum(context) || context.is_due(round.deadline)
-        };
-        for (_, round) in Vec::from_iter(self.0.extract_if(.., is_finished)) {
-            windows.remove_attempt(round.priority);
-            // A digest can show a conflict without any grant.
-            if round.has_quorum || !round.other_digests.is_empty() {
-                let (other_digests, grants) = (ReservationDigest::encode_list(round.other_digests), round.grants);
-                round.responder.finish(context, reply::Body::Reserved(wire::Reserved::new(other_digests, grants)));
-            } else {
-                let rejection =
-                    Rejection::new(RejectionCode::NoQuorum, "too few validators have taken the reservation");
-                round.responder.refuse(context, rejection);
-            }
-        }
+        self.rounds.retain(|&request_id, round| {
+            round.advance(context, windows, request_id, hedge_slack);
+            let is_open = round.requesters.iter().any(Option::is_some);
+            self.reservation_count -= if is_open { 0 } else { round.reservations.len() };
+            is_open
+        });
     }
 }

@@ -318,14 +318,12 @@ impl Validator {
                     self.recovery.count_answer(context.id, chain, answer.clone());
                 }
                 self.cast_votes(context, chain, &waiters);
-                waiters.reservations.iter().for_each(|request| self.grant_reservation(context, chain, request));
+                waiters.reservations.iter().for_each(|request| self.grant_reservations(context, chain, request));
             }
             // A merge asks again.
             Err(waiters) => {
                 waiters.votes.iter().for_each(|request| request.refuse(context, reject_disk_failure()));
-                for request in &waiters.reservations {
-                    self.refuse_reservation(context, request, reject_disk_failure());
-                }
+                waiters.reservations.iter().for_each(|request| self.refuse_reservations(context, request));
             }
         }
     }

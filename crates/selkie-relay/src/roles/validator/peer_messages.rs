@@ -71,7 +71,7 @@ impl Validator {
             }
             Validation::MergeRequest(request) => self.handle_merge_request(context, chain, peer, request)?,
             Validation::MergePage(page) => self.handle_merge_page(context, chain, peer, &page)?,
-            Validation::ReservationRequest(request) => self.handle_reservation(context, chain, peer, request)?,
+            Validation::ReservationRequest(request) => self.handle_reservations(context, chain, peer, &request)?,
             Validation::RepairRequest(request) => self.repair.handle_request(context, chain, peer, request),
             Validation::RepairPage(page) => {
                 let request = require_field("request", page.request)?;

@@ -9,13 +9,13 @@ use std::time::Duration;
 use prost::Message;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
-    Epoch, GroupId, Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, ReservationKey, TokenBucket,
-    require_field, wire,
+    Epoch, Group, GroupId, MAX_RESERVATION_BATCH, Rejection, RejectionCode, RelayId, Reservation, ReservationDigest,
+    ReservationKey, Roster, TokenBucket, wire,
 };
 use selkie_storage::{SegmentId, Storage, StorageError};
 use smallvec::SmallVec;
 
-use super::{Validator, log_failure, reject_disk_failure, reject_not_ready};
+use super::{Validator, log_failure, reject_not_ready};
 use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::roles::shared::reservation_rate::ReservationRate;
@@ -24,12 +24,14 @@ use crate::roles::shared::vote_request::{find_shared_group, send_validation};
 /// One segment for each epoch. A record is the coordinator's id, as 4 little-endian bytes, and a `wire::Reservation`.
 const SEGMENT_KIND: &str = "reservations-v1";
 
-/// A reservation that has no answer yet.
-#[derive(Clone, Copy)]
+/// A batch of reservations that has no answer yet.
 pub struct ReservationRequest {
     coordinator: RelayId,
     request_id: u64,
-    reservation: Reservation,
+    /// Not empty.
+    reservations: Vec<Reservation>,
+    /// The indices of those that the validator has taken.
+    accepted_indices: Vec<usize>,
 }
 
 /// Keys that share it only add digests that their phones find not to be authentic.
@@ -89,9 +91,11 @@ impl Reservations {
 
     pub fn store_requests(storage: &Storage, requests: &[ReservationRequest]) -> Result<(), StorageError> {
         let mut records = BTreeMap::<u64, Vec<_>>::new();
-        for ReservationRequest { coordinator, reservation, .. } in requests {
-            let record = [&coordinator.0.to_le_bytes()[..], &reservation.to_wire().encode_to_vec()].concat();
-            records.entry(reservation.epoch.0).or_default().push(record);
+        for ReservationRequest { coordinator, reservations, accepted_indices, .. } in requests {
+            for reservation in accepted_indices.iter().map(|&index| &reservations[index]) {
+                let record = [&coordinator.0.to_le_bytes()[..], &reservation.to_wire().encode_to_vec()].concat();
+                records.entry(reservation.epoch.0).or_default().push(record);
+            }
         }
         let append_records = |(number, records): (u64, Vec<Vec<u8>>)| {
             let segment = SegmentId { kind: SEGMENT_KIND, number };
@@ -118,7 +122,9 @@ impl Reservations {
         if first_index.is_some_and(|&index| known.entries[index as usize].digest != digest) {
             return Err(Rejection::new(RejectionCode::Conflict, "the coordinator has reserved another digest"));
         }
-        let index = known.insert_entry(reservation).ok_or_else(reject_excess_digests)?;
+        let reject_excess =
+            || Rejection::new(RejectionCode::Conflict, "the key has more digests than a grant can list");
+        let index = known.insert_entry(reservation).ok_or_else(reject_excess)?;
         known.first_indices.insert((coordinator, prefix), index);
         Ok(())
     }
@@ -159,97 +165,106 @@ impl Reservations {
     }
 }
 
-fn reject_excess_digests() -> Rejection {
-    Rejection::new(RejectionCode::Conflict, "the key has more other_digests than a grant can list")
+impl ReservationRequest {
+    fn from_wire(coordinator: RelayId, request: &wire::ReservationRequest) -> Result<Self, Rejection> {
+        let count = request.reservations.len();
+        if !(1..=MAX_RESERVATION_BATCH).contains(&count) {
+            return Err(Rejection::malformed(format!("{count} reservations, expected 1 to {MAX_RESERVATION_BATCH}")));
+        }
+        let reservations: Vec<_> = request.reservations.iter().map(Reservation::from_wire).collect::<Result<_, _>>()?;
+        if reservations.iter().any(|reservation| reservation.epoch != reservations[0].epoch) {
+            return Err(Rejection::malformed("reservations has several epochs"));
+        }
+        Ok(Self { coordinator, request_id: request.request_id, reservations, accepted_indices: Vec::new() })
+    }
 }
 
 impl Validator {
-    pub(super) fn handle_reservation(
+    /// Has the next group commit write the reservations.
+    pub(super) fn handle_reservations(
         &mut self,
         context: &mut Context,
         chain: &Chain,
         coordinator: RelayId,
-        request: wire::ReservationRequest,
+        request: &wire::ReservationRequest,
     ) -> Result<(), Rejection> {
-        let reservation = Reservation::from_wire(&require_field("reservation", request.reservation)?)?;
-        let request = ReservationRequest { coordinator, request_id: request.request_id, reservation };
-        if let Err(rejection) = self.queue_reservation(context, chain, request) {
-            self.refuse_reservation(context, &request, rejection);
+        let mut request = ReservationRequest::from_wire(coordinator, request)?;
+        if let Ok((roster, cell)) = self.check_reservations(context, chain, &request)
+            && let Some(open_records) = &mut self.open_records
+        {
+            let (rate, known) = (ReservationRate::new(roster, cell, coordinator), &mut open_records.reservations);
+            for (index, &reservation) in request.reservations.iter().enumerate() {
+                let result = known.take_quota(context.uptime, reservation.epoch, coordinator, rate);
+                request
+                    .accepted_indices
+                    .extend(result.and_then(|()| known.insert(coordinator, reservation)).map(|()| index));
+            }
+            if !request.accepted_indices.is_empty() {
+                open_records.waiters.reservations.push(request);
+                return Ok(());
+            }
         }
+        self.refuse_reservations(context, &request);
         Ok(())
     }
 
-    /// Has the next group commit write the reservation.
-    fn queue_reservation(
-        &mut self,
-        context: &Context,
-        chain: &Chain,
-        request: ReservationRequest,
-    ) -> Result<(), Rejection> {
-        self.check_reservation(context, chain, &request)?;
-        let open_records = self.open_records.as_mut().ok_or_else(reject_disk_failure)?;
-        let (ReservationRequest { coordinator, reservation, .. }, roster) =
-            (request, chain.get_roster(request.reservation.epoch)?);
-        let rate = ReservationRate::new(roster, roster.get_validators(reservation.key.locator()), coordinator);
-        open_records.reservations.take_quota(context.uptime, reservation.epoch, coordinator, rate)?;
-        open_records.reservations.insert(coordinator, reservation)?;
-        open_records.waiters.reservations.push(request);
-        Ok(())
-    }
-
-    fn check_reservation(
+    /// Returns the roster and the cell of `request`, if this validator can grant it.
+    fn check_reservations<'a>(
         &self,
         context: &Context,
-        chain: &Chain,
+        chain: &'a Chain,
         request: &ReservationRequest,
-    ) -> Result<(), Rejection> {
-        let (epoch, locator) = (request.reservation.epoch, request.reservation.key.locator());
+    ) -> Result<(&'a Roster, Group<'a>), Rejection> {
+        let (epoch, locator) = (request.reservations[0].epoch, request.reservations[0].key.locator());
         epoch.check_within(&context.now.open_epochs())?;
-        find_shared_group(context, chain, request.coordinator, epoch, locator)?;
+        let cell = find_shared_group(context, chain, request.coordinator, epoch, locator)?;
         self.check_ready(chain, epoch, locator)?;
         // The clock can have gone back.
-        let has_closed = self.open_records.as_ref().is_some_and(|open_records| open_records.has_closed(epoch));
-        if has_closed {
-            Err(reject_not_ready("the validator has dropped the reservations of the epoch"))
-        } else {
-            Ok(())
+        if self.open_records.as_ref().is_some_and(|open_records| open_records.has_closed(epoch)) {
+            return Err(reject_not_ready("the validator has dropped the reservations of the epoch"));
         }
+        let roster = chain.get_roster(epoch)?;
+        if request.reservations.iter().any(|other| roster.get_validators(other.key.locator()).id() != cell.id()) {
+            return Err(Rejection::new(RejectionCode::WrongRelay, "the reservations have several cells"));
+        }
+        Ok((roster, cell))
     }
 
-    /// Answers a request whose reservation is on disk.
-    pub(super) fn grant_reservation(&self, context: &mut Context, chain: &Chain, request: &ReservationRequest) {
-        let checked = self.check_reservation(context, chain, request);
-        let roster = match checked.and_then(|()| chain.get_roster(request.reservation.epoch)) {
-            Ok(roster) => roster,
-            Err(rejection) => return self.refuse_reservation(context, request, rejection),
+    /// Answers a request whose accepted reservations are on disk.
+    pub(super) fn grant_reservations(&self, context: &mut Context, chain: &Chain, request: &ReservationRequest) {
+        let Ok((roster, cell)) = self.check_reservations(context, chain, request) else {
+            return self.refuse_reservations(context, request);
         };
-        let (mut answer, is_complete) = self.build_reservation_answer(request);
-        if !is_complete {
-            return self.refuse_reservation(context, request, reject_excess_digests());
+        let mut answer = self.build_reservation_answer(request, &request.accepted_indices);
+        answer.incarnations = cell.ids().map(|relay_id| self.recovery.incarnations.get_number(relay_id)).collect();
+        answer.sign_batch(&context.keys, roster, &request.reservations);
+        send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
+    }
+
+    pub(super) fn refuse_reservations(&self, context: &mut Context, request: &ReservationRequest) {
+        let answer = self.build_reservation_answer(request, &[]);
+        send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
+    }
+
+    /// Returns an answer with only the statuses. It also refuses a key with more other digests than a grant can list.
+    fn build_reservation_answer(
+        &self,
+        request: &ReservationRequest,
+        accepted_indices: &[usize],
+    ) -> wire::ReservationAnswer {
+        let build_status = |(index, &Reservation { epoch, key, digest })| {
+            let digests = self.open_records.iter().flat_map(|records| records.reservations.list_digests(epoch, key));
+            let digests = BTreeSet::from_iter(digests.filter(|other| *other != digest));
+            wire::ReservationStatus {
+                is_refused: !accepted_indices.contains(&index) || digests.len() > Reservation::MAX_OTHER_DIGESTS,
+                other_digests: ReservationDigest::encode_list(digests.into_iter().take(Reservation::MAX_OTHER_DIGESTS)),
+            }
+        };
+        let mut statuses = Vec::from_iter(request.reservations.iter().enumerate().map(build_status));
+        if statuses.iter().all(|status| *status == wire::ReservationStatus::default()) {
+            statuses.clear();
         }
-        let validators = roster.get_validators(request.reservation.key.locator()).ids();
-        answer.incarnations = validators.map(|relay_id| self.recovery.incarnations.get_number(relay_id)).collect();
-        let statement = request.reservation.hash_grant(roster, &answer.other_digests, &answer.incarnations);
-        answer.signature = context.keys.sign_digest(&statement);
-        send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
-    }
-
-    pub(super) fn refuse_reservation(&self, context: &mut Context, request: &ReservationRequest, rejection: Rejection) {
-        let answer =
-            wire::ReservationAnswer { refusal: Some(rejection.into()), ..self.build_reservation_answer(request).0 };
-        send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
-    }
-
-    /// Returns an answer with only the key's other digests, and whether it has them all.
-    fn build_reservation_answer(&self, request: &ReservationRequest) -> (wire::ReservationAnswer, bool) {
-        let Reservation { epoch, key, digest } = request.reservation;
-        let mut digests = BTreeSet::from_iter(
-            self.open_records.iter().flat_map(|open_records| open_records.reservations.list_digests(epoch, key)),
-        );
-        digests.remove(&digest);
-        let is_complete = digests.len() <= Reservation::MAX_OTHER_DIGESTS;
-        let other_digests = ReservationDigest::encode_list(digests.into_iter().take(Reservation::MAX_OTHER_DIGESTS));
-        (wire::ReservationAnswer { request_id: request.request_id, other_digests, ..Default::default() }, is_complete)
+        wire::ReservationAnswer { request_id: request.request_id, statuses, ..Default::default() }
     }
 }
 

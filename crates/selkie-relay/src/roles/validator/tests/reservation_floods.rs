@@ -94,7 +94,7 @@ impl Load {
             };
             let (opener, start_time) = self.honest_requests.get_mut(stream_id)?;
             let reply::Body::Reserved(reserved) = opener.open_reply(&reply.ciphertext).unwrap() else { return None };
-            (reserved.list_grants().len() == 5).then(|| time.duration_since(*start_time))
+            (reserved.signer_mask.count_ones() == 5).then(|| time.duration_since(*start_time))
         };
         self.cluster.received.iter().filter_map(find_latency).collect()
     }
@@ -156,7 +156,7 @@ fn lying_coordinator_is_limited_by_each_validator_and_blocks_no_other() {
     let latencies = load.run_steps(|load, _| {
         load.send_request(TESTER, None, false);
         for _ in 0..100 {
-            let request = wire::ReservationRequest { request_id: 0, reservation: Some(load.create_reservation()) };
+            let request = wire::ReservationRequest { request_id: 0, reservations: vec![load.create_reservation()] };
             send_validation(&mut load.cluster, liar, victim, Validation::ReservationRequest(request));
         }
     });

@@ -62,6 +62,32 @@ fn at_most_one_of_two_simultaneous_reservations_finds_no_other() {
 }
 
 #[test]
+fn burst_of_reservations_shares_signatures_and_a_conflict_affects_only_its_own() {
+    let mut cluster = Cluster::start();
+    let roster = cluster.network.roster().clone();
+    let validators = list_validators(&cluster, &make_message(&cluster, EPOCH, 0, b"a"));
+    let is_in_cell = |&id: &u16| list_validators(&cluster, &make_message(&cluster, EPOCH, id, b"a")) == validators;
+    let ids = Vec::from_iter((0..).filter(is_in_cell).take(40));
+    let other = make_message(&cluster, EPOCH, ids[17], b"b");
+    assert_eq!(reserve_all(&mut cluster, &[(&other, 0)]), [Ok(0)]);
+
+    let messages = Vec::from_iter(ids.iter().map(|&id| make_message(&cluster, EPOCH, id, b"a")));
+    let requests = Vec::from_iter(messages.iter().map(|message| (message, 0)));
+    let build_request = |message: &Message, coordinator| build_request(&roster, message, coordinator);
+    let (mut refused_ids, mut commitments) = (Vec::new(), std::collections::BTreeSet::new());
+    for (index, reply) in send_requests(&mut cluster, &requests, PUBLISH_TIME, build_request).into_iter().enumerate() {
+        let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("reservation {index} has failed") };
+        if reserved.has_quorum(&build_reservation(&roster, &messages[index]), &roster, &SignatureChecker::default()) {
+            commitments.insert(reserved.signature.slice(..32));
+        } else {
+            refused_ids.push(ids[index]);
+        }
+        assert_eq!(reserved.other_digests.is_empty(), index != 17);
+    }
+    assert!(refused_ids == [ids[17]] && commitments.len() <= 8, "{refused_ids:?}, {}", commitments.len());
+}
+
+#[test]
 fn reservation_is_idempotent_and_blocks_no_vote() {
     let mut cluster = Cluster::start();
     let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
@@ -179,7 +205,7 @@ fn reservation_that_wiped_validators_forget_has_no_quorum() {
         let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
         let (validators, roster) = (list_validators(&cluster, &first), cluster.network.roster().clone());
         let (reservation, answers) = (build_reservation(&roster, &first), withhold_answers(&mut cluster));
-        let request = wire::ReservationRequest { request_id: 0, reservation: Some(reservation.to_wire()) };
+        let request = wire::ReservationRequest { request_id: 0, reservations: vec![reservation.to_wire()] };
         let deliver_request = |cluster: &mut Cluster, recipients: &[_]| {
             let body = Validation::ReservationRequest(request.clone());
             recipients.iter().for_each(|&to| send_validation(cluster, validators[7], to, body.clone()));
@@ -192,15 +218,14 @@ fn reservation_that_wiped_validators_forget_has_no_quorum() {
         }
         cluster.run_for(Duration::from_secs(3));
         deliver_request(&mut cluster, &validators[..3]);
-        let mut grants = Vec::from_iter(answers.take().into_iter().map(|(signer, answer)| wire::ReservationGrant {
-            signer_index: validators.iter().position(|&relay_id| relay_id == signer).unwrap() as u32,
-            other_digests: answer.other_digests,
-            signature: answer.signature,
-            incarnations: answer.incarnations,
-        }));
-        let checker = SignatureChecker::default();
-        assert!(grants.len() == 5 && reservation.are_grants_valid(&grants, &roster, &checker));
-        let has_quorum = reservation.select_quorum(&grants, &roster).is_some();
+        let (cell, checker) = (roster.get_validators(reservation.key.locator()), SignatureChecker::default());
+        let list_grants = |(signer, answer): (_, wire::ReservationAnswer)| {
+            answer.list_grants(&roster, &[reservation], cell.get_index(signer).unwrap())
+        };
+        let grants = Vec::from_iter(answers.take().into_iter().flat_map(list_grants).map(|(_, grant)| grant));
+        assert!(grants.len() == 5 && grants.iter().all(|grant| grant.is_signed(cell, &checker)));
+        let mut reserved = wire::Reserved::new(Default::default(), grants.iter().collect(), cell);
+        let has_quorum = reserved.has_quorum(&reservation, &roster, &checker);
 
         cluster.filter = Box::new(|_, _, _| true);
         cluster.set_partition(&validators[..3]);
@@ -209,8 +234,8 @@ fn reservation_that_wiped_validators_forget_has_no_quorum() {
         assert_eq!((has_quorum, digest_count), if is_wiped { (false, 0) } else { (true, 1) });
 
         for incarnations in [vec![], vec![u64::MAX; 8]] {
-            grants[0].incarnations = incarnations;
-            assert!(!reservation.are_grants_valid(&grants, &roster, &checker));
+            reserved.grants.iter_mut().for_each(|grant| grant.incarnations.clone_from(&incarnations));
+            assert!(!reserved.has_quorum(&reservation, &roster, &checker));
         }
     }
 }
@@ -235,7 +260,7 @@ fn forged_grant_spoils_no_retry_and_no_request_after_that() {
         let build_request = |message: &Message, coordinator| build_request(&roster, message, coordinator);
         let reply = send_requests(&mut cluster, &[(&message, 0)], PUBLISH_TIME, build_request).remove(0);
         let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
-        reservation.are_grants_valid(&reserved.list_grants(), &roster, &SignatureChecker::default())
+        reserved.has_quorum(&reservation, &roster, &SignatureChecker::default())
     });
     assert_eq!(results, [false, true, true]);
 }
@@ -249,13 +274,13 @@ fn coordinator_replaces_an_inconsistent_grant() {
     let (validators, roster) = (list_validators(&cluster, &message), cluster.network.roster().clone());
     let (reservation, signer) = (build_reservation(&roster, &message), validators[1]);
     validators[8 - absent_count..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
-    let statement = reservation.hash_grant(&roster, &[], &incarnations);
-    let signature = cluster.network.get_keys(signer).sign_digest(&statement);
+    let mut forged = wire::ReservationAnswer { incarnations, ..Default::default() };
+    forged.sign_batch(cluster.network.get_keys(signer), &roster, &[reservation]);
     cluster.filter = Box::new(move |from, _, body| {
         if let Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(answer)) }) = body
             && from == signer
         {
-            (answer.signature, answer.incarnations) = (signature.clone(), incarnations.clone());
+            *answer = wire::ReservationAnswer { request_id: answer.request_id, ..forged.clone() };
         }
         true
     });
@@ -264,9 +289,7 @@ fn coordinator_replaces_an_inconsistent_grant() {
     })
     .remove(0);
     let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
-    let grants = reserved.list_grants();
-    assert!(reservation.select_quorum(&grants, &roster) == Some(grants.clone()));
-    assert!(reservation.are_grants_valid(&grants, &roster, &SignatureChecker::default()));
+    assert!(reserved.has_quorum(&reservation, &roster, &SignatureChecker::default()));
 }
 
 #[test]
@@ -295,8 +318,8 @@ fn merge_brings_back_a_reservation_behind_several_pages_of_others() {
     let is_in_cell = |nullifier: &Nullifier| roster.get_validators(nullifier).ids().eq(validators.iter().copied());
     for nullifier in (0..).map(create_nullifier).filter(is_in_cell).take(PAGES_PER_REQUEST * MAX_PAGE_RECORDS + 1) {
         let key = ReservationKey::from_bytes(nullifier.as_bytes()).unwrap();
-        let reservation = Some(Reservation { key, ..build_reservation(&roster, &first) }.to_wire());
-        let request = Validation::ReservationRequest(wire::ReservationRequest { request_id: 0, reservation });
+        let reservations = vec![Reservation { key, ..build_reservation(&roster, &first) }.to_wire()];
+        let request = Validation::ReservationRequest(wire::ReservationRequest { request_id: 0, reservations });
         validators[1..5].iter().for_each(|&to| send_validation(&mut cluster, validators[7], to, request.clone()));
     }
     cluster.run_for(Duration::from_secs(2));
@@ -336,5 +359,5 @@ fn coordinator_that_has_seen_a_key_cannot_block_it() {
     let build_request = |message: &Message, coordinator| build_request(&roster, message, coordinator);
     let reply = send_requests(&mut cluster, &[(&message, 1)], PUBLISH_TIME, build_request).remove(0);
     let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
-    assert!(build_reservation(&roster, &message).select_quorum(&reserved.list_grants(), &roster).is_some());
+    assert!(reserved.has_quorum(&build_reservation(&roster, &message), &roster, &SignatureChecker::default()));
 }
