@@ -115,6 +115,18 @@ pub enum Error {
     /// No message in the outbox has this id.
     #[error("no sent message has this id")]
     UnknownMessage,
+    /// A file or its preview is too large, or its media type is malformed.
+    #[error("cannot send the file: {0}")]
+    InvalidAttachment(String),
+    /// No download has this id.
+    #[error("no download has this id")]
+    UnknownDownload,
+    /// See [`DownloadState::Lost`](crate::DownloadState::Lost).
+    #[error("the file has expired, or its relays have lost it: ask the sender for it again")]
+    AttachmentLost,
+    /// See [`DownloadState::Failed`](crate::DownloadState::Failed).
+    #[error("the download has failed: {0}")]
+    DownloadFailed(String),
     /// A queue or table is at its named maximum.
     #[error("{name} is at its limit of {limit}")]
     LimitReached { name: &'static str, limit: usize },

@@ -7,6 +7,7 @@ use selkie_rln::IdentitySecret;
 use selkie_voucher::OwnerKey;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
+use crate::attachment::descriptor::find_signed_prefix;
 use crate::code::{CodeError, decode_code, encode_code};
 use crate::device_state::DeviceState;
 use crate::store::{ExportedChannel, ExportedContacts, ExportedPushChat};
@@ -58,7 +59,19 @@ pub(crate) fn derive_uid_key(owner_seed: &[u8; 32]) -> Zeroizing<[u8; 32]> {
 
 /// Returns the id of a message: the first half of `nonce`, and a MAC by which each device of this member recognizes
 /// the message. To everyone else it is random, also after a slashing.
-pub(crate) fn derive_uid(key: &[u8; 32], mut nonce: [u8; 16], invite: &Invite, payload: &[u8]) -> MessageUid {
+pub(crate) fn derive_uid(key: &[u8; 32], nonce: [u8; 16], invite: &Invite, payload: &[u8]) -> MessageUid {
+    match find_signed_prefix(payload) {
+        Some(prefix) => derive_attachment_uid(key, nonce, invite, prefix),
+        None => compute_uid(key, nonce, invite, payload),
+    }
+}
+
+/// Returns what [`derive_uid`] will for a file's descriptor, of which only the `prefix` exists before the upload.
+pub(crate) fn derive_attachment_uid(key: &[u8; 32], nonce: [u8; 16], invite: &Invite, prefix: &[u8]) -> MessageUid {
+    compute_uid(&Zeroizing::new(blake3::derive_key("selkie attachment uid v1", key)), nonce, invite, prefix)
+}
+
+fn compute_uid(key: &[u8; 32], mut nonce: [u8; 16], invite: &Invite, payload: &[u8]) -> MessageUid {
     let (prefix, mac) = nonce.split_at_mut(8);
     blake3::Hasher::new_keyed(key)
         .update(prefix)

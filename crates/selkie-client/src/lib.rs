@@ -23,6 +23,7 @@
 //! | [`ClientCore`] | Simulators: the same logic as a state machine, without sockets or clocks. |
 //! | [`Session`] | Tools and tests: one connection that sends whatever it is given. |
 
+mod attachment;
 mod client;
 mod code;
 mod contact;
@@ -53,6 +54,10 @@ mod view;
 pub use selkie_protocol::{DomainKind, Shortfall};
 pub use selkie_transport::{BoxedStream, ByteStream};
 
+pub use self::attachment::{
+    Attachment, Download, DownloadId, DownloadState, MAX_ATTACHMENT_BYTES, MAX_PREVIEW_BYTES, MAX_TRANSFERS,
+    OutgoingFile, SourceFile, Upload,
+};
 pub use self::client::{ClaimedMessage, Client};
 pub use self::code::CodeError;
 pub use self::contact::{

@@ -1,5 +1,6 @@
 //! The async API.
 
+mod attachments;
 mod contacts;
 mod devices;
 mod driver;

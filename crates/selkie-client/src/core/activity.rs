@@ -57,7 +57,9 @@ impl ClientCore {
 
     /// A failing store counts as work, so that the pass reports it.
     fn has_requested_work(&self) -> bool {
-        self.context.is_catch_up_requested || !matches!(self.context.store.count_sendable(), Ok(0))
+        self.context.is_catch_up_requested
+            || !matches!(self.context.store.count_sendable(), Ok(0))
+            || !matches!(self.context.store.has_transfer(), Ok(false))
     }
 
     /// Returns whether the phone is to stay disconnected in this pass, and disconnects it if it has just become so.

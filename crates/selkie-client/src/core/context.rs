@@ -26,7 +26,7 @@ const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
 /// How long an answer is then awaited before its request is hedged.
 pub const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each running proof takes a core and some tens of MB.
-const MAX_RUNNING_PROOFS: usize = 3;
+pub const MAX_RUNNING_PROOFS: usize = 3;
 
 /// Until this time a large frame occupies the phone's link, and explains late answers on every connection.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +56,8 @@ pub struct Context {
     /// When a relay last refused a message as overload.
     pub overload_time: Timestamp,
     pub busy_period: BusyPeriod,
+    /// That of the attachments' connections, which share the link with all others.
+    pub transfer_busy_period: BusyPeriod,
     pub failover_budget: FailoverBudget,
     /// Counts the changes that a waiting caller can observe.
     pub revision: u64,

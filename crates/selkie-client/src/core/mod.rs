@@ -13,6 +13,7 @@
 //! - Repeats of partly stored messages leave eight ids to new messages until the epoch's last seconds.
 
 mod activity;
+mod attachments;
 mod catch_up;
 mod connections;
 mod contacts;
@@ -33,6 +34,7 @@ mod second_hops;
 mod sender;
 mod subscriber;
 mod tag_read;
+mod transfers;
 mod upload_backoff;
 mod view;
 mod wakeup;
@@ -185,6 +187,7 @@ impl ClientCore {
             overload_time: Timestamp(0),
             failover_budget: Default::default(),
             busy_period: Default::default(),
+            transfer_busy_period: Default::default(),
             revision: 0,
             is_catch_up_requested: false,
             first_admission_slot: u16::from(seed[0]) % ADMISSION_LIMIT,
@@ -277,7 +280,8 @@ impl ClientCore {
     pub fn get_sleep_deadline(&self) -> Result<Option<Timestamp>> {
         let is_quiet = self.context.mode != ActivityMode::Push
             && self.connectivity.is_caught_up
-            && self.context.store.count_sendable()? == 0;
+            && self.context.store.count_sendable()? == 0
+            && !self.context.store.has_transfer()?;
         let online = self.online.as_ref().filter(|online| is_quiet && online.requests.connections.is_settled());
         let plan_time = online.and_then(|online| online.subscriber.get_plan_time());
         Ok(plan_time.map(|time| self.context.clock_offset.to_local_time(time)).or(self.context.deadline))
@@ -339,7 +343,7 @@ impl ClientCore {
     pub fn handle_network_change(&mut self, now: Timestamp) {
         self.set_time(now);
         if let Some(online) = &mut self.online {
-            online.requests.close_all(&mut self.context);
+            online.close_connections(&mut self.context);
         }
         self.registry_calls.restart(&mut self.context);
         self.connectivity = Connectivity::default();
@@ -419,7 +423,8 @@ impl ClientCore {
             && !roots.is_removed
             && (self.is_connection_requested
                 || self.context.store.has_readable_channel()?
-                || self.context.store.count_pending()? > 0)
+                || self.context.store.count_pending()? > 0
+                || self.context.store.has_transfer()?)
         {
             self.online = Some(Online::new(&self.context, &member.identity.secret, self.directory.clone())?);
             self.context.last_activity_time = self.context.now;
@@ -467,6 +472,7 @@ impl ClientCore {
         self.receive_state.is_stale = true;
         if let Some(online) = &mut self.online {
             online.push_sharing.handle_store_change();
+            online.transfers.is_stale = true;
             online.sender.reload_messages(&mut self.context, &mut online.requests)?;
         }
         Ok(())
@@ -505,7 +511,7 @@ impl ClientCore {
 
     fn go_offline(&mut self) {
         if let Some(mut online) = self.online.take() {
-            online.requests.close_all(&mut self.context);
+            online.close_connections(&mut self.context);
             online.sender.keep_placeholders(&mut self.context);
         }
         if let Some((_, roots)) = &mut self.member {

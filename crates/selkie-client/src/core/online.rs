@@ -16,6 +16,7 @@ use super::requests::Requests;
 use super::roots::Roots;
 use super::sender::Sender;
 use super::subscriber::Subscriber;
+use super::transfers::{Links, Transfers};
 use super::view::ViewTracker;
 use super::{Connectivity, Event};
 use crate::Result;
@@ -27,6 +28,7 @@ const CHANNEL_CHANGE_RATE: Rate = Rate { per_second: 0.2, burst: 12.0 };
 pub struct Online {
     pub requests: Requests,
     pub sender: Sender,
+    pub transfers: Transfers,
     pub subscriber: Subscriber,
     pub catch_up: CatchUp,
     pub preparation: Preparation,
@@ -42,6 +44,7 @@ impl Online {
         Ok(Self {
             requests: Requests::new(Connections::new(context.now, ViewTracker::open(context, directory)?)),
             sender: Sender::new(secret.clone()),
+            transfers: Transfers::new(Links::new(secret.clone())),
             subscriber: Subscriber::default(),
             catch_up: CatchUp::default(),
             preparation: Preparation::default(),
@@ -60,7 +63,13 @@ impl Online {
         Connectivity { is_connected, is_subscribed, is_caught_up }
     }
 
+    pub fn close_connections(&mut self, context: &mut Context) {
+        self.transfers.links.close_all(context);
+        self.requests.close_all(context);
+    }
+
     pub fn handle_event(&mut self, context: &mut Context, roots: &mut Roots, event: Event) -> Result<()> {
+        let Some(event) = self.transfers.links.claim_event(context, roots, event)? else { return Ok(()) };
         match event {
             Event::Connected(connection_id, exporter) => {
                 self.requests.connections.handle_connected(context, connection_id, exporter)?
@@ -71,13 +80,17 @@ impl Online {
             Event::Disconnected(connection_id) => self.requests.connections.fail_proxy(context, connection_id),
             Event::ProofPrepared(proof_id, result) => {
                 let jobs = self.sender.list_proof_jobs().chain(self.requests.connections.list_proof_jobs());
+                let jobs = jobs.chain(self.transfers.links.list_proof_jobs());
                 if let Some(job) = jobs.chain(self.preparation.get_proof_job()).find(|job| job.id == proof_id) {
                     job.prepared = Some(result?);
                 }
             }
             Event::Progress(connection_id) => self.requests.connections.handle_progress(context.now, connection_id),
             Event::Resolving(connection_id) => self.requests.connections.handle_resolving(context.now, connection_id),
-            Event::Woken => self.requests.connections.handle_wake(context),
+            Event::Woken => {
+                self.transfers.links.close_all(context);
+                self.requests.connections.handle_wake(context)
+            }
             Event::Timeout => {}
         }
         self.requests.fail_orphaned_requests();
@@ -101,6 +114,7 @@ impl Online {
             context.revision += context.store.defer_pending()?;
         }
         loop {
+            self.transfers.start_pass(context, &self.requests.connections)?;
             self.requests.start_pass(context);
             self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
@@ -108,7 +122,12 @@ impl Online {
                 self.sender.is_outbox_changed |=
                     self.push_sharing.advance(context, self.catch_up.has_finished_round)?;
             }
-            self.sender.advance(context, &mut self.requests, roots)?;
+            if self.transfers.is_active() {
+                let has_unsent_text = self.sender.has_unsent_text(context);
+                self.sender.is_outbox_changed |=
+                    self.transfers.advance(context, &self.requests.connections, roots, has_unsent_text)?;
+            }
+            self.sender.advance(context, &mut self.requests, roots, &mut self.transfers.uploads)?;
             self.preparation.advance(context, &mut self.requests, roots, &self.secret)?;
             roots.advance(context, &mut self.requests);
             self.subscriber.advance(context, &mut self.requests, receive_state);
@@ -118,7 +137,7 @@ impl Online {
             if !self.requests.has_replies() {
                 let has_changed = receive_state.save(context)?;
                 if receive_state.maintain_contacts(context, self.catch_up.has_finished_round)? || has_changed {
-                    receive_state.is_stale = true;
+                    (receive_state.is_stale, self.transfers.is_stale) = (true, true);
                     self.push_sharing.handle_store_change();
                     self.sender.reload_messages(context, &mut self.requests)?;
                     context.wake_at(context.now);
@@ -156,7 +175,9 @@ impl Online {
         let requests = &mut self.requests;
         while let Some(reply) = requests.poll_reply() {
             match reply.kind {
-                RequestKind::Publish => self.sender.handle_reply(context, requests, roots, reply)?,
+                RequestKind::Publish => {
+                    self.sender.handle_reply(context, requests, roots, &mut self.transfers.uploads, reply)?
+                }
                 RequestKind::Tree => roots.handle_reply(context, requests, reply)?,
                 RequestKind::Subscribe => self.subscriber.handle_reply(context, requests, receive_state, reply),
                 RequestKind::Read => self.catch_up.handle_reply(context, requests, receive_state, reply),

@@ -13,9 +13,9 @@ impl Store {
         self.load_message(sql, (time.hour(), relay_id.0, time.0))
     }
 
-    /// Returns the relays for which [`Self::load_admission`] has a proof.
+    /// Returns the relays for which [`Self::load_admission`] has a proof, apart from transfer proxies, which may be far away.
     pub(crate) fn list_admitting_relays(&self, time: Timestamp) -> Result<Vec<RelayId>> {
-        let sql = "SELECT relay_id FROM admissions WHERE hour = ? AND end_time_ms > ?";
+        let sql = "SELECT relay_id FROM admissions WHERE hour = ? AND end_time_ms > ? AND NOT is_transfer";
         self.query_rows(sql, [time.hour(), time.0], |row| row.get(0).map(RelayId))
     }
 
@@ -24,10 +24,10 @@ impl Store {
         Ok(!self.list_admitting_relays(time)?.is_empty())
     }
 
-    /// Stores `admit`, whose root expires at `end_time`.
+    /// Stores `admit`, whose root expires at `end_time`. The next use sets its `is_transfer` anew.
     pub(crate) fn save_admission(&self, relay_id: RelayId, admit: &wire::Admit, end_time: Timestamp) -> Result<()> {
-        let sql = "REPLACE INTO admissions VALUES (?, ?, ?, ?, NULL)";
-        self.execute(sql, (admit.hour, relay_id.0, end_time.0, admit.encode_to_vec())).map(drop)
+        let sql = "REPLACE INTO admissions VALUES (?, ?, ?, ?, NULL, ?)";
+        self.execute(sql, (admit.hour, relay_id.0, end_time.0, admit.encode_to_vec(), admit.is_transfer)).map(drop)
     }
 
     pub(crate) fn load_pass(&self, relay_id: RelayId, hour: u64) -> Result<Option<Pass>> {

@@ -11,15 +11,18 @@ impl Store {
     /// signal.
     pub(crate) fn bind_message_id(&self, epoch: Epoch, message_id: u16, x: Signal, uid: MessageUid) -> Result<bool> {
         self.run_transaction(|| {
-            let is_bound = self.execute(
-                "INSERT INTO bindings VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET x = ?3 WHERE x = ?3",
-                (epoch.0, message_id, x.as_bytes()),
-            )? == 1;
+            let is_bound = self.bind_signal(epoch, message_id, x)?;
             if is_bound {
                 self.execute("UPDATE outbox SET epoch = ? WHERE uid = ? AND is_pending", (epoch.0, uid.0))?;
             }
             Ok(is_bound)
         })
+    }
+
+    /// Like [`Self::bind_message_id`], for a signal that is no message's.
+    pub(crate) fn bind_signal(&self, epoch: Epoch, message_id: u16, x: Signal) -> Result<bool> {
+        let sql = "INSERT INTO bindings VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET x = ?3 WHERE x = ?3";
+        Ok(self.execute(sql, (epoch.0, message_id, x.as_bytes()))? == 1)
     }
 
     /// Returns each used `message_id` of `epoch` with its encoded signal.

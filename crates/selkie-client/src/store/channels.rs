@@ -203,7 +203,7 @@ impl Store {
     }
 
     pub(super) fn delete_chat(&self, id: ChannelId, invite: &Invite) -> Result<()> {
-        for table in ["outbox_items", "outbox"] {
+        for table in ["outbox_items", "outbox", "uploads"] {
             self.delete_in_batches(&format!("{table} WHERE channel_secret = ?"), [invite.expose_secret()])?;
         }
         for table in ["received", "pruned_digests", "known_ids"] {

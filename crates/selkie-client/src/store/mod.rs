@@ -11,6 +11,7 @@ mod clock;
 mod contacts;
 mod database;
 mod device;
+mod downloads;
 mod expiry;
 mod history;
 mod invite_dates;
@@ -25,6 +26,7 @@ mod received;
 mod send_times;
 #[cfg(test)]
 mod tests;
+mod uploads;
 mod vouchers;
 
 use std::cell::Cell;
@@ -38,12 +40,14 @@ pub(crate) use channel_export::ExportedChannel;
 pub(crate) use channels::{Channel, ChannelId, ChannelKind};
 pub(crate) use contacts::{ExportedContacts, InboxMessage};
 pub(crate) use device::DeviceNumber;
+pub(crate) use downloads::{MISSING_HASH, PendingDownload};
 pub(crate) use expiry::{Expiry, get_oldest_retained_epoch};
 pub(crate) use items::{NewItem, ReceivedItem};
 pub(crate) use member::Member;
 pub(crate) use outbox::Outgoing;
 pub(crate) use push::{ExportedPushChat, PushDevice, Target, WakePlan};
 pub(crate) use received::Delivery;
+pub(crate) use uploads::PendingUpload;
 pub use {
     channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, outbox::MAX_PENDING_MESSAGES, pruning::HISTORY_RETENTION,
 };

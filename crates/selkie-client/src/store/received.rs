@@ -5,6 +5,7 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
 use super::{ChannelId, Store};
+use crate::attachment::descriptor::find_signed_prefix;
 use crate::{HistoryEntry, Message, MessageUid, Result};
 
 const DIGEST_BYTES: usize = 16;
@@ -14,7 +15,10 @@ pub(super) const MESSAGE_COLUMNS: &str = "uid, name, epoch, payload, is_own, seq
 /// Returns the unique key of a received message.
 fn compute_digest(uid: &MessageUid, payload: &[u8]) -> selkie_protocol::Hash {
     fail::fail_point!("deduplication", |_| rand::random());
-    hash_parts("selkie inbox digest v1", &[&uid.0, payload])
+    match find_signed_prefix(payload) {
+        Some(prefix) => hash_parts("selkie attachment digest v1", &[&uid.0, prefix]),
+        None => hash_parts("selkie inbox digest v1", &[&uid.0, payload]),
+    }
 }
 
 /// A certified and decrypted message.

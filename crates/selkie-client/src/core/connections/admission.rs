@@ -34,6 +34,8 @@ pub struct Admission {
     pub is_urgent: bool,
     /// See `Admit::is_wakeup`. Any refusal then makes the phone try its other relay.
     pub is_wakeup: bool,
+    /// See `Admit::is_transfer`.
+    pub is_transfer: bool,
     /// The hour of the last proof that was sent.
     pub hour: u64,
     /// See `Admitted::ticket_log_id`.
@@ -59,6 +61,7 @@ pub struct AdmissionJob {
     hour: u64,
     /// When its root expires.
     end_time: Timestamp,
+    is_transfer: bool,
 }
 
 impl AdmissionJob {
@@ -80,7 +83,7 @@ impl AdmissionJob {
         };
         let slot = (first_slot..ADMISSION_LIMIT).chain(0..first_slot).find(is_free).unwrap_or(first_slot);
         let proof = context.start_proof(Claim::for_admission(&path, &scope, slot), secret, &path)?;
-        Ok(proof.is_some().then_some(Self { proof, relay_id, hour, end_time }))
+        Ok(proof.is_some().then_some(Self { proof, relay_id, hour, end_time, is_transfer: false }))
     }
 
     /// Removes the job in `slot` if its proof is prepared, and stores and returns the result.
@@ -91,7 +94,7 @@ impl AdmissionJob {
         };
         let scope = context.environment.network.id.derive_admission_scope(job.relay_id, job.hour);
         let admit = build_admit(job.hour, claim.finish_proof(secret, prepared, scope.x));
-        let admit = wire::Admit { keeps_other_devices: true, ..admit };
+        let admit = wire::Admit { keeps_other_devices: true, is_transfer: job.is_transfer, ..admit };
         context.store.save_admission(job.relay_id, &admit, job.end_time)?;
         Ok(Some(admit))
     }
@@ -158,7 +161,8 @@ impl Proxy {
             };
         if needs_proof {
             let target = (self.relay.id, Timestamp::from_hour(network_time.hour() + 1) - Duration::from_millis(1));
-            self.admission.job = AdmissionJob::start(context, roots, secret, target, &self.admission.used_nullifiers)?;
+            let job = AdmissionJob::start(context, roots, secret, target, &self.admission.used_nullifiers)?;
+            self.admission.job = job.map(|job| AdmissionJob { is_transfer: self.admission.is_transfer, ..job });
         }
         if self.view.is_some()
             && let Some(admit) = AdmissionJob::finish(&mut self.admission.job, context, secret)?
@@ -207,7 +211,8 @@ impl Proxy {
     fn send_admit(&mut self, context: &mut Context, admit: wire::Admit) {
         self.admission.hour = admit.hour;
         let nullifier = admit.nullifier.clone();
-        let admit = wire::Admit { is_wakeup: self.admission.is_wakeup, ..admit };
+        let admit =
+            wire::Admit { is_wakeup: self.admission.is_wakeup, is_transfer: self.admission.is_transfer, ..admit };
         let id = self.start_request(context, client_frame::Body::Admit(admit));
         self.admission.request = Some(AdmitRequest { id, sent_time: context.now, nullifier });
     }

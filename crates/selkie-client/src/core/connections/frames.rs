@@ -49,7 +49,7 @@ impl Connections {
         }
         proxy.send_probe(context, Some(directory));
         match purpose {
-            Purpose::Member => _ = proxy.send_stored_admission(context)?,
+            Purpose::Member | Purpose::Transfer => _ = proxy.send_stored_admission(context)?,
             Purpose::Wakeup => {}
             Purpose::Registry => proxy.admission = Admission::waive(),
         }
@@ -175,7 +175,7 @@ impl Connections {
         }
         let best_id = self.choose_proxy(now, |_| Some(())).map(|best| best.connection_id);
         let source = (best_id == Some(connection_id)).then_some((connection_id, offset));
-        if self.purpose != Purpose::Registry {
+        if matches!(self.purpose, Purpose::Member | Purpose::Wakeup) {
             self.view.adopt_time(context, &self.list_offsets(), source, probe.sent_time)?;
         }
         self.view.adopt_view(context, view, answer, list_recent_views(&self.proxies))

@@ -17,6 +17,7 @@ mod views;
 mod watch;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, Rejection, RelayId, RelayInfo, Timestamp};
@@ -58,6 +59,8 @@ enum Purpose {
     Wakeup,
     /// Calls to the registry, which need no admission and do not set the network time.
     Registry,
+    /// The shards of attachments, through one given relay. It is not replaced, and does not set the network time.
+    Transfer,
 }
 
 pub struct Connections {
@@ -118,6 +121,19 @@ impl Connections {
     /// stored proofs and compute none, so nothing is dialed unless [`Store::has_admission`](crate::Store::has_admission).
     pub fn for_wakeup(now: Timestamp, view: ViewTracker) -> Self {
         Self { purpose: Purpose::Wakeup, ..Self::without_admission(now, view) }
+    }
+
+    /// Dials `relay` as a transfer proxy.
+    pub fn for_transfers(
+        context: &mut Context,
+        view: ViewTracker,
+        relay: Arc<RelayInfo>,
+        timeout: Duration,
+    ) -> (Self, ConnectionId) {
+        let mut proxy = Proxy::dial(context, relay, Duration::ZERO, timeout);
+        (proxy.admission.is_transfer, proxy.admission.is_urgent) = (true, true);
+        let connection_id = proxy.connection_id;
+        (Self { purpose: Purpose::Transfer, proxies: vec![proxy], ..Self::new(context.now, view) }, connection_id)
     }
 
     pub fn request_standby(&mut self, context: &Context) {
@@ -304,6 +320,9 @@ impl Connections {
                 || (!(proxy.admission.is_wakeup && proxy.view.is_none()) && proxy.admission.has_failed(context, proxy.round_trip))
         }) {
             self.fail_proxy(context, failed.connection_id);
+        }
+        if self.purpose == Purpose::Transfer {
+            return Ok(());
         }
         if self.purpose != Purpose::Wakeup {
             self.leave_marked_proxy(context);

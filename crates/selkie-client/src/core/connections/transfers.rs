@@ -32,6 +32,8 @@ const READ_WINDOW_TIME: Duration = Duration::from_secs(1);
 const INITIAL_READ_WINDOW_BYTES: usize = 64 * 1024;
 /// Further large messages wait in the outbox, or their epoch would close while they are in the buffers.
 const UPLOAD_WINDOW_BYTES: usize = 128 * 1024;
+/// The same for shards: a text waits behind them for about this long, plus one shard.
+const SHARD_WINDOW_TIME: Duration = Duration::from_millis(200);
 /// What one packet may take before a transfer has shown its rate.
 const PACKET_TIME: Duration = Duration::from_millis(500);
 
@@ -167,6 +169,29 @@ impl Connections {
         self.list_active_uploads(now).map(|upload| upload.byte_count).sum::<usize>() < UPLOAD_WINDOW_BYTES
     }
 
+    /// Returns the bytes per second that the last upload has shown.
+    pub fn estimate_uplink_rate(&self) -> Option<usize> {
+        self.scale_read_window(|_| Duration::from_secs(1))
+    }
+
+    /// Whether the shards under way leave room for another.
+    pub fn has_shard_window(&self) -> bool {
+        let window_bytes = self.scale_read_window(|round_trip| round_trip + SHARD_WINDOW_TIME);
+        self.proxies.iter().map(Proxy::count_upload_bytes).sum::<usize>() <= window_bytes.unwrap_or(UPLOAD_WINDOW_BYTES)
+    }
+
+    pub fn is_uploading(&self) -> bool {
+        self.proxies.iter().any(Proxy::is_uploading)
+    }
+
+    /// Returns the bytes that the uplink takes in the time that `get_duration` gives for the round trip.
+    fn scale_read_window(&self, get_duration: impl Fn(Duration) -> Duration) -> Option<usize> {
+        let windows =
+            self.proxies.iter().filter_map(|proxy| Some((proxy.transfers.read_window?, proxy.round_trip.get_mean())));
+        let ((_, window_bytes), round_trip) = windows.max()?;
+        Some((window_bytes as f64 * get_duration(round_trip).div_duration_f64(READ_WINDOW_TIME + round_trip)) as usize)
+    }
+
     /// Whether another read may leave now.
     pub fn has_read_capacity(&self, now: Timestamp) -> bool {
         let window = self.proxies.iter().filter_map(|proxy| proxy.transfers.read_window).max();
@@ -214,7 +239,7 @@ impl Connections {
             proxy.update_busy_end_time(context, upload_deadline)
         });
         let end_time = end_times.max();
-        context.busy_period = BusyPeriod(end_time.unwrap_or_default());
+        context.busy_period = BusyPeriod(end_time.unwrap_or_default().max(context.transfer_busy_period.0));
         self.proxies.iter_mut().for_each(|proxy| proxy.busy_period = context.busy_period);
     }
 }

@@ -9,6 +9,7 @@ mod announcements;
 mod attempt;
 mod backlog;
 mod full_channels;
+mod parts;
 mod placeholders;
 mod reservation_state;
 mod sending;
@@ -23,12 +24,14 @@ use selkie_rln::IdentitySecret;
 pub use self::announcements::Announcements;
 use self::attempt::{Attempt, Latencies, Outcome};
 use self::backlog::Backlog;
+use self::parts::Parts;
 pub use self::placeholders::KeptPlaceholder;
 use self::sending::{BLOCKED_VIEW_INTERVAL, MAX_PROMPT_DELAY, Pass, Sending};
 use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
 use super::requests::{Reply, Requests};
 use super::roots::Roots;
+use super::transfers::Uploads;
 use crate::destination::Destination;
 use crate::{Membership, NetworkView, Result};
 
@@ -49,6 +52,7 @@ pub struct Sender {
     /// Texts before silent messages, and otherwise oldest first.
     queue: Vec<Sending>,
     backlog: Backlog,
+    parts: Parts,
     /// For each size class, the last message that was loaded.
     last_sequences: [i64; SIZE_CLASSES.len()],
     /// Whether the outbox may have pending messages after `last_sequences`.
@@ -71,6 +75,7 @@ impl Sender {
             secret,
             queue: Vec::new(),
             backlog: Backlog::default(),
+            parts: Parts::default(),
             last_sequences: Default::default(),
             is_outbox_changed: true,
             item_due_time: None,
@@ -94,12 +99,26 @@ impl Sender {
         self.queue.iter().any(|sending| sending.attempt.is_some())
     }
 
+    /// Whether a text is pending that is not late yet. If so, the core runs again when it would be.
+    pub fn has_unsent_text(&self, context: &mut Context) -> bool {
+        let now = context.now;
+        let mut texts =
+            self.queue.iter().filter(|sending| !sending.outgoing.is_silent() && !sending.is_in_backlog(now));
+        texts.any(|sending| !context.is_due(sending.queued_time + MAX_PROMPT_DELAY))
+    }
+
     pub fn list_proof_jobs(&mut self) -> impl Iterator<Item = &mut ProofJob> {
         let tables = self.current.iter_mut().chain(&mut self.previous).chain(&mut self.next);
         tables.flat_map(|table| &mut table.slots).filter_map(|slot| slot.job.as_mut())
     }
 
-    pub fn advance(&mut self, context: &mut Context, requests: &mut Requests, roots: &mut Roots) -> Result<()> {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        roots: &mut Roots,
+        uploads: &mut Uploads,
+    ) -> Result<()> {
         self.load_outbox(context)?;
         self.announcements.remove_expired(context.now);
         let Some(view) = requests.connections.get_view() else { return Ok(()) };
@@ -108,7 +127,12 @@ impl Sender {
         }
         self.pack_due_items(context)?;
         let is_proxy_stopping = requests.connections.list_proxies().any(|proxy| proxy.is_stopping);
-        if !self.queue.is_empty() || !self.announcements.is_empty() || is_proxy_stopping {
+        if !self.queue.is_empty()
+            || !self.announcements.is_empty()
+            || is_proxy_stopping
+            || !uploads.is_empty()
+            || self.parts.has_attempt()
+        {
             self.rotate_tables(context)?;
             self.check_reservations(context, requests);
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
@@ -161,6 +185,7 @@ impl Sender {
             if let Some(suspect_cell) = suspect_cell.filter(|_| self.announcements.is_empty()) {
                 pass.prepare_fallback_id(current, suspect_cell)?;
             }
+            self.parts.advance(pass, current, uploads, &self.latencies)?;
             if let Some(next) = &mut self.next {
                 for tag in next.sort_tags(self.announcements.list_tags(next.epoch)) {
                     pass.reserve_early_id(next, tag)?;
@@ -173,6 +198,7 @@ impl Sender {
             current.release_slots();
         }
         self.keep_placeholder_connections(context, requests);
+        self.last_use_time = Some(context.now).filter(|_| !uploads.is_empty()).or(self.last_use_time);
         self.prefetch_root(context, requests, roots, &view);
         Ok(())
     }
@@ -211,8 +237,17 @@ impl Sender {
         context: &mut Context,
         requests: &mut Requests,
         roots: &mut Roots,
+        uploads: &mut Uploads,
         reply: Reply,
     ) -> Result<()> {
+        if self.parts.has_request(&reply) {
+            let (table, latencies) = (self.current.as_mut(), &mut self.latencies);
+            if let Some(chat) = self.parts.handle_reply((context, requests, roots), (uploads, latencies), table, reply)
+            {
+                self.handle_prepare(context.now, context.store.find_destination(&chat)?);
+            }
+            return Ok(());
+        }
         self.check_reservations(context, requests);
         let Some(reply) =
             self.current.iter_mut().chain(&mut self.previous).chain(&mut self.next).try_fold(reply, |reply, table| {
@@ -234,7 +269,7 @@ impl Sender {
             sending.end_attempt(context, requests);
         }
         match outcome {
-            Outcome::Undecided | Outcome::PlaceholderGranted(_) => {}
+            Outcome::Undecided | Outcome::PlaceholderGranted(_) | Outcome::Certified(_) => {}
             Outcome::PartlyStored if sending.outgoing.has_receipt => {}
             Outcome::PartlyStored => {
                 context.store.record_receipt(sending.outgoing.uid)?;

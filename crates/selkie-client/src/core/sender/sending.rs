@@ -8,7 +8,7 @@ use selkie_protocol::push::{PushAddress, Tokens};
 use selkie_protocol::{Envelope, Epoch, Group, MESSAGE_LIMIT, Roster, Tag, Timestamp, WRITE_QUORUM};
 use selkie_rln::{IdentitySecret, Signal};
 
-use super::attempt::{Attempt, Groups, Latencies, Message};
+use super::attempt::{Attempt, Groups, Latencies, Message, Subject};
 use super::backlog::{Backlog, Turn};
 use super::full_channels::FullChannels;
 use super::reservation_state::ReservationState;
@@ -36,7 +36,7 @@ pub const MAX_PROMPT_DELAY: Duration = Duration::from_secs(3);
 /// A pending message.
 pub struct Sending {
     pub outgoing: Outgoing,
-    queued_time: Timestamp,
+    pub queued_time: Timestamp,
     /// By the parity of their epochs, because a message tries the previous epoch and the current one in turn.
     drafts: [Option<Draft>; 2],
     /// Whether any draft was bound to an id. A changed draft would then take a second one.
@@ -389,7 +389,13 @@ impl Pass<'_> {
         }
         slot.state = SlotState::Bound(*draft.x.as_bytes());
         let message = Message::new(
-            Envelope::with_tokens(draft.epoch, draft.tag, draft.ciphertext, draft.tokens, slot.nullifier)?,
+            Subject::Envelope(Envelope::with_tokens(
+                draft.epoch,
+                draft.tag,
+                draft.ciphertext,
+                draft.tokens,
+                slot.nullifier,
+            )?),
             claim,
             prepared,
         );

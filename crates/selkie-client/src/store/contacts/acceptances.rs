@@ -85,7 +85,8 @@ impl Store {
     /// Moves this device's chat of `invite`, with its name and messages, to the record of the acceptor that it has bound.
     fn split_invite(&self, invite: &ContactRecord) -> Result<()> {
         if let Some(StoredContact { record, channel_id: Some(chat_id) }) = self.load_contact(invite.id)? {
-            let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE channel_secret = ?)";
+            let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE channel_secret = ?1)
+                       OR EXISTS (SELECT 1 FROM uploads WHERE channel_secret = ?1)";
             match record.extract_acceptor() {
                 Some(acceptor) => self.move_chat(chat_id, &record, &acceptor)?,
                 // The chat stays, as a blocked one, to show the texts that have no recipient.
@@ -98,9 +99,12 @@ impl Store {
 
     fn move_chat(&self, chat_id: ChannelId, invite: &ContactRecord, acceptor: &ContactRecord) -> Result<()> {
         self.execute("UPDATE contacts SET channel_id = NULL, hint_key = NULL WHERE id = ?", [invite.id])?;
-        for (table, column) in
-            [("channels", "secret"), ("outbox", "channel_secret"), ("outbox_items", "channel_secret")]
-        {
+        for (table, column) in [
+            ("channels", "secret"),
+            ("outbox", "channel_secret"),
+            ("outbox_items", "channel_secret"),
+            ("uploads", "channel_secret"),
+        ] {
             let sql = format!("UPDATE {table} SET {column} = ? WHERE {column} = ?");
             self.execute(&sql, [&acceptor.secret, &invite.secret])?;
         }

@@ -1,5 +1,5 @@
 //! The requests under one id: first its reservation, then one envelope, each with the same bytes to one coordinator after
-//! another. A placeholder's attempt ends with the reservation.
+//! another. A placeholder's attempt ends with the reservation, and a part's with its certificate.
 
 mod replies;
 mod reserving;
@@ -14,7 +14,7 @@ use selkie_rln::MerkleRoot;
 
 pub use self::replies::Outcome;
 use self::replies::SuspectRefusal;
-pub use self::reserving::Message;
+pub use self::reserving::{Message, Subject};
 pub use self::routing::Groups;
 use super::backlog::{Backlog, Turn};
 use super::reservation_state::{Placeholder, ReservableId, ReservationState};
@@ -104,10 +104,13 @@ impl Attempt {
     }
 
     pub fn envelope(&self) -> Option<&Envelope> {
-        self.message.as_ref().map(|message| &message.envelope)
+        match &self.message.as_ref()?.subject {
+            Subject::Envelope(envelope) => Some(envelope),
+            Subject::Part(_) => None,
+        }
     }
 
-    /// A placeholder has no stores yet, so its cell stands for both groups.
+    /// A placeholder or a part has no group of stores, so its cell stands for both groups.
     pub fn get_groups(&self) -> Groups<'_> {
         let validators = self.roster.get_validators(&self.id.nullifier);
         let stores = self.envelope().map_or(validators, |envelope| self.roster.get_stores(envelope.tag().prefix()));
@@ -164,6 +167,10 @@ impl Attempt {
     /// Whether the last request's proxy is silent or cut off.
     pub fn is_stalled(&self, now: Timestamp, requests: &Requests) -> bool {
         self.requests.last().is_some_and(|request| requests.is_stalled(now, request.id))
+    }
+
+    pub fn has_request(&self, request_id: RequestId) -> bool {
+        self.requests.iter().any(|request| request.id == request_id)
     }
 
     /// Removes and returns the request `request_id`, if this attempt has it open.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, RetryClass, Timestamp, WRITE_QUORUM};
 
-use super::{Attempt, Latencies, Request};
+use super::{Attempt, Latencies, Request, Subject};
 use crate::core::context::Context;
 use crate::core::requests::{Reply, Requests};
 use crate::core::sender::backlog::{Backlog, Turn};
@@ -24,6 +24,8 @@ pub enum Outcome {
     Undecided,
     PlaceholderGranted(Placeholder),
     Accepted,
+    /// The attempt is a part's.
+    Certified(wire::Certificate),
     /// The reachable stores have the message, and are too few for an acceptance.
     PartlyStored,
     /// A relay has refused the message as overload.
@@ -80,9 +82,13 @@ impl Attempt {
             None => {}
         }
         let rejection = match reply.body {
-            Ok(body) => match (self.verify_receipts(context, &body), body) {
+            Ok(body) => match (self.verify_answer(context, &body), body) {
                 (Ok(()), reply::Body::PartlyStored(partial)) => {
                     return self.handle_partial_result(context, requests, backlog, turn, &partial);
+                }
+                (Ok(()), reply::Body::Certificate(certificate)) => {
+                    backlog.record_progress(context, turn);
+                    return Outcome::Certified(certificate);
                 }
                 (Ok(()), _) => {
                     backlog.record_progress(context, turn);
@@ -209,12 +215,18 @@ impl Attempt {
         is_confirmed
     }
 
-    fn verify_receipts(&self, context: &Context, body: &reply::Body) -> Result<(), Rejection> {
+    fn verify_answer(&self, context: &Context, body: &reply::Body) -> Result<(), Rejection> {
         let checker = &context.environment.cache.signatures;
-        let envelope = self.envelope().ok_or_else(reject_unexpected_reply)?;
-        match body {
-            reply::Body::Accepted(accepted) => accepted.verify_receipts(envelope, &self.roster, checker),
-            reply::Body::PartlyStored(partial) => partial.verify_receipts(envelope, &self.roster, checker),
+        match (&self.message.as_ref().ok_or_else(reject_unexpected_reply)?.subject, body) {
+            (Subject::Envelope(envelope), reply::Body::Accepted(accepted)) => {
+                accepted.verify_receipts(envelope, &self.roster, checker)
+            }
+            (Subject::Envelope(envelope), reply::Body::PartlyStored(partial)) => {
+                partial.verify_receipts(envelope, &self.roster, checker)
+            }
+            (Subject::Part(part), reply::Body::Certificate(certificate)) => {
+                certificate.verify(&part.create_ballot(self.id.nullifier), &self.roster, checker)
+            }
             _ => Err(reject_unexpected_reply()),
         }
     }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use selkie_protocol::{Envelope, RelayId, Reservation, Roster, Tag, Ticket, Timestamp, wire};
+use selkie_protocol::{Envelope, Part, RelayId, Reservation, Roster, Tag, Ticket, Timestamp, wire};
+use selkie_rln::Signal;
 
 use super::Attempt;
 use crate::core::ConnectionId;
@@ -13,17 +14,32 @@ use crate::core::sender::reservation_state::{ReservableId, ReservationState};
 use crate::proof::Claim;
 use crate::{NetworkView, PreparedProof, Result};
 
-/// An attempt's envelope and proof. The share is computed only when the first request carries it.
+/// What an id pays for.
+pub enum Subject {
+    Envelope(Envelope),
+    Part(Part),
+}
+
+impl Subject {
+    fn get_signal(&self) -> Signal {
+        match self {
+            Self::Envelope(envelope) => envelope.ballot().x,
+            Self::Part(part) => part.compute_signal(),
+        }
+    }
+}
+
+/// An attempt's subject and proof. The share is computed only when the first request carries it.
 pub struct Message {
-    pub(super) envelope: Envelope,
+    pub(super) subject: Subject,
     pub(super) claim: Claim,
     prepared: Option<Box<dyn PreparedProof>>,
     pub(super) proof: Option<wire::MembershipProof>,
 }
 
 impl Message {
-    pub fn new(envelope: Envelope, claim: Claim, prepared: Box<dyn PreparedProof>) -> Self {
-        Self { envelope, claim, prepared: Some(prepared), proof: None }
+    pub fn new(subject: Subject, claim: Claim, prepared: Box<dyn PreparedProof>) -> Self {
+        Self { subject, claim, prepared: Some(prepared), proof: None }
     }
 }
 
@@ -50,7 +66,9 @@ impl Attempt {
     /// Returns the reservation that the attempt's requests ask for, if they do.
     pub(super) fn build_reservation(&self) -> Option<Reservation> {
         match &self.reservation {
-            ReservationState::SignalRequested => Some(self.id.reserve_signal(self.envelope()?.ballot().x)),
+            ReservationState::SignalRequested => {
+                Some(self.id.reserve_signal(self.message.as_ref()?.subject.get_signal()))
+            }
             ReservationState::PlaceholderRequested(placeholder) => Some(self.id.reserve_placeholder(placeholder)),
             _ => None,
         }
@@ -66,10 +84,14 @@ impl Attempt {
             return wire::Publish { reservation, ..Default::default() };
         };
         if let Some(prepared) = message.prepared.take() {
-            let x = message.envelope.ballot().x;
+            let x = message.subject.get_signal();
             message.proof = Some(message.claim.finish_proof(&self.id.secret, prepared, x).1);
         }
-        wire::Publish { envelope: Some(message.envelope.to_wire()), proof: message.proof.clone(), ..Default::default() }
+        let publish = wire::Publish { proof: message.proof.clone(), ..Default::default() };
+        match &message.subject {
+            Subject::Envelope(envelope) => wire::Publish { envelope: Some(envelope.to_wire()), ..publish },
+            Subject::Part(part) => wire::Publish { part: Some(part.create_request(self.id.nullifier)), ..publish },
+        }
     }
 
     /// Spends a held placeholder on a message that is about to take `connection_id`, and returns the ticket for its frame.

@@ -266,3 +266,53 @@ CREATE TABLE push_wakes (
     text_sequence INTEGER NOT NULL REFERENCES outbox ON DELETE CASCADE,
     addresses BLOB NOT NULL
 ) STRICT;
+
+-- Attachments.
+
+-- Whether the proof was made for a transfer proxy, which is drawn at any distance.
+ALTER TABLE admissions ADD COLUMN is_transfer INTEGER NOT NULL DEFAULT 0;
+CREATE TABLE uploads (
+    sequence INTEGER PRIMARY KEY AUTOINCREMENT,
+    -- That of the message, which enters the outbox when the upload has finished.
+    uid BLOB NOT NULL UNIQUE,
+    channel_secret BLOB NOT NULL,
+    time_ms INTEGER NOT NULL,
+    byte_count INTEGER NOT NULL,
+    stored_bytes INTEGER NOT NULL DEFAULT 0,
+    links_epochs INTEGER NOT NULL DEFAULT 0,
+    -- 'pending', 'finished', 'failed' or 'cancelled'.
+    state TEXT NOT NULL DEFAULT 'pending',
+    -- The cause of a failure, or while pending the stores' latest refusal.
+    detail TEXT,
+    -- The rest is NULL unless the upload is pending.
+    path BLOB,
+    signing_seed BLOB,
+    part_hashes BLOB,
+    descriptor_prefix BLOB
+) STRICT;
+CREATE INDEX pending_uploads ON uploads (sequence) WHERE state = 'pending';
+-- The parts that have a quorum of receipts.
+CREATE TABLE upload_parts (
+    upload_sequence INTEGER NOT NULL REFERENCES uploads ON DELETE CASCADE,
+    part_index INTEGER NOT NULL,
+    location BLOB NOT NULL,
+    PRIMARY KEY (upload_sequence, part_index)
+) STRICT, WITHOUT ROWID;
+CREATE TABLE downloads (
+    id INTEGER PRIMARY KEY AUTOINCREMENT,
+    -- A hash of the descriptor and the directory.
+    digest BLOB NOT NULL UNIQUE,
+    time_ms INTEGER NOT NULL,
+    byte_count INTEGER NOT NULL,
+    saved_bytes INTEGER NOT NULL DEFAULT 0,
+    -- 'pending', 'saved', 'lost' or 'failed'.
+    state TEXT NOT NULL DEFAULT 'pending',
+    detail TEXT,
+    -- Set before the partial file is renamed to it.
+    path BLOB,
+    -- The rest is NULL unless the download is pending. part_hashes has zeros for each part that is not in the partial file.
+    partial_path BLOB,
+    part_hashes BLOB,
+    descriptor BLOB
+) STRICT;
+CREATE INDEX pending_downloads ON downloads (id) WHERE state = 'pending';

@@ -1,0 +1,176 @@
+//! Takes files from their descriptor to their directory. The file with the fewest missing parts goes first.
+//!
+//! A file gets its name only once every part's hash has been computed in this process, and those give the descriptor's.
+
+use std::collections::BTreeSet;
+
+use selkie_protocol::{EPOCH_DURATION, hash_bytes};
+
+use super::fetch::{Fetch, ReadState};
+use super::links::{Links, ShardReply};
+use crate::attachment::output::{publish_file, write_part};
+use crate::attachment::source::{has_content, read_part};
+use crate::attachment::{Attachment, DownloadState, count_content_bytes, get_part_range, hash_file};
+use crate::core::connections::Connections;
+use crate::core::context::Context;
+use crate::store::{MISSING_HASH, PendingDownload};
+use crate::{Error, NetworkView, Result};
+
+/// The parts that all downloads together fetch at once, apart from one for each. A part takes up to 512 KiB.
+const MAX_FETCHES: usize = 6;
+const WRONG_ENCODING: &str = "the parts do not match the file's key or hash, so its sender has encoded them wrongly";
+
+struct ActiveDownload {
+    stored: PendingDownload,
+    /// The parts that an earlier process has written, and that have not been read back yet.
+    unchecked_indices: Vec<usize>,
+    unstarted_indices: BTreeSet<usize>,
+    fetches: Vec<Fetch>,
+    state: DownloadState,
+}
+
+#[derive(Default)]
+pub struct Downloads {
+    downloads: Vec<ActiveDownload>,
+    read_state: ReadState,
+}
+
+impl ActiveDownload {
+    fn new(stored: PendingDownload) -> Self {
+        let (unstarted, unchecked_indices): (Vec<_>, _) =
+            (0..stored.part_hashes.len()).partition(|&index| stored.part_hashes[index] == MISSING_HASH);
+        let unstarted_indices = unstarted.into_iter().collect();
+        Self { stored, unchecked_indices, unstarted_indices, fetches: Vec::new(), state: DownloadState::Pending }
+    }
+
+    /// Writes the part that `fetch` has completed.
+    fn save_part(&mut self, context: &mut Context, fetch: &Fetch) -> Result<()> {
+        let (Attachment { key, byte_count, .. }, index) = (&self.stored.attachment, fetch.part_index);
+        let decrypt =
+            |ciphertext: Vec<u8>| key.decrypt_part(index, &ciphertext, count_content_bytes(*byte_count, index));
+        let Some(content) = fetch.decode().and_then(decrypt) else {
+            self.state = DownloadState::Failed { detail: WRONG_ENCODING.into() };
+            return Ok(());
+        };
+        if let Err(error) = write_part(&self.stored.partial_path, get_part_range(*byte_count, index).start, &content) {
+            self.state = DownloadState::Failed { detail: error.to_string() };
+            return Ok(());
+        }
+        self.stored.part_hashes[index] = hash_bytes(&content);
+        context.revision += 1;
+        context.store.save_download_progress(&self.stored)
+    }
+
+    /// Does the next step that needs no network. It reads at most one part, so that texts do not wait for the disk.
+    fn check_file(&mut self, context: &mut Context, view: &NetworkView) -> Result<()> {
+        let PendingDownload { id, attachment, partial_path, path, part_hashes } = &mut self.stored;
+        let (byte_count, parameters) = (attachment.byte_count, context.environment.network.parameters());
+        let is_gone = |index: usize| {
+            let (part, _) = &attachment.parts[index];
+            // The time of a checkpoint is one that no relay can have advanced.
+            view.checkpoint.time >= part.get_expiry_time(parameters)
+                || part.epoch.start_time() > context.get_network_time().max(view.checkpoint.time) + 60 * EPOCH_DURATION
+        };
+        if self.fetches.iter().any(|fetch| fetch.is_lost() || is_gone(fetch.part_index))
+            || self.unstarted_indices.first().is_some_and(|&index| is_gone(index))
+        {
+            self.state = DownloadState::Lost;
+        } else if let Some(path) = path.take().filter(|path| has_content(path, byte_count, &attachment.file_hash)) {
+            self.state = DownloadState::Saved { path };
+        } else if let Some(index) = self.unchecked_indices.pop() {
+            if read_part(partial_path, byte_count, index, &part_hashes[index]).is_err() {
+                self.unstarted_indices.insert(index);
+            }
+            context.wake_at(context.now);
+        } else if self.unstarted_indices.is_empty() && self.fetches.is_empty() {
+            let record_path = |path: &_| context.store.save_download_path(*id, path);
+            let is_intact = hash_file(part_hashes) == attachment.file_hash;
+            self.state = match is_intact.then(|| publish_file(partial_path, &attachment.file_name, record_path)) {
+                None => DownloadState::Failed { detail: WRONG_ENCODING.into() },
+                Some(Ok(path)) => DownloadState::Saved { path },
+                Some(Err(error @ Error::File { .. })) => DownloadState::Failed { detail: error.to_string() },
+                Some(Err(error)) => return Err(error),
+            };
+        }
+        Ok(())
+    }
+}
+
+impl Downloads {
+    pub fn reload(&mut self, context: &Context) -> Result<()> {
+        let ids = context.store.list_pending_downloads()?;
+        self.downloads.retain(|download| ids.contains(&download.stored.id));
+        let last_id = self.downloads.iter().map(|download| download.stored.id).max();
+        for id in ids.into_iter().filter(|&id| Some(id) > last_id) {
+            self.downloads.extend(context.store.load_pending_download(id)?.map(ActiveDownload::new));
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.downloads.is_empty()
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, reply: ShardReply) -> Result<()> {
+        let Some((index, download)) = self.downloads.iter_mut().find_map(|download| {
+            Some((download.fetches.iter().position(|fetch| fetch.has_request(reply.request_id))?, download))
+        }) else {
+            return Ok(());
+        };
+        download.fetches[index].handle_reply(context, &mut self.read_state, reply);
+        if download.fetches[index].is_complete() {
+            let fetch = download.fetches.remove(index);
+            download.save_part(context, &fetch)?;
+        }
+        Ok(())
+    }
+
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        connections: &Connections,
+        view: &NetworkView,
+        links: &mut Links,
+    ) -> Result<()> {
+        for download in self.downloads.iter_mut().filter(|download| download.state == DownloadState::Pending) {
+            download.check_file(context, view)?;
+        }
+        for download in self.downloads.extract_if(.., |download| download.state != DownloadState::Pending) {
+            context.store.end_download(download.stored.id, &download.state)?;
+            context.revision += 1;
+        }
+        if self.downloads.is_empty() {
+            return Ok(());
+        }
+        self.downloads.sort_by_key(|download| download.unstarted_indices.len() + download.fetches.len());
+        let next_parts = self.downloads.iter().flat_map(|download| {
+            let fetched = download.fetches.iter().map(|fetch| fetch.part_index);
+            fetched
+                .chain(download.unstarted_indices.iter().copied())
+                .map(|index| &download.stored.attachment.parts[index].1)
+        });
+        let store_ids = next_parts.take(1).flat_map(|location| location.list_stores());
+        let epoch = context.get_network_time().epoch();
+        context.is_network_time_due(epoch.end_time());
+        let Some(link) = links.require_link(context, connections, epoch, store_ids) else { return Ok(()) };
+        let mut fetch_count: usize = self.downloads.iter().map(|download| download.fetches.len()).sum();
+        for download in &mut self.downloads {
+            for fetch in &mut download.fetches {
+                fetch.send_reads(context, &view.directory, link, &mut self.read_state);
+            }
+            while self.read_state.has_room(link)
+                && (fetch_count < MAX_FETCHES || download.fetches.is_empty())
+                && let Some(index) = download.unstarted_indices.pop_first()
+            {
+                let mut fetch = Fetch::new(context, &view.directory, index, &download.stored.attachment.parts[index]);
+                fetch.send_reads(context, &view.directory, link, &mut self.read_state);
+                if fetch.is_lost() {
+                    context.wake_at(context.now);
+                }
+                download.fetches.push(fetch);
+                fetch_count += 1;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,211 @@
+//! The reads of one part: as many shards as decode it, and another for each that is late, missing or corrupt.
+//!
+//! A store that got reads for two epochs from one proxy could link those epochs. Within ten minutes it therefore gets only one
+//! epoch directly. If too few other stores are left, the read takes a second hop, after a random delay.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::seq::SliceRandom;
+use selkie_protocol::wire::reply;
+use selkie_protocol::{Directory, Epoch, Part, RelayId, RequestKind, Timestamp};
+
+use super::links::{Link, MAX_OPEN_BYTES, ShardOutcome, ShardReply, ShardRequest};
+use crate::attachment::coding::decode_shards;
+use crate::attachment::descriptor::PartLocation;
+use crate::core::RequestId;
+use crate::core::context::Context;
+use crate::draw::draw_relay;
+use crate::timing::compute_backoff;
+
+/// They double with each failure of the store.
+const READ_TIMEOUTS: Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(48);
+const RETRY_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(32);
+/// How long a store is asked directly for no other epoch.
+const SEPARATION_PERIOD: Duration = Duration::from_secs(600);
+const SECOND_HOP_DELAYS: Range<Duration> = Duration::ZERO..Duration::from_secs(1);
+/// The window shrinks once shards take this much longer than the fastest, because texts wait behind them.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(400);
+/// A part's worth of shards.
+const INITIAL_WINDOW_BYTES: usize = 512 << 10;
+
+/// What the fetches of all parts share.
+pub struct ReadState {
+    /// The epoch that each store was last asked for directly, and when.
+    direct_reads: BTreeMap<RelayId, (Epoch, Timestamp)>,
+    /// When each store has last failed.
+    failure_times: BTreeMap<RelayId, Timestamp>,
+    window_bytes: usize,
+    min_latency: Duration,
+}
+
+impl Default for ReadState {
+    fn default() -> Self {
+        let (direct_reads, failure_times) = Default::default();
+        Self { direct_reads, failure_times, window_bytes: INITIAL_WINDOW_BYTES, min_latency: Duration::MAX }
+    }
+}
+
+impl ReadState {
+    pub fn has_room(&self, link: &Link) -> bool {
+        link.has_room(RequestKind::ShardRead, self.window_bytes)
+    }
+
+    fn needs_second_hop(&self, now: Timestamp, store_id: RelayId, epoch: Epoch) -> bool {
+        self.direct_reads.get(&store_id).is_some_and(|&(other, time)| other != epoch && now < time + SEPARATION_PERIOD)
+    }
+
+    fn record_shard(&mut self, shard_bytes: usize, latency: Duration) {
+        self.min_latency = self.min_latency.min(latency);
+        self.window_bytes = match latency <= self.min_latency + MAX_QUEUE_DELAY {
+            true => (self.window_bytes + shard_bytes).min(MAX_OPEN_BYTES),
+            false => self.window_bytes.saturating_sub(shard_bytes / 2).max(shard_bytes + 1),
+        };
+    }
+}
+
+enum StoreState {
+    Waiting {
+        retry_time: Timestamp,
+    },
+    Open(RequestId),
+    Delivered,
+    /// It has no shard, has sent a corrupt one, or has left the directory.
+    Lacking,
+}
+
+struct StoreRead {
+    store_id: RelayId,
+    state: StoreState,
+    failure_count: u32,
+    second_hop_time: Timestamp,
+}
+
+pub struct Fetch {
+    pub part_index: usize,
+    part: Part,
+    /// In random order.
+    reads: Vec<StoreRead>,
+    shards: BTreeMap<usize, Bytes>,
+}
+
+impl Fetch {
+    pub fn new(
+        context: &mut Context,
+        directory: &Directory,
+        part_index: usize,
+        (part, location): &(Part, PartLocation),
+    ) -> Self {
+        let mut reads = Vec::from_iter(location.list_stores().map(|store_id| {
+            StoreRead {
+                store_id,
+                state: directory
+                    .get_relay(store_id)
+                    .map_or(StoreState::Lacking, |_| StoreState::Waiting { retry_time: context.now }),
+                failure_count: 0,
+                second_hop_time: context.now + context.draw_duration(SECOND_HOP_DELAYS),
+            }
+        }));
+        reads.shuffle(&mut context.rng);
+        Self { part_index, part: *part, reads, shards: BTreeMap::new() }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.shards.len() >= self.part.layout.data_shard_count()
+    }
+
+    /// Whether too few stores are left.
+    pub fn is_lost(&self) -> bool {
+        self.reads.iter().filter(|read| !matches!(read.state, StoreState::Lacking)).count()
+            < self.part.layout.data_shard_count()
+    }
+
+    /// Returns the ciphertext once [`Self::is_complete`].
+    pub fn decode(&self) -> Option<Vec<u8>> {
+        decode_shards(self.part.layout, &self.shards)
+    }
+
+    /// Asks the best stores for the shards that are neither here nor requested.
+    pub fn send_reads(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        link: &mut Link,
+        shared: &mut ReadState,
+    ) {
+        let open_count = self.reads.iter().filter(|read| matches!(read.state, StoreState::Open(_))).count();
+        let missing_count = self.part.layout.data_shard_count().saturating_sub(self.shards.len() + open_count);
+        let (now, part, store_ids) =
+            (context.now, self.part, Vec::from_iter(self.reads.iter().map(|read| read.store_id)));
+        let mut due = Vec::from_iter(self.reads.iter_mut().filter(|read| {
+            missing_count > 0 && matches!(read.state, StoreState::Waiting { retry_time } if context.is_due(retry_time))
+        }));
+        let needs_second_hop = |link: &Link, shared: &ReadState, store_id| {
+            link.is_strict && shared.needs_second_hop(now, store_id, part.epoch)
+        };
+        due.retain(|read| !link.excludes_store(read.store_id));
+        due.sort_by_key(|&&mut StoreRead { store_id, failure_count, .. }| {
+            let has_failed = shared.failure_times.get(&store_id).is_some_and(|&time| now < time + RETRY_DELAYS.end);
+            let health = (link.connections().is_unreachable(store_id), failure_count, has_failed);
+            (health, needs_second_hop(link, shared, store_id))
+        });
+        for read in due.into_iter().take(missing_count) {
+            let Some(store) = directory.get_relay(read.store_id) else {
+                read.state = StoreState::Lacking;
+                context.wake_at(now);
+                continue;
+            };
+            let needs_second_hop = needs_second_hop(link, shared, store.id);
+            if !shared.has_room(link) || (needs_second_hop && !context.is_due(read.second_hop_time)) {
+                continue;
+            }
+            let rank_hop = |relay_id| {
+                (relay_id != link.proxy_id && !store_ids.contains(&relay_id))
+                    .then(|| link.connections().is_avoided(now, relay_id))
+            };
+            let epoch = context.get_network_time().epoch();
+            let second_hop =
+                needs_second_hop.then(|| draw_relay(directory, epoch, &mut context.rng, |relay| rank_hop(relay.id)));
+            let second_hop = second_hop.flatten().map(|relay| relay.id);
+            if second_hop.is_none() {
+                shared.direct_reads.insert(store.id, (part.epoch, now));
+            }
+            let (kind, shard_bytes) = (RequestKind::ShardRead, part.layout.shard_bytes());
+            let timeout = compute_backoff(read.failure_count, READ_TIMEOUTS);
+            let request = ShardRequest { kind, content: &part.create_read(), store, second_hop, shard_bytes, timeout };
+            read.state = StoreState::Open(link.send_request(context, request));
+        }
+    }
+
+    pub fn has_request(&self, request_id: RequestId) -> bool {
+        self.reads.iter().any(|read| read.has_request(request_id))
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, shared: &mut ReadState, reply: ShardReply) {
+        let Some(read) = self.reads.iter_mut().find(|read| read.has_request(reply.request_id)) else { return };
+        read.state = match reply.outcome {
+            ShardOutcome::Answered(reply::Body::Shard(shard))
+                if self.part.verify_shard(read.store_id, &shard).is_ok() =>
+            {
+                shared.record_shard(shard.data.len(), reply.latency);
+                self.shards.insert(shard.index as usize, shard.data);
+                StoreState::Delivered
+            }
+            ShardOutcome::Answered(_) => StoreState::Lacking,
+            ShardOutcome::Failed(_) => {
+                read.failure_count += 1;
+                shared.failure_times.insert(read.store_id, context.now);
+                StoreState::Waiting { retry_time: context.get_retry_time(read.failure_count + 1, RETRY_DELAYS) }
+            }
+            ShardOutcome::Interrupted => StoreState::Waiting { retry_time: context.now },
+        };
+    }
+}
+
+impl StoreRead {
+    fn has_request(&self, request_id: RequestId) -> bool {
+        matches!(self.state, StoreState::Open(id) if id == request_id)
+    }
+}

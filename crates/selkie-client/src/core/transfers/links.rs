@@ -1,0 +1,307 @@
+//! The connections that carry shards. Each epoch has its own, to a *transfer proxy* that is drawn by weight alone.
+//!
+//! That proxy sees the phone's address, and the stores see the proxy. The draw depends on neither the phone's region nor its
+//! earlier proxies, so the stores learn nothing from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::wire::reply;
+use selkie_protocol::{
+    Epoch, MAX_OPEN_SHARD_REQUESTS, MIN_SEPARATING_ROSTER, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind,
+    Timestamp,
+};
+use selkie_rln::IdentitySecret;
+
+use crate::Result;
+use crate::core::connections::Connections;
+use crate::core::context::{BusyPeriod, Context, ProofJob};
+use crate::core::requests::{Requests, Route, Schedule};
+use crate::core::roots::Roots;
+use crate::core::view::ViewTracker;
+use crate::core::{ConnectionId, Event, RequestId};
+use crate::draw::draw_relay;
+use crate::timing::compute_backoff;
+
+/// They double with each failed link.
+const CONNECT_TIMEOUTS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(12);
+const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(16);
+/// After a proxy's refusal as overload.
+const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(4);
+/// A proxy that has open requests is probed after this much silence, and replaced after three times as much. It reports
+/// every 8 KiB of an upload.
+const PROBE_DELAY: Duration = Duration::from_secs(2);
+/// A proxy is replaced after this many requests in a row without a store's answer.
+const MAX_UNANSWERED_REQUESTS: u32 = 10;
+/// A failed proxy or store is drawn last for this long.
+pub const AVOIDANCE_PERIOD: Duration = Duration::from_secs(120);
+/// The shards under way on a link in each direction.
+pub const MAX_OPEN_BYTES: usize = 3 << 20;
+
+/// How a request for a shard has ended.
+#[allow(clippy::large_enum_variant)]
+pub enum ShardOutcome {
+    Answered(reply::Body),
+    /// The store has refused it, or no answer of the store has arrived.
+    Failed(Rejection),
+    /// The proxy has failed or is overloaded, which says nothing about the store.
+    Interrupted,
+}
+
+pub struct ShardReply {
+    pub request_id: RequestId,
+    pub outcome: ShardOutcome,
+    pub latency: Duration,
+}
+
+/// A request for one shard.
+pub struct ShardRequest<'a, T> {
+    pub kind: RequestKind,
+    pub content: &'a T,
+    pub store: &'a Arc<RelayInfo>,
+    pub second_hop: Option<RelayId>,
+    pub shard_bytes: usize,
+    /// It counts only while the phone's link is not busy.
+    pub timeout: Duration,
+}
+
+struct OpenRequest {
+    kind: RequestKind,
+    shard_bytes: usize,
+    sent_time: Timestamp,
+    deadline: Timestamp,
+}
+
+/// One connection to a transfer proxy.
+pub struct Link {
+    requests: Requests,
+    connection_id: ConnectionId,
+    pub proxy_id: RelayId,
+    /// Whether the roster is large enough that the proxy must not see a part's name.
+    pub is_strict: bool,
+    open: BTreeMap<RequestId, OpenRequest>,
+    /// Of the last event, or of the request that has ended an idle period.
+    activity_time: Timestamp,
+    unanswered_count: u32,
+    resume_time: Timestamp,
+    /// Whether this pass has asked for it.
+    is_needed: bool,
+}
+
+pub struct Links {
+    secret: IdentitySecret,
+    links: BTreeMap<Epoch, Link>,
+    replies: Vec<ShardReply>,
+    avoided_until: BTreeMap<RelayId, Timestamp>,
+    /// The links that have failed since a store last answered.
+    failure_count: u32,
+    redial_time: Timestamp,
+    /// While set, no link takes a request.
+    pub(super) is_paused: bool,
+}
+
+impl Link {
+    pub fn connections(&self) -> &Connections {
+        &self.requests.connections
+    }
+
+    /// Whether a request to `store_id` would show the proxy a part's name.
+    pub fn excludes_store(&self, store_id: RelayId) -> bool {
+        self.is_strict && store_id == self.proxy_id
+    }
+
+    /// Whether the open requests of `kind` are for fewer than `window_bytes`, and leave room for another.
+    pub fn has_room(&self, kind: RequestKind, window_bytes: usize) -> bool {
+        let sizes = self.open.values().filter(|request| request.kind == kind).map(|request| request.shard_bytes);
+        sizes.clone().count() < MAX_OPEN_SHARD_REQUESTS && sizes.sum::<usize>() < window_bytes
+    }
+
+    pub fn send_request(&mut self, context: &mut Context, request: ShardRequest<impl prost::Message>) -> RequestId {
+        let ShardRequest { kind, content, store, second_hop, shard_bytes, timeout } = request;
+        if self.open.is_empty() {
+            self.activity_time = context.now;
+        }
+        let route = Route { connection_id: self.connection_id, target: store.clone() };
+        let schedule = second_hop.map_or(Schedule::Immediate, Schedule::Via);
+        let request_id = self.requests.send_request(context, &route, kind, content, schedule);
+        let (sent_time, deadline) = (context.now, context.now + timeout);
+        self.open.insert(request_id, OpenRequest { kind, shard_bytes, sent_time, deadline });
+        request_id
+    }
+
+    fn end_request(&mut self, now: Timestamp, request_id: RequestId, outcome: ShardOutcome) -> Option<ShardReply> {
+        let latency = now.duration_since(self.open.remove(&request_id)?.sent_time);
+        Some(ShardReply { request_id, outcome, latency })
+    }
+
+    fn take_replies(&mut self, context: &mut Context, replies: &mut Vec<ShardReply>) {
+        while let Some(reply) = self.requests.poll_reply() {
+            self.requests.cancel_request(context, reply.request_id);
+            self.unanswered_count = if reply.forwarder.is_none() { 0 } else { self.unanswered_count + 1 };
+            let outcome = match reply.body {
+                Ok(body) => ShardOutcome::Answered(body),
+                Err(Rejection { code: RejectionCode::Overloaded | RejectionCode::QuotaExceeded, .. })
+                    if reply.forwarder.is_some() =>
+                {
+                    self.resume_time = context.get_retry_time(self.unanswered_count + 1, OVERLOAD_DELAYS);
+                    ShardOutcome::Interrupted
+                }
+                Err(rejection) => ShardOutcome::Failed(rejection),
+            };
+            replies.extend(self.end_request(context.now, reply.request_id, outcome));
+        }
+    }
+
+    /// Ends the requests that have timed out, and returns whether the link still works.
+    fn check_timeouts(&mut self, context: &mut Context, replies: &mut Vec<ShardReply>) -> bool {
+        if !self.open.is_empty() && context.is_due(self.activity_time + PROBE_DELAY) {
+            self.requests.connections.probe_all(context);
+            // The stores are not to blame while the proxy is silent.
+            return !context.is_due(self.activity_time + 3 * PROBE_DELAY);
+        }
+        while let Some((&request_id, _)) = self.open.iter().find(|(_, request)| context.is_timed_out(request.deadline))
+        {
+            self.requests.cancel_request(context, request_id);
+            self.unanswered_count += 1;
+            let rejection = Rejection::new(RejectionCode::Unreachable, "the store has not answered in time");
+            replies.extend(self.end_request(context.now, request_id, ShardOutcome::Failed(rejection)));
+        }
+        self.unanswered_count < MAX_UNANSWERED_REQUESTS
+    }
+}
+
+impl Links {
+    pub fn new(secret: IdentitySecret) -> Self {
+        let (links, replies, avoided_until, redial_time) = Default::default();
+        Self { secret, links, replies, avoided_until, failure_count: 0, redial_time, is_paused: false }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.links.is_empty()
+    }
+
+    pub fn get_link(&self, epoch: Epoch) -> Option<&Link> {
+        self.links.get(&epoch)
+    }
+
+    /// Keeps or dials the link of `epoch`, if possible to none of `store_ids`, and returns it if it takes requests.
+    /// `connections` are those of the texts.
+    pub fn require_link(
+        &mut self,
+        context: &mut Context,
+        connections: &Connections,
+        epoch: Epoch,
+        store_ids: impl Iterator<Item = RelayId>,
+    ) -> Option<&mut Link> {
+        if !self.links.contains_key(&epoch) && context.is_due(self.redial_time) {
+            let (now, directory, store_ids) =
+                (context.now, connections.view.directory(), BTreeSet::from_iter(store_ids));
+            self.avoided_until.retain(|_, time| now < *time);
+            let relay = draw_relay(directory, epoch, &mut context.rng, |relay| {
+                let health = (connections.is_avoided(now, relay.id), self.avoided_until.get(&relay.id).copied());
+                Some((health, store_ids.contains(&relay.id)))
+            })?;
+            let is_strict =
+                directory.get_roster(epoch).is_some_and(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER);
+            let (proxy_id, timeout) = (relay.id, compute_backoff(self.failure_count, CONNECT_TIMEOUTS));
+            let view = ViewTracker::new(directory.clone(), None);
+            let (connections, connection_id) = Connections::for_transfers(context, view, relay, timeout);
+            let (requests, open) = (Requests::new(connections), BTreeMap::new());
+            let link = Link {
+                requests,
+                connection_id,
+                proxy_id,
+                is_strict,
+                open,
+                activity_time: now,
+                unanswered_count: 0,
+                resume_time: now,
+                is_needed: true,
+            };
+            self.links.insert(epoch, link);
+        }
+        let link = self.links.get_mut(&epoch)?;
+        link.is_needed = true;
+        (!self.is_paused && link.connections().is_admitted() && context.is_due(link.resume_time)).then_some(link)
+    }
+
+    pub fn list_proof_jobs(&mut self) -> impl Iterator<Item = &mut ProofJob> {
+        self.links.values_mut().flat_map(|link| link.requests.connections.list_proof_jobs())
+    }
+
+    /// Handles `event` if it concerns a link, and otherwise returns it.
+    pub fn claim_event(&mut self, context: &mut Context, roots: &mut Roots, event: Event) -> Result<Option<Event>> {
+        let (Event::Resolving(id)
+        | Event::Connected(id, _)
+        | Event::Frame(id, _)
+        | Event::Progress(id)
+        | Event::Disconnected(id)) = event
+        else {
+            return Ok(Some(event));
+        };
+        let Some(link) = self.links.values_mut().find(|link| link.connection_id == id) else { return Ok(Some(event)) };
+        link.activity_time = context.now;
+        match event {
+            Event::Frame(id, frame) => link.requests.handle_frame(context, Some(roots), id, frame).map(|()| None),
+            event => link.requests.claim_event(context, event).map(|_| None),
+        }
+    }
+
+    /// Returns the requests that have ended, and notes how long the shards occupy the phone's link.
+    pub(super) fn start_pass(&mut self, context: &mut Context) -> Vec<ShardReply> {
+        context.transfer_busy_period = BusyPeriod::default();
+        for link in self.links.values_mut() {
+            link.take_replies(context, &mut self.replies);
+            link.requests.start_pass(context);
+            context.transfer_busy_period = context.busy_period;
+        }
+        if self.replies.iter().any(|reply| matches!(reply.outcome, ShardOutcome::Answered(_))) {
+            self.failure_count = 0;
+        }
+        std::mem::take(&mut self.replies)
+    }
+
+    /// Replaces the links that have failed, and closes those of past epochs. It runs after the pass's requests.
+    pub(super) fn advance(&mut self, context: &mut Context, roots: &mut Roots) -> Result<()> {
+        for epoch in Vec::from_iter(self.links.keys().copied()) {
+            let link = self.links.get_mut(&epoch).expect("the loop removes only its own epoch");
+            link.requests.connections.advance_admissions(context, roots, &self.secret)?;
+            link.requests.connections.advance(context)?;
+            link.take_replies(context, &mut self.replies);
+            let is_idle = !std::mem::take(&mut link.is_needed) && link.open.is_empty();
+            if !link.connections().has_connection(link.connection_id)
+                || !link.check_timeouts(context, &mut self.replies)
+            {
+                self.avoided_until.insert(link.proxy_id, context.now + AVOIDANCE_PERIOD);
+                self.failure_count += 1;
+                self.redial_time = context.get_retry_time(self.failure_count, REDIAL_DELAYS);
+                self.close_link(context, epoch);
+                context.wake_at(context.now);
+            } else if is_idle && context.is_network_time_due(epoch.end_time()) {
+                self.close_link(context, epoch);
+            }
+        }
+        if !self.replies.is_empty() {
+            context.wake_at(context.now);
+        }
+        Ok(())
+    }
+
+    pub fn close_all(&mut self, context: &mut Context) {
+        while let Some((&epoch, _)) = self.links.first_key_value() {
+            self.close_link(context, epoch);
+        }
+        (self.failure_count, self.redial_time) = (0, context.now);
+        context.transfer_busy_period = BusyPeriod::default();
+    }
+
+    fn close_link(&mut self, context: &mut Context, epoch: Epoch) {
+        let Some(mut link) = self.links.remove(&epoch) else { return };
+        link.requests.close_all(context);
+        let interrupt =
+            |request_id| ShardReply { request_id, outcome: ShardOutcome::Interrupted, latency: Duration::ZERO };
+        self.replies.extend(link.open.into_keys().map(interrupt));
+    }
+}

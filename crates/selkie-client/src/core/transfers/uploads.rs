@@ -1,0 +1,267 @@
+//! Takes files from their first part to their message.
+//!
+//! One chat's files go in order. Among chats, the file with the fewest missing parts goes first. Only the parts with a quorum
+//! of receipts are saved, so after a restart each other part takes another id.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_protocol::{
+    Directory, Epoch, MAX_PART_BYTES, Part, PartLayout, PartName, RelayId, RequestKind, Roster, Timestamp,
+    count_shards, wire,
+};
+use selkie_rln::Nullifier;
+
+use super::links::{AVOIDANCE_PERIOD, Links, MAX_OPEN_BYTES, ShardReply};
+use super::open_part::OpenPart;
+use super::pools::draw_stores;
+use crate::attachment::coding::{count_part_bytes, encode_shards};
+use crate::attachment::source::read_part;
+use crate::core::connections::Connections;
+use crate::core::context::Context;
+use crate::store::PendingUpload;
+use crate::{Error, Invite, NetworkView, Result};
+
+/// The most parts that wait for their certificate or for the uplink. Each takes 1 MB.
+const MAX_QUEUED_PARTS: usize = 4;
+/// Beyond the first, only as many wait as the uplink takes in this time. Further ones could miss their epoch's freeze.
+const QUEUE_TIME: Duration = Duration::from_secs(2);
+/// Before the next id, after parts in a row that have found no quorum.
+const FAILURE_DELAYS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(120);
+
+#[derive(Default)]
+pub struct Uploads {
+    /// Oldest first.
+    files: Vec<PendingUpload>,
+    /// Oldest first.
+    parts: Vec<OpenPart>,
+    avoided_until: BTreeMap<RelayId, Timestamp>,
+    failure_count: u32,
+    resume_time: Timestamp,
+    /// In bytes per second.
+    uplink_rate: Option<usize>,
+    /// The transfer proxy of the current epoch, while a part may take an id.
+    proxy: Option<(Epoch, RelayId)>,
+}
+
+impl Uploads {
+    pub(super) fn reload(&mut self, context: &Context) -> Result<()> {
+        let sequences = context.store.list_pending_uploads()?;
+        self.files.retain(|file| sequences.contains(&file.sequence));
+        self.parts.retain(|part| part.has_quorum() || sequences.contains(&part.upload_sequence));
+        let last_sequence = self.files.last().map(|file| file.sequence);
+        for &sequence in sequences.iter().filter(|&&sequence| Some(sequence) > last_sequence) {
+            self.files.extend(context.store.load_pending_upload(sequence)?);
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.parts.is_empty()
+    }
+
+    /// Returns how many parts could take an id of `epoch` now.
+    pub fn count_ready_parts(&self, epoch: Epoch) -> usize {
+        let queue_bytes = self.uplink_rate.map_or(2 * MAX_PART_BYTES, |rate| rate * QUEUE_TIME.as_secs() as usize);
+        let max_count = (1 + queue_bytes / (2 * MAX_PART_BYTES)).min(MAX_QUEUED_PARTS);
+        let room = max_count.saturating_sub(self.parts.iter().filter(|part| part.has_unsent_shard()).count());
+        let unstarted = self.files.iter().flat_map(|file| self.list_unstarted(file));
+        unstarted.take(if self.proxy.is_some_and(|(proxy_epoch, _)| proxy_epoch == epoch) { room } else { 0 }).count()
+    }
+
+    /// Encodes the next part for the id with `nullifier`. Returns `None` if too few stores are reachable, or the file has
+    /// changed.
+    pub fn start_part(
+        &mut self,
+        context: &mut Context,
+        connections: &mut Connections,
+        roster: &Roster,
+        (epoch, nullifier): (Epoch, Nullifier),
+    ) -> Result<Option<Part>> {
+        let unfinished = self.files.iter().filter(|file| self.list_unstarted(file).next().is_some());
+        let heads = unfinished.clone().filter(|file| {
+            unfinished.clone().find(|other| other.chat == file.chat).is_some_and(|head| head.sequence == file.sequence)
+        });
+        let Some(file) = heads.min_by_key(|file| self.list_unstarted(file).count()) else { return Ok(None) };
+        let (sequence, unstarted) = (file.sequence, Vec::from_iter(self.list_unstarted(file)));
+        let open = self.parts.iter().filter(|part| part.upload_sequence == sequence).map(|part| &part.location);
+        let (now, proxy_id) = (context.now, self.proxy.map(|(_, proxy_id)| proxy_id));
+        let rank = |relay_id| {
+            let has_failed = self.avoided_until.get(&relay_id).is_some_and(|&time| now < time);
+            (connections.is_unreachable(relay_id), Some(relay_id) == proxy_id, has_failed)
+        };
+        let others = file.locations.iter().flatten().chain(open);
+        let store_ids = draw_stores(roster, (epoch, unstarted.len() - 1), others, &mut context.rng, rank);
+        let part_index = unstarted[0];
+        let content_bytes = crate::attachment::count_content_bytes(file.byte_count, part_index);
+        let layout = PartLayout::new(count_shards(roster), count_part_bytes(content_bytes))?;
+        if store_ids.iter().filter(|&&store_id| !connections.is_unreachable(store_id)).count() < layout.receipt_quorum()
+        {
+            connections.view.invalidate();
+            self.record_failure(context, sequence, "too few relays are reachable to store a part")?;
+            return Ok(None);
+        }
+        let content = match read_part(&file.path, file.byte_count, part_index, &file.part_hashes[part_index]) {
+            Ok(content) => content,
+            Err(error) => {
+                context.store.fail_upload(sequence, &error.to_string())?;
+                context.revision += 1;
+                context.wake_at(now);
+                return self.reload(context).map(|()| None);
+            }
+        };
+        let shards = encode_shards(layout, file.key.encrypt_part(part_index, (epoch, &nullifier), &content));
+        let built = Part::build(epoch, layout, &store_ids, shards);
+        Ok(Some(self.parts.push_mut(OpenPart::new((sequence, part_index), nullifier, built, &store_ids)).part))
+    }
+
+    pub fn has_part(&self, name: PartName) -> bool {
+        self.parts.iter().any(|part| part.part.name == name)
+    }
+
+    /// Makes the part `name` take another id.
+    pub fn abandon_part(&mut self, name: PartName) {
+        self.parts.retain(|part| part.part.name != name);
+    }
+
+    /// Lets the shards of the part `name` leave. Returns the file's chat if its message is to follow this part.
+    pub fn record_certificate(&mut self, name: PartName, certificate: wire::Certificate) -> Option<&Invite> {
+        let part = self.parts.iter_mut().find(|part| part.part.name == name)?;
+        part.certificate = Some(certificate);
+        let sequence = part.upload_sequence;
+        let file = self.files.iter().find(|file| file.sequence == sequence)?;
+        let is_last = self.list_unstarted(file).next().is_none()
+            && self.parts.iter().all(|part| part.upload_sequence != sequence || part.certificate.is_some());
+        is_last.then_some(&file.chat)
+    }
+
+    /// Handles `reply` if it concerns an upload, and otherwise returns it.
+    pub(super) fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        reply: ShardReply,
+    ) -> Result<Option<ShardReply>> {
+        let Some((index, part)) =
+            self.parts.iter_mut().find_map(|part| Some((part.find_request(reply.request_id)?, part)))
+        else {
+            return Ok(Some(reply));
+        };
+        let had_quorum = part.has_quorum();
+        if let Some(store_id) = part.handle_outcome(context, directory, index, reply.outcome) {
+            self.avoided_until.insert(store_id, context.now + AVOIDANCE_PERIOD);
+        }
+        if let Some(file) = self.files.iter_mut().find(|file| file.sequence == part.upload_sequence)
+            && !had_quorum
+            && part.has_quorum()
+        {
+            file.locations[part.part_index] = Some(part.location.clone());
+            context.store.save_upload_part(file, part.part_index)?;
+            context.revision += 1;
+            self.failure_count = 0;
+        }
+        Ok(None)
+    }
+
+    /// Returns whether a message has entered the outbox.
+    pub(super) fn advance(
+        &mut self,
+        context: &mut Context,
+        connections: &Connections,
+        view: &NetworkView,
+        links: &mut Links,
+    ) -> Result<bool> {
+        let mut epochs = Vec::from_iter(self.parts.iter().map(|part| part.part.epoch));
+        epochs.dedup();
+        for epoch in epochs {
+            self.send_shards(context, connections, links, epoch);
+        }
+        self.remove_ended_parts(context)?;
+        let has_queued = self.finish_files(context, view)?;
+
+        let epoch = context.get_network_time().epoch();
+        let has_unstarted = self.files.iter().any(|file| self.list_unstarted(file).next().is_some());
+        let needs_id = has_unstarted && context.is_due(self.resume_time);
+        if needs_id {
+            links.require_link(context, connections, epoch, self.list_stores(epoch));
+            context.is_network_time_due(epoch.end_time());
+        }
+        self.proxy = links.get_link(epoch).filter(|_| needs_id).map(|link| (epoch, link.proxy_id));
+        Ok(has_queued)
+    }
+
+    fn send_shards(&mut self, context: &mut Context, connections: &Connections, links: &mut Links, epoch: Epoch) {
+        let has_earlier_upload = links.get_link(epoch.previous()).is_some_and(|link| link.connections().is_uploading());
+        let Some(link) = links.require_link(context, connections, epoch, self.list_stores(epoch)) else { return };
+        self.uplink_rate = link.connections().estimate_uplink_rate().or(self.uplink_rate);
+        while !has_earlier_upload
+            && link.has_room(RequestKind::ShardWrite, MAX_OPEN_BYTES)
+            && link.connections().has_shard_window()
+        {
+            let parts = self.parts.iter_mut().filter(|part| part.part.epoch == epoch);
+            let due = parts.filter_map(|part| Some((part.find_due_shard(context)?, part)));
+            let Some(((_, index), part)) = due.min_by_key(|((rank, _), _)| *rank) else { return };
+            part.send_shard(context, connections.view.directory(), link, index);
+        }
+    }
+
+    fn remove_ended_parts(&mut self, context: &mut Context) -> Result<()> {
+        let has_ended = |part: &mut OpenPart| {
+            part.is_settled() || part.has_failed() || context.is_network_time_due(part.part.epoch.freeze_time())
+        };
+        for part in Vec::from_iter(self.parts.extract_if(.., has_ended)).into_iter().filter(|part| !part.has_quorum()) {
+            if let Some(refusal) = part.refusal {
+                self.record_failure(context, part.upload_sequence, &refusal.to_string())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn record_failure(&mut self, context: &mut Context, sequence: i64, refusal: &str) -> Result<()> {
+        self.failure_count += 1;
+        self.resume_time = context.get_retry_time(self.failure_count, FAILURE_DELAYS);
+        self.proxy = None;
+        context.wake_at(self.resume_time);
+        if self.failure_count > 1 {
+            context.store.defer_upload(sequence, refusal)?;
+            context.revision += 1;
+        }
+        Ok(())
+    }
+
+    /// Queues the messages of the files whose shards have all been tried, and whose parts all have a quorum.
+    fn finish_files(&mut self, context: &mut Context, view: &NetworkView) -> Result<bool> {
+        // Readers must have time to fetch every part, so one that a long pause has aged is stored again.
+        let min_time = view.checkpoint.time - context.environment.network.parameters().shard_retention() / 3;
+        let (mut index, file_count) = (0, self.files.len());
+        while let Some(file) = self.files.get_mut(index) {
+            for location in &mut file.locations {
+                location.take_if(|location| location.get_epoch().freeze_time() < min_time);
+            }
+            let file = &self.files[index];
+            let is_finished = file.locations.iter().all(Option::is_some)
+                && self.parts.iter().all(|part| part.upload_sequence != file.sequence || !part.has_unsent_shard())
+                && self.files[..index].iter().all(|earlier| earlier.chat != file.chat);
+            match is_finished.then(|| context.store.finish_upload(file, context.get_network_time())) {
+                // The outbox is full, and each message that leaves it causes a pass.
+                None | Some(Err(Error::LimitReached { .. })) => index += 1,
+                Some(result) => result.map(|()| drop(self.files.remove(index)))?,
+            }
+        }
+        context.revision += (file_count - self.files.len()) as u64;
+        Ok(self.files.len() < file_count)
+    }
+
+    /// Returns the indices of the parts of `file` that are neither stored nor open.
+    fn list_unstarted<'a>(&'a self, file: &'a PendingUpload) -> impl Iterator<Item = usize> + Clone + 'a {
+        (0..file.locations.len()).filter(|&index| {
+            file.locations[index].is_none()
+                && self.parts.iter().all(|part| (part.upload_sequence, part.part_index) != (file.sequence, index))
+        })
+    }
+
+    fn list_stores(&self, epoch: Epoch) -> impl Iterator<Item = RelayId> {
+        self.parts.iter().filter(move |part| part.part.epoch == epoch).flat_map(|part| part.location.list_stores())
+    }
+}

@@ -1,0 +1,204 @@
+//! Files that are being sent. A file's message enters the outbox once all its parts are stored, so it holds up no text.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use ed25519_dalek::SigningKey;
+use prost::Message;
+use rand::{CryptoRng, RngExt};
+use rusqlite::Row;
+use selkie_protocol::{Hash, RejectionCode, Timestamp};
+use zeroize::Zeroizing;
+
+use super::Store;
+use crate::attachment::coding::FileKey;
+use crate::attachment::descriptor::{Header, PartLocation, encode_descriptor};
+use crate::attachment::{MAX_TRANSFERS, SourceFile, Upload};
+use crate::identity::derive_attachment_uid;
+use crate::{Error, Invite, MessageUid, Result, SendState};
+
+const ERASE_SECRETS: &str = "path = NULL, signing_seed = NULL, part_hashes = NULL, descriptor_prefix = NULL";
+const SELECT_UPLOADS: &str =
+    "SELECT uid, ifnull((SELECT name FROM channels WHERE secret = channel_secret), ''), byte_count,
+                              stored_bytes, iif(state = 'pending', detail, NULL), links_epochs FROM uploads";
+
+/// What the core needs to upload a file's parts.
+pub(crate) struct PendingUpload {
+    pub sequence: i64,
+    pub uid: MessageUid,
+    pub chat: Invite,
+    pub path: PathBuf,
+    pub key: FileKey,
+    pub byte_count: u64,
+    pub part_hashes: Vec<Hash>,
+    /// `None` for each part that is not stored yet.
+    pub locations: Vec<Option<PartLocation>>,
+}
+
+impl Store {
+    /// Queues `file`, and returns the id of its message. `uid_key` is the member's.
+    pub(crate) fn insert_upload(
+        &self,
+        (chat, file): (&Invite, SourceFile),
+        uid_key: &[u8; 32],
+        time: Timestamp,
+        rng: &mut impl CryptoRng,
+    ) -> Result<MessageUid> {
+        if self.list_pending_uploads()?.len() >= MAX_TRANSFERS {
+            return Err(Error::LimitReached { name: "MAX_TRANSFERS", limit: MAX_TRANSFERS });
+        }
+        let (SourceFile { path, header, part_hashes }, signing_key) = (file, SigningKey::from_bytes(&rng.random()));
+        let verifying_key = signing_key.verifying_key().to_bytes().into();
+        let header = Header { key: rng.random::<[u8; 32]>().into(), verifying_key, ..header };
+        let prefix = Zeroizing::new(header.encode_prefix());
+        let uid = derive_attachment_uid(uid_key, rng.random(), chat, &prefix);
+        let sql = "INSERT INTO uploads (uid, channel_secret, time_ms, byte_count, path, signing_seed, part_hashes, descriptor_prefix)
+                   VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+        let (secret, path, hashes) = (chat.expose_secret(), path.as_os_str().as_bytes(), part_hashes.as_flattened());
+        self.execute(sql, (uid.0, secret, time.0, header.byte_count, path, signing_key.as_bytes(), hashes, &*prefix))?;
+        Ok(uid)
+    }
+
+    /// Returns the sequence numbers, oldest first.
+    pub(crate) fn list_pending_uploads(&self) -> Result<Vec<i64>> {
+        self.query_rows("SELECT sequence FROM uploads WHERE state = 'pending' ORDER BY sequence", [], |row| row.get(0))
+    }
+
+    /// Whether an upload or a download is pending.
+    pub(crate) fn has_transfer(&self) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM uploads WHERE state = 'pending')
+                   OR EXISTS (SELECT 1 FROM downloads WHERE state = 'pending')";
+        self.query_value(sql, [])
+    }
+
+    /// Returns `None` unless the upload is pending.
+    pub(crate) fn load_pending_upload(&self, sequence: i64) -> Result<Option<PendingUpload>> {
+        let sql = "SELECT uid, channel_secret, path, part_hashes, descriptor_prefix FROM uploads
+                   WHERE sequence = ? AND state = 'pending'";
+        let upload = self.query_optional(sql, [sequence], |row| {
+            let (header, _) = Header::decode_prefix(row.get_ref(4)?.as_blob()?).ok_or(rusqlite::Error::InvalidQuery)?;
+            let part_hashes = row.get_ref(3)?.as_blob()?.as_chunks().0.to_vec();
+            Ok(PendingUpload {
+                sequence,
+                uid: MessageUid(row.get(0)?),
+                chat: Invite::from_bytes(row.get(1)?),
+                path: read_path(row, 2)?.unwrap_or_default(),
+                key: header.get_key().ok_or(rusqlite::Error::InvalidQuery)?,
+                byte_count: header.byte_count,
+                locations: vec![None; part_hashes.len()],
+                part_hashes,
+            })
+        })?;
+        let Some(mut upload) = upload else { return Ok(None) };
+        let sql = "SELECT part_index, location FROM upload_parts WHERE upload_sequence = ?";
+        for (index, location) in self.query_rows(sql, [sequence], |row| <(usize, Vec<u8>)>::try_from(row))? {
+            upload.locations[index] = PartLocation::decode(&location[..]).ok();
+        }
+        Ok(Some(upload))
+    }
+
+    /// Saves the location of a part of `upload`, and the upload's progress.
+    pub(crate) fn save_upload_part(&self, upload: &PendingUpload, part_index: usize) -> Result<()> {
+        let stored = upload.locations.iter().enumerate().filter(|(_, location)| location.is_some());
+        let stored_bytes: usize =
+            stored.map(|(index, _)| crate::attachment::count_content_bytes(upload.byte_count, index)).sum();
+        let links_epochs = PartLocation::has_shared_store(upload.locations.iter().flatten());
+        let location = upload.locations[part_index].as_ref().map(PartLocation::encode_to_vec).unwrap_or_default();
+        self.run_transaction(|| {
+            let sql = "UPDATE uploads SET stored_bytes = ?, links_epochs = ?, detail = NULL WHERE sequence = ? AND state = 'pending'";
+            if self.execute(sql, (stored_bytes, links_epochs, upload.sequence))? == 1 {
+                self.execute("REPLACE INTO upload_parts VALUES (?, ?, ?)", (upload.sequence, part_index, location))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Notes why the stores have refused a part. The upload counts as deferred until its next part is stored.
+    pub(crate) fn defer_upload(&self, sequence: i64, refusal: &str) -> Result<()> {
+        let sql = "UPDATE uploads SET detail = ? WHERE sequence = ? AND state = 'pending'";
+        self.execute(sql, (refusal, sequence)).map(drop)
+    }
+
+    /// Puts the message of an upload whose parts are all stored into the outbox, unless the upload has ended meanwhile.
+    pub(crate) fn finish_upload(&self, upload: &PendingUpload, time: Timestamp) -> Result<()> {
+        self.run_transaction(|| {
+            let sql = "SELECT channel_secret, signing_seed, descriptor_prefix FROM uploads WHERE sequence = ? AND state = 'pending'";
+            let row = self.query_optional(sql, [upload.sequence], |row| <(_, _, Vec<u8>)>::try_from(row))?;
+            let Some((secret, seed, prefix)) = row else { return Ok(()) };
+            let (chat, locations) = (Invite::from_bytes(secret), upload.locations.iter().flatten().cloned().collect());
+            let payload = encode_descriptor(&prefix, locations, &SigningKey::from_bytes(&seed));
+            self.enqueue_record_updates(Some(&chat), time)?;
+            self.enqueue_message(upload.uid, &chat, &payload, time)?;
+            self.end_uploads("sequence = ?3", upload.sequence, "finished", None).map(drop)
+        })
+    }
+
+    pub(crate) fn fail_upload(&self, sequence: i64, detail: &str) -> Result<()> {
+        self.end_uploads("sequence = ?3", sequence, "failed", Some(detail)).map(drop)
+    }
+
+    /// Returns whether `uid` was a pending upload.
+    pub(crate) fn cancel_upload(&self, uid: MessageUid) -> Result<bool> {
+        Ok(self.end_uploads("uid = ?3", uid.0, "cancelled", None)? == 1)
+    }
+
+    pub(super) fn fail_chat_uploads(&self, chat: &Invite, detail: &str) -> Result<()> {
+        self.end_uploads("channel_secret = ?3", chat.expose_secret(), "failed", Some(detail)).map(drop)
+    }
+
+    /// Gives `state` to the pending uploads for which `condition` holds with `value`, and returns their number.
+    fn end_uploads(
+        &self,
+        condition: &str,
+        value: impl rusqlite::ToSql,
+        state: &str,
+        detail: Option<&str>,
+    ) -> Result<usize> {
+        self.run_transaction(|| {
+            let sql = format!("UPDATE uploads SET state = ?1, detail = ?2, {ERASE_SECRETS} WHERE state = 'pending' AND {condition}");
+            let ended_count = self.execute(&sql, (state, detail, value))?;
+            let sql = "DELETE FROM upload_parts WHERE upload_sequence NOT IN (SELECT sequence FROM uploads WHERE state = 'pending')";
+            self.execute(sql, []).map(|_| ended_count)
+        })
+    }
+
+    /// Returns the state of a message that has not entered the outbox, and whether it is deferred.
+    pub(super) fn get_upload_state(&self, uid: MessageUid) -> Result<(SendState, bool)> {
+        let sql = "SELECT state, detail FROM uploads WHERE uid = ?1
+                   AND (state != 'finished' OR EXISTS (SELECT 1 FROM outbox WHERE uid = ?1))";
+        let row = self.query_optional(sql, [uid.0], |row| <(String, Option<String>)>::try_from(row))?;
+        let (state, detail) = row.ok_or(Error::UnknownMessage)?;
+        Ok(match &*state {
+            // Another process can have finished the upload since the caller has read the outbox.
+            "pending" | "finished" => (SendState::Pending, detail.is_some()),
+            _ => (SendState::Rejected { code: RejectionCode::Malformed, detail: detail.unwrap_or(state) }, false),
+        })
+    }
+
+    pub(crate) fn get_upload(&self, uid: MessageUid) -> Result<Upload> {
+        self.query_optional(&format!("{SELECT_UPLOADS} WHERE uid = ?"), [uid.0], read_upload)?
+            .ok_or(Error::UnknownMessage)
+    }
+
+    /// Returns the pending uploads, oldest first.
+    pub(crate) fn list_uploads(&self) -> Result<Vec<Upload>> {
+        self.query_rows(&format!("{SELECT_UPLOADS} WHERE state = 'pending' ORDER BY sequence"), [], read_upload)
+    }
+
+    /// Deletes the uploads and downloads that have ended and were started before `time`.
+    pub(super) fn prune_transfers(&self, time: Timestamp) -> Result<()> {
+        ["uploads", "downloads"].into_iter().try_for_each(|table| {
+            self.execute(&format!("DELETE FROM {table} WHERE state != 'pending' AND time_ms < ?"), [time.0]).map(drop)
+        })
+    }
+}
+
+pub(super) fn read_path(row: &Row, index: usize) -> rusqlite::Result<Option<PathBuf>> {
+    Ok(row.get_ref(index)?.as_blob_or_null()?.map(|bytes| OsStr::from_bytes(bytes).into()))
+}
+
+fn read_upload(row: &Row) -> rusqlite::Result<Upload> {
+    let (uid, channel, total_bytes, transferred_bytes, refusal, links_epochs) = row.try_into()?;
+    Ok(Upload { id: MessageUid(uid), channel, total_bytes, transferred_bytes, refusal, links_epochs })
+}
