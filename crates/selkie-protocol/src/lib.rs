@@ -112,7 +112,7 @@ pub use rejection::{Rejection, RetryClass, require_field};
 pub use reservation::{Reservation, ReservationDigest};
 pub use reservation_key::{OwnedKey, ReservationKey};
 pub use roster::Roster;
-pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
+pub use sealing::{EncodedReply, PreparedRequests, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use seats::{Shortfall, StoredQuorum};
 pub use signature_checker::SignatureChecker;
 pub use standbys::MAX_STANDBY_COUNT;

@@ -1,8 +1,11 @@
 //! Requests that only their target relay can read (HPKE, RFC 9180), and the stream of replies to each.
 
+use std::collections::HashMap;
+
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
 use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable};
+use parking_lot::Mutex;
 use prost::Message;
 use rand::CryptoRng;
 use zeroize::Zeroizing;
@@ -18,6 +21,8 @@ const REQUEST_INFO: &[u8] = b"selkie request v1";
 const REPLY_EXPORT_CONTEXT: &[u8] = b"selkie reply v1";
 /// The first reply starts with a random salt, so that a replayed request never reuses a key and nonce.
 const SALT_BYTES: usize = 16;
+/// Between one and two times this many requests stay prepared. That exceeds a coordinator's queues.
+const PREPARED_GENERATION_SIZE: usize = 4096;
 
 /// A relay's X25519 public key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,20 +77,55 @@ pub fn open_request<T: Message + Default>(
     sealed: &[u8],
     rng: &mut impl CryptoRng,
 ) -> Result<(T, ReplySealer), Rejection> {
-    let (encapsulated_key, ciphertext) = sealed.split_at_checked(ENCAPSULATED_KEY_BYTES).ok_or(HpkeError::OpenError)?;
+    PreparedRequests::default().open_request(keys, kind, sealed, rng)
+}
+
+type EncapsulatedKey = [u8; ENCAPSULATED_KEY_BYTES];
+type RequestContext = hpke::aead::AeadCtxR<RequestAead, Kdf, Kem>;
+
+fn set_up_context(keys: &RelayKeys, encapsulated_key: &EncapsulatedKey) -> Result<Box<RequestContext>, HpkeError> {
     let encapsulated_key = Deserializable::from_bytes(encapsulated_key)?;
-    let mut context = hpke::setup_receiver::<RequestAead, Kdf, Kem>(
-        &OpModeR::Base,
-        &keys.opening_key.0,
-        &encapsulated_key,
-        REQUEST_INFO,
-    )?;
-    let request = T::decode(Bytes::from(context.open(ciphertext, &[kind as u8])?))?;
-    let mut secret = Zeroizing::new([0; 32]);
-    context.export(REPLY_EXPORT_CONTEXT, &mut *secret)?;
-    let mut salt = [0; SALT_BYTES];
-    rng.fill_bytes(&mut salt);
-    Ok((request, ReplySealer { cipher: ReplyCipher::new(&secret, &salt), unsent_salt: Some(salt) }))
+    hpke::setup_receiver(&OpModeR::Base, &keys.opening_key.0, &encapsulated_key, REQUEST_INFO).map(Box::new)
+}
+
+/// The key agreements of requests that have yet to be opened, which take most of that time. All calls must have the same `keys`.
+#[derive(Default)]
+pub struct PreparedRequests {
+    /// The current generation, then the previous one.
+    generations: Mutex<[HashMap<EncapsulatedKey, Box<RequestContext>>; 2]>,
+}
+
+impl PreparedRequests {
+    /// Makes the next [`Self::open_request`] of `sealed` fast, on any thread.
+    pub fn prepare_request(&self, keys: &RelayKeys, sealed: &[u8]) {
+        let Some(encapsulated_key) = sealed.first_chunk() else { return };
+        let Ok(context) = set_up_context(keys, encapsulated_key) else { return };
+        let mut generations = self.generations.lock();
+        if generations[0].len() >= PREPARED_GENERATION_SIZE {
+            generations.swap(0, 1);
+            generations[0].clear();
+        }
+        generations[0].insert(*encapsulated_key, context);
+    }
+
+    /// Returns the same as [`open_request`].
+    pub fn open_request<T: Message + Default>(
+        &self,
+        keys: &RelayKeys,
+        kind: RequestKind,
+        sealed: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<(T, ReplySealer), Rejection> {
+        let (encapsulated_key, ciphertext) = sealed.split_first_chunk().ok_or(HpkeError::OpenError)?;
+        let prepared = self.generations.lock().iter_mut().find_map(|contexts| contexts.remove(encapsulated_key));
+        let mut context = prepared.map_or_else(|| set_up_context(keys, encapsulated_key), Ok)?;
+        let request = T::decode(Bytes::from(context.open(ciphertext, &[kind as u8])?))?;
+        let mut secret = Zeroizing::new([0; 32]);
+        context.export(REPLY_EXPORT_CONTEXT, &mut *secret)?;
+        let mut salt = [0; SALT_BYTES];
+        rng.fill_bytes(&mut salt);
+        Ok((request, ReplySealer { cipher: ReplyCipher::new(&secret, &salt), unsent_salt: Some(salt) }))
+    }
 }
 
 impl From<HpkeError> for Rejection {
@@ -179,8 +219,31 @@ impl ReplyOpener {
 mod tests {
     use chacha20poly1305::aead::Aead;
     use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+    use rand::SeedableRng;
+    use rand::rngs::ChaCha20Rng;
 
     use super::*;
+
+    #[test]
+    fn prepared_request_opens_as_an_unprepared_one_does_and_only_the_newest_are_kept() {
+        let (keys, rng) = (RelayKeys::from_seed(&[1; 32]), &mut ChaCha20Rng::seed_from_u64(1));
+        let (sealed, _) = seal_request(&keys.sealing_key(), RequestKind::Publish, &vec![7u8; 3], rng).unwrap();
+        let (prepared, mut forged) = (PreparedRequests::default(), sealed.to_vec());
+        forged[ENCAPSULATED_KEY_BYTES] ^= 1;
+        let count_prepared = || prepared.generations.lock().iter().map(HashMap::len).sum::<usize>();
+        let mut open =
+            |sealed| Some(prepared.open_request::<Vec<u8>>(&keys, RequestKind::Publish, sealed, rng).ok()?.0);
+        for (request, expected) in [(&sealed[..], Some(vec![7; 3])), (&forged, None), (&[0; 64], None), (&[], None)] {
+            prepared.prepare_request(&keys, request);
+            assert_eq!(count_prepared(), usize::from(request.starts_with(&sealed[..ENCAPSULATED_KEY_BYTES])));
+            assert_eq!([open(request), open(request)], [expected.clone(), expected]);
+            assert_eq!(count_prepared(), 0);
+        }
+        for index in 0..=2 * PREPARED_GENERATION_SIZE {
+            prepared.prepare_request(&keys, &crate::hash_bytes(&index.to_le_bytes()));
+        }
+        assert_eq!(count_prepared(), PREPARED_GENERATION_SIZE + 1);
+    }
 
     #[test]
     fn replies_match_another_implementation_of_the_cipher() {

@@ -17,6 +17,7 @@ use selkie_storage::{Storage, StorageError};
 use crate::chain::{Chain, Probe};
 use crate::common::clock_records::ClockRecords;
 use crate::common::context::Context;
+use crate::common::precomputer::Precomputer;
 use crate::common::read_pacer::ReadPacer;
 use crate::common::stream::{SealedRequest, StreamKey};
 use crate::common::timers::{Timer, find_slot};
@@ -248,6 +249,10 @@ impl Relay {
     #[cfg(any(test, feature = "testing"))]
     pub(crate) fn set_timer_resolution(&mut self, resolution: Duration) {
         self.context.timers.resolution = resolution;
+    }
+
+    pub(crate) fn create_precomputer(&self) -> Precomputer {
+        Precomputer::new(&self.context)
     }
 
     /// Returns what to send to a relay outside the directory that has dialed this one.

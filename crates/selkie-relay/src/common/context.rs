@@ -8,7 +8,9 @@ use std::time::Duration;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
+use selkie_protocol::{
+    Network, PreparedRequests, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire,
+};
 
 use super::pauses::Pauses;
 use super::task::TaskResult;
@@ -85,6 +87,7 @@ pub(crate) struct Context {
     pub flow: Flow,
     pub bulk: Bulk,
     pub checker: Arc<SignatureChecker>,
+    pub prepared_requests: Arc<PreparedRequests>,
     pub counters: Counters,
     pub actions: VecDeque<Action>,
     /// Frames from one role to another of the same relay.
@@ -115,6 +118,7 @@ impl Context {
             peers: ReadOnly(Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed)))),
             flow: Flow::new(),
             checker: Arc::new(SignatureChecker::with_tables()),
+            prepared_requests: Arc::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),

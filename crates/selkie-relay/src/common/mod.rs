@@ -10,6 +10,7 @@ pub(crate) mod group_commit;
 pub(crate) mod log_writer;
 pub(crate) mod pacer;
 pub(crate) mod pauses;
+pub(crate) mod precomputer;
 pub(crate) mod read_pacer;
 pub(crate) mod stream;
 pub(crate) mod tag_limiter;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{reply, stream_reply};
-use selkie_protocol::{EncodedReply, Rejection, RelayId, ReplySealer, RequestKind, open_request, wire};
+use selkie_protocol::{EncodedReply, Rejection, RelayId, ReplySealer, RequestKind, wire};
 use selkie_transport::FrameLimits;
 
 use super::context::Context;
@@ -101,7 +101,7 @@ impl SealedRequest {
 
     /// Decrypts and decodes the request, or refuses it and returns `None`.
     pub fn open<T: prost::Message + Default>(self, context: &mut Context) -> Option<(T, Responder)> {
-        match open_request(&context.keys, self.kind, &self.sealed, &mut context.rng) {
+        match context.prepared_requests.open_request(&context.keys, self.kind, &self.sealed, &mut context.rng) {
             Ok((request, sealer)) => Some((request, Responder { key: self.key, sealer })),
             Err(rejection) => {
                 self.refuse(context, rejection);

@@ -256,6 +256,7 @@ impl Driver {
         let uptime = self.shared.get_uptime();
         self.registry.set_network_time(self.relay.get_time(), uptime);
         self.forwarder.follow_directory(self.relay.get_directory());
+        self.shared.precomputer.get().inspect(|precomputer| precomputer.set_directory(self.relay.get_directory()));
         let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);
         self.handle_events(events);
         if let Some(relay_id) = self.dial_back.poll_request(uptime, self.mesh.list_linked_relays()) {

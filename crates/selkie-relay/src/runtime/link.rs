@@ -115,6 +115,7 @@ async fn forward_frames(
     shared.input_queues.send_control(Input::LinkOpened { relay_id, link_id, sender }).await;
     while let Some(body) = connection.receive_body().await? {
         let (frame_bytes, frame) = (body.len(), PeerFrame::decode(body)?);
+        shared.precompute(link_id, |precomputer| precomputer.find_peer_work(&frame));
         // A full input queue stops the reading, but not the writing.
         tokio::select! {
             biased;

@@ -118,6 +118,9 @@ async fn run_event_loop(
     traffic_record::restore_traffic(&shared.send_limiter, &storage, shared.environment.get_wall_time());
     let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
     let mut relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
+    if shared.socket_groups.has_threads() {
+        shared.precomputer.get_or_init(|| relay.create_precomputer());
+    }
     let replica_network = registry::check_network_file(&config, &network, &storage)?;
     if config.trust_wall_clock {
         warn!("trust_wall_clock is set; remove it once the network runs");

@@ -47,6 +47,7 @@ pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<Socket>, s
         class = InputClass::Member;
         connection.sender().set_limits(FrameLimits::MEMBER);
         while let Some(frame) = receive_with_reports(&mut connection).await {
+            shared.precompute(id.0, |precomputer| precomputer.find_member_work(&frame));
             send_input(shared, id, class, Input::PhoneFrame(id, frame)).await;
         }
     }

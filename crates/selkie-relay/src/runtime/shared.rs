@@ -1,7 +1,7 @@
 //! What the driver, the connections' tasks and the workers have in common.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -26,6 +26,7 @@ use super::send_limiter::SendLimiter;
 use super::socket_groups::SocketGroups;
 use super::tier::Tier;
 use super::usage::UsageTable;
+use crate::common::precomputer::{Precomputer, Work};
 use crate::{Config, Now};
 
 /// The part of the bandwidth budget that unauthenticated connections may use.
@@ -57,6 +58,8 @@ pub(super) struct Shared {
     pub(super) send_limiter: Arc<SendLimiter>,
     pub(super) input_queues: Arc<InputQueues>,
     pub(super) socket_groups: SocketGroups,
+    /// Set once the core has loaded, if there are socket threads.
+    pub(super) precomputer: OnceLock<Precomputer>,
     pub(super) metrics: Metrics,
     pub(super) known_relays: RwLock<KnownRelays>,
     /// The relays whose incompatible version or unresolvable name has been logged.
@@ -99,6 +102,7 @@ impl Shared {
             environment,
             input_queues,
             socket_groups,
+            precomputer: OnceLock::new(),
             metrics: Metrics::new(),
             known_relays: RwLock::default(),
             reported_relays: Mutex::default(),
@@ -131,6 +135,18 @@ impl Shared {
 
     pub(super) fn read_clocks(&self) -> Now {
         Now { uptime: self.get_uptime(), wall_time: self.environment.get_wall_time() }
+    }
+
+    /// Does the work that `find_work` returns for the core, if the thread of `connection_id` has the time.
+    pub(super) fn precompute<'a>(&self, connection_id: u64, find_work: impl FnOnce(&Precomputer) -> Option<Work<'a>>) {
+        let Some(precomputer) = self.precomputer.get() else { return };
+        let Some(work) = find_work(precomputer) else { return };
+        let (mut budget, start_time) =
+            (self.socket_groups.get_group(connection_id).work_budget.lock(), self.get_uptime());
+        if budget.get_balance(start_time) > 0.0 {
+            precomputer.perform_work(work);
+            budget.charge(start_time, (self.get_uptime() - start_time).as_secs_f64());
+        }
     }
 
     /// Starts a task on the calling thread, which [`Shared::stop_tasks`] aborts.

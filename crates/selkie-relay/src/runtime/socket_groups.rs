@@ -1,6 +1,6 @@
 //! Divides the connections among threads. `journal/threads.md` has the measurements.
 //!
-//! A group's thread does all that its connections need: system calls, TLS, decoding and encoding. It exchanges whole
+//! A group's thread does all that its connections need: system calls, TLS, decoding, precomputing and encoding. It exchanges whole
 //! rounds of frames with the driver, and each side wakes the other at once. A relay without socket threads has one group,
 //! on the driver's thread.
 
@@ -11,6 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use selkie_protocol::{Rate, TokenBucket};
 use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -18,10 +19,15 @@ use super::event_loop::{LoopHandle, build_runtime, run_ready_tasks};
 use super::sender_table::{Output, SenderTable};
 use crate::common::read_pacer::IDLE_READ_SLOT;
 
+/// The seconds for which a thread may precompute. Beyond them it leaves that work to the core, whose queues are fair and
+/// shed load, so a flood delays the thread's other connections by little more than the burst.
+const WORK_BUDGET: Rate = Rate { per_second: 0.6, burst: 0.01 };
+
 /// The connections of one thread.
 pub(super) struct SocketGroup {
     pub event_loop: Arc<LoopHandle>,
     pub senders: Mutex<SenderTable>,
+    pub work_budget: Mutex<TokenBucket>,
     /// `None` on the driver's thread.
     pub runtime: Option<Handle>,
     /// What the driver has handed over.
@@ -41,7 +47,8 @@ impl SocketGroups {
         let (stop_token, start_time) = (CancellationToken::new(), Instant::now());
         let create_group = |event_loop, runtime| {
             let senders = Mutex::new(SenderTable::new(thread_count.max(1)));
-            Arc::new(SocketGroup { event_loop, senders, runtime, outputs: Mutex::default() })
+            let work_budget = Mutex::new(TokenBucket::new(WORK_BUDGET));
+            Arc::new(SocketGroup { event_loop, senders, work_budget, runtime, outputs: Mutex::default() })
         };
         let (mut groups, _stop_guard) = (Vec::new(), stop_token.clone().drop_guard());
         for _ in 0..thread_count {
