@@ -22,8 +22,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    ceremony, channel, chat, contact, demo, devnet, gateway, identity, issuer, listen, member, message, network, push,
-    relay, roster, verify,
+    ceremony, channel, chat, contact, demo, devnet, gateway, identity, issuer, keys, listen, member, message, network,
+    push, relay, roster, verify,
 };
 use crate::home::Home;
 use crate::output::Output;
@@ -91,6 +91,9 @@ enum Command {
     Network(network::Command),
     /// Admit and remove relays and gateways, and replace registry replicas
     Roster(roster::Arguments),
+    /// Delegate, revoke and rotate the operator's keys and the issuer's
+    #[command(subcommand)]
+    Keys(keys::Command),
     /// Run the service that hands out stake, or make invitation codes for it
     #[command(subcommand)]
     Issuer(issuer::Command),
@@ -105,7 +108,7 @@ fn main() -> ExitCode {
     selkie_registry::exit_on_panic();
     let cli = parse_arguments();
     start_logging(match cli.command {
-        Command::Relay(_) | Command::Gateway(_) => "warn,selkie=info,openraft=off",
+        Command::Relay(_) | Command::Gateway(_) | Command::Issuer(_) => "warn,selkie=info,openraft=off",
         // Log lines would overwrite the screen.
         Command::Chat(_) => "off",
         _ => "warn",
@@ -181,6 +184,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Gateway(arguments) => gateway::run_command(arguments, output).await,
         Command::Network(command) => network::run_command(command, output).await,
         Command::Roster(arguments) => roster::run_command(arguments, output).await,
+        Command::Keys(command) => keys::run_command(command, output).await,
         Command::Issuer(command) => issuer::run_command(command, output).await,
         Command::Ceremony(command) => ceremony::run_command(command, output),
         Command::Verify(arguments) => verify::run_command(&arguments, output),

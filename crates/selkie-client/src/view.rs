@@ -52,7 +52,7 @@ impl NetworkView {
                 Directory::decode(&environment.network, encoded.clone()).map(Arc::new)
             })?,
         };
-        directory.replicas().check_unrevoked(environment.network.get_restore_time(held_directory))?;
+        environment.network.check_unrevoked(directory.replicas(), held_directory)?;
         let checkpoint = verify_checkpoint(environment, &directory, view.checkpoint.as_ref())?;
         if checkpoint.directory_hash != *directory.hash() {
             return Err(Rejection::new(RejectionCode::BadCertificate, "the checkpoint names another directory"));
@@ -107,7 +107,7 @@ impl NetworkView {
 
     /// Whether this view has the later checkpoint. A restored chain replaces the former one at any height.
     pub(crate) fn is_ahead_of(&self, other: &Self) -> bool {
-        let get_position = |view: &Self| (view.directory.replicas().restore_time(), view.checkpoint.height);
+        let get_position = |view: &Self| (view.directory.replicas().revocation_time(), view.checkpoint.height);
         get_position(self) > get_position(other)
     }
 

@@ -1,4 +1,4 @@
-//! The data directory and its two SQLite databases. Each has its format's version as `user_version`.
+//! The data directory and its SQLite databases. Each has its format's version as `user_version`.
 
 use std::fs::{DirBuilder, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;

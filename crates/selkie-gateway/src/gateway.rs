@@ -114,7 +114,7 @@ async fn start_tasks(
     let (wakes, deliveries) = WakeQueue::start(threads, config, metrics.clone())?;
     let gateway = Arc::new(Gateway {
         endpoint: Endpoint::new(keys.expose_seed()),
-        roster: Roster::new(network),
+        roster: Roster::open(network, &directory.join("directory.sqlite"))?,
         intake: Intake::default(),
         limits: RegistrationLimits::new(config),
         services: Services::new(config, &keys)?,

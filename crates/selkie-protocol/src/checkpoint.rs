@@ -1,6 +1,7 @@
 //! Checkpoints, and the replica sets that sign them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,8 +9,8 @@ use prost::Message;
 use selkie_rln::{IdentitySecret, MerkleRoot};
 
 use crate::{
-    Epoch, Hash, NetworkId, PublicKey, Rejection, RejectionCode, RelayId, RelayKeys, Timestamp, hash_bytes, hash_parts,
-    to_array, wire,
+    Epoch, Hash, NetworkId, PublicKey, Rejection, RejectionCode, RelayId, RelayKeys, RootChain, Timestamp, hash_bytes,
+    hash_parts, to_array, wire,
 };
 
 /// The fewest replicas with which the registry survives two crashes.
@@ -126,8 +127,12 @@ fn hash_handover(network_id: &NetworkId, next_version: u32, next_keys: &[Bytes])
 }
 
 fn hash_restore(previous: &ReplicaSet, next_keys: &[Bytes], restore_time_ms: u64) -> Hash {
-    let handover = hash_handover(&previous.network_id, previous.version + 1, next_keys);
+    let handover = hash_handover(previous.network_id(), previous.version + 1, next_keys);
     hash_parts("selkie registry restore v1", &[&handover, &restore_time_ms.to_le_bytes()])
+}
+
+fn is_signed_by(root_key: PublicKey, digest: &Hash, signatures: &[wire::ReplicaSignature]) -> bool {
+    matches!(signatures, [only] if root_key.has_signed(digest, &only.signature))
 }
 
 /// The operator's handover from `previous`, which has lost its majority, to the replicas with `public_keys`.
@@ -155,17 +160,38 @@ pub fn sign_handover(keys: &RelayKeys, network_id: &NetworkId, next_version: u32
 /// The relays that run the registry during one stretch of the chain.
 #[derive(Clone, Debug)]
 pub struct ReplicaSet {
-    network_id: NetworkId,
-    operator_key: PublicKey,
+    /// The same for all sets of a directory.
+    roots: Arc<RootChain>,
     version: u32,
     restore_time: Timestamp,
+    restore_hash: Option<Hash>,
     keys: Vec<PublicKey>,
 }
 
 impl ReplicaSet {
     /// The set of a network file. Refuses an empty set, and one that repeats a key.
     pub fn new(network_id: NetworkId, operator_key: PublicKey, keys: Vec<PublicKey>) -> Result<Self, Rejection> {
-        Self { network_id, operator_key, version: 0, restore_time: Timestamp(0), keys }.check_keys()
+        let roots = Arc::new(RootChain::new(network_id, operator_key));
+        Self { roots, version: 0, restore_time: Timestamp(0), restore_hash: None, keys }.check_keys()
+    }
+
+    /// Verifies `handovers` from this first set under `roots`, and returns all sets by version.
+    pub(crate) fn follow_handovers(
+        &self,
+        roots: Arc<RootChain>,
+        handovers: &[wire::ReplicaHandover],
+    ) -> Result<Vec<Self>, Rejection> {
+        let mut sets = vec![Self { roots, ..self.clone() }];
+        for handover in handovers {
+            sets.push(sets[sets.len() - 1].apply_handover(handover)?);
+        }
+        let last = &sets[sets.len() - 1];
+        last.check_under_roots(&last.roots)?;
+        Ok(sets)
+    }
+
+    fn network_id(&self) -> &NetworkId {
+        self.roots.network_id()
     }
 
     fn check_keys(self) -> Result<Self, Rejection> {
@@ -175,18 +201,49 @@ impl ReplicaSet {
         Ok(self)
     }
 
-    /// When the operator last restored the registry, or 0. Of two chains, the one with the later restore is valid.
+    /// When the operator last restored the registry, or 0. [`crate::extract_wall_time`] gives the real time.
     pub fn restore_time(&self) -> Timestamp {
         self.restore_time
     }
 
-    /// Refuses a set that the restore at `restore_time` has replaced, because its keys may be stolen.
-    pub fn check_unrevoked(&self, restore_time: Timestamp) -> Result<(), Rejection> {
-        if self.restore_time < restore_time {
-            let detail = format!("a restore of the registry has revoked replica set {}", self.version);
-            return Err(Rejection::new(RejectionCode::NotReady, detail));
+    /// Identifies that restore.
+    pub fn restore_hash(&self) -> Option<Hash> {
+        self.restore_hash
+    }
+
+    /// Grows with each restore and each rotation of the root key. Of two chains, the one with the later time is valid.
+    pub fn revocation_time(&self) -> Timestamp {
+        self.restore_time.max(self.roots.get_start_time())
+    }
+
+    /// The root keys of the set's directory.
+    pub fn roots(&self) -> &Arc<RootChain> {
+        &self.roots
+    }
+
+    /// Refuses a set of a chain that lacks a restore or a root record of `held`, because stolen keys may have signed it.
+    pub fn check_continues(&self, held: &Self) -> Result<(), Rejection> {
+        self.check_unrevoked(held.restore_time, &held.roots)
+    }
+
+    pub(crate) fn check_unrevoked(&self, restore_time: Timestamp, roots: &RootChain) -> Result<(), Rejection> {
+        let detail = if !self.roots.extends(roots) {
+            "the chain lacks a successor or a rotation of the root key; see `selkie keys publish`".into()
+        } else if self.restore_time < restore_time && self.roots.get_start_time() == roots.get_start_time() {
+            format!("a restore of the registry has revoked replica set {}", self.version)
+        } else {
+            return Ok(());
+        };
+        Err(Rejection::new(RejectionCode::NotReady, detail))
+    }
+
+    /// Refuses a set that only a thief of one of `roots` can have installed. Its chain may still lack records of them.
+    pub fn check_under_roots(&self, roots: &RootChain) -> Result<(), Rejection> {
+        if self.roots.conflicts_with(roots) {
+            return Err(Rejection::new(RejectionCode::BadCertificate, "the chain has another successor of a root key"));
         }
-        Ok(())
+        let newest = if self.roots.extends(roots) { &self.roots } else { roots };
+        newest.check_last_restore(self.restore_time, self.restore_hash)
     }
 
     /// The number of handovers before this set.
@@ -221,42 +278,40 @@ impl ReplicaSet {
 
     /// Whether `signature` is a replica's signature on the encoded checkpoint.
     pub fn is_checkpoint_signature(&self, encoded: &[u8], signature: &wire::ReplicaSignature) -> bool {
-        self.is_signature(&hash_checkpoint(&self.network_id, encoded), signature)
+        self.is_signature(&hash_checkpoint(self.network_id(), encoded), signature)
     }
 
     /// Whether `signature` is a replica's signature on the handover to `next_keys`.
     pub fn is_handover_signature(&self, next_keys: &[Bytes], signature: &wire::ReplicaSignature) -> bool {
-        self.is_signature(&hash_handover(&self.network_id, self.version + 1, next_keys), signature)
+        self.is_signature(&hash_handover(self.network_id(), self.version + 1, next_keys), signature)
     }
 
     /// Verifies `handover`, and returns the set that it installs.
     pub fn apply_handover(&self, handover: &wire::ReplicaHandover) -> Result<Self, Rejection> {
         let keys = handover.public_keys.iter().map(|key| PublicKey::from_bytes(key)).collect::<Result<_, _>>()?;
         let wire::ReplicaHandover { public_keys, signatures, restore_time_ms } = handover;
+        let next = Self { version: self.version + 1, keys, ..self.clone() };
         if *restore_time_ms == 0 {
-            let digest = hash_handover(&self.network_id, self.version + 1, public_keys);
+            let digest = hash_handover(self.network_id(), next.version, public_keys);
             self.verify_quorum("replica handover", &digest, signatures)?;
-        } else if *restore_time_ms <= self.restore_time.0
-            || !self.is_signed_by_operator(&hash_restore(self, public_keys, *restore_time_ms), signatures)
-        {
-            let detail = "the restore is not signed by the network's operator_key, or precedes an earlier restore";
+            return next.check_keys();
+        }
+        let (restore_time, digest) = (Timestamp(*restore_time_ms), hash_restore(self, public_keys, *restore_time_ms));
+        let root_key = self.roots.find_restore_key(restore_time).filter(|_| restore_time > self.restore_time);
+        if !root_key.is_some_and(|key| is_signed_by(key, &digest, signatures)) {
+            let detail = "the restore is not signed by the root key of its time, or precedes an earlier restore";
             return Err(Rejection::new(RejectionCode::BadCertificate, detail));
         }
-        let restore_time = self.restore_time.max(Timestamp(*restore_time_ms));
-        Self { version: self.version + 1, restore_time, keys, ..*self }.check_keys()
+        Self { restore_time, restore_hash: Some(digest), ..next }.check_keys()
     }
 
     /// The operator signs the first checkpoint after a restore, because relays link only with replicas that they know.
     pub(crate) fn verify_checkpoint(&self, signed: &wire::SignedCheckpoint) -> Result<(), Rejection> {
-        let digest = hash_checkpoint(&self.network_id, &signed.checkpoint);
-        if self.restore_time.0 > 0 && self.is_signed_by_operator(&digest, &signed.signatures) {
+        let digest = hash_checkpoint(self.network_id(), &signed.checkpoint);
+        if self.restore_time.0 > 0 && is_signed_by(self.roots.get_root_key(), &digest, &signed.signatures) {
             return Ok(());
         }
         self.verify_quorum("checkpoint", &digest, &signed.signatures)
-    }
-
-    fn is_signed_by_operator(&self, digest: &Hash, signatures: &[wire::ReplicaSignature]) -> bool {
-        matches!(signatures, [only] if self.operator_key.has_signed(digest, &only.signature))
     }
 
     /// Whether `signature` is a replica's signature on `digest`.

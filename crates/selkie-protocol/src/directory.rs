@@ -11,8 +11,8 @@ use crate::push::{GatewayId, GatewayInfo};
 use crate::roster::order_ring;
 use crate::seats::{SeatTable, check_revisions, plan_revision};
 use crate::{
-    CellsSection, Checkpoint, Epoch, Hash, MIN_RELAY_COUNT, NetworkId, PublicKey, Rejection, RejectionCode, RelayId,
-    ReplicaSet, Roster, SealingKey, VersionSchedule, hash_bytes, wire,
+    CellsSection, Checkpoint, Epoch, Hash, KeyList, MIN_RELAY_COUNT, NetworkId, PublicKey, Rejection, RejectionCode,
+    RelayId, ReplicaSet, Roster, SealingKey, VersionSchedule, hash_bytes, wire,
 };
 
 /// The longest name, address or region of a relay.
@@ -136,6 +136,9 @@ impl RelayInfo {
 #[derive(Debug)]
 pub struct Directory {
     network_id: NetworkId,
+    /// The network file's replicas, without any root record.
+    first_replicas: ReplicaSet,
+    keys: Arc<KeyList>,
     encoded: Bytes,
     hash: Hash,
     relays: BTreeMap<RelayId, Arc<RelayInfo>>,
@@ -156,20 +159,18 @@ pub struct Directory {
 impl Directory {
     /// Decodes a directory of `network`.
     pub fn decode(network: &crate::Network, encoded: Bytes) -> Result<Self, Rejection> {
-        Self::decode_from_genesis(network.id, network.genesis.replica_sets[0].clone(), encoded)
+        Self::decode_from_genesis(network.id, network.genesis.first_replicas.clone(), encoded)
     }
 
     pub(crate) fn decode_from_genesis(
         network_id: NetworkId,
-        mut replicas: ReplicaSet,
+        first_replicas: ReplicaSet,
         encoded: Bytes,
     ) -> Result<Self, Rejection> {
         let directory = wire::Directory::decode(encoded.clone())?;
-        let mut replica_sets = vec![replicas.clone()];
-        for handover in &directory.handovers {
-            replicas = replicas.apply_handover(handover)?;
-            replica_sets.push(replicas.clone());
-        }
+        let keys = KeyList::new(first_replicas.roots().clone());
+        let keys = Arc::new(keys.verify_successor(0, &directory.keys.unwrap_or_default())?);
+        let replica_sets = first_replicas.follow_handovers(keys.roots().clone(), &directory.handovers)?;
         let mut relays = BTreeMap::new();
         for entry in directory.relays {
             let relay = RelayInfo::from_wire(entry)?;
@@ -198,6 +199,8 @@ impl Directory {
         let uncertain_periods = directory.uncertain_periods.iter().filter_map(to_range).collect();
         Ok(Self {
             network_id,
+            first_replicas,
+            keys,
             hash,
             encoded,
             relays,
@@ -231,6 +234,11 @@ impl Directory {
     /// The relay with `relay_id`.
     pub fn get_relay(&self, relay_id: RelayId) -> Option<&Arc<RelayInfo>> {
         self.relays.get(&relay_id)
+    }
+
+    /// The root keys, the delegates and the issuer's keys.
+    pub fn keys(&self) -> &Arc<KeyList> {
+        &self.keys
     }
 
     /// The push gateways.
@@ -343,7 +351,7 @@ impl Directory {
         if relays.len() >= MIN_RELAY_COUNT {
             directory.seat_revisions.extend(plan_revision(&self.network_id, first_epoch, &relays, layout, &previous));
         }
-        Self::decode_from_genesis(self.network_id, self.replica_sets[0].clone(), directory.encode_to_vec().into())
+        Self::decode_from_genesis(self.network_id, self.first_replicas.clone(), directory.encode_to_vec().into())
             .expect("a planned revision is valid")
     }
 
@@ -363,7 +371,7 @@ impl Directory {
             let detail = format!("replica_set_version {} is not in the directory", checkpoint.replica_set_version);
             Rejection::new(RejectionCode::NotReady, detail)
         })?;
-        replicas.check_unrevoked(self.replicas().restore_time())?;
+        replicas.check_continues(self.replicas())?;
         replicas.verify_checkpoint(signed)?;
         Ok(checkpoint)
     }

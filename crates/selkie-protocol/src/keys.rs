@@ -46,6 +46,11 @@ impl PublicKey {
         self.0.as_bytes()
     }
 
+    /// The compressed point, for a message.
+    pub fn to_wire(&self) -> bytes::Bytes {
+        bytes::Bytes::copy_from_slice(self.as_bytes())
+    }
+
     pub(crate) fn to_point(self) -> EdwardsPoint {
         self.0.to_edwards()
     }

@@ -1,5 +1,7 @@
 //! The certificate with which the registry tells a phone or the issuer what has become of a stake.
 
+use std::sync::Arc;
+
 use prost::Message;
 
 use crate::wire::{self, MemberState};
@@ -34,9 +36,11 @@ impl StatusStatement {
     ) -> Result<[u8; 32], Rejection> {
         let certificate = wire::MemberCertificate::decode(encoded)?;
         let owner_key = to_array("owner_key", &certificate.owner_key)?;
-        let replicas = (certificate.handovers.iter())
-            .try_fold(network.genesis.replicas().clone(), |replicas, handover| replicas.apply_handover(handover))?;
-        replicas.check_unrevoked(network.get_restore_time(directory))?;
+        let first = network.genesis.replicas();
+        let roots = Arc::new(first.roots().merge_records(0, &certificate.roots)?);
+        let sets = first.follow_handovers(roots, &certificate.handovers)?;
+        let replicas = &sets[sets.len() - 1];
+        network.check_unrevoked(replicas, directory)?;
         let digest = self.compute_digest(&network.id, &owner_key);
         replicas.verify_quorum("member certificate", &digest, &certificate.signatures)?;
         Ok(owner_key)

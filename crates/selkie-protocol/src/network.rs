@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use data_encoding::{BASE64, HEXLOWER, HEXLOWER_PERMISSIVE};
 use prost::Message;
 use selkie_rln::{PublicInputs, VerifyingKey};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::push::{GatewaySection, check_gateways};
 use crate::{
-    CapacitySection, CellsSection, Directory, Epoch, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys,
+    CapacitySection, CellsSection, Directory, Epoch, Hash, KeyList, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys,
     ReplicaSet, Timestamp, hash_parts, parse_toml, to_array, wire,
 };
 
@@ -34,10 +35,14 @@ pub struct NetworkFile {
     pub name: String,
     /// The epoch in which the network was created. No earlier epoch has a roster or messages.
     pub first_epoch: u64,
-    /// The Ed25519 key that authorizes roster and replica changes.
+    /// The operator's first root key, an Ed25519 key.
     pub operator_key: String,
+    /// An encoded `KeyList` in Base64, which `selkie keys` edits. It overrides `operator_key` and `issuer.public_key`.
+    pub keys: Option<String>,
     /// The time of the registry's last restore. Phones and the issuer believe no replica set from before it.
     pub restore_time_ms: Option<u64>,
+    /// Identifies that restore, for a rotation of the root key. Releases before 0.4.0 did not write it.
+    pub restore_hash: Option<String>,
     /// The first epoch whose roster that restore may have changed. A later restore from an earlier chain needs it.
     pub first_uncertain_epoch: Option<u64>,
     /// The directory from which the registry starts, in Base64: the operator's signature, then the encoded directory.
@@ -248,8 +253,10 @@ pub struct Network {
     pub verifying_key: VerifyingKey,
     /// The hash that the proving key file must have.
     pub proving_key_hash: Hash,
-    /// Authorizes roster and replica changes.
+    /// The first root key, which the id covers.
     pub operator_key: PublicKey,
+    /// The file's key list. `genesis` lacks it, because a stored log replays from that directory.
+    pub keys: Arc<KeyList>,
     /// The first relays and replica set. It has no seat table, which the first checkpoint adds.
     pub genesis: Arc<Directory>,
 }
@@ -310,13 +317,48 @@ impl Network {
         let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, operator_key, replica_keys)?, encoded)?;
         check_gateways(genesis.gateways())?;
         genesis.check_standbys(genesis.standby_ids())?;
-        Ok(Self { id, file, verifying_key, proving_key_hash, operator_key, genesis: Arc::new(genesis) })
+        let keys = decode_key_list(genesis.keys(), file.keys.as_deref().unwrap_or_default())
+            .map_err(|cause| NetworkError::Invalid(format!("keys: {cause}")))?;
+        Ok(Self { id, file, verifying_key, proving_key_hash, operator_key, keys, genesis: Arc::new(genesis) })
     }
 
-    /// Fixes `genesis` as the directory from which the registry starts, whatever later edits of the file say.
+    /// Returns this network with `keys` in its file.
+    pub fn replace_keys(&self, keys: Option<&KeyList>) -> Result<Self, NetworkError> {
+        let encoded = keys.map(|keys| keys.to_wire().encode_to_vec()).filter(|encoded| !encoded.is_empty());
+        Self::new(NetworkFile { keys: encoded.map(|encoded| BASE64.encode(&encoded)), ..self.file.clone() })
+    }
+
+    /// Returns the key list of `directory`, unless the file has a later one.
+    pub fn select_keys<'a>(&'a self, directory: &'a Directory) -> &'a Arc<KeyList> {
+        if self.keys.supersedes(directory.keys()) { &self.keys } else { directory.keys() }
+    }
+
+    /// Verifies an encoded `KeyList` of this network, however old it is.
+    pub fn verify_keys(&self, encoded: &[u8]) -> Result<KeyList, Rejection> {
+        self.genesis.keys().verify_successor(0, &wire::KeyList::decode(encoded)?)
+    }
+
+    /// Returns the keys under which vouchers are valid by `keys`, as DER. The first is the issuer's current one.
+    pub fn list_issuer_keys(&self, keys: &KeyList) -> Vec<Bytes> {
+        match &keys.grants().issuer_keys[..] {
+            [] => vec![BASE64.decode(self.file.issuer.public_key.trim().as_bytes()).unwrap_or_default().into()],
+            issuer_keys => issuer_keys.to_vec(),
+        }
+    }
+
+    /// Returns the file's `restore_hash`.
+    pub fn decode_restore_hash(&self) -> Result<Option<Hash>, Rejection> {
+        self.file.restore_hash.as_deref().map(|text| decode_hex("restore_hash", text)).transpose()
+    }
+
+    /// Fixes `genesis` and `keys` as the directory from which the registry starts, whatever later edits of the file say.
     pub fn sign_first_directory(mut self, operator_keys: &RelayKeys) -> Self {
-        let signature = operator_keys.sign_digest(&self.hash_first_directory(self.genesis.encoded()));
-        self.file.first_directory = Some(BASE64.encode(&[signature, self.genesis.encoded().clone()].concat()));
+        let keys = self.file.keys.as_ref().map(|_| self.keys.to_wire());
+        // Concatenated messages decode as one.
+        let encoded =
+            [&self.genesis.encoded()[..], &wire::Directory { keys, ..Default::default() }.encode_to_vec()].concat();
+        let signature = operator_keys.sign_digest(&self.hash_first_directory(&encoded));
+        self.file.first_directory = Some(BASE64.encode(&[&signature[..], &encoded].concat()));
         self
     }
 
@@ -356,6 +398,17 @@ impl Network {
         directory.replicas().restore_time().max(Timestamp(self.file.restore_time_ms.unwrap_or(0)))
     }
 
+    /// The same for [`ReplicaSet::revocation_time`].
+    pub fn get_revocation_time(&self, directory: &Directory) -> Timestamp {
+        self.get_restore_time(directory).max(self.select_keys(directory).roots().get_start_time())
+    }
+
+    /// Refuses `replicas` if their chain lacks a restore or a root record that this file or `held_directory` has.
+    pub fn check_unrevoked(&self, replicas: &ReplicaSet, held_directory: &Directory) -> Result<(), Rejection> {
+        replicas.check_unrevoked(Timestamp(self.file.restore_time_ms.unwrap_or(0)), self.keys.roots())?;
+        replicas.check_continues(held_directory.replicas())
+    }
+
     /// The text of the network file.
     pub fn to_toml(&self) -> String {
         toml::to_string(&self.file).expect("a network file holds only values that TOML can express")
@@ -366,6 +419,11 @@ impl std::fmt::Debug for Network {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "Network({:?})", self.file.name)
     }
+}
+
+fn decode_key_list(first: &KeyList, text: &str) -> Result<Arc<KeyList>, Box<dyn std::error::Error>> {
+    let list = wire::KeyList::decode(&BASE64.decode(text.trim().as_bytes())?[..])?;
+    Ok(Arc::new(first.verify_successor(0, &list)?))
 }
 
 fn decode_verifying_key(proof: &ProofSection) -> Result<VerifyingKey, Box<dyn std::error::Error>> {

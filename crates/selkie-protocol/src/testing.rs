@@ -8,9 +8,10 @@ use prost::Message;
 use selkie_rln::{IdentitySecret, UpperTree, VerifyingKey};
 
 use crate::{
-    CellsSection, CertifiedMessage, Directory, Envelope, Epoch, IssuerSection, MIN_REPLICA_COUNT, NETWORK_FILE_VERSION,
-    Network, NetworkFile, Parameters, ProofSection, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker,
-    StatusStatement, Tag, VoteSet, get_size_class, hash_bytes, hash_parts, sign_checkpoint, sign_vote, wire,
+    CellsSection, CertifiedMessage, Directory, Envelope, Epoch, IssuerSection, KeyList, MIN_REPLICA_COUNT,
+    NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayId, RelayKeys, RelaySection, Roster,
+    SignatureChecker, StatusStatement, Tag, VoteSet, get_size_class, hash_bytes, hash_parts, sign_checkpoint,
+    sign_vote, wire,
 };
 
 /// The generators of G1 and G2 stand for every point of the default verifying key, which no proof satisfies.
@@ -60,7 +61,9 @@ impl TestNetwork {
             name: "test".into(),
             first_epoch: 0,
             operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
+            keys: None,
             restore_time_ms: None,
+            restore_hash: None,
             first_uncertain_epoch: None,
             first_directory: None,
             proof: ProofSection::new(&make_placeholder_key(), &[], Path::new("proving.key"), true),
@@ -124,7 +127,7 @@ impl TestNetwork {
         let signatures = ((0..signer_count).zip(&self.relay_keys))
             .map(|(signer_index, keys)| wire::ReplicaSignature { signer_index, signature: keys.sign_digest(&digest) })
             .collect();
-        wire::MemberCertificate { owner_key: owner_key.to_vec().into(), handovers: Vec::new(), signatures }
+        wire::MemberCertificate { owner_key: owner_key.to_vec().into(), signatures, ..Default::default() }
             .encode_to_vec()
     }
 
@@ -145,6 +148,24 @@ impl TestNetwork {
         let public_keys = replicas.keys().iter().map(|key| key.as_bytes().to_vec().into()).collect();
         let handover = crate::sign_restore(&self.operator_keys, replicas, public_keys, restore_time);
         Arc::new(self.edit_directory(|directory| directory.handovers.push(handover)))
+    }
+
+    /// The root key with `index`, of which `operator_keys` is the first.
+    pub fn derive_root_keys(&self, index: u8) -> RelayKeys {
+        let derive_keys = || RelayKeys::from_seed(&hash_parts("selkie test root key", &[&[index]]));
+        if index == 0 { self.operator_keys.clone() } else { derive_keys() }
+    }
+
+    /// The key list in which the first root key has committed the second.
+    pub fn commit_successor(&self) -> KeyList {
+        let successor_key = self.derive_root_keys(1).public_key();
+        self.network.keys.commit_successor(&self.operator_keys, successor_key).expect("no successor is committed")
+    }
+
+    /// The key list after the rotation to that second key, in a registry that has not been restored.
+    pub fn rotate_root(&self) -> KeyList {
+        let (keys, next_key) = (self.derive_root_keys(1), self.derive_root_keys(2).public_key());
+        self.commit_successor().rotate_root(&keys, next_key, None).expect("the key is committed")
     }
 
     /// A frame with one checkpoint that leases every roster of `directory`. Its tree is empty.

@@ -26,8 +26,8 @@ pub use http_server::serve_http;
 pub use load_reports::LoadReports;
 pub use panics::{exit_on_panic, exit_on_task_panic};
 pub use replica::{BackupOpener, Clock, Outbound, Replica, ReplicaConfig};
-pub use request::{Request, sign_command, verify_request};
-pub use restore::{RestoreFile, RestoreOrder, Restored, restore_backup};
+pub use request::{Request, RequestKeys, sign_command, verify_request};
+pub use restore::{RestoreFile, RestoreOrder, Restored, describe_backup, restore_backup};
 pub use state::PublishedChain;
 
 /// The length of an Ed25519 signature.

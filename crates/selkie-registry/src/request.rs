@@ -1,10 +1,12 @@
-//! The checks of a request that need no state: encodings, vouchers, signatures and evidence.
+//! The checks of a request that need no state but the key list: encodings, vouchers, signatures and evidence.
+
+use std::sync::Arc;
 
 use prost::Message;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::registry_request::Body;
 use selkie_protocol::{
-    Evidence, Hash, MAX_AVOIDED_LEAVES, Network, PublicKey, Rejection, RejectionCode, RelayKeys, hash_parts,
+    Evidence, Hash, KeyList, MAX_AVOIDED_LEAVES, Network, PublicKey, Rejection, RejectionCode, RelayKeys, hash_parts,
     require_field, wire,
 };
 use selkie_rln::{Commitment, IdentitySecret};
@@ -34,9 +36,12 @@ pub enum Request {
     /// Evidence that yields `secret`, whose commitment may or may not be registered.
     #[non_exhaustive]
     Slash { commitment: Commitment, secret: IdentitySecret },
-    /// Signed by the operator, or by the relay that it removes. `digest` identifies the command.
+    /// Signed by the root key, a delegate, or the relay that it removes. `digest` identifies the command.
     #[non_exhaustive]
-    Command { sequence: u64, action: Action, digest: Hash },
+    Command { sequence: u64, action: Action, digest: Hash, controls_registry: bool },
+    /// Signed by the root key or its successor. The list may be outdated.
+    #[non_exhaustive]
+    ChangeKeys { keys: KeyList },
     /// Reads a bucket's leaves.
     GetBucket { bucket_index: u32 },
     /// Reads the replica's status.
@@ -58,21 +63,49 @@ impl Request {
                 hash_parts("locate", &[commitment.as_bytes(), owner_key.as_bytes(), &leaf_bytes, &nonce.to_le_bytes()])
             }
             Self::Slash { commitment, .. } => hash_parts("slash", &[commitment.as_bytes()]),
-            Self::Command { digest, .. } => *digest,
+            Self::Command { digest, controls_registry, .. } => {
+                hash_parts("command", &[digest, &[(*controls_registry).into()]])
+            }
+            Self::ChangeKeys { keys } => hash_parts("change keys", &[keys.signature()]),
             Self::GetBucket { bucket_index } => hash_parts("get bucket", &[&bucket_index.to_le_bytes()]),
             Self::GetStatus => hash_parts("get status", &[]),
         }
     }
 }
 
+/// A key list with its issuer keys decoded.
+pub struct RequestKeys {
+    list: Arc<KeyList>,
+    issuer_keys: Vec<IssuerPublicKey>,
+}
+
+impl RequestKeys {
+    /// Decodes the issuer keys of `list`. An invalid one verifies no voucher.
+    pub fn new(network: &Network, list: &Arc<KeyList>) -> Self {
+        let issuer_keys =
+            network.list_issuer_keys(list).iter().flat_map(|der| IssuerPublicKey::from_der(der)).collect();
+        Self { list: list.clone(), issuer_keys }
+    }
+
+    /// Returns whether these are the keys of `list`.
+    pub fn has_list(&self, list: &KeyList) -> bool {
+        self.list.signature() == list.signature()
+    }
+
+    /// Returns whether any voucher can be valid.
+    pub fn has_issuer_key(&self) -> bool {
+        !self.issuer_keys.is_empty()
+    }
+}
+
 /// Authenticates `request`. A replica does so when a request arrives, and again when it applies it from the log.
 pub fn verify_request(
     network: &Network,
-    issuer_key: &IssuerPublicKey,
+    keys: &RequestKeys,
     request: &wire::RegistryRequest,
 ) -> Result<Request, Rejection> {
     match require_field("request body", request.body.as_ref())? {
-        Body::Register(register) => verify_registration(network, issuer_key, register),
+        Body::Register(register) => verify_registration(network, &keys.issuer_keys, register),
         Body::Withdraw(withdraw) => {
             let commitment = Commitment::from_bytes(&withdraw.commitment)?;
             let owner_key = OwnerPublicKey::from_bytes(&withdraw.owner_key).map_err(to_rejection)?;
@@ -99,13 +132,25 @@ pub fn verify_request(
             let secret = Evidence::from_wire(evidence)?.secret().clone();
             Ok(Request::Slash { commitment: secret.compute_commitment(), secret })
         }
-        Body::Command(command) => verify_command(network, command),
+        Body::Command(command) => verify_command(network, &keys.list, command),
+        Body::ChangeKeys(change) => {
+            let keys = keys.list.verify_change(change)?;
+            if keys.has_unknown_fields() {
+                return Err(reject_unknown_fields());
+            }
+            keys.grants()
+                .issuer_keys
+                .iter()
+                .try_for_each(|der| IssuerPublicKey::from_der(der).map(drop))
+                .map_err(to_rejection)?;
+            Ok(Request::ChangeKeys { keys })
+        }
         Body::GetBucket(request) => Ok(Request::GetBucket { bucket_index: request.bucket_index }),
         Body::GetStatus(_) => Ok(Request::GetStatus),
     }
 }
 
-/// Signs a command with the operator's keys, or a relay's removal with its own.
+/// Signs a command with the root key or a delegate's, or a relay's removal with its own.
 ///
 /// `sequence` is one more than the `command_sequence` of the registry's status.
 pub fn sign_command(network: &Network, keys: &RelayKeys, sequence: u64, action: Action) -> wire::RegistryRequest {
@@ -119,39 +164,72 @@ pub(crate) fn sign_encoded_command(network: &Network, keys: &RelayKeys, command:
 
 fn verify_registration(
     network: &Network,
-    issuer_key: &IssuerPublicKey,
+    issuer_keys: &[IssuerPublicKey],
     register: &wire::Register,
 ) -> Result<Request, Rejection> {
     let commitment = Commitment::from_bytes(&register.commitment)?;
     let voucher = require_field("voucher", register.voucher.as_ref())?;
     let owner_key = OwnerPublicKey::from_bytes(&voucher.owner_key).map_err(to_rejection)?;
     let voucher = Voucher { owner_key, signature: voucher.signature.to_vec() };
-    voucher.verify(issuer_key, &network.id.0).map_err(to_rejection)?;
+    if !issuer_keys.iter().any(|key| voucher.verify(key, &network.id.0).is_ok()) {
+        let detail = "voucher is not signed by this network's issuer, or the operator has revoked that key";
+        return Err(Rejection::new(RejectionCode::BadVoucher, detail));
+    }
     let statement = Statement::Register { commitment: commitment.as_bytes() };
     owner_key.verify_statement(&network.id.0, statement, &register.signature).map_err(to_rejection)?;
     Ok(Request::Register { commitment, owner_key })
 }
 
-fn verify_command(network: &Network, signed: &wire::SignedCommand) -> Result<Request, Rejection> {
+fn verify_command(network: &Network, keys: &KeyList, signed: &wire::SignedCommand) -> Result<Request, Rejection> {
     let length = signed.command.len();
     if length > MAX_COMMAND_BYTES {
         return Err(Rejection::malformed(format!("command has {length} bytes, expected at most {MAX_COMMAND_BYTES}")));
     }
     let command = wire::OperatorCommand::decode(signed.command.clone())?;
     let digest = hash_command(network, &signed.command);
-    let is_signer = |key: PublicKey| key.has_signed(&digest, &signed.signature);
-    // Decoding drops what a later release has added, and the rest would lead to another state than that release's.
-    if command.encoded_len() != length && is_signer(network.operator_key) {
-        let detail = "upgrade the registry's replicas: the command has an action or field that this one does not know";
-        return Err(Rejection::new(RejectionCode::UpgradeRequired, detail));
+    let is_signer = |key: &[u8]| PublicKey::from_bytes(key).is_ok_and(|key| key.has_signed(&digest, &signed.signature));
+    let root = wire::Delegate { public_key: keys.roots().get_root_key().to_wire(), controls_registry: true };
+    let signer = [&root].into_iter().chain(&keys.grants().delegates).find(|signer| is_signer(&signer.public_key));
+    if command.encoded_len() != length && signer.is_some() {
+        return Err(reject_unknown_fields());
     }
     let action = require_field("action", command.action)?;
-    let is_own_removal =
-        || matches!(&action, Action::RemoveRelay(key) if PublicKey::from_bytes(key).is_ok_and(is_signer));
-    if !is_signer(network.operator_key) && !is_own_removal() {
-        return Err(Rejection::new(RejectionCode::Unauthorized, "command is not signed by the network's operator_key"));
+    if signer.is_none() && !matches!(&action, Action::RemoveRelay(key) if is_signer(key)) {
+        let detail = "command is not signed by the network's operator_key or a delegate, or that key is revoked";
+        return Err(Rejection::new(RejectionCode::Unauthorized, detail));
     }
-    Ok(Request::Command { sequence: command.sequence, action, digest })
+    // A relay's own removal needs no limit beyond its signature.
+    let controls_registry = signer.is_none_or(|signer| signer.controls_registry);
+    if !controls_registry && !is_routine_action(&action) {
+        return Err(reject_routine_delegate("this command"));
+    }
+    Ok(Request::Command { sequence: command.sequence, action, digest, controls_registry })
+}
+
+/// Whether `action` can neither hand the registry to other relays nor be irreversible.
+fn is_routine_action(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::AdmitRelay(_)
+            | Action::RemoveRelay(_)
+            | Action::Declare(_)
+            | Action::SetCellLayout(_)
+            | Action::SetCompactCellLayout(_)
+            | Action::AddGateway(_)
+            | Action::RemoveGateway(_)
+    )
+}
+
+/// Refuses `subject` to a delegate without `controls_registry`.
+pub(crate) fn reject_routine_delegate(subject: &str) -> Rejection {
+    let detail = format!("{subject} needs the root key, or a delegate with --controls-registry");
+    Rejection::new(RejectionCode::Unauthorized, detail)
+}
+
+/// Decoding drops what a later release has added, and the rest would lead to another state than that release's.
+fn reject_unknown_fields() -> Rejection {
+    let detail = "upgrade the registry's replicas: the command has an action or field that this one does not know";
+    Rejection::new(RejectionCode::UpgradeRequired, detail)
 }
 
 fn hash_command(network: &Network, command: &[u8]) -> Hash {
@@ -160,7 +238,6 @@ fn hash_command(network: &Network, command: &[u8]) -> Hash {
 
 fn to_rejection(error: VoucherError) -> Rejection {
     let code = match error {
-        VoucherError::BadVoucherSignature => RejectionCode::BadVoucher,
         VoucherError::BadOwnerSignature => RejectionCode::Unauthorized,
         _ => RejectionCode::Malformed,
     };

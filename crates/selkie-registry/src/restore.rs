@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use openraft::EntryPayload;
 use selkie_protocol::{Epoch, Network, RelayKeys, ReplicaSet, Timestamp, sign_checkpoint, wire};
+use selkie_rln::TreeNode;
 use selkie_storage::Storage;
 
 use crate::codec::to_invalid_data;
@@ -17,7 +18,7 @@ use crate::raft::log_store::{Log, LogStore};
 use crate::raft::state_machine::{Applied, StateMachine};
 use crate::raft::{Command, Entry, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
 use crate::state::{PublishedChain, Registry};
-use crate::{Request, verify_request};
+use crate::{Request, RequestKeys, verify_request};
 
 pub use self::file::RestoreFile;
 
@@ -28,7 +29,7 @@ const UNPUBLISHED_ENTRY_COUNT: u64 = 1000;
 pub struct RestoreOrder {
     /// The network file.
     pub network: Arc<Network>,
-    /// The keys of its `operator_key`.
+    /// The root key, by the later key list of the file and the chain.
     pub operator_keys: RelayKeys,
     /// The next replicas. Those that the directory lacks are admitted from the end of the first lease that they sign.
     pub replicas: Vec<wire::RelayEntry>,
@@ -46,6 +47,8 @@ pub struct RestoreOrder {
 pub struct Restored {
     /// The successor of the chain's head, signed by the operator.
     pub update: wire::ChainUpdate,
+    /// The bucket roots of that checkpoint.
+    pub bucket_roots: Vec<TreeNode>,
     /// The network file's next `restore_time_ms`.
     pub restore_time: Timestamp,
     /// The network file's next `first_uncertain_epoch`.
@@ -58,12 +61,26 @@ pub struct Restored {
     pub unknown_checkpoint_count: u64,
 }
 
+/// Returns the chain that ends with the last checkpoint of the backup in `storage`. Blocks.
+pub fn describe_backup(network: &Arc<Network>, storage: &Storage) -> io::Result<PublishedChain> {
+    let (log, machine) =
+        (LogStore::open(storage.clone())?, StateMachine::open(network.clone(), storage.clone(), None)?);
+    for entry in log.read_log().list_entries_after(machine.snapshots.get_current_end()).into_iter().flatten() {
+        machine.execute_entry(entry.clone())?.ok();
+    }
+    let committed = machine.applied.borrow().registry.get_checkpoints().back().cloned();
+    let committed = committed.ok_or_else(|| to_invalid_data("the backup has no checkpoint"))?;
+    committed.directory.replicas().check_under_roots(network.keys.roots()).map_err(to_invalid_data)?;
+    let (head, directory) = (committed.checkpoint.clone(), committed.directory.clone());
+    let bucket_roots = committed.tree.iter().flat_map(|tree| tree.get_bucket_roots()).collect();
+    Ok(PublishedChain { history: vec![(head.clone(), None)], head, directory, bucket_roots })
+}
+
 /// Replaces the copy of a backup in `storage` with the state from which `order.replicas` continue `chain`. Blocks.
 pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storage: &Storage) -> io::Result<Restored> {
     let RestoreOrder { network, operator_keys, replicas, now, allow_old_backup, allow_incomplete_chain, .. } = order;
-    if operator_keys.public_key() != network.operator_key {
-        return Err(to_invalid_data("the key is not the network's operator_key"));
-    }
+    let keys = network.select_keys(&chain.directory);
+    keys.check_root_key(operator_keys).map_err(|rejection| to_invalid_data(rejection.detail))?;
     let log = LogStore::open(storage.clone())?;
     let machine = StateMachine::open(network.clone(), storage.clone(), None)?;
     let mut registry = replay_log(&log.read_log(), &machine, chain)?;
@@ -85,7 +102,9 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
     }
 
     let used_number = estimate_used_number(&log.read_log(), &machine, chain, backup_height);
-    let restore_time = Timestamp(used_number.max(chain.head.time.max(*now).0) + 1);
+    let wall_time = chain.head.time.max(*now);
+    let restore_time =
+        Timestamp(used_number.max(keys.roots().get_start_time().0.saturating_add(wall_time.0)).saturating_add(1));
     let restore_kind =
         if order.discard_later_checkpoints { wire::RestoreKind::Unconditional } else { wire::RestoreKind::Conditional };
     let committed = registry.continue_chain(chain, operator_keys, replicas, restore_time, restore_kind)?;
@@ -115,7 +134,16 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         delta: committed.delta.clone(),
         directory: committed.directory.encoded().clone(),
     };
-    Ok(Restored { update, restore_time, first_uncertain_epoch, backup_height, member_count, unknown_checkpoint_count })
+    let bucket_roots = committed.tree.iter().flat_map(|tree| tree.get_bucket_roots()).collect();
+    Ok(Restored {
+        update,
+        bucket_roots,
+        restore_time,
+        first_uncertain_epoch,
+        backup_height,
+        member_count,
+        unknown_checkpoint_count,
+    })
 }
 
 /// Returns the highest log index, term or command sequence that the registry has used. They count on from the last
@@ -176,7 +204,7 @@ fn replay_log(log: &Log, machine: &StateMachine, chain: &PublishedChain) -> io::
     }
     match chain.get_delta(published.get_height() + 1) {
         Some(delta) if delta.registrations.is_empty() => {
-            apply_published_registrations(&machine.network, &mut published, &pending_entries, delta)?;
+            apply_published_registrations(&machine.network, &mut published, &pending_entries, delta);
         }
         None if !is_contradicted => return Ok(copy_state()),
         _ => {}
@@ -191,18 +219,17 @@ fn apply_published_registrations(
     registry: &mut Registry,
     entries: &[&Entry],
     delta: &wire::TreeDelta,
-) -> io::Result<()> {
-    let issuer_key = network.file.issuer.public_key.parse().map_err(to_invalid_data)?;
+) {
+    let keys = RequestKeys::new(network, registry.get_directory().keys());
     for entry in entries {
         if let EntryPayload::Normal(Command::Request(encoded)) = &entry.payload
-            && let Ok(request @ Request::Register { commitment, .. }) = &verify_request(network, &issuer_key, encoded)
+            && let Ok(request @ Request::Register { commitment, .. }) = &verify_request(network, &keys, encoded)
             && delta.leaves.iter().any(|change| change.value[..] == commitment.as_bytes()[..])
         {
             // A member that is refused here counts as an unknown change.
             registry.apply_request(request).ok();
         }
     }
-    Ok(())
 }
 
 /// The term and the index are the time in milliseconds, and so above those of any log that may still turn up.

@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::ChaCha20Rng;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, registry_request::Body};
-use selkie_protocol::{Epoch, Evidence, Network, RelayKeys, RelaySection};
+use selkie_protocol::{Epoch, Evidence, KeyList, Network, RelayKeys, RelaySection};
 use selkie_rln::{Commitment, IdentitySecret, Share, Signal};
 use selkie_storage::{Disk, MemoryDisk};
 use selkie_voucher::{IssuerSecretKey, OwnerKey, Statement};
@@ -22,6 +22,28 @@ pub const UNKNOWN_FIELD: [u8; 3] = [0xc0, 0x3e, 1];
 /// Stored, because generating an RSA key from a seed gives another key with each release of the library.
 pub static ISSUER_KEY: LazyLock<IssuerSecretKey> =
     LazyLock::new(|| IssuerSecretKey::from_pem(include_str!("../fixtures/test-issuer.pem")).unwrap());
+
+/// The key that [`rotate_issuer_key`] lists.
+pub static NEXT_ISSUER_KEY: LazyLock<IssuerSecretKey> =
+    LazyLock::new(|| IssuerSecretKey::generate(&mut ChaCha20Rng::seed_from_u64(1)));
+
+/// Returns the key list with [`NEXT_ISSUER_KEY`], which also has [`ISSUER_KEY`] unless it `revokes` that.
+pub fn rotate_issuer_key(test: &TestNetwork, revokes: bool) -> KeyList {
+    let keys = [&NEXT_ISSUER_KEY, &ISSUER_KEY].map(|key| Bytes::from(key.get_public_key().to_der()));
+    let set_keys = |grants: &mut wire::Grants| grants.issuer_keys = keys[..if revokes { 1 } else { 2 }].to_vec();
+    test.network.keys.edit_grants(&test.operator_keys, set_keys).unwrap()
+}
+
+/// Returns `keys` with a further delegate.
+pub fn add_delegate(keys: &KeyList, root_keys: &RelayKeys, delegate: &RelayKeys, controls_registry: bool) -> KeyList {
+    let delegate = wire::Delegate { public_key: encode_public_key(delegate), controls_registry };
+    keys.edit_grants(root_keys, |grants| grants.delegates.push(delegate)).unwrap()
+}
+
+/// Returns the request that publishes `keys`.
+pub fn make_key_change(keys: &KeyList) -> wire::RegistryRequest {
+    make_request(Body::ChangeKeys(keys.to_change()))
+}
 
 /// Returns a network of `relay_count` relays, of which the first five are replicas.
 pub fn make_network(relay_count: usize) -> TestNetwork {

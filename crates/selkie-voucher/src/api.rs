@@ -19,6 +19,8 @@ pub struct IssueRequest {
     pub credential: Option<String>,
     /// The network that the voucher is for, in hexadecimal. The issuer of any other refuses, and spends nothing.
     pub network_id: Option<String>,
+    /// [`crate::IssuerPublicKey::compute_id`] of the key that blinds the message. The default is the network's first.
+    pub key_id: Option<String>,
 }
 
 impl IssueRequest {
@@ -40,6 +42,8 @@ pub struct RefundRequest {
     /// The withdrawn owner key's signature of [`crate::Statement::Refund`].
     #[serde(with = "hex")]
     pub signature: Vec<u8>,
+    /// As in [`IssueRequest`].
+    pub key_id: Option<String>,
 }
 
 /// The body of a successful response.
@@ -55,4 +59,7 @@ pub struct IssueResponse {
 pub struct ErrorResponse {
     /// The cause, for display.
     pub error: String,
+    /// With status 412, which refuses the request's `key_id` and spends nothing: the network's encoded `KeyList`.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub keys: Vec<u8>,
 }

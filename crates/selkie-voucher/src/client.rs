@@ -38,6 +38,9 @@ pub enum IssuerError {
     /// The issuer answered with an error.
     #[error("issuer refused with status {status}: {reason}")]
     Refused { status: StatusCode, reason: String },
+    /// The issuer does not sign with the client's key. `keys` is its unverified `KeyList`.
+    #[error("the issuer has another key than the network's newest key list")]
+    OtherKey { keys: Vec<u8> },
     /// The issuer's signature does not match the key in the network file.
     #[error(transparent)]
     Voucher(#[from] VoucherError),
@@ -49,7 +52,7 @@ impl IssuerError {
         match self {
             Self::Http(_) => true,
             Self::Refused { status, .. } => status.is_server_error() || *status == StatusCode::TOO_MANY_REQUESTS,
-            Self::InvalidUrl(_) | Self::Voucher(_) => false,
+            Self::InvalidUrl(_) | Self::OtherKey { .. } | Self::Voucher(_) => false,
         }
     }
 
@@ -57,6 +60,12 @@ impl IssuerError {
     /// can come from a reverse proxy that has lost the answer.
     pub fn is_credential_unspent(&self) -> bool {
         matches!(self, Self::Refused { reason, .. } if !self.is_retryable() || reason == HOOK_FAILURE_REASON)
+            || matches!(self, Self::OtherKey { .. })
+    }
+
+    /// Returns whether the credential or refund has paid for another blinded message.
+    pub fn is_already_used(&self) -> bool {
+        matches!(self, Self::Refused { status: StatusCode::CONFLICT, .. })
     }
 }
 
@@ -85,6 +94,11 @@ impl IssuerClient {
         };
         let address = format!("{host}:{}", url.port_u16().unwrap_or(default_port));
         Ok(Self { url, address, server_name, issuer_key: issuer_key.parse()?, network_id: *network_id })
+    }
+
+    /// Returns this client with another key of the issuer.
+    pub fn with_key(self, issuer_key: IssuerPublicKey) -> Self {
+        Self { issuer_key, ..self }
     }
 
     /// Calls `dial` with the issuer's `host:port`, and runs TLS on its stream if the URL asks for that.
@@ -137,6 +151,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> IssuerConnection<'_, S> {
             blinded_message: blinded.get_message().to_vec(),
             credential: credential.map(str::to_owned),
             network_id: Some(hex::encode(network_id)),
+            key_id: Some(issuer_key.compute_id()),
         };
         self.post_request(VOUCHERS_PATH, &request, &blinded).await
     }
@@ -156,6 +171,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> IssuerConnection<'_, S> {
             blinded_message: blinded_message.to_vec(),
             certificate: certificate.to_vec(),
             signature: withdrawn_key.sign_statement(network_id, Statement::Refund { blinded_message }).to_vec(),
+            key_id: Some(issuer_key.compute_id()),
         };
         self.post_request(REFUNDS_PATH, &request, &blinded).await
     }
@@ -174,9 +190,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> IssuerConnection<'_, S> {
             .map_err(|_| IssuerError::InvalidUrl(url.to_string()))?;
         let (status, body) = apply_timeout(exchange_request(self.stream, request)).await?;
         if !status.is_success() {
-            let body = serde_json::from_slice::<ErrorResponse>(&body);
-            let reason = body.map_or_else(|_| "the response has no error body".to_owned(), |body| body.error);
-            return Err(IssuerError::Refused { status, reason });
+            return Err(match serde_json::from_slice::<ErrorResponse>(&body) {
+                Ok(ErrorResponse { keys, .. }) if status == StatusCode::PRECONDITION_FAILED => {
+                    IssuerError::OtherKey { keys }
+                }
+                Ok(ErrorResponse { error, .. }) => IssuerError::Refused { status, reason: error },
+                Err(_) => IssuerError::Refused { status, reason: "the response has no error body".into() },
+            });
         }
         let response: IssueResponse = serde_json::from_slice(&body).map_err(io::Error::from)?;
         Ok(blinded.finalize(&response.blind_signature)?)

@@ -28,6 +28,11 @@ impl IssuerPublicKey {
     pub fn to_der(&self) -> Vec<u8> {
         self.0.to_der().expect("a validated RSA key has a DER encoding")
     }
+
+    /// Returns the first 8 bytes of the BLAKE3 hash of that encoding, in lowercase hexadecimal.
+    pub fn compute_id(&self) -> String {
+        hex::encode(&blake3::hash(&self.to_der()).as_bytes()[..8])
+    }
 }
 
 impl FromStr for IssuerPublicKey {

@@ -57,13 +57,19 @@ pub(super) fn post_body(path: &str, body: &[u8]) -> bool {
 
 pub(super) fn build_voucher_request() -> Vec<u8> {
     let credential = Some(InvitationKey::new(&ISSUER).generate_code(&mut create_rng()));
-    serde_json::to_vec(&IssueRequest { blinded_message: BLINDED.get_message().into(), credential, network_id: None })
-        .unwrap()
+    serde_json::to_vec(&IssueRequest {
+        key_id: None,
+        blinded_message: BLINDED.get_message().into(),
+        credential,
+        network_id: None,
+    })
+    .unwrap()
 }
 
 pub(super) fn build_refund_request() -> Vec<u8> {
     let (owner, blinded_message) = (create_owner(), BLINDED.get_message());
     let request = RefundRequest {
+        key_id: None,
         blinded_message: blinded_message.into(),
         certificate: TEST.certify_status(StatusStatement::REFUNDED, owner.get_public_key().as_bytes(), 3),
         signature: owner.sign_statement(&TEST.network.id.0, Statement::Refund { blinded_message }).into(),

@@ -90,6 +90,7 @@ define_decoders! {
     "issuer-response": issuer::decode_response, issuer::build_response();
     "issuer-ledger": |input| issuer::open_issuer(&[input]).is_ok(), [1; 33];
     "member-certificate": |input| StatusStatement::REFUNDED.verify_certificate(&TEST.network, &TEST.network.genesis, input).is_ok(), TEST.certify_status(StatusStatement::REFUNDED, &[1; 32], 3);
+    "key-list": |input| TEST.network.verify_keys(input).is_ok(), TEST.rotate_root().to_wire().encode_to_vec();
     "history": simulator::decode_history, simulator::read_history_content();
     "report": |input| decode_text(input, simulator::render_report), simulator::build_report();
     "pass": |input| selkie_transport::find_pass(input).is_some(), "selkie-pass/12345678";
@@ -219,6 +220,7 @@ pub(crate) fn build_registry_requests(test: &TestNetwork) -> Vec<wire::RegistryR
             expiry_time_ms: None,
         }),
         registry_request::Body::GetBucket(wire::GetBucket::default()),
+        registry_request::Body::ChangeKeys(test.rotate_root().to_change()),
     ];
     let removal = operator_command::Action::RemoveRelay(test.relay_keys[4].public_key().as_bytes().to_vec().into());
     let command = selkie_registry::sign_command(&test.network, &test.operator_keys, 0, removal);
@@ -226,9 +228,13 @@ pub(crate) fn build_registry_requests(test: &TestNetwork) -> Vec<wire::RegistryR
 }
 
 fn decode_registry_request(input: &[u8]) -> bool {
-    static ISSUER_KEY: LazyLock<IssuerPublicKey> = LazyLock::new(|| ISSUER.get_public_key());
+    static KEYS: LazyLock<selkie_registry::RequestKeys> = LazyLock::new(|| {
+        let set_issuer = |grants: &mut wire::Grants| grants.issuer_keys = vec![ISSUER.get_public_key().to_der().into()];
+        let keys = TEST.network.keys.edit_grants(&TEST.operator_keys, set_issuer).unwrap();
+        selkie_registry::RequestKeys::new(&TEST.network, &keys.into())
+    });
     wire::RegistryRequest::decode(input)
-        .is_ok_and(|request| selkie_registry::verify_request(&TEST.network, &ISSUER_KEY, &request).is_ok())
+        .is_ok_and(|request| selkie_registry::verify_request(&TEST.network, &KEYS, &request).is_ok())
 }
 
 fn open_reply_stream() -> (ReplyOpener, ReplySealer) {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use selkie_protocol::{Network, read_text_file};
-use selkie_registry::issuer::{InvitationKey, Issuer, LedgerStorage, Policy, Url, repair_ledger};
+use selkie_registry::issuer::{
+    InvitationKey, Issuer, IssuerOptions, LedgerStorage, Policy, Topology, Url, repair_ledger,
+};
 use selkie_storage::{Storage, StorageError};
 use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
@@ -18,10 +20,10 @@ use crate::shutdown::watch_signals;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Serve vouchers and refunds over HTTP until SIGINT or SIGTERM. By default a voucher takes an invitation code
-    Run(RunArguments),
+    Run(Box<RunArguments>),
     /// Print single-use invitation codes, one on each line. The issuer need not be running
     Invite {
-        /// The issuer.pem that `selkie network create` has written
+        /// The issuer.pem that `selkie network create` or `selkie keys rotate-issuer` has written
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
         /// How many codes to print
@@ -41,9 +43,18 @@ pub struct RunArguments {
     /// The network file
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// The issuer.pem that `selkie network create` has written
+    /// The issuer.pem that `selkie network create` or `selkie keys rotate-issuer` has written
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// A key that `selkie keys rotate-issuer` has replaced but not revoked, so that its codes stay valid
+    #[arg(long, value_name = "FILE")]
+    former_key: Vec<PathBuf>,
+    /// Serve beside the issuer at this URL, which has the same key and names this one. Both must run
+    #[arg(long, value_name = "URL")]
+    partner: Option<Url>,
+    /// Continue without the partner, which then issues nothing. Never pass it to both
+    #[arg(long, conflicts_with = "partner")]
+    take_over: bool,
     /// Holds the ledger of used codes and paid refunds
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -64,7 +75,7 @@ pub struct RunArguments {
 
 pub async fn run_command(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Run(arguments) => run_issuer(arguments, output).await,
+        Command::Run(arguments) => run_issuer(*arguments, output).await,
         Command::Invite { key, count } => print_invitations(&key, count, output),
         Command::Repair { data } => {
             ensure!(data.is_dir(), "--data {} is not a directory", data.display());
@@ -88,7 +99,13 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
             .map_or_else(|| open_default_mirror(&arguments.key, &arguments.data), Storage::open)
             .context("cannot open the second copy of the ledger; --mirror sets its directory")?,
     };
-    let issuer = Issuer::open(network, key, storage, policy)?;
+    let topology = match arguments.partner {
+        Some(url) => Topology::Partner(url),
+        None if arguments.take_over => Topology::TakeOver,
+        None => Topology::Single,
+    };
+    let former_keys = arguments.former_key.iter().map(|path| read_issuer_key(path)).collect::<Result<_>>()?;
+    let issuer = Issuer::open_with(network, key, storage, policy, IssuerOptions { former_keys, topology })?;
     let listener = TcpListener::bind(arguments.listen)
         .await
         .with_context(|| format!("cannot bind --listen {}", arguments.listen))?;
@@ -119,7 +136,7 @@ fn print_invitations(key_file: &Path, count: u32, output: Output) -> Result<()> 
 }
 
 fn read_issuer_key(path: &Path) -> Result<IssuerSecretKey> {
-    let describe_error = || format!("--key {}", path.display());
+    let describe_error = || format!("cannot read the issuer key {}", path.display());
     IssuerSecretKey::from_pem(&read_text_file(path).with_context(describe_error)?).with_context(describe_error)
 }
 

@@ -11,6 +11,7 @@ pub mod devnet;
 pub mod gateway;
 pub mod identity;
 pub mod issuer;
+pub mod keys;
 pub mod listen;
 pub mod member;
 pub mod message;

@@ -1,5 +1,6 @@
 //! `selkie roster`: signed commands that change a live network's relays, cells and registry replicas.
 
+mod client;
 mod clocks;
 mod gateways;
 mod replacement;
@@ -13,15 +14,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use selkie_client::{Environment, Error, Session};
+use selkie_client::{Environment, Error};
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::wire::{self, ReplicaPhase, registry_request, registry_response};
+use selkie_protocol::wire::{self, ReplicaPhase};
 use selkie_protocol::{CellsSection, Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys, RelaySection};
 use selkie_registry::sign_command;
 use selkie_relay::{Config, read_key_file};
 use serde_json::json;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use self::client::RETRY_DELAY;
+pub use self::client::{RegistryClient, query_registry_status};
 use self::replica_count::CountChange;
 pub use self::replica_count::describe_change;
 pub use self::standbys::describe_standbys;
@@ -32,11 +35,9 @@ use crate::commands::relay::read_entry_file;
 use crate::output::{Output, describe_epoch, start_spinner};
 use crate::timeout::{apply_timeout, parse_seconds};
 
-const RETRY_DELAY: Duration = Duration::from_millis(300);
 const FORCE_RECOVERY_INTERVAL: Duration = Duration::from_secs(2);
 /// While the registry has no leader, a forced recovery waits this long for replicas that the status has not listed as recovering.
 const LATE_REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
-const LOCAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -173,17 +174,15 @@ struct OperatorFiles {
     /// The network file
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// The operator.key that `selkie network create` has written
+    /// A delegate's key, such as the delegate.key that `selkie network create` has written, or the root key
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
 }
 
 /// A key and a network in which it signs commands.
 struct CommandSigner {
-    environment: Environment,
+    client: RegistryClient,
     keys: RelayKeys,
-    /// The relay that has `keys`. It follows the directory, so it still works when its network file is outdated.
-    local_relay: Option<Arc<RelayInfo>>,
 }
 
 /// A command's result, as text and as JSON.
@@ -221,7 +220,7 @@ async fn execute_command(command: Command) -> Result<Summary> {
         Command::Leave { config } => {
             let Config { network_file, key_file, listen_address, .. } = Config::load(&config)?;
             let mut signer = CommandSigner::load(&OperatorFiles { network: network_file, key: key_file })?;
-            signer.local_relay = Some(Arc::new(describe_local_relay(&signer.keys, listen_address)));
+            signer.client.local_relay = Some(Arc::new(describe_local_relay(&signer.keys, listen_address)));
             signer.remove_relay(&signer.keys.relay_id().to_string()).await
         }
         Command::AddGateway { entry, files } => {
@@ -253,18 +252,14 @@ async fn execute_command(command: Command) -> Result<Summary> {
 
 impl CommandSigner {
     fn load(files: &OperatorFiles) -> Result<Self> {
-        Ok(Self {
-            environment: Environment::load(&files.network)?,
-            keys: read_key_file(&files.key)?,
-            local_relay: None,
-        })
+        Ok(Self { client: RegistryClient::new(Environment::load(&files.network)?), keys: read_key_file(&files.key)? })
     }
 
     async fn admit_relay(&self, mut entry: RelaySection, declarations: &Declarations) -> Result<Summary> {
         declarations.apply_to(&mut entry.owner, &mut entry.provider);
         let mut expected = RelayInfo::from_wire(entry.to_wire()?)?;
         let (id, name, entry_capacity) = (expected.id, &expected.name, expected.capacity);
-        if let Some(known) = self.fetch_directory().await?.get_relay(id) {
+        if let Some(known) = self.client.fetch_directory().await?.get_relay(id) {
             declarations.check_entry(&entry, known)?;
             expected.capacity = known.capacity.or(entry_capacity);
         }
@@ -275,7 +270,8 @@ impl CommandSigner {
         let is_current = |relay: &&Arc<RelayInfo>| {
             get_settings(relay) == get_settings(&expected) && has_declarations(relay, &expected)
         };
-        let relay = self.wait_for_directory(|directory| directory.get_relay(id).filter(is_current).cloned()).await?;
+        let relay =
+            self.client.wait_for_directory(|directory| directory.get_relay(id).filter(is_current).cloned()).await?;
         let first_epoch = relay.suspensions.last().map_or(Some(relay.first_epoch.0), |suspension| suspension.end_epoch);
         let text = match first_epoch {
             Some(epoch) => format!("Relay {name} ({id}) is in the roster from {}.", describe_epoch(Epoch(epoch))),
@@ -290,13 +286,13 @@ impl CommandSigner {
     }
 
     async fn declare_relays(&self, labels: &[String], declaration: wire::Declaration) -> Result<Summary> {
-        let directory = self.fetch_directory().await?;
+        let directory = self.client.fetch_directory().await?;
         let relays = labels.iter().map(|label| resolve_label(&directory, label)).collect::<Result<Vec<_>>>()?;
         for relay in &relays {
             let public_key = relay.public_key.as_bytes().to_vec().into();
             self.submit_action(Action::Declare(wire::Declaration { public_key, ..declaration.clone() })).await?;
         }
-        let lease_end_epoch = Epoch(self.fetch_current_status().await?.lease_end_epoch);
+        let lease_end_epoch = Epoch(self.client.fetch_current_status().await?.lease_end_epoch);
         let is_declared = |relay: &Arc<RelayInfo>| {
             let capacity = declaration.capacity.map(|changes| relay.get_declared_capacity().apply_changes(changes));
             let wire::Declaration { owner, provider, .. } = declaration.clone();
@@ -304,7 +300,7 @@ impl CommandSigner {
         };
         let is_published =
             |directory: &Directory| relays.iter().all(|relay| directory.get_relay(relay.id).is_none_or(is_declared));
-        self.wait_for_directory(|directory| is_published(directory).then_some(())).await?;
+        self.client.wait_for_directory(|directory| is_published(directory).then_some(())).await?;
         let text = format!("The seats follow this declaration from {}.", describe_epoch(lease_end_epoch));
         Ok((text, json!({ "first_epoch": lease_end_epoch.0 })))
     }
@@ -314,7 +310,7 @@ impl CommandSigner {
         if end_epoch.is_none() {
             self.submit_action(Action::RemoveRelay(public_key.as_bytes().to_vec().into())).await?;
         }
-        let end_epoch = self.wait_for_directory(|directory| directory.get_relay(id)?.end_epoch).await?;
+        let end_epoch = self.client.wait_for_directory(|directory| directory.get_relay(id)?.end_epoch).await?;
         let text = format!(
             "Relay {name} ({id}) is out of the roster from {}. Keep it running beyond then, until \
              `selkie network status` shows its handover as done.",
@@ -324,14 +320,14 @@ impl CommandSigner {
     }
 
     async fn set_cells(&self, cells: &CellsSection) -> Result<Summary> {
-        let directory = self.fetch_directory().await?;
+        let directory = self.client.fetch_directory().await?;
         let relays = directory.relays().filter(|relay| relay.end_epoch.is_none()).map(|relay| relay.to_wire());
         let layout = cells.to_wire(Epoch(0), &Vec::from_iter(relays)).context("invalid [cells] table")?;
         self.submit_action(Action::SetCompactCellLayout(layout.compact_regions(&directory)?)).await?;
         let get_first_epoch = |directory: &Directory| {
             Some(directory.get_newest_cell_layout().filter(|newest| newest.has_same_cells(&layout))?.first_epoch)
         };
-        let first_epoch = self.wait_for_directory(get_first_epoch).await?;
+        let first_epoch = self.client.wait_for_directory(get_first_epoch).await?;
         let text = format!("The cell layout applies from {}.", describe_epoch(Epoch(first_epoch)));
         Ok((text, json!({ "first_epoch": first_epoch })))
     }
@@ -341,7 +337,8 @@ impl CommandSigner {
         let mut relay_ids = self.start_network_time().await;
         let mut deadline = Instant::now() + LATE_REPLICA_TIMEOUT;
         loop {
-            let wire::RegistryStatus { mut replicas, command_sequence, leader_id, .. } = self.fetch_status().await?;
+            let wire::RegistryStatus { mut replicas, command_sequence, leader_id, .. } =
+                self.client.fetch_status().await?;
             replicas.retain(|replica| replica.phase() == ReplicaPhase::Recovering);
             relay_ids.extend(replicas.iter().map(|replica| RelayId(replica.relay_id)));
             ensure!(!relay_ids.is_empty(), "no reachable replica is recovering");
@@ -354,8 +351,8 @@ impl CommandSigner {
             }
             let recovery_ids = replicas.iter().map(|replica| replica.recovery_id).collect();
             let action = Action::ForceRecovery(wire::ForceRecovery { recovery_ids });
-            let request = sign_command(&self.environment.network, &self.keys, command_sequence + 1, action);
-            self.call_registry(&request).await?;
+            let request = sign_command(&self.client.environment.network, &self.keys, command_sequence + 1, action);
+            self.client.call_registry(&request).await?;
             let forced_ids = Vec::from_iter(replicas.iter().map(|replica| RelayId(replica.relay_id)));
             tokio::select! {
                 result = self.wait_until_running(&forced_ids) => result?,
@@ -371,7 +368,7 @@ impl CommandSigner {
     async fn repeat_until_refused(&self, request: &wire::RegistryRequest) -> Error {
         loop {
             sleep(FORCE_RECOVERY_INTERVAL).await;
-            if let Err(error) = self.call_registry(request).await {
+            if let Err(error) = self.client.call_registry(request).await {
                 return error;
             }
         }
@@ -381,7 +378,7 @@ impl CommandSigner {
     /// the number.
     async fn submit_action(&self, action: Action) -> Result<u64> {
         loop {
-            let last_sequence = self.fetch_status().await?.command_sequence;
+            let last_sequence = self.client.fetch_status().await?.command_sequence;
             if let Some(sequence) = self.submit_after(last_sequence, action.clone()).await? {
                 return Ok(sequence);
             }
@@ -390,123 +387,28 @@ impl CommandSigner {
 
     /// Signs `action` as the command after `last_sequence`. Returns its number, or `None` if it is outdated.
     async fn submit_after(&self, last_sequence: u64, action: Action) -> Result<Option<u64>> {
-        let request = sign_command(&self.environment.network, &self.keys, last_sequence + 1, action.clone());
-        let Err(error) = self.call_registry(&request).await else { return Ok(Some(last_sequence + 1)) };
+        let request = sign_command(&self.client.environment.network, &self.keys, last_sequence + 1, action.clone());
+        let Err(error) = self.client.call_registry(&request).await else { return Ok(Some(last_sequence + 1)) };
         sleep(RETRY_DELAY).await;
         let is_conflict = matches!(&error, Error::Refused(rejection) if rejection.code == RejectionCode::Conflict);
         let is_outdated =
-            is_conflict && is_command_outdated(&action, last_sequence, &self.fetch_current_status().await?);
+            is_conflict && is_command_outdated(&action, last_sequence, &self.client.fetch_current_status().await?);
         if is_outdated { Ok(None) } else { Err(error.into()) }
     }
 
-    async fn fetch_directory(&self) -> Result<Arc<Directory>, Error> {
-        self.query_network(async |session| Ok(session.get_view().directory)).await
-    }
-
     async fn find_relay(&self, label: &str) -> Result<RelayInfo> {
-        resolve_label(&*self.fetch_directory().await?, label).cloned()
-    }
-
-    /// Waits for a signed checkpoint whose directory makes `select` succeed.
-    async fn wait_for_directory<T>(&self, select: impl Fn(&Directory) -> Option<T>) -> Result<T> {
-        loop {
-            match select(&*self.fetch_directory().await?) {
-                Some(value) => return Ok(value),
-                None => sleep(RETRY_DELAY).await,
-            }
-        }
+        resolve_label(&*self.client.fetch_directory().await?, label).cloned()
     }
 
     async fn wait_until_running(&self, relay_ids: &[RelayId]) -> Result<()> {
         loop {
-            let replicas = self.fetch_status().await?.replicas;
+            let replicas = self.client.fetch_status().await?.replicas;
             if have_resumed(&replicas, relay_ids) {
                 return Ok(());
             }
             sleep(RETRY_DELAY).await;
         }
     }
-
-    async fn fetch_status(&self) -> Result<wire::RegistryStatus> {
-        loop {
-            match extract_status(self.call_registry(&build_status_request()).await?) {
-                Some(status) => return Ok(status),
-                None => sleep(RETRY_DELAY).await,
-            }
-        }
-    }
-
-    /// Waits for a status that names a leader. Any other can come from a replica that has not applied its log.
-    async fn fetch_current_status(&self) -> Result<wire::RegistryStatus> {
-        loop {
-            match self.fetch_status().await? {
-                status if status.leader_id.is_some() => return Ok(status),
-                _ => sleep(RETRY_DELAY).await,
-            }
-        }
-    }
-
-    async fn call_registry(&self, request: &wire::RegistryRequest) -> Result<wire::RegistryResponse, Error> {
-        self.query_network(async |session| call_registry_with_fallback(&self.environment, &session, request).await)
-            .await
-    }
-
-    /// Every other attempt prefers `local_relay`, if that reaches the registry.
-    async fn open_session(&self, attempt_index: u32) -> Result<Session, Error> {
-        if let Some(relay) = self.local_relay.clone().filter(|_| attempt_index.is_multiple_of(2))
-            && let Ok(Ok(session)) = timeout(LOCAL_CONNECT_TIMEOUT, Session::connect(&self.environment, relay)).await
-            && session.get_view().can_reach_registry()
-        {
-            return Ok(session);
-        }
-        Session::connect_any(&self.environment).await
-    }
-
-    /// Runs `query` through one relay after another until it succeeds or fails for good.
-    async fn query_network<T>(&self, query: impl AsyncFn(Session) -> Result<T, Error>) -> Result<T, Error> {
-        let (mut last_cause, mut attempt_index) = (String::new(), 0);
-        loop {
-            match async { query(self.open_session(attempt_index).await?).await }.await {
-                Err(error) if error.is_retryable() => {
-                    attempt_index += 1;
-                    if std::mem::replace(&mut last_cause, error.to_string()) != last_cause {
-                        tracing::warn!(%error, "retrying");
-                    }
-                    sleep(RETRY_DELAY).await;
-                }
-                result => return result,
-            }
-        }
-    }
-}
-
-/// Uses the proxy of `session` if its gateway is unreachable. A gateway is in the roster, of which no relay may run after
-/// a restore on new replicas.
-async fn call_registry_with_fallback(
-    environment: &Environment,
-    session: &Session,
-    request: &wire::RegistryRequest,
-) -> Result<wire::RegistryResponse, Error> {
-    match session.call_registry(request.clone()).await {
-        Err(Error::Refused(rejection)) if rejection.code == RejectionCode::Unreachable => {
-            Session::call_registry_at(environment, session.proxy(), request).await
-        }
-        result => result,
-    }
-}
-
-/// Returns the registry's unverified status, or `None` if the request fails.
-pub async fn query_registry_status(environment: &Environment, session: &Session) -> Option<wire::RegistryStatus> {
-    extract_status(call_registry_with_fallback(environment, session, &build_status_request()).await.ok()?)
-}
-
-fn build_status_request() -> wire::RegistryRequest {
-    wire::RegistryRequest { body: Some(registry_request::Body::GetStatus(wire::GetStatus {})) }
-}
-
-fn extract_status(response: wire::RegistryResponse) -> Option<wire::RegistryStatus> {
-    let registry_response::Body::Status(status) = response.body? else { return None };
-    Some(status)
 }
 
 /// Returns an entry with which this machine dials the relay that has `keys` and listens on `address`.

@@ -1,5 +1,7 @@
 //! `selkie network restore`, as `docs/operations.md` describes it.
 
+mod keys;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;

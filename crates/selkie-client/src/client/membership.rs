@@ -4,7 +4,8 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use selkie_voucher::{IssuerClient, IssuerConnection, Voucher};
+use selkie_protocol::{Rejection, RejectionCode};
+use selkie_voucher::{IssuerClient, IssuerConnection, IssuerError, IssuerPublicKey, Voucher};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -36,7 +37,8 @@ impl Client {
     ///
     /// The keys, the credential and the voucher are stored as they come, so repeating the call after any failure or crash
     /// continues the same registration, and spends no second credential. A registered home checks its state instead.
-    /// The credential is stored only once the issuer was reachable.
+    /// The credential is stored only once the issuer was reachable. If the operator has revoked the key of an unspent
+    /// voucher, the call needs a new credential.
     pub async fn register(&self, credential: Option<&str>) -> Result<()> {
         let state = self.update_store(|store| match store.load_member()? {
             Some(member) => Ok(member.state),
@@ -52,8 +54,14 @@ impl Client {
         }
         if matches!(membership, Membership::Unregistered | Membership::Unlisted) {
             let Member { identity, .. } = self.read_store(Store::load_member)?.ok_or(Error::Membership(membership))?;
-            let voucher_signature = self.obtain_voucher(&identity, credential).await?;
-            membership = self.spend_voucher(&identity, identity.clone(), voucher_signature).await?;
+            let signature = self.obtain_voucher(&identity, credential, None).await?;
+            membership = match self.spend_voucher(&identity, identity.clone(), signature.clone()).await {
+                Err(error) if is_voucher_void(&error) => {
+                    let signature = self.obtain_voucher(&identity, credential, Some(&signature)).await?;
+                    self.spend_voucher(&identity, identity.clone(), signature).await?
+                }
+                result => result?,
+            };
         }
         check_active(membership)
     }
@@ -106,44 +114,60 @@ impl Client {
         loop {
             let Member { identity, .. } = self.read_store(Store::load_registered_member)?;
             let successor = identity.derive_successor();
-            let voucher_signature = self.obtain_refund(&identity, &successor).await?;
-            match self.spend_voucher(&identity, successor, voucher_signature).await? {
+            let membership = match self.obtain_refund(&identity, &successor).await {
+                // Another device can have registered the successor under a key that the issuer no longer has.
+                Err(Error::Issuer(cause)) if cause.is_already_used() => {
+                    let result = self.spend_voucher(&identity, successor, Vec::new()).await;
+                    result.map_err(|error| if is_voucher_void(&error) { Error::Issuer(cause) } else { error })?
+                }
+                result => self.spend_voucher(&identity, successor, result?).await?,
+            };
+            match membership {
                 Membership::Refunded => {}
                 membership => return check_active(membership),
             }
         }
     }
 
-    /// Returns the signature of the voucher of `identity`, and stores it before anything else can fail.
-    async fn obtain_voucher(&self, identity: &Identity, credential: Option<&str>) -> Result<Vec<u8>> {
-        let issuer = self.create_issuer_client()?;
+    /// Returns the signature of the voucher of `identity`, and stores it before anything else can fail. A stored
+    /// `void_signature` stays until then, because only relays have said that it is void.
+    async fn obtain_voucher(
+        &self,
+        identity: &Identity,
+        credential: Option<&str>,
+        void_signature: Option<&[u8]>,
+    ) -> Result<Vec<u8>> {
+        let load_voucher = |store: &Store| {
+            Ok(store.load_voucher(identity)?.filter(|signature| Some(&signature[..]) != void_signature))
+        };
         // A refusal shows that a credential is unspent only if no other call is sending it.
         let claim = self.shared.claims.wait_for_claim(ClaimKey::VOUCHER_REQUEST);
         let _claim = timeout(VOUCHER_CLAIM_TIMEOUT, claim).await.ok().transpose()?;
         loop {
-            let last_credential = Mutex::new(None);
-            let result = retry_request(|| async {
-                if let Some(signature) = self.read_store(|store| store.load_voucher(identity))? {
-                    return Ok(signature);
-                }
-                // A stored credential counts as spent, so one that cannot leave is not stored.
-                let connection = self.connect_to_issuer(&issuer).await?;
-                // Meanwhile another call can have stored the voucher or replaced the credential.
-                let reserved = match self.update_store(|store| match store.load_voucher(identity)? {
-                    Some(signature) => Ok(ControlFlow::Break(signature)),
-                    None => store.reserve_credential(identity, credential).map(ControlFlow::Continue),
-                })? {
-                    ControlFlow::Break(signature) => return Ok(signature),
-                    ControlFlow::Continue(reserved) => reserved,
-                };
-                last_credential.lock().await.clone_from(&reserved);
-                let Voucher { signature, .. } =
-                    connection.request_voucher(&identity.owner_key, reserved.as_deref()).await?;
-                self.update_store(|store| store.save_voucher(identity, &signature)).map(|()| signature)
-            })
-            .await;
+            let last_credential = &Mutex::new(None);
+            let result = self
+                .call_issuer(|issuer| async move {
+                    if let Some(signature) = self.read_store(load_voucher)? {
+                        return Ok(signature);
+                    }
+                    // A stored credential counts as spent, so one that cannot leave is not stored.
+                    let connection = self.connect_to_issuer(&issuer).await?;
+                    // Meanwhile another call can have stored the voucher or replaced the credential.
+                    let reserved = match self.update_store(|store| match load_voucher(store)? {
+                        Some(signature) => Ok(ControlFlow::Break(signature)),
+                        None => store.reserve_credential(identity, credential).map(ControlFlow::Continue),
+                    })? {
+                        ControlFlow::Break(signature) => return Ok(signature),
+                        ControlFlow::Continue(reserved) => reserved,
+                    };
+                    last_credential.lock().await.clone_from(&reserved);
+                    let Voucher { signature, .. } =
+                        connection.request_voucher(&identity.owner_key, reserved.as_deref()).await?;
+                    self.update_store(|store| store.save_voucher(identity, &signature)).map(|()| signature)
+                })
+                .await;
             let Err(error) = result else { return result };
-            let reserved = last_credential.into_inner();
+            let reserved = last_credential.lock().await.take();
             let is_unspent = matches!(&error, Error::Issuer(cause) if cause.is_credential_unspent());
             let Some(refused) = reserved.as_deref().filter(|_| is_unspent) else { return Err(error) };
             self.update_store(|store| store.release_credential(refused))?;
@@ -160,12 +184,13 @@ impl Client {
         }
         let goal = Goal::CertifyRefund(identity.clone());
         let Outcome { certificate, .. } = self.run_call(|core, now| Ok(core.start_call(now, goal))).await?;
-        let issuer = self.create_issuer_client()?;
-        let Voucher { signature, .. } = retry_request(|| async {
-            let connection = self.connect_to_issuer(&issuer).await?;
-            Ok(connection.request_refund(&identity.owner_key, &certificate, &successor.owner_key).await?)
-        })
-        .await?;
+        let certificate = &certificate;
+        let Voucher { signature, .. } = self
+            .call_issuer(|issuer| async move {
+                let connection = self.connect_to_issuer(&issuer).await?;
+                Ok(connection.request_refund(&identity.owner_key, certificate, &successor.owner_key).await?)
+            })
+            .await?;
         self.update_store(|store| store.save_refund_voucher(identity, &signature)).map(|()| signature)
     }
 
@@ -201,10 +226,40 @@ impl Client {
         Ok(issuer.connect(|address| self.environment().dialer.dial_issuer(&address)).await?)
     }
 
-    fn create_issuer_client(&self) -> Result<IssuerClient> {
-        let network = self.reload_environment().network;
-        Ok(IssuerClient::new(&network.file.issuer.url, &network.file.issuer.public_key, &network.id.0)?)
+    /// Repeats `request` until it succeeds or fails for good.
+    async fn call_issuer<T, F: Future<Output = Result<T>>>(&self, request: impl Fn(IssuerClient) -> F) -> Result<T> {
+        retry_request(|| self.try_issuer_keys(&request)).await
     }
+
+    /// Tries the issuer's current key, and then the former ones, under which an earlier attempt can have paid.
+    async fn try_issuer_keys<T, F: Future<Output = Result<T>>>(
+        &self,
+        request: impl Fn(IssuerClient) -> F,
+    ) -> Result<T> {
+        let network = self.reload_environment().network;
+        let issuer = IssuerClient::new(&network.file.issuer.url, &network.file.issuer.public_key, &network.id.0)?;
+        let mut list = self.shared.lock_state().core.get_key_list();
+        let (mut issuer_keys, mut refusal) = (network.list_issuer_keys(&list).into_iter(), None);
+        while let Some(der) = issuer_keys.next() {
+            let issuer_key = IssuerPublicKey::from_der(&der).map_err(IssuerError::Voucher)?;
+            match request(issuer.clone().with_key(issuer_key)).await {
+                Err(Error::Issuer(cause)) if cause.is_already_used() => refusal = Some(cause),
+                Err(Error::Issuer(cause)) => {
+                    let IssuerError::OtherKey { keys } = &*cause else { return Err(Error::Issuer(cause)) };
+                    if let Some(later) = network.verify_keys(keys).ok().filter(|later| later.supersedes(&list)) {
+                        (issuer_keys, list) = (network.list_issuer_keys(&later).into_iter(), later.into());
+                    }
+                    refusal.get_or_insert(cause);
+                }
+                result => return result,
+            }
+        }
+        Err(Error::Issuer(refusal.expect("a key list has an issuer key")))
+    }
+}
+
+fn is_voucher_void(error: &Error) -> bool {
+    matches!(error, Error::Refused(Rejection { code: RejectionCode::BadVoucher, .. }))
 }
 
 fn check_active(membership: Membership) -> Result<()> {

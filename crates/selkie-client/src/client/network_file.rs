@@ -33,13 +33,13 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Networ
     if let Some(stored_id) = stored_id.filter(|&stored_id| stored_id != network.id) {
         Store::open(home, &stored_id)?.change_network(&network.id)?;
     }
-    // An application may pass its bundled file at every start, which must not bring revoked replicas back.
-    let get_restore_time = |network: &Network| network.get_restore_time(&network.genesis);
+    // An application may pass its bundled file at every start, which must not bring revoked keys back.
+    let get_time = |network: &Network| network.get_revocation_time(&network.genesis);
     if let Some(newer) = previous.as_ref().filter(|previous| {
         (previous.id, previous.proving_key_hash) == (network.id, network.proving_key_hash)
-            && get_restore_time(previous) > get_restore_time(&network)
+            && (get_time(previous) > get_time(&network) || !network.keys.roots().extends(previous.keys.roots()))
     }) {
-        tracing::warn!(?network_file, "ignoring a network file from before the registry's last restore");
+        tracing::warn!(?network_file, "ignoring a network file that lacks a restore or a root key of the home's file");
         network.file = newer.file.clone();
     }
     network.file.proof.proving_key_file = PROVING_KEY_FILE.into();
@@ -102,6 +102,23 @@ mod tests {
         for (restore_time_ms, expected) in [(Some(5), 5), (None, 5), (Some(6), 6)] {
             install_network(home.path(), &write_network(source.path(), restore_time_ms)).unwrap();
             assert_eq!(Network::load(&home.path().join(NETWORK_FILE)).unwrap().file.restore_time_ms, Some(expected));
+        }
+    }
+
+    #[test]
+    fn network_file_that_lacks_or_replaces_the_successor_is_ignored() {
+        let ([source, home], test) =
+            ([(); 2].map(|()| tempfile::tempdir().unwrap()), selkie_protocol::testing::TestNetwork::new(5));
+        let path = write_network(source.path(), Some(5));
+        let network = Network::load(&path).unwrap();
+        let stolen = network.keys.commit_successor(&test.operator_keys, test.relay_keys[0].public_key()).unwrap();
+        let (committed, rotated) = (test.commit_successor(), test.rotate_root());
+        for (keys, expected) in
+            [(&committed, &committed), (&stolen, &committed), (&rotated, &rotated), (&committed, &rotated)]
+        {
+            std::fs::write(&path, network.replace_keys(Some(keys)).unwrap().to_toml()).unwrap();
+            install_network(home.path(), &path).unwrap();
+            assert_eq!(*Network::load(&home.path().join(NETWORK_FILE)).unwrap().keys, *expected);
         }
     }
 

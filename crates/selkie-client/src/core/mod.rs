@@ -355,8 +355,9 @@ impl ClientCore {
         self.set_time(now);
         let is_known = |relay_id| previous.genesis.get_relay(relay_id).or(self.directory.get_relay(relay_id)).is_some();
         let has_new_relay = !network.genesis.relays().all(|relay| is_known(relay.id));
-        if (network.get_restore_time(&network.genesis), has_new_relay)
-            > (self.directory.replicas().restore_time(), false)
+        let replicas = self.directory.replicas();
+        if (network.get_revocation_time(&network.genesis), has_new_relay) > (replicas.revocation_time(), false)
+            || replicas.roots().conflicts_with(network.keys.roots())
         {
             self.go_offline();
             self.registry_calls.restart(&mut self.context);

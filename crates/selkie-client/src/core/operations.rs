@@ -1,10 +1,11 @@
 //! What the application asks of the core. [`Client`](crate::Client) documents each operation.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, Pass, RelayId, Shortfall, Timestamp, get_size_class};
-use selkie_voucher::{IssuerError, Voucher};
+use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, KeyList, Pass, RelayId, Shortfall, Timestamp, get_size_class};
+use selkie_voucher::{IssuerPublicKey, Voucher};
 
 use super::activity::PollState;
 use super::catch_up::get_readable_epochs;
@@ -39,18 +40,24 @@ impl ClientCore {
     /// Starts to register `identity` with a voucher for its owner key. [`Self::take_call_result`] has the result.
     pub fn start_registration(&mut self, now: Timestamp, identity: Identity, voucher: Voucher) -> Result<CallId> {
         let network = self.environment().network.clone();
-        let issuer_key = network.file.issuer.public_key.parse().map_err(IssuerError::Voucher)?;
+        let issuer_keys = network.list_issuer_keys(&self.get_key_list());
+        let issuer_keys = Vec::from_iter(issuer_keys.iter().flat_map(|der| IssuerPublicKey::from_der(der)));
         let voucher = Voucher { owner_key: identity.owner_key.get_public_key(), ..voucher };
         self.update_store(now, |store| {
             if !store.holds_identity(&identity)? {
                 store.save_member(&Member::new(identity.clone(), DeviceState::Unregistered, 0))?;
             }
             // A stored voucher binds the home to its keys.
-            let is_valid = voucher.verify(&issuer_key, &network.id.0).is_ok();
+            let is_valid = issuer_keys.iter().any(|key| voucher.verify(key, &network.id.0).is_ok());
             if is_valid { store.save_voucher(&identity, &voucher.signature) } else { Ok(()) }
         })?;
         let goal = Goal::Register { original: identity.clone(), identity, voucher_signature: voucher.signature };
         Ok(self.start_call(now, goal))
+    }
+
+    /// Returns the later key list of the network file and the phone's directory.
+    pub(crate) fn get_key_list(&self) -> Arc<KeyList> {
+        self.environment().network.select_keys(&self.directory).clone()
     }
 
     /// Starts to ask for the member's state. [`Self::take_call_result`] has the result.

@@ -97,7 +97,7 @@ impl Roots {
             leaf_index: member.leaf_index,
             leaf,
             has_included_height: member.included_height.is_some(),
-            restore_time: directory.replicas().restore_time(),
+            restore_time: directory.replicas().revocation_time(),
             is_removed: false,
             latest: latest.map(|version| (version.path.clone(), version.path.checkpoint.time)),
             version,
@@ -131,7 +131,7 @@ impl Roots {
 
     /// Forgets the checkpoints of a chain that a restore has replaced, because their heights mean nothing in the new one.
     pub fn follow_restore(&mut self, context: &mut Context, requests: &mut Requests) -> Result<()> {
-        let restore_time = requests.view().directory().replicas().restore_time();
+        let restore_time = requests.view().directory().replicas().revocation_time();
         if std::mem::replace(&mut self.restore_time, restore_time) == restore_time {
             return Ok(());
         }

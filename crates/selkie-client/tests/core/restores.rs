@@ -46,3 +46,21 @@ fn phone_replaces_a_saved_bucket_to_which_no_changes_apply() {
     expect_acceptance(&mut world);
     assert_ne!(world.relays.tree_requests[0].content.known_height, 0);
 }
+
+#[test]
+fn phone_that_was_offline_follows_a_rotation_and_then_refuses_the_former_root_keys_restore() {
+    let mut world = World::connect(9, 1);
+    world.core.suspend(world.time);
+    let keys = Some(world.relays.test.rotate_root().to_wire());
+    let rotated = std::sync::Arc::new(world.relays.test.edit_directory(|directory| directory.keys = keys));
+    world.relays.chain.restored_directory = Some(rotated);
+    world.run_for(3 * EPOCH_DURATION);
+    world.restart_phone();
+    expect_acceptance(&mut world);
+
+    world.relays.chain.restore_registry(&world.relays.test, world.time);
+    world.restart_phone();
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(30));
+    assert!(world.list_accepted(&[id]).is_empty());
+}

@@ -11,13 +11,14 @@ use selkie_client::{BoxedStream, Client, Clock, DialFuture, Dialer, Environment,
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, registry_request, registry_response, reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, RequestKind, Timestamp, open_request};
-use selkie_registry::issuer::{InvitationKey, Issuer, LedgerStorage, Policy};
+use selkie_registry::issuer::{InvitationKey, Issuer, IssuerOptions, LedgerStorage, Policy};
 use selkie_storage::{MemoryDisk, Storage};
 use selkie_transport::{Connection, Endpoint, FrameLimits, FrameSender, TransportError};
-use selkie_voucher::IssuerSecretKey;
+use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Voucher};
 use tempfile::TempDir;
 use tokio::io::DuplexStream;
 use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::registry::Registry;
@@ -43,7 +44,20 @@ pub struct State {
     pub max_delay: Duration,
     /// The commitments that any home has asked to withdraw.
     pub withdrawn: Vec<Bytes>,
+    /// Those under which the relays accept a voucher.
+    issuer_keys: Vec<IssuerPublicKey>,
     pub rng: StdRng,
+}
+
+impl State {
+    fn has_void_voucher(&self, test: &TestNetwork, request: &registry_request::Body) -> bool {
+        let registry_request::Body::Register(wire::Register { voucher: Some(voucher), .. }) = request else {
+            return false;
+        };
+        let owner_key = OwnerPublicKey::from_bytes(&voucher.owner_key).unwrap();
+        let voucher = Voucher { owner_key, signature: voucher.signature.to_vec() };
+        self.issuer_keys.iter().all(|key| voucher.verify(key, &test.network.id.0).is_err())
+    }
 }
 
 #[derive(Clone)]
@@ -51,6 +65,30 @@ pub struct Network {
     test: Arc<TestNetwork>,
     start_instant: Instant,
     state: Arc<Mutex<State>>,
+    issuer_host: Arc<IssuerHost>,
+}
+
+/// What outlasts a restart of the issuer.
+struct IssuerHost {
+    listener: std::net::TcpListener,
+    disks: [Arc<MemoryDisk>; 2],
+    task: Mutex<Option<JoinHandle<std::io::Result<()>>>>,
+}
+
+impl IssuerHost {
+    fn restart(
+        &self,
+        network: Arc<selkie_protocol::Network>,
+        key: &IssuerSecretKey,
+        policy: Policy,
+        options: IssuerOptions,
+    ) {
+        let [data, mirror] = self.disks.clone().map(|disk| Storage::new(disk).unwrap());
+        let issuer = Issuer::open_with(network, key.clone(), LedgerStorage { data, mirror }, policy, options).unwrap();
+        let listener = TcpListener::from_std(self.listener.try_clone().unwrap()).unwrap();
+        let previous = self.task.lock().unwrap().replace(tokio::spawn(issuer.serve(listener, std::future::pending())));
+        previous.inspect(JoinHandle::abort);
+    }
 }
 
 impl Network {
@@ -59,15 +97,13 @@ impl Network {
     }
 
     pub async fn start_with_policy(seed: u64, policy: Policy) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap().into_std().unwrap();
         let test = Arc::new(TestNetwork::with_edit(5, |file| {
             file.issuer.public_key = ISSUER_KEY.get_public_key().to_string();
             file.issuer.url = format!("http://{}", listener.local_addr().unwrap());
         }));
-        let [data, mirror] = [(); 2].map(|()| Storage::new(Arc::new(MemoryDisk::new())).unwrap());
-        let storage = LedgerStorage { data, mirror };
-        let issuer = Issuer::open(test.network.clone(), ISSUER_KEY.clone(), storage, policy).unwrap();
-        tokio::spawn(issuer.serve(listener, std::future::pending()));
+        let issuer_host = Arc::new(IssuerHost { listener, disks: Default::default(), task: Mutex::default() });
+        issuer_host.restart(test.network.clone(), &ISSUER_KEY, policy, IssuerOptions::default());
         tokio::spawn(async {
             loop {
                 sleep(TICK_INTERVAL).await;
@@ -80,9 +116,32 @@ impl Network {
             withdrawal_delay: Duration::ZERO,
             max_delay: Duration::ZERO,
             withdrawn: Vec::new(),
+            issuer_keys: vec![ISSUER_KEY.get_public_key()],
             rng: StdRng::seed_from_u64(seed),
         };
-        Self { test, start_instant: Instant::now(), state: Arc::new(Mutex::new(state)) }
+        Self { test, start_instant: Instant::now(), state: Arc::new(Mutex::new(state)), issuer_host }
+    }
+
+    /// Restarts the issuer with a new key, of which no home knows. Returns an invitation code of that key.
+    pub fn rotate_issuer_key(&self, revokes: bool) -> String {
+        static NEXT_KEY: LazyLock<IssuerSecretKey> =
+            LazyLock::new(|| IssuerSecretKey::generate(&mut StdRng::seed_from_u64(1)));
+        let former_keys = Vec::from_iter((!revokes).then(|| ISSUER_KEY.clone()));
+        let issuer_keys =
+            Vec::from_iter([&*NEXT_KEY].into_iter().chain(&former_keys).map(IssuerSecretKey::get_public_key));
+        let set_keys = |grants: &mut wire::Grants| {
+            grants.issuer_keys = issuer_keys.iter().map(|key| key.to_der().into()).collect()
+        };
+        let keys = self.test.network.keys.edit_grants(&self.test.operator_keys, set_keys).unwrap();
+        let network = Arc::new(self.test.network.replace_keys(Some(&keys)).unwrap());
+        self.issuer_host.restart(
+            network,
+            &NEXT_KEY,
+            Policy::Invitations,
+            IssuerOptions { former_keys, ..Default::default() },
+        );
+        self.lock_state().issuer_keys = issuer_keys;
+        InvitationKey::new(&NEXT_KEY).generate_code(&mut self.lock_state().rng)
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -197,7 +256,9 @@ impl Network {
                     state.withdrawn.push(withdrawal.commitment.clone());
                     delay += state.withdrawal_delay;
                 }
-                let result = if state.cut_off_head.is_some() {
+                let result = if state.has_void_voucher(&self.test, &request) {
+                    Err(Rejection::new(RejectionCode::BadVoucher, "the voucher's key is not listed"))
+                } else if state.cut_off_head.is_some() {
                     state.uncommitted.push(request);
                     Err(Rejection::new(RejectionCode::NoQuorum, "the registry is cut off"))
                 } else {

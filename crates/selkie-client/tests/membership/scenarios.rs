@@ -16,13 +16,13 @@ use tokio::time::{sleep, timeout};
 use crate::network::{Home, Network};
 use crate::registry::UNBONDING_PERIOD;
 
-async fn withdraw_and_unbond(home: &Home) {
+pub async fn withdraw_and_unbond(home: &Home) {
     home.withdraw().await.unwrap();
     sleep(UNBONDING_PERIOD).await;
 }
 
 /// Returns a home whose `register` has spent a code, and has then found no registry.
-async fn fail_registration(network: &Network) -> Home {
+pub async fn fail_registration(network: &Network) -> Home {
     let home = network.create_home();
     network.cut_off_registry();
     assert!(home.register(Some(&network.create_code())).await.unwrap_err().is_retryable());

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 
 use parking_lot::Mutex;
-use selkie_protocol::{Hash, take_prefix};
+use selkie_protocol::{Hash, hash_bytes, take_prefix};
 use selkie_storage::{Location, SegmentId, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
@@ -12,14 +12,43 @@ use super::OpenError;
 use crate::codec;
 
 const SEGMENT: SegmentId = SegmentId { kind: "issuer", number: 0 };
+/// Its one record is a [`Pairing`].
+const PAIRING_SEGMENT: SegmentId = SegmentId { kind: "issuer-pairing-v1", number: 0 };
 
 /// A truncated hash, from which neither a credential nor an owner key can be recovered.
 type Digest = [u8; 16];
 
-#[derive(Default, Serialize, Deserialize)]
-struct Record {
+/// A page of a ledger with ten million claims has 20 MB.
+pub const PAGE_COUNT: u8 = 16;
+/// Stands for the message of a claim that two ledgers have bound to different ones, so that neither is signed any more.
+const NO_MESSAGE: Digest = [0; 16];
+
+/// A spent claim.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Record {
     claim: Digest,
     blinded_message: Digest,
+}
+
+impl Record {
+    pub fn new(claim: &Hash, blinded_message: &[u8]) -> Self {
+        Self { claim: take_prefix(claim), blinded_message: take_prefix(&hash_bytes(blinded_message)) }
+    }
+}
+
+/// Returns a value that does not depend on the order of `records`.
+pub fn compute_fingerprint(records: &[Record]) -> u128 {
+    let hash_record = |record: &Record| hash_bytes([record.claim, record.blinded_message].as_flattened());
+    records.iter().fold(0, |sum, record| sum ^ u128::from_le_bytes(take_prefix(&hash_record(record))))
+}
+
+/// Whether a second issuer can be spending the same claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pairing {
+    Single,
+    /// The ledger has never had the partner's records.
+    Joining,
+    Paired,
 }
 
 type Claims = HashMap<Digest, Digest>;
@@ -54,10 +83,7 @@ impl ClaimLedger {
                     record_count = claims.len() - held.len(),
                     "copying the ledger's missing records to {name}"
                 );
-                // An append of many records could be torn beyond what `read_claims` takes for a crash.
-                let records =
-                    claims.iter().map(|(&claim, &blinded_message)| codec::encode(&Record { claim, blinded_message }));
-                copy.replace(SEGMENT, records).map_err(|cause| OpenError::from_storage(name, cause))?;
+                write_claims(copy, &claims).map_err(|cause| OpenError::from_storage(name, cause))?;
             }
         }
         Ok(Self { claims: Mutex::new(claims), storage })
@@ -68,19 +94,71 @@ impl ClaimLedger {
         self.claims.lock().contains_key(&take_prefix(claim))
     }
 
-    /// Durably spends `claim` on the message with `message_hash`. Returns false if it is spent on another. Blocks.
-    pub fn spend_claim(&self, claim: &Hash, message_hash: &Hash) -> io::Result<bool> {
-        let record = Record { claim: take_prefix(claim), blinded_message: take_prefix(message_hash) };
+    /// Returns whether the ledger has `record`. Blocks.
+    pub fn has_record(&self, record: &Record) -> bool {
+        self.claims.lock().get(&record.claim) == Some(&record.blinded_message)
+    }
+
+    /// Durably adds `record`. Returns false if its claim is spent on another message. Blocks.
+    pub fn spend_claim(&self, record: Record) -> io::Result<bool> {
         let mut claims = self.claims.lock();
         if let Some(blinded_message) = claims.get(&record.claim) {
             return Ok(*blinded_message == record.blinded_message);
         }
-        for copy in [&self.storage.mirror, &self.storage.data] {
+        for copy in self.list_copies() {
             copy.append(SEGMENT, [codec::encode(&record)]).map_err(io::Error::other)?;
         }
         claims.insert(record.claim, record.blinded_message);
         Ok(true)
     }
+
+    /// Returns the records of one of [`PAGE_COUNT`] pages. Blocks.
+    pub fn list_page(&self, page_index: u8) -> Vec<Record> {
+        list_records(&self.claims.lock()).filter(|record| record.claim[0] % PAGE_COUNT == page_index).collect()
+    }
+
+    /// Durably adds the `records` of the partner's ledger. Blocks.
+    pub fn merge_records(&self, records: &[Record]) -> io::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let mut claims = self.claims.lock();
+        for record in records {
+            let message = claims.entry(record.claim).or_insert(record.blinded_message);
+            if *message != record.blinded_message {
+                *message = NO_MESSAGE;
+            }
+        }
+        self.list_copies().into_iter().try_for_each(|copy| write_claims(copy, &claims)).map_err(io::Error::other)
+    }
+
+    /// Returns the higher pairing of the two copies. Blocks.
+    pub fn read_pairing(&self) -> io::Result<Pairing> {
+        self.list_copies().into_iter().try_fold(Pairing::Single, |pairing, copy| {
+            let record = copy.scan_intact(PAIRING_SEGMENT).map_err(io::Error::other)?.pop();
+            Ok(record.map(|(_, record)| codec::decode(&record)).transpose()?.unwrap_or(pairing).max(pairing))
+        })
+    }
+
+    /// Blocks.
+    pub fn write_pairing(&self, pairing: Pairing) -> io::Result<()> {
+        let write_copy = |copy: &Storage| copy.replace(PAIRING_SEGMENT, [codec::encode(&pairing)]).map(drop);
+        self.list_copies().into_iter().try_for_each(write_copy).map_err(io::Error::other)
+    }
+
+    /// In the order of writing.
+    fn list_copies(&self) -> [&Storage; 2] {
+        [&self.storage.mirror, &self.storage.data]
+    }
+}
+
+fn list_records(claims: &Claims) -> impl Iterator<Item = Record> {
+    claims.iter().map(|(&claim, &blinded_message)| Record { claim, blinded_message })
+}
+
+/// An append of many records could be torn beyond what [`read_claims`] takes for a crash.
+fn write_claims(copy: &Storage, claims: &Claims) -> Result<(), StorageError> {
+    copy.replace(SEGMENT, list_records(claims).map(|record| codec::encode(&record))).map(drop)
 }
 
 /// Reads the copy in the directory of the option `name`. The last record of a claim counts. Blocks.

@@ -1,7 +1,9 @@
 //! The stake issuer: an HTTP service that blind-signs a voucher after its check, or for a released stake.
 
 mod invitation;
+mod keys;
 mod ledger;
+mod partner;
 #[cfg(test)]
 mod tests;
 
@@ -16,21 +18,25 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
+use bytes::Bytes;
 use parking_lot::Mutex;
+use prost::Message;
 use selkie_protocol::{Hash, Network, StatusStatement, hash_bytes, hash_parts};
 use selkie_storage::StorageError;
 use selkie_voucher::api::{
     ErrorResponse, HOOK_FAILURE_REASON, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH,
 };
-use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Statement, VoucherError};
+use selkie_voucher::{IssuerSecretKey, OwnerPublicKey, Statement, VoucherError};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use invitation::InvitationKey;
-use ledger::ClaimLedger;
+use keys::SigningKeys;
+use ledger::{ClaimLedger, Pairing, Record};
 pub use ledger::{LedgerStorage, repair_ledger};
+use partner::{PARTNER_PATH, Partner};
 pub use reqwest::Url;
 
 use crate::{run_blocking, serve_http};
@@ -59,12 +65,42 @@ pub enum Policy {
     Hook { url: Url },
 }
 
+/// Whether a second issuer serves the network.
+#[derive(Clone, Debug, Default)]
+pub enum Topology {
+    /// None does. A ledger that has had a partner is refused.
+    #[default]
+    Single,
+    /// The one at this base URL does, and names this one in turn.
+    Partner(Url),
+    /// This issuer continues without its partner, which then issues nothing.
+    TakeOver,
+}
+
+/// What most issuers do not need.
+#[derive(Default)]
+pub struct IssuerOptions {
+    /// Keys that a rotation has replaced but not revoked. Their invitation codes stay valid.
+    pub former_keys: Vec<IssuerSecretKey>,
+    /// Whether a second issuer serves the network.
+    pub topology: Topology,
+}
+
 /// Why the issuer cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     /// Its vouchers would be refused.
-    #[error("the issuer key does not match issuer.public_key in the network file")]
+    #[error("the issuer key does not match issuer.public_key in the network file, or the key that has replaced it")]
     WrongKey,
+    /// Its codes may be a thief's.
+    #[error("--former-key is not among the former issuer keys that the network file still accepts")]
+    WrongFormerKey,
+    /// Two issuers that serve alone would each honor a credential.
+    #[error("this issuer has a partner: pass --partner, or --take-over on only one of the two")]
+    MissingPartner,
+    /// It could honor a credential that the partner has spent.
+    #[error("--take-over needs a ledger that has been merged with the partner's, and this one never was")]
+    UnmergedLedger,
     /// Without its ledger, it could honor a credential twice.
     #[error("cannot open the issuer's ledger in {name}: {cause}")]
     ClaimLedger { name: &'static str, cause: io::Error },
@@ -74,9 +110,9 @@ pub enum OpenError {
          start takes the lost records from the other copy, and credentials that both have lost work once more"
     )]
     DamagedLedger { name: &'static str, cause: StorageError },
-    /// The hook could not be called.
-    #[error("cannot create the hook's HTTP client: {0}")]
-    Hook(reqwest::Error),
+    /// The hook or the partner could not be called.
+    #[error("cannot create the HTTP client: {0}")]
+    HttpClient(reqwest::Error),
 }
 
 impl OpenError {
@@ -92,10 +128,10 @@ impl OpenError {
 /// The issuer of one network.
 pub struct Issuer {
     network: Arc<Network>,
-    key: IssuerSecretKey,
-    invitation_key: InvitationKey,
+    keys: SigningKeys,
     check: Check,
-    ledger: ClaimLedger,
+    ledger: Arc<ClaimLedger>,
+    partner: Option<Partner>,
     request_permits: Semaphore,
     /// The hashes of the blinded messages that have a [`MessageGuard`].
     guarded_messages: Mutex<HashSet<Hash>>,
@@ -122,7 +158,7 @@ struct HookBody {
     credential: String,
 }
 
-struct Failure(StatusCode, String);
+struct Failure(StatusCode, ErrorResponse);
 
 impl Issuer {
     /// Opens the ledger in `storage`. Blocks.
@@ -132,41 +168,58 @@ impl Issuer {
         storage: LedgerStorage,
         policy: Policy,
     ) -> Result<Self, OpenError> {
-        if network.file.issuer.public_key.parse::<IssuerPublicKey>() != Ok(key.get_public_key()) {
-            return Err(OpenError::WrongKey);
-        }
+        Self::open_with(network, key, storage, policy, IssuerOptions::default())
+    }
+
+    /// [`Self::open`] with `options`.
+    pub fn open_with(
+        network: Arc<Network>,
+        key: IssuerSecretKey,
+        storage: LedgerStorage,
+        policy: Policy,
+        options: IssuerOptions,
+    ) -> Result<Self, OpenError> {
+        let keys = SigningKeys::new(&network, key, options.former_keys)?;
+        let create_client = || {
+            let builder = selkie_voucher::configure_http_client().redirect(reqwest::redirect::Policy::none());
+            builder.timeout(HOOK_TIMEOUT).build().map_err(OpenError::HttpClient)
+        };
         let check = match policy {
             Policy::Open => Check::Open,
             Policy::Invitations => Check::Invitations,
-            Policy::Hook { url } => {
-                let client = selkie_voucher::configure_http_client()
-                    .timeout(HOOK_TIMEOUT)
-                    .redirect(reqwest::redirect::Policy::none());
-                Check::Hook { url, client: client.build().map_err(OpenError::Hook)? }
-            }
+            Policy::Hook { url } => Check::Hook { url, client: create_client()? },
         };
-        let ledger = ClaimLedger::open(storage)?;
+        let ledger = Arc::new(ClaimLedger::open(storage)?);
+        update_pairing(&ledger, &options.topology)?;
+        let partner = match &options.topology {
+            Topology::Partner(url) => {
+                Some(Partner::new(url, create_client()?, &keys.list_keys()[0].secret_key, ledger.clone()))
+            }
+            Topology::Single | Topology::TakeOver => None,
+        };
         let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
-        let (invitation_key, guarded_messages) = (InvitationKey::new(&key), Mutex::default());
-        Ok(Self { network, invitation_key, key, check, ledger, request_permits, guarded_messages })
+        Ok(Self { network, keys, check, ledger, partner, request_permits, guarded_messages: Mutex::default() })
     }
 
     /// Serves HTTP on `listener` until `shutdown` completes.
     pub async fn serve(self, listener: TcpListener, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+        let issuer = Arc::new(self);
         let router = Router::new()
             .route(VOUCHERS_PATH, post(issue_voucher).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)))
             .route(REFUNDS_PATH, post(issue_refund).layer(DefaultBodyLimit::max(MAX_REFUND_BODY_BYTES)))
-            .with_state(Arc::new(self));
+            .route(PARTNER_PATH, post(answer_partner).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)))
+            .with_state(issuer.clone());
         // Requests are idempotent, so nothing is gained by waiting for open connections.
         tokio::select! {
             never = serve_http(listener, router, MAX_CONNECTION_COUNT) => match never {},
+            Some(never) = async { Some(issuer.partner.as_ref()?.follow_runs().await) } => match never {},
             () = shutdown => Ok(()),
         }
     }
 
     fn admit_request(&self) -> Result<SemaphorePermit<'_>, Failure> {
         let error = format!("the issuer has its limit of {MAX_CONCURRENT_REQUESTS} requests in progress");
-        self.request_permits.try_acquire().map_err(|_| Failure(StatusCode::TOO_MANY_REQUESTS, error))
+        self.request_permits.try_acquire().map_err(|_| Failure::new(StatusCode::TOO_MANY_REQUESTS, error))
     }
 
     /// Lets one request for `blinded_message` use the hook at a time. A phone takes a refusal as proof that its credential is
@@ -176,7 +229,7 @@ impl Issuer {
         let hash = hash_bytes(blinded_message);
         if !self.guarded_messages.lock().insert(hash) {
             let error = "another request for this blinded_message is in progress";
-            return Err(Failure(StatusCode::TOO_MANY_REQUESTS, error.into()));
+            return Err(Failure::new(StatusCode::TOO_MANY_REQUESTS, error));
         }
         Ok(Some(MessageGuard(self.clone(), hash)))
     }
@@ -188,7 +241,8 @@ impl Issuer {
         match &self.check {
             Check::Open => Ok(Vec::new()),
             Check::Invitations => {
-                let serial = self.invitation_key.verify_code(require_credential("an invitation code")?);
+                let code = require_credential("an invitation code")?;
+                let serial = self.keys.list_keys().iter().find_map(|key| key.invitation_key.verify_code(code));
                 let serial = serial.ok_or_else(|| Failure::forbid("the invitation code is not valid"))?;
                 Ok(vec![hash_parts("selkie invitation claim v1", &[&serial])])
             }
@@ -208,26 +262,48 @@ impl Issuer {
 
     /// Uses the private key only after `claims` are durably spent on `blinded_message`. Otherwise the holder of a spent
     /// claim could time any number of signatures that it does not get.
-    fn sign_message(
-        &self,
-        claims: impl IntoIterator<Item = Hash>,
-        blinded_message: &[u8],
+    async fn sign_message(
+        self: Arc<Self>,
+        claims: Vec<Hash>,
+        key_id: Option<String>,
+        blinded_message: Vec<u8>,
     ) -> Result<Json<IssueResponse>, Failure> {
-        let reject_message = |error: VoucherError| Failure(StatusCode::BAD_REQUEST, error.to_string());
-        self.key.check_blinded(blinded_message).map_err(reject_message)?;
-        claims.into_iter().try_for_each(|claim| self.spend_claim(&claim, blinded_message))?;
+        let reject_message = |error: VoucherError| Failure::new(StatusCode::BAD_REQUEST, error);
+        let key = self.keys.find_key(key_id.as_deref()).ok_or_else(|| self.refuse_key())?;
+        key.secret_key.check_blinded(&blinded_message).map_err(reject_message)?;
+        let records = Vec::from_iter(claims.iter().map(|claim| Record::new(claim, &blinded_message)));
+        let (ledger, first_record) = (self.ledger.clone(), records.first().copied());
+        if key.is_former && !run_blocking(move || first_record.is_some_and(|record| ledger.has_record(&record))).await {
+            return Err(self.refuse_key());
+        }
+        for record in records {
+            self.spend_claim(record).await?;
+        }
         #[cfg(test)]
         tests::SIGNATURE_COUNT.with(|count| count.update(|count| count + 1));
-        Ok(Json(IssueResponse { blind_signature: self.key.sign_blinded(blinded_message).map_err(reject_message)? }))
+        let secret_key = key.secret_key.clone();
+        let blind_signature = run_blocking(move || secret_key.sign_blinded(&blinded_message)).await;
+        Ok(Json(IssueResponse { blind_signature: blind_signature.map_err(reject_message)? }))
     }
 
-    fn spend_claim(&self, claim: &Hash, blinded_message: &[u8]) -> Result<(), Failure> {
-        match self.ledger.spend_claim(claim, &hash_bytes(blinded_message)) {
+    fn refuse_key(&self) -> Failure {
+        let (error, keys) =
+            ("key_id is not the issuer's current key".into(), self.network.keys.to_wire().encode_to_vec());
+        Failure(StatusCode::PRECONDITION_FAILED, ErrorResponse { error, keys })
+    }
+
+    async fn spend_claim(&self, record: Record) -> Result<(), Failure> {
+        let ledger = self.ledger.clone();
+        let result = match &self.partner {
+            Some(partner) => partner.spend_claim(record).await,
+            None => run_blocking(move || ledger.spend_claim(record)).await,
+        };
+        match result {
             Ok(true) => Ok(()),
-            Ok(false) => Err(Failure(StatusCode::CONFLICT, "the credential or refund is already used".into())),
+            Ok(false) => Err(Failure::new(StatusCode::CONFLICT, "the credential or refund is already used")),
             Err(error) => {
                 tracing::error!(%error, "cannot write the issuer's ledger");
-                Err(Failure(StatusCode::SERVICE_UNAVAILABLE, "the issuer cannot write its ledger".into()))
+                Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "the issuer cannot write its ledger"))
             }
         }
     }
@@ -252,15 +328,17 @@ async fn issue_voucher(
             "this issuer serves another network: ask the operator for the current network file",
         ));
     }
+    // The hook is not asked about a request that the phone has to repeat under another key.
+    issuer.keys.find_key(request.key_id.as_deref()).ok_or_else(|| issuer.refuse_key())?;
     let guard = issuer.guard_message(&request.blinded_message)?;
     let claims = issuer.check_credential(request.credential.as_deref()).await?;
-    let issuer = issuer.clone();
-    run_blocking(move || {
+    let signing = issuer.clone().sign_message(claims, request.key_id, request.blinded_message);
+    let task = tokio::spawn(async move {
         // The write continues if the connection ends.
         let _guard = guard;
-        issuer.sign_message(claims, &request.blinded_message)
-    })
-    .await
+        signing.await
+    });
+    task.await.map_err(|error| Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))?
 }
 
 async fn issue_refund(
@@ -268,15 +346,37 @@ async fn issue_refund(
     request: Result<Json<RefundRequest>, JsonRejection>,
 ) -> Result<Json<IssueResponse>, Failure> {
     let (Json(request), _permit) = (request?, issuer.admit_request()?);
-    let issuer = issuer.clone();
-    run_blocking(move || issuer.sign_message(Some(issuer.verify_refund(&request)?), &request.blinded_message)).await
+    let verifier = issuer.clone();
+    let (claim, request) = run_blocking(move || (verifier.verify_refund(&request), request)).await;
+    issuer.clone().sign_message(vec![claim?], request.key_id, request.blinded_message).await
+}
+
+async fn answer_partner(State(issuer): State<Arc<Issuer>>, body: Bytes) -> Result<Vec<u8>, Failure> {
+    let partner =
+        issuer.partner.as_ref().ok_or_else(|| Failure::new(StatusCode::GONE, "this issuer has no partner"))?;
+    partner.answer_request(&body).await.map_err(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied => Failure::forbid(error),
+        _ => Failure::new(StatusCode::SERVICE_UNAVAILABLE, error),
+    })
+}
+
+/// Refuses a `topology` in which `ledger` could lack a spent claim, and records any other.
+fn update_pairing(ledger: &ClaimLedger, topology: &Topology) -> Result<(), OpenError> {
+    let to_error = |cause| OpenError::ClaimLedger { name: "--data or --mirror", cause };
+    match (topology, ledger.read_pairing().map_err(to_error)?) {
+        (Topology::Partner(_), Pairing::Single) => ledger.write_pairing(Pairing::Joining).map_err(to_error),
+        (Topology::TakeOver, Pairing::Joining) => Err(OpenError::UnmergedLedger),
+        (Topology::TakeOver, Pairing::Paired) => ledger.write_pairing(Pairing::Single).map_err(to_error),
+        (Topology::Single, Pairing::Joining | Pairing::Paired) => Err(OpenError::MissingPartner),
+        _ => Ok(()),
+    }
 }
 
 /// Returns the canonical spelling of an accepted `credential`, if the hook's response has one.
 async fn call_hook(client: &reqwest::Client, url: &Url, credential: &str) -> Result<Option<String>, Failure> {
     let report_failure = |cause: &dyn std::fmt::Debug| {
         tracing::warn!(?cause, "the issuer's hook failed");
-        Failure(StatusCode::BAD_GATEWAY, HOOK_FAILURE_REASON.into())
+        Failure::new(StatusCode::BAD_GATEWAY, HOOK_FAILURE_REASON)
     };
     let report_error = |error: reqwest::Error| report_failure(&error.without_url());
     let request = client.post(url.clone()).json(&HookBody { credential: credential.into() });
@@ -319,20 +419,24 @@ fn parse_canonical_credential(body: &str) -> Option<String> {
 }
 
 impl Failure {
+    fn new(status: StatusCode, reason: impl ToString) -> Self {
+        Self(status, ErrorResponse { error: reason.to_string(), keys: Vec::new() })
+    }
+
     fn forbid(reason: impl ToString) -> Self {
-        Self(StatusCode::FORBIDDEN, reason.to_string())
+        Self::new(StatusCode::FORBIDDEN, reason)
     }
 }
 
 impl From<JsonRejection> for Failure {
     fn from(rejection: JsonRejection) -> Self {
         let is_too_large = rejection.status() == StatusCode::PAYLOAD_TOO_LARGE;
-        Self(if is_too_large { rejection.status() } else { StatusCode::BAD_REQUEST }, rejection.body_text())
+        Self::new(if is_too_large { rejection.status() } else { StatusCode::BAD_REQUEST }, rejection.body_text())
     }
 }
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (self.0, Json(ErrorResponse { error: self.1 })).into_response()
+        (self.0, Json(self.1)).into_response()
     }
 }

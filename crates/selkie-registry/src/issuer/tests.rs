@@ -1,3 +1,5 @@
+mod partners;
+
 use std::cell::Cell;
 use std::sync::Arc;
 
@@ -11,8 +13,10 @@ use selkie_storage::{Disk, DiskFault, MemoryDisk, Storage};
 use selkie_voucher::{BlindedVoucher, IssuerClient, IssuerError, OwnerKey, Voucher};
 use tokio::net::TcpListener;
 
-use super::{InvitationKey, Issuer, LedgerStorage, OpenError, Policy, repair_ledger};
-use crate::testing::{ISSUER_KEY, load_disk, make_handover, make_network, save_disk};
+use super::{InvitationKey, Issuer, IssuerOptions, LedgerStorage, OpenError, Policy, repair_ledger};
+use crate::testing::{
+    ISSUER_KEY, NEXT_ISSUER_KEY, load_disk, make_handover, make_network, rotate_issuer_key, save_disk,
+};
 
 thread_local! {
     /// The private-key operations of this thread.
@@ -239,16 +243,17 @@ async fn credentials_that_a_hook_returns_in_latin_1_do_not_collide() {
     }
 }
 
-#[test]
-fn private_key_is_used_only_for_a_signature_that_the_caller_gets() {
+#[tokio::test]
+async fn private_key_is_used_only_for_a_signature_that_the_caller_gets() {
     let disk = Arc::new(MemoryDisk::new());
     let storage = Storage::new(disk.clone()).unwrap();
     let issuer =
         Issuer::open(make_network(5).network, ISSUER_KEY.clone(), add_empty_mirror(storage), Policy::Invitations)
+            .map(Arc::new)
             .unwrap();
     for (byte, fault, status) in [(0xff, None, 400), (3, Some(DiskFault::Full), 503), (1, None, 200), (2, None, 409)] {
         disk.set_fault(fault);
-        let result = issuer.sign_message(Some([7; 32]), &[byte; 256]);
+        let result = issuer.clone().sign_message(vec![[7; 32]], None, vec![byte; 256]).await;
         assert_eq!(result.map_or_else(|failure| failure.0.as_u16(), |_| 200), status);
         assert_eq!(SIGNATURE_COUNT.take(), usize::from(status == 200), "status {status}");
     }
@@ -340,6 +345,55 @@ async fn refund_is_paid_after_300_replacements_of_a_replica() {
     let certificate = wire::MemberCertificate { handovers, ..wire::MemberCertificate::decode(&encoded[..]).unwrap() };
     let client = start_issuer(Policy::Invitations, &Arc::default()).await;
     assert_eq!(get_status(client.request_refund(&owner_key, &certificate.encode_to_vec(), &make_key(2)).await), 200);
+}
+
+#[tokio::test]
+async fn former_key_keeps_its_codes_and_only_repeats_signatures_unless_it_is_revoked() {
+    let (test, disks) = (make_network(5), [&Arc::default(), &Arc::default()]);
+    let [spent_code, code] = [(); 2].map(|()| InvitationKey::new(&ISSUER_KEY).generate_code(&mut rand::rng()));
+    let client = start_issuer_of(test.network.clone(), Policy::Invitations, disks).await;
+    assert_eq!(get_status(client.request_voucher(&make_key(1), Some(&spent_code)).await), 200);
+    let open_issuer = |revokes, former_keys| {
+        let network = Arc::new(test.network.replace_keys(Some(&rotate_issuer_key(&test, revokes))).unwrap());
+        let options = IssuerOptions { former_keys, ..IssuerOptions::default() };
+        Issuer::open_with(network, NEXT_ISSUER_KEY.clone(), open_copies(disks), Policy::Invitations, options)
+    };
+    assert!(matches!(open_issuer(true, vec![ISSUER_KEY.clone()]), Err(OpenError::WrongFormerKey)));
+
+    for (revokes, former_keys) in [(true, Vec::new()), (false, vec![ISSUER_KEY.clone()])] {
+        let (listener, url) = bind_loopback().await;
+        tokio::spawn(open_issuer(revokes, former_keys).unwrap().serve(listener, std::future::pending()));
+        let former = IssuerClient::new(&url, &test.network.file.issuer.public_key, &test.network.id.0).unwrap();
+        let current = former.clone().with_key(NEXT_ISSUER_KEY.get_public_key());
+        let Err(IssuerError::OtherKey { keys }) = former.request_voucher(&make_key(2), Some(&code)).await else {
+            panic!("the former key has signed a new voucher")
+        };
+        assert_eq!(test.network.verify_keys(&keys).unwrap(), rotate_issuer_key(&test, revokes));
+        assert_eq!(former.request_voucher(&make_key(1), Some(&spent_code)).await.is_ok(), !revokes);
+        for (credential, status) in [(&spent_code, 409), (&code, 200)] {
+            let result = current.request_voucher(&make_key(2), Some(credential)).await;
+            assert_eq!(get_status(result), if revokes { 403 } else { status });
+        }
+    }
+}
+
+#[tokio::test]
+async fn certificate_without_the_rotation_of_the_root_key_buys_no_refund() {
+    let (test, owner_key) = (make_network(5), make_key(1));
+    let network = Arc::new(test.network.replace_keys(Some(&test.rotate_root())).unwrap());
+    let client = start_issuer_of(network, Policy::Invitations, [&Arc::default(), &Arc::default()]).await;
+    let encoded = test.certify_status(StatusStatement::REFUNDED, owner_key.get_public_key().as_bytes(), 3);
+    let stolen = wire::Directory::decode(test.make_restored_directory(selkie_protocol::Timestamp(1)).encoded().clone());
+    let (stolen, roots) = (stolen.unwrap().handovers, test.rotate_root().to_wire().roots);
+    for (handovers, roots, status) in
+        [(stolen.clone(), Vec::new(), 403), (stolen, roots.clone(), 403), (Vec::new(), roots, 200)]
+    {
+        let certificate = wire::MemberCertificate { handovers, roots, ..Message::decode(&encoded[..]).unwrap() };
+        assert_eq!(
+            get_status(client.request_refund(&owner_key, &certificate.encode_to_vec(), &make_key(2)).await),
+            status
+        );
+    }
 }
 
 const FIXTURE: &str = "issuer-v1";

@@ -185,7 +185,8 @@ impl StateMachine {
         };
         Ok(match command {
             Command::Request(request) => {
-                let request = self.verifier.verify_blocking(&request);
+                let keys = self.applied.borrow().registry.get_directory().keys().clone();
+                let request = self.verifier.verify_blocking(&keys, &request);
                 self.modify_state(log_id, |applied| applied.registry.apply_request(&*request?))
             }
             Command::UnattestedOrder(order) => {

@@ -67,7 +67,7 @@ impl Node {
         if !self.is_leader() && !matches!(encoded.body, Some(registry_request::Body::Command(_))) {
             return None;
         }
-        let request = match self.machine.verifier.verify_request(&encoded).await {
+        let request = match self.verify_request(&encoded).await {
             Ok(request) => request,
             Err(rejection) => return Some(Err(rejection)),
         };
@@ -79,6 +79,14 @@ impl Node {
             _ if self.is_leader() => Some(self.submit_request(encoded, request).await),
             _ => None,
         }
+    }
+
+    /// Takes the newest key list within reach, because the state of a recovering replica can precede a revocation.
+    async fn verify_request(&self, encoded: &wire::RegistryRequest) -> Result<Arc<Request>, Rejection> {
+        let published = self.machine.network.select_keys(&self.host.directory.borrow()).clone();
+        let applied = self.read_registry(|registry| registry.get_directory().keys().clone());
+        let keys = if published.supersedes(&applied) { published } else { applied };
+        self.machine.verifier.verify_request(&keys, encoded).await
     }
 
     async fn answer_call(self: &Arc<Self>, encoded: Option<wire::RegistryRequest>) -> Result<Body, Rejection> {
@@ -93,7 +101,7 @@ impl Node {
         ) {
             self.check_serving_phones()?;
         }
-        let request = self.machine.verifier.verify_request(&encoded).await?;
+        let request = self.verify_request(&encoded).await?;
         let outcome = match &*request {
             Request::GetStatus => Outcome::Done,
             Request::GetBucket { bucket_index } => return self.get_bucket(*bucket_index).await.map(Body::Bucket),
@@ -205,7 +213,8 @@ impl Node {
         .await
         .ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, "too few replicas signed the member certificate"))?;
         let (owner_key, handovers) = (Bytes::copy_from_slice(owner_key), decode_directory(&directory).handovers);
-        Ok(wire::MemberCertificate { owner_key, handovers, signatures }.encode_to_vec().into())
+        let roots = replicas.roots().records().to_vec();
+        Ok(wire::MemberCertificate { owner_key, handovers, signatures, roots }.encode_to_vec().into())
     }
 
     /// Returns the leader if it runs, a majority is reachable, and the leader reports that a majority follows it.

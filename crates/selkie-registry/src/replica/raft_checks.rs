@@ -13,9 +13,8 @@ use tokio::time::Instant;
 
 use super::encoding::encode_entry;
 use super::node::Node;
-use super::replacement::collect_key_ids;
 use crate::raft::{Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote};
-use crate::state::decode_directory;
+use crate::state::{collect_key_ids, decode_directory};
 
 /// How far a term may exceed what two other replicas have. Exhausting the terms then takes 2^44 elections.
 const MAX_TERM_STEP: u64 = 1 << 20;

@@ -11,16 +11,15 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use bytes::Bytes;
 use openraft::ChangeMembers;
-use selkie_protocol::{PublicKey, RelayId, compute_signing_quorum, wire};
+use selkie_protocol::{RelayId, compute_signing_quorum, wire};
 use tokio::time::{sleep, timeout};
 
 use super::calls::MAX_LAG_HEIGHT;
 use super::messages::Attestation;
 use super::node::Node;
 use crate::raft::{Command, Raft};
-use crate::state::Registry;
+use crate::state::{Registry, collect_key_ids};
 
 const STEP_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A step that has not committed after this long is planned again.
@@ -33,11 +32,6 @@ pub enum ReplacementStep {
     SetNodes(BTreeSet<u32>),
     CommitHandover,
     SetVoters(BTreeSet<u32>),
-}
-
-/// Returns the relay ids of a handover's `public_keys`.
-pub fn collect_key_ids(public_keys: &[Bytes]) -> BTreeSet<u32> {
-    public_keys.iter().flat_map(|key| PublicKey::from_bytes(key)).map(|key| key.relay_id().0).collect()
 }
 
 fn collect_replica_ids(registry: &Registry) -> BTreeSet<u32> {

@@ -4,6 +4,7 @@ mod checkpoints;
 mod credit;
 mod findings;
 mod gateways;
+mod keys;
 mod leaves;
 mod members;
 mod observations;
@@ -41,7 +42,7 @@ pub use observations::{
 pub use requests::{Outcome, Preview};
 pub use restore::PublishedChain;
 use roster::DirectoryEditor;
-pub use roster::decode_directory;
+pub use roster::{collect_key_ids, decode_directory};
 pub use suspensions::Absences;
 use withdrawals::Withdrawals;
 

@@ -41,7 +41,7 @@ impl Registry {
         }
         // A refused handover also ends the change.
         let next_keys = self.metadata.next_replicas.take().filter(|keys| *keys != handover.public_keys);
-        self.directory = self.edit_directory().add_handover(handover)?;
+        self.directory = self.edit_directory().add_handover(handover, self.directory.keys())?;
         self.metadata.next_replicas = next_keys;
         Ok(())
     }

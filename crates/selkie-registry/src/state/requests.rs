@@ -73,6 +73,7 @@ enum Change<'a> {
     Refund(Member),
     Slash(Member, &'a IdentitySecret),
     Command { digest: Hash, directory: Arc<Directory>, next_replicas: Option<Vec<Bytes>> },
+    Keys(Arc<Directory>),
 }
 
 enum RelocationTarget<'a> {
@@ -141,7 +142,16 @@ impl Registry {
                 self.plan_location(commitment, owner_key, *vacated_leaf_index, avoided_leaves)?
             }
             Request::Slash { commitment, secret } => self.plan_slashing(commitment, secret)?,
-            Request::Command { sequence, action, digest } => self.plan_command(*sequence, action, *digest)?,
+            Request::Command { sequence, action, digest, controls_registry } => {
+                let plan = self.plan_command(*sequence, action, *digest)?;
+                if let (Plan::Change(Change::Command { directory, .. }), false) = (&plan, controls_registry) {
+                    self.edit_directory().check_routine_change(directory)?;
+                }
+                plan
+            }
+            // It has no sequence and ignores a pending replacement, so that a thief's commands cannot delay it.
+            Request::ChangeKeys { keys } if *keys == **self.directory.keys() => Plan::Settled(Ok(Outcome::Done)),
+            Request::ChangeKeys { keys } => Plan::Change(Change::Keys(self.edit_directory().change_keys(keys)?)),
             Request::GetBucket { .. } | Request::GetStatus => return Err(Rejection::malformed("request is a query")),
         };
         let pending = &self.metadata.pending;
@@ -324,6 +334,10 @@ impl Registry {
                 self.metadata.next_replicas = next_replicas;
                 self.metadata.command_sequence += 1;
                 self.metadata.last_command_digest = digest;
+                Outcome::Done
+            }
+            Change::Keys(directory) => {
+                self.directory = directory;
                 Outcome::Done
             }
         }

@@ -138,7 +138,8 @@ impl Registry {
         }
         let public_keys = replicas.iter().map(|entry| entry.public_key.clone()).collect();
         let handover = sign_restore(operator_keys, self.directory.replicas(), public_keys, restore_time);
-        self.directory = self.edit_directory().add_handover(handover).map_err(to_invalid_data)?;
+        let keys = self.network.select_keys(&self.directory);
+        self.directory = self.edit_directory().add_handover(handover, keys).map_err(to_invalid_data)?;
         self.open_uncertain_period(chain);
         self.metadata.next_replicas = None;
         // Relays have seen the commands since the backup, and must not be able to replay them.

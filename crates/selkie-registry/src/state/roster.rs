@@ -1,10 +1,12 @@
 //! Edits of the relay directory. None of them changes the roster of an epoch that a checkpoint has leased.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{
-    Directory, Epoch, MIN_RELAY_COUNT, Network, PublicKey, Rejection, RejectionCode, RelayId, RelayInfo, wire,
+    Directory, Epoch, KeyList, MIN_RELAY_COUNT, Network, PublicKey, Rejection, RejectionCode, RelayId, RelayInfo, wire,
 };
 
 use super::credit::set_initial_credit;
@@ -140,16 +142,18 @@ impl DirectoryEditor<'_> {
         }
     }
 
-    /// Installs the next replica set, if a majority of the current one has signed `handover`.
-    pub fn add_handover(&self, handover: wire::ReplicaHandover) -> Result<Arc<Directory>, Rejection> {
-        let replicas = self.directory.replicas().apply_handover(&handover)?;
-        for relay_id in replicas.ids() {
-            self.get_admitted_relay(relay_id)?;
-        }
-        Ok(self.edit_directory(|directory| {
+    /// Installs the next replica set and `keys`, if a quorum of the current set or their root key has signed `handover`.
+    pub fn add_handover(&self, handover: wire::ReplicaHandover, keys: &KeyList) -> Result<Arc<Directory>, Rejection> {
+        let replica_ids = collect_key_ids(&handover.public_keys);
+        let directory = self.try_edit_directory(|directory| {
             directory.handovers.push(handover);
-            directory.standby_ids.retain(|&id| !replicas.contains(RelayId(id)));
-        }))
+            directory.standby_ids.retain(|id| !replica_ids.contains(id));
+            if keys.supersedes(self.directory.keys()) {
+                directory.keys = Some(keys.to_wire());
+            }
+        })?;
+        directory.replicas().ids().try_for_each(|relay_id| self.get_admitted_relay(relay_id).map(drop))?;
+        Ok(directory)
     }
 
     /// Replaces the list of standbys.
@@ -229,9 +233,13 @@ impl DirectoryEditor<'_> {
     }
 
     pub fn edit_directory(&self, edit: impl FnOnce(&mut wire::Directory)) -> Arc<Directory> {
+        self.try_edit_directory(edit).expect("each edit is validated")
+    }
+
+    pub fn try_edit_directory(&self, edit: impl FnOnce(&mut wire::Directory)) -> Result<Arc<Directory>, Rejection> {
         let mut directory = decode_directory(self.directory);
         edit(&mut directory);
-        Arc::new(Directory::decode(self.network, directory.encode_to_vec().into()).expect("each edit is validated"))
+        Directory::decode(self.network, directory.encode_to_vec().into()).map(Arc::new)
     }
 }
 
@@ -241,6 +249,11 @@ fn check_size(directory: Arc<Directory>) -> Result<Arc<Directory>, Rejection> {
         return Err(to_conflict(format!("the directory would exceed {max_bytes} bytes")));
     }
     Ok(directory)
+}
+
+/// Returns the relay ids of a handover's `public_keys`.
+pub fn collect_key_ids(public_keys: &[Bytes]) -> BTreeSet<u32> {
+    public_keys.iter().flat_map(|key| PublicKey::from_bytes(key)).map(|key| key.relay_id().0).collect()
 }
 
 /// Returns the wire form of `directory`.

@@ -63,6 +63,7 @@ impl ChainState {
         let snapshot = copy_message(snapshot)?;
         let signed = require_field("checkpoint", snapshot.checkpoint)?;
         let directory = Arc::new(Directory::decode(network, snapshot.directory)?);
+        directory.replicas().check_under_roots(network.keys.roots())?;
         let checkpoint = Arc::new(directory.verify_head(&signed)?);
         let tree = UpperTree::from_bucket_roots(&decode_nodes("bucket_roots", &snapshot.bucket_roots)?)
             .ok()
@@ -187,7 +188,7 @@ impl ChainState {
 
     /// Returns whether this chain stays in place of the one whose head is `restored`, which names `directory`.
     pub fn blocks_restore(&self, restored: &Checkpoint, directory: &Directory) -> bool {
-        self.directory().replicas().restore_time() < directory.replicas().restore_time()
+        self.directory().replicas().revocation_time() < directory.replicas().revocation_time()
             && restored.is_blocked_by(self.checkpoint())
     }
 
@@ -195,7 +196,7 @@ impl ChainState {
     /// or is a conditional one.
     pub fn export_restored_head(&mut self) -> Option<wire::ChainSnapshot> {
         let [base_time, head_time] =
-            [&self.base, &self.head].map(|version| version.directory.replicas().restore_time());
+            [&self.base, &self.head].map(|version| version.directory.replicas().revocation_time());
         let is_conditional = self.base.checkpoint.restore_kind == wire::RestoreKind::Conditional;
         (base_time < head_time || is_conditional).then(|| self.get_hashed_head().to_snapshot())
     }
@@ -240,7 +241,8 @@ impl VerifiedUpdate {
         } else {
             Arc::new(Directory::decode(network, update.directory.clone())?)
         };
-        directory.replicas().check_unrevoked(previous_directory.replicas().restore_time())?;
+        directory.replicas().check_continues(previous_directory.replicas())?;
+        directory.replicas().check_under_roots(network.keys.roots())?;
         let checkpoint = Arc::new(directory.verify_head(&signed)?);
         if checkpoint.previous_hash != *previous_hash {
             return Err(refuse_mismatch("the head", &checkpoint));

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 use selkie_protocol::wire::registry_message;
-use selkie_protocol::{Checkpoint, Directory, Network, Rejection, RelayId, hash_bytes, wire};
+use selkie_protocol::{Checkpoint, Directory, Network, Rejection, RelayId, extract_wall_time, hash_bytes, wire};
 
 use super::chain_state::ChainState;
 use super::send_registry_message;
@@ -37,15 +37,19 @@ pub struct Blocker {
 pub fn make_head(chain_state: Option<&ChainState>) -> wire::ChainHead {
     let describe_chain_state = |chain_state: &ChainState| {
         let directory = wire::Directory::decode(chain_state.directory().encoded().clone());
-        let handovers = directory.expect("a Directory was decoded from these bytes").handovers;
-        wire::ChainHead { checkpoint: Some(chain_state.signed_checkpoint().clone()), handovers }
+        let wire::Directory { handovers, keys, .. } = directory.expect("a Directory was decoded from these bytes");
+        wire::ChainHead { checkpoint: Some(chain_state.signed_checkpoint().clone()), handovers, keys }
     };
     chain_state.map(describe_chain_state).unwrap_or_default()
 }
 
-/// Verifies `handovers`, and returns a directory without relays, which verifies their replicas' checkpoints.
-pub fn verify_handovers(network: &Network, handovers: Vec<wire::ReplicaHandover>) -> Result<Directory, Rejection> {
-    Directory::decode(network, wire::Directory { handovers, ..wire::Directory::default() }.encode_to_vec().into())
+/// Verifies `handovers` under `keys`, and returns a directory without relays, which verifies their replicas' checkpoints.
+pub fn verify_handovers(
+    network: &Network,
+    handovers: Vec<wire::ReplicaHandover>,
+    keys: Option<wire::KeyList>,
+) -> Result<Directory, Rejection> {
+    Directory::decode(network, wire::Directory { handovers, keys, ..Default::default() }.encode_to_vec().into())
 }
 
 /// Returns the checkpoint in `signed`, unverified, if the chain of `chain_state` cannot have it.
@@ -56,7 +60,8 @@ fn find_contradiction(chain_state: &ChainState, signed: &wire::SignedCheckpoint)
         || own_encoded.is_some_and(|encoded| hash_bytes(encoded) != claimed.hash);
     // The chain that a restore has replaced may contradict the restored one. The restore's time can be in the future.
     let replicas = chain_state.directory().replicas();
-    let is_after_restore = claimed.time > replicas.restore_time() || claimed.replica_set_version >= replicas.version();
+    let is_after_restore =
+        claimed.time > extract_wall_time(replicas.restore_time()) || claimed.replica_set_version >= replicas.version();
     (is_contradiction && is_after_restore).then_some(claimed)
 }
 
@@ -85,11 +90,11 @@ impl Conflicts {
         head: wire::ChainHead,
     ) {
         self.check_restore(context, chain_state, peer, &head);
-        let wire::ChainHead { checkpoint, handovers } = head;
+        let wire::ChainHead { checkpoint, handovers, keys } = head;
         let Some(signed) = checkpoint.filter(|signed| find_contradiction(chain_state, signed).is_some()) else {
             return self.peer_heights.retain(|&diverged, _| Some(diverged) != peer);
         };
-        if let Ok(directory) = verify_handovers(&context.network, handovers) {
+        if let Ok(directory) = verify_handovers(&context.network, handovers, keys) {
             self.check_checkpoint(context, chain_state, peer, &signed, &directory);
         }
     }
@@ -106,8 +111,9 @@ impl Conflicts {
             && let Some(signed) = &head.checkpoint
             && let Ok(claimed) = Checkpoint::decode(&signed.checkpoint)
             && chain_state.checkpoint().is_blocked_by(&claimed)
-            && let Ok(directory) = verify_handovers(&context.network, head.handovers.clone())
-            && directory.replicas().restore_time() < chain_state.directory().replicas().restore_time()
+            && let Ok(directory) = verify_handovers(&context.network, head.handovers.clone(), head.keys.clone())
+            && directory.replicas().check_under_roots(chain_state.directory().keys().roots()).is_ok()
+            && directory.replicas().revocation_time() < chain_state.directory().replicas().revocation_time()
             && directory.verify_checkpoint(signed).is_ok()
         {
             self.blocker = Some(Blocker { height: claimed.height, relay_id: peer });
@@ -133,7 +139,8 @@ impl Conflicts {
         let own_replicas = chain_state.directory().replicas();
         let Some(Checkpoint { height, replica_set_version, .. }) =
             find_contradiction(chain_state, signed).filter(|_| {
-                directory.replicas().restore_time() == own_replicas.restore_time()
+                directory.replicas().revocation_time() == own_replicas.revocation_time()
+                    && !directory.keys().roots().conflicts_with(own_replicas.roots())
                     && directory.verify_checkpoint(signed).is_ok()
             })
         else {

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use selkie_protocol::wire::{chain_message::Body, registry_request};
 use selkie_protocol::{
-    Directory, Evidence, Hash, NetworkId, Rejection, RejectionCode, RelayId, Timestamp, hash_parts, require_field,
-    split_chunks, wire,
+    Directory, Evidence, Hash, NetworkId, Rejection, RejectionCode, RelayId, Timestamp, extract_wall_time, hash_parts,
+    require_field, split_chunks, wire,
 };
 use selkie_rln::IdentitySecret;
 use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
@@ -281,7 +281,8 @@ impl EvidencePool {
         head_time: Timestamp,
     ) {
         let is_restored = std::mem::replace(&mut self.restore_time, restore_time) != restore_time;
-        let is_repeated = is_restored || head_time < restore_time + context.network.parameters().evidence_retention();
+        let is_repeated = is_restored
+            || head_time < extract_wall_time(restore_time) + context.network.parameters().evidence_retention();
         while let Some((_, id)) =
             self.settled.pop_front_if(|(time, _)| is_restored || *time + SETTLED_LIFETIME <= head_time)
         {

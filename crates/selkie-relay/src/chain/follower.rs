@@ -9,7 +9,8 @@ use prost::Message;
 use rand::seq::{IteratorRandom, SliceRandom};
 use selkie_protocol::wire::{chain_message::Body, registry_message};
 use selkie_protocol::{
-    Checkpoint, Directory, DirectoryHistory, Hash, Network, Rejection, RelayId, Timestamp, require_field, wire,
+    Checkpoint, Directory, DirectoryHistory, Hash, Network, Rejection, RelayId, Timestamp, compute_root_start_time,
+    require_field, wire,
 };
 use selkie_storage::{Integrity, PreservedSegment, SegmentId, Storage, StorageError};
 
@@ -68,7 +69,7 @@ pub struct Follower {
     /// When to ask for updates next; set while some peer claims a greater height.
     fetch_time: Option<Duration>,
     history_fetch_time: Duration,
-    /// The unverified time of the restore that each peer has claimed, for as long as this chain lacks it.
+    /// The unverified time of the restore or root rotation that each peer has claimed, for as long as this chain lacks it.
     claimed_restore_times: BTreeMap<RelayId, Timestamp>,
     restore_fetch_time: Duration,
     report_time: Duration,
@@ -123,7 +124,7 @@ impl Follower {
         let mut chain_states = [self.chain_state.take(), previous];
         chain_states.sort_by_key(|chain_state| {
             let replicas = chain_state.as_ref()?.directory().replicas();
-            Some((replicas.restore_time(), replicas.version(), chain_state.as_ref()?.checkpoint().height))
+            Some((replicas.revocation_time(), replicas.version(), chain_state.as_ref()?.checkpoint().height))
         });
         if let [Some(earlier), Some(later)] = &chain_states
             && earlier.blocks_restore(later.checkpoint(), later.directory())
@@ -208,9 +209,11 @@ impl Follower {
 
     /// Compares the head of `peer`, which is `None` for a relay outside the directory, with this chain.
     pub fn handle_head(&mut self, context: &mut Context, peer: Option<RelayId>, head: wire::ChainHead) {
-        let restore_time = Timestamp(head.handovers.iter().map(|handover| handover.restore_time_ms).max().unwrap_or(0));
+        let root_start_time = compute_root_start_time(head.keys.as_ref().map_or(0, |keys| keys.roots.len()));
+        let restore_times = head.handovers.iter().map(|handover| Timestamp(handover.restore_time_ms));
+        let restore_time = restore_times.fold(root_start_time, Timestamp::max);
         if let Some(peer) = peer.filter(|&peer| context.peers.is_linked(peer))
-            && restore_time > self.get_directory().replicas().restore_time()
+            && restore_time > self.get_directory().replicas().revocation_time()
         {
             if self.claimed_restore_times.is_empty() {
                 self.restore_fetch_time = context.uptime + RESTORE_FETCH_INTERVAL;
@@ -315,11 +318,14 @@ impl Follower {
             self.conflicts.check_checkpoint(context, chain_state, peer, signed, &directory);
         }
         let (replicas, own_replicas) = (directory.replicas(), self.get_directory().replicas());
-        if replicas.restore_time() != own_replicas.restore_time() {
+        if !replicas.roots().extends(own_replicas.roots()) {
+            return Ok(false);
+        }
+        if replicas.revocation_time() != own_replicas.revocation_time() {
             let restored = Checkpoint::decode(&require_field("checkpoint", snapshot.checkpoint.as_ref())?.checkpoint)?;
             let is_blocked =
                 self.chain_state().is_some_and(|chain_state| chain_state.blocks_restore(&restored, &directory));
-            return Ok(replicas.restore_time() > own_replicas.restore_time() && !is_blocked);
+            return Ok(replicas.revocation_time() > own_replicas.revocation_time() && !is_blocked);
         }
         let is_old_enough = self.chain_state.is_none() || Timestamp(claimed.time_ms) <= context.now - MIN_SNAPSHOT_AGE;
         let is_later = claimed.height > self.get_height() && replicas.version() >= own_replicas.version();
@@ -485,7 +491,7 @@ impl Follower {
 
     /// Asks for the snapshot of a chain with a later restore. That chain can be lower than this one, and not grow.
     fn fetch_restore(&mut self, context: &mut Context) {
-        let own_time = self.get_directory().replicas().restore_time();
+        let own_time = self.get_directory().replicas().revocation_time();
         self.claimed_restore_times.retain(|&peer, time| *time > own_time && context.peers.is_linked(peer));
         if !self.claimed_restore_times.is_empty()
             && context.is_due(self.restore_fetch_time)

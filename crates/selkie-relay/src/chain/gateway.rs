@@ -6,8 +6,7 @@ use std::time::Duration;
 use lru::LruCache;
 use selkie_protocol::wire::{registry_request, registry_response, reply};
 use selkie_protocol::{Directory, Network, Rejection, RejectionCode, RelayId, require_field, wire};
-use selkie_registry::{Request, verify_request};
-use selkie_voucher::IssuerPublicKey;
+use selkie_registry::{Request, RequestKeys, verify_request};
 
 use super::calls::{Calls, Outcome, Target, list_replicas};
 use super::request_queue::RequestQueue;
@@ -40,8 +39,7 @@ struct VoucherUse {
 pub struct Gateway {
     queue: RequestQueue,
     calls: Calls<Caller>,
-    /// `None` if the network file's key is invalid, which the replicas report.
-    issuer_key: Option<IssuerPublicKey>,
+    keys: RequestKeys,
     /// By owner key.
     used_vouchers: LruCache<[u8; 32], VoucherUse>,
 }
@@ -51,7 +49,7 @@ impl Gateway {
         Self {
             queue: RequestQueue::new(CREDIT_PER_SECOND),
             calls: Calls::new(),
-            issuer_key: network.file.issuer.public_key.parse().ok(),
+            keys: RequestKeys::new(network, &network.keys),
             used_vouchers: LruCache::new(MAX_USED_VOUCHER_COUNT),
         }
     }
@@ -70,6 +68,10 @@ impl Gateway {
     }
 
     pub fn flush(&mut self, context: &mut Context, directory: &Directory) {
+        let list = context.network.select_keys(directory);
+        if !self.keys.has_list(list) {
+            self.keys = RequestKeys::new(&context.network, list);
+        }
         while self.calls.len() < MAX_CALL_COUNT
             && let Some(request) = self.queue.pop_request(context)
         {
@@ -101,8 +103,11 @@ impl Gateway {
         if matches!(request.body, Some(registry_request::Body::Slash(_) | registry_request::Body::GetBucket(_))) {
             return Err(Rejection::new(RejectionCode::Unauthorized, "only relays send slash and get_bucket"));
         }
-        let Some(issuer_key) = &self.issuer_key else { return Ok(None) };
-        let Request::Register { owner_key, .. } = verify_request(&context.network, issuer_key, request)? else {
+        // The replicas report an invalid key in the network file.
+        if !self.keys.has_issuer_key() {
+            return Ok(None);
+        }
+        let Request::Register { owner_key, .. } = verify_request(&context.network, &self.keys, request)? else {
             return Ok(None);
         };
         match self.used_vouchers.get(owner_key.as_bytes()) {

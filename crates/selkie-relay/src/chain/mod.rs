@@ -235,9 +235,9 @@ impl Chain {
     /// Runs `update`, and then acts on the restore and the slashings that it has added to the chain.
     fn update_chain(&mut self, context: &mut Context, update: impl FnOnce(&mut Self, &mut Context)) {
         context.trigger_timer(Timer::Chain);
-        let restore_time = self.get_directory().replicas().restore_time();
+        let restore_time = self.get_directory().replicas().revocation_time();
         update(self, context);
-        if restore_time != self.get_directory().replicas().restore_time() {
+        if restore_time != self.get_directory().replicas().revocation_time() {
             self.trees.cache.clear_buckets();
             self.follower.conflicts = Conflicts::default();
             self.follower.announce_restore(context);

@@ -29,9 +29,9 @@ fn is_stale(context: &Context, head_time: Timestamp) -> bool {
 
 /// Returns whether replicas that `network` has not revoked have signed the directory of `snapshot`.
 fn has_signed_directory(network: &Network, snapshot: &wire::ChainSnapshot) -> Option<bool> {
-    let signers =
-        verify_handovers(network, wire::Directory::decode(snapshot.directory.clone()).ok()?.handovers).ok()?;
-    signers.replicas().check_unrevoked(network.get_restore_time(&signers)).ok()?;
+    let wire::Directory { handovers, keys, .. } = wire::Directory::decode(snapshot.directory.clone()).ok()?;
+    let signers = verify_handovers(network, handovers, keys).ok()?;
+    network.check_unrevoked(signers.replicas(), &signers).ok()?;
     let checkpoint = signers.verify_checkpoint(snapshot.checkpoint.as_ref()?).ok()?;
     Some(checkpoint.directory_hash == hash_bytes(&snapshot.directory))
 }

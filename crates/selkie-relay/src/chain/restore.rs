@@ -7,28 +7,46 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use selkie_protocol::{Checkpoint, Network, Rejection, RelayId, hash_bytes, wire};
-use selkie_registry::{PublishedChain, RestoreFile, RestoreOrder, Restored, restore_backup};
+use selkie_protocol::{Checkpoint, Network, Rejection, RelayId, encode_nodes, hash_bytes, wire};
+use selkie_registry::{PublishedChain, RestoreFile, RestoreOrder, Restored, describe_backup, restore_backup};
 use selkie_storage::{MemoryDisk, Storage};
 
 use super::chain_state::ChainState;
 use super::follower::{Follower, ONLY_RESTORE_RECORD, SEGMENT};
 
-/// `storage` holds copies of a replica's registry files and of a relay's chain, which this changes. Writes a
-/// [`RestoreFile`] to `output`, and returns the chain as it was.
+/// `storage` holds copies of a replica's registry files and, if `has_chain`, of a relay's chain, which this changes.
+/// Writes a [`RestoreFile`] to `output`, and returns the chain as it was.
 pub async fn restore_registry(
     order: &RestoreOrder,
     storage: &Storage,
+    has_chain: bool,
     output: Storage,
 ) -> io::Result<(PublishedChain, Restored)> {
-    let mut follower = Follower::load(&order.network, storage).map_err(io::Error::other)?;
-    let chain_state =
-        follower.chain_state_mut().ok_or_else(|| io::Error::other("the chain has no checkpoint of this network"))?;
-    let chain = describe_chain(chain_state).map_err(io::Error::other)?;
-    let restored = restore_backup(order, &chain, storage).await?;
-    chain_state.apply_update(&order.network, &restored.update).map_err(io::Error::other)?;
+    let (chain, restored, records) = if has_chain {
+        let mut follower = Follower::load(&order.network, storage).map_err(io::Error::other)?;
+        let chain_state = follower.chain_state_mut().ok_or_else(|| {
+            io::Error::other(
+                "the chain has no checkpoint of this network, or only those that a revoked key has restored",
+            )
+        })?;
+        let chain = describe_chain(chain_state).map_err(io::Error::other)?;
+        let restored = restore_backup(order, &chain, storage).await?;
+        chain_state.apply_update(&order.network, &restored.update).map_err(io::Error::other)?;
+        (chain, restored, chain_state.export_records())
+    } else {
+        let chain = describe_backup(&order.network, storage)?;
+        let restored = restore_backup(order, &chain, storage).await?;
+        let wire::ChainUpdate { checkpoint, directory, .. } = restored.update.clone();
+        let snapshot =
+            wire::ChainSnapshot { checkpoint, directory, bucket_roots: encode_nodes(&restored.bucket_roots) };
+        (
+            chain,
+            restored,
+            ChainState::from_snapshot(&order.network, &snapshot).map_err(io::Error::other)?.export_records(),
+        )
+    };
     let file = RestoreFile { storage: output, restore_time: restored.restore_time };
-    file.write_records(&order.network, chain_state.export_records().iter().map(Message::encode_to_vec), storage)?;
+    file.write_records(&order.network, records.iter().map(Message::encode_to_vec), storage)?;
     Ok((chain, restored))
 }
 
@@ -41,7 +59,7 @@ pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage:
     let load_follower = |storage: &Storage| Follower::load(network, storage).map_err(io::Error::other);
     let follower = load_follower(storage)?;
     let (segment, mut directory) = (file.get_segment(), follower.get_directory().clone());
-    let is_new_restore = directory.replicas().restore_time() < file.restore_time;
+    let is_new_restore = directory.replicas().revocation_time() < file.restore_time;
     if is_new_restore {
         let (records, staging) =
             (file.read_chain()?, Storage::new(Arc::new(MemoryDisk::new())).map_err(io::Error::other)?);
@@ -49,8 +67,12 @@ pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage:
         let restored = load_follower(&staging)?;
         directory = restored.get_directory().clone();
         if directory.replicas().restore_time() != file.restore_time {
-            return Err(io::Error::other(format!("{segment} belongs to another network, or was renamed; delete it")));
+            return Err(io::Error::other(format!(
+                "{segment} belongs to another network, is signed by a revoked key, or was renamed; delete it"
+            )));
         }
+        (directory.replicas().check_continues(follower.get_directory().replicas()))
+            .map_err(|rejection| io::Error::other(format!("{segment}: {}; delete it", rejection.detail)))?;
         if let Some((chain_state, restored)) = follower.chain_state().zip(restored.chain_state())
             && chain_state.blocks_restore(restored.checkpoint(), &directory)
         {

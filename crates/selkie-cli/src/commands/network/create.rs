@@ -8,7 +8,7 @@ use data_encoding::HEXLOWER;
 use selkie_groth16::snarkjs;
 use selkie_protocol::{
     Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayKeys,
-    RelaySection, Timestamp, check_replica_count,
+    RelaySection, Timestamp, check_replica_count, wire,
 };
 use selkie_relay::{create_secret_file, write_key_file};
 use selkie_rln::{Prover, ProvingKey, RlnVerifier, VerifyingKey, ceremony};
@@ -23,11 +23,13 @@ use crate::output::{Output, start_spinner};
 
 const PROVING_KEY_FILE: &str = "proving.key";
 const OPERATOR_KEY_FILE: &str = "operator.key";
+const SUCCESSOR_KEY_FILE: &str = "successor.key";
+const DELEGATE_KEY_FILE: &str = "delegate.key";
 const ISSUER_KEY_FILE: &str = "issuer.pem";
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Receives network.toml and proving.key, which are public, and operator.key and issuer.pem, which are secret
+    /// Receives network.toml and proving.key, which are public, and four secret keys
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
     /// A label for the network
@@ -77,7 +79,9 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     let paths =
         [NETWORK_FILE, PROVING_KEY_FILE, OPERATOR_KEY_FILE, ISSUER_KEY_FILE].map(|name| arguments.dir.join(name));
     let [network_file, proving_key_file, operator_key_file, issuer_key_file] = &paths;
-    for path in [network_file, operator_key_file, issuer_key_file] {
+    let [successor_key_file, delegate_key_file] =
+        &[SUCCESSOR_KEY_FILE, DELEGATE_KEY_FILE].map(|name| arguments.dir.join(name));
+    for path in [network_file, operator_key_file, successor_key_file, delegate_key_file, issuer_key_file] {
         ensure!(!path.exists(), "{} already exists", path.display());
     }
     let url = &arguments.issuer_url;
@@ -88,15 +92,17 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
 
     let spinner = start_spinner("Preparing the keys");
     let (proving_key, verifying_key) = obtain_proof_keys(arguments)?;
-    let (operator_keys, issuer_key) =
-        (RelayKeys::generate(&mut rand::rng()), IssuerSecretKey::generate(&mut rand::rng()));
+    let [operator_keys, successor_keys, delegate_keys] = [(); 3].map(|()| RelayKeys::generate(&mut rand::rng()));
+    let issuer_key = IssuerSecretKey::generate(&mut rand::rng());
     let network = Network::new(NetworkFile {
         cells: Some(cells),
         version: NETWORK_FILE_VERSION,
         name: arguments.name.clone(),
         first_epoch: Timestamp::from(SystemTime::now()).epoch().previous().0,
         operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
+        keys: None,
         restore_time_ms: None,
+        restore_hash: None,
         first_uncertain_epoch: None,
         first_directory: None,
         gateways: Vec::new(),
@@ -109,8 +115,11 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
             unbonding_s: arguments.unbonding,
         },
         relays,
-    })?
-    .sign_first_directory(&operator_keys);
+    })?;
+    let delegate = wire::Delegate { public_key: delegate_keys.public_key().to_wire(), controls_registry: false };
+    let keys = network.keys.commit_successor(&operator_keys, successor_keys.public_key())?;
+    let keys = keys.edit_grants(&operator_keys, |grants| grants.delegates.push(delegate))?;
+    let network = network.replace_keys(Some(&keys))?.sign_first_directory(&operator_keys);
     drop(spinner);
 
     // --dir may be the directory of --proving-key.
@@ -122,6 +131,8 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     );
     fs_err::create_dir_all(&arguments.dir)?;
     write_key_file(operator_key_file, &operator_keys)?;
+    write_key_file(successor_key_file, &successor_keys)?;
+    write_key_file(delegate_key_file, &delegate_keys)?;
     create_secret_file(issuer_key_file, &issuer_key.to_pem())?;
     if !has_proving_key {
         fs_err::write(proving_key_file, proving_key)?;
@@ -134,10 +145,13 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     let standbys = describe_standbys(&directory);
     let id = HEXLOWER.encode(&network.id.0);
     let text = format!(
-        "Created network {id}.\nPublish {} and {}.\nKeep secret, and back up, {} and {}.\nStandbys: {standbys}.{shortfalls}",
+        "Created network {id}.\nPublish {} and {}.\nMove {} and {} offline, to two different locations.\n\
+         Keep secret, and back up, {} and {}.\nStandbys: {standbys}.{shortfalls}",
         network_file.display(),
         proving_key_file.display(),
         operator_key_file.display(),
+        successor_key_file.display(),
+        delegate_key_file.display(),
         issuer_key_file.display()
     );
     Ok(output.print_result(text, json!({ "id": id, "network_file": network_file }))?)

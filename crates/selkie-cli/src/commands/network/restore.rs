@@ -1,6 +1,7 @@
 //! `selkie network restore`: the file from which a registry that has lost its majority starts again.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -28,15 +29,18 @@ pub struct Arguments {
     /// The network file
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// The operator.key that `selkie network create` has written
+    /// The root key: operator.key, or the successor that has replaced it
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// A replica's backup directory, or the data directory of a stopped one
     #[arg(long, value_name = "DIR")]
     backup: PathBuf,
     /// The current data directory of any relay, or a directory with a copy of its chain-* files
-    #[arg(long, value_name = "DIR")]
-    chain: PathBuf,
+    #[arg(long, value_name = "DIR", required_unless_present = "without_chain")]
+    chain: Option<PathBuf>,
+    /// Continue the backup's last checkpoint instead, and undo all later ones, because a thief has replaced the relays' chain
+    #[arg(long, conflicts_with = "chain")]
+    without_chain: bool,
     /// The entry.toml files of the five to seven relays that take over the registry: former replicas, other relays or new ones
     #[arg(long, value_name = "ENTRY", num_args = 1.., required = true)]
     replicas: Vec<PathBuf>,
@@ -62,15 +66,17 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let output_directory = arguments.dir.display();
     ensure!(!arguments.dir.exists(), "{output_directory} already exists");
     check_replica_count(arguments.replicas.len()).context("--replicas")?;
-    let environment = Environment::load(&arguments.network)?;
+    let network = Arc::new(Network::load(&arguments.network)?);
+    // The relays can lack the file's keys, and their chains count all the same.
+    let environment = Environment::new(Arc::new(network.replace_keys(None)?));
     let order = RestoreOrder {
-        network: environment.network.clone(),
+        network: network.clone(),
         operator_keys: read_key_file(&arguments.key)?,
         replicas: arguments.replicas.iter().map(|path| Ok(read_entry_file(path)?.to_wire()?)).collect::<Result<_>>()?,
         now: environment.clock.get_time(),
         allow_old_backup: arguments.allow_old_backup,
         allow_incomplete_chain: arguments.allow_incomplete_chain,
-        discard_later_checkpoints: arguments.discard_later_checkpoints,
+        discard_later_checkpoints: arguments.discard_later_checkpoints || arguments.without_chain,
     };
 
     let spinner = start_spinner("Restoring the registry");
@@ -80,23 +86,15 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let staging_directory = tempfile::tempdir_in(parent_directory)?;
     let input_directory = tempfile::tempdir_in(parent_directory)?;
     copy_files(&arguments.backup, "registry-", input_directory.path()).context("cannot read --backup")?;
-    copy_files(&arguments.chain, "chain-", input_directory.path()).context("cannot read --chain")?;
+    if let Some(chain) = &arguments.chain {
+        copy_files(chain, "chain-", input_directory.path()).context("cannot read --chain")?;
+    }
     let (input_storage, output_storage) =
         (Storage::open(input_directory.path())?, Storage::open(staging_directory.path())?);
-    let (chain, restored) = selkie_relay::restore_registry(&order, &input_storage, output_storage).await?;
-    let relay_count = check_head(&environment, &chain, arguments).await?;
-    ensure!(
-        arguments.allow_incomplete_chain || !has_later_checkpoint(&arguments.backup, parent_directory, &chain)?,
-        "--chain ends at height {}, but the chain in --backup continues it: pass that directory as --chain",
-        chain.head.height
-    );
-    ensure!(
-        relay_count > 0 || arguments.allow_unconfirmed_chain,
-        "no relay answers to confirm that the chain ends at height {}, and a restore can undo later changes. Start the \
-         remaining relays, or try the chain of each, and pass --allow-unconfirmed-chain with the highest",
-        chain.head.height
-    );
-    let network = make_next_network(&environment.network, &restored)?;
+    let (chain, restored) =
+        selkie_relay::restore_registry(&order, &input_storage, arguments.chain.is_some(), output_storage).await?;
+    let relay_count = if arguments.without_chain { 0 } else { confirm_chain(&environment, &chain, arguments).await? };
+    let network = make_next_network(&network, &restored)?;
     fs_err::write(staging_directory.path().join("network.toml"), network.to_toml())?;
     copy_proving_key(&arguments.network, &network, staging_directory.path())?;
     fs_err::rename(staging_directory.path(), &arguments.dir)?;
@@ -104,9 +102,12 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
 
     let Restored { backup_height, member_count, unknown_checkpoint_count, .. } = restored;
     let height = chain.head.height;
+    let confirmation = match arguments.without_chain {
+        true => ", and all later checkpoints are undone".into(),
+        false => format!(" and the chain at {height}; {relay_count} relay(s) confirm it, and none is ahead"),
+    };
     let text = format!(
-        "The backup is at height {backup_height} and the chain at {height}; {relay_count} relay(s) confirm it, and none is \
-         ahead.\nRestored {member_count} member(s). The changes of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
+        "The backup is at height {backup_height}{confirmation}.\nRestored {member_count} member(s). The changes of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
          Copy {output_directory}/restore-*.seg into the data/ of each replica, owned by the relay's user, and restart \
          them in any order. If all are new, do the same on one admitted relay. The registry waits for all replicas, and \
          for half of the other active relays, replaced replicas included. If those are wiped or will not return, run \
@@ -126,12 +127,31 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     Ok(output.print_result(text, json)?)
 }
 
+/// Fails unless `chain` is the latest one, as far as the options require. Returns how many relays confirm it.
+async fn confirm_chain(environment: &Environment, chain: &PublishedChain, arguments: &Arguments) -> Result<usize> {
+    let relay_count = check_head(environment, chain, arguments).await?;
+    let parent_directory = arguments.dir.parent().unwrap_or(&arguments.dir);
+    ensure!(
+        arguments.allow_incomplete_chain || !has_later_checkpoint(&arguments.backup, parent_directory, chain)?,
+        "--chain ends at height {}, but the chain in --backup continues it: pass that directory as --chain",
+        chain.head.height
+    );
+    ensure!(
+        relay_count > 0 || arguments.allow_unconfirmed_chain,
+        "no relay answers to confirm that the chain ends at height {}, and a restore can undo later changes. Start the \
+         remaining relays, or try the chain of each, and pass --allow-unconfirmed-chain with the highest",
+        chain.head.height
+    );
+    Ok(relay_count)
+}
+
 /// A phone that gets this file forgets the directory that the former replicas have signed, so the file also lists the
 /// relays that have joined since `network` was written, and the next replicas at their current addresses.
 fn make_next_network(network: &Network, restored: &Restored) -> Result<Network> {
     let directory = Directory::decode(network, restored.update.directory.clone())?;
     let mut file = NetworkFile {
         restore_time_ms: Some(restored.restore_time.0),
+        restore_hash: directory.replicas().restore_hash().map(|hash| HEXLOWER.encode(&hash)),
         first_uncertain_epoch: restored.first_uncertain_epoch.map(|epoch| epoch.0),
         ..network.file.clone()
     };
@@ -156,7 +176,7 @@ fn make_next_network(network: &Network, restored: &Restored) -> Result<Network> 
         declines_coordination: relay.declines_coordination(Epoch(u64::MAX)),
         capacity: relay.capacity.map(CapacitySection::from_wire),
     }));
-    Ok(Network::new(file)?)
+    Ok(Network::new(file)?.replace_keys(Some(directory.keys()))?)
 }
 
 /// A phone reads the proving key from beside the network file. The operator need not have a copy.

@@ -20,6 +20,7 @@ use super::placement::PlacementReport;
 use super::protocol::ProtocolReport;
 use super::registry_check::list_registry_problems;
 use crate::commands::cells::CellsReport;
+use crate::commands::keys::KeysReport;
 use crate::commands::network_wait::apply_relay_timeout;
 use crate::commands::roster::{describe_change, describe_standbys, query_registry_status};
 use crate::output::{Output, format_time, render_table, start_spinner};
@@ -88,6 +89,7 @@ struct Report {
     relays: Vec<RelayReport>,
     departures: Vec<Departure>,
     gateways: Vec<GatewayReport>,
+    keys: KeysReport,
     #[serde(skip)]
     directory: Arc<Directory>,
 }
@@ -278,6 +280,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         gateways: (directory.gateways().iter().cloned())
             .map(|GatewayInfo { name, id, address, .. }| GatewayReport { name, id: id.to_string(), address })
             .collect(),
+        keys: KeysReport::new(&environment.network, directory.keys()),
         standbys: directory.standby_ids().iter().map(|id| get_name(id.0)).collect(),
         name: environment.network.file.name.clone(),
         epoch: epoch.0,
@@ -401,6 +404,7 @@ fn render_report(report: &Report) -> String {
     let describe_gateway = |GatewayReport { name, id, address }: &_| format!("{name} ({id}) at {address}");
     let gateways = report.gateways.iter().map(describe_gateway).reduce(|left, right| format!("{left}, {right}"));
     let gateways = gateways.as_deref().unwrap_or("none");
+    let keys = &report.keys;
     let mut tables = vec![render_relays(&report.relays)];
     tables.extend(render_capacities(report.relays.iter().map(|relay| (relay.name.as_str(), &relay.capacity))));
     tables.extend((!report.departures.is_empty()).then(|| render_departures(&report.departures)));
@@ -409,6 +413,7 @@ fn render_report(report: &Report) -> String {
          registry    {registry}\n\
          standbys    {standbys}\n\
          gateways    {gateways}\n\
+         keys        {keys}\n\
          checkpoint  {height} of {checkpoint_time}; the roster is fixed for {} more epochs\n\
          root        {root}\n\
          protocol    {protocol}\n\

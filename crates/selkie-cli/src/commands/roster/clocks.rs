@@ -13,7 +13,8 @@ use selkie_protocol::{MAX_REPLICA_COUNT, MIN_REPLICA_COUNT, RelayId, RelayInfo, 
 use selkie_registry::sign_command;
 use tokio::time::{sleep, timeout};
 
-use super::{CommandSigner, build_status_request, extract_status};
+use super::CommandSigner;
+use super::client::{build_status_request, extract_status};
 use crate::commands::network_wait::apply_relay_timeout;
 
 /// Half of the difference up to which relays take two clocks for equal.
@@ -35,9 +36,9 @@ impl CommandSigner {
     /// Returns the replicas whose clocks it has confirmed.
     pub(super) async fn start_network_time(&self) -> BTreeSet<RelayId> {
         let mut confirmed_ids = BTreeSet::new();
-        let network = &self.environment.network;
+        let network = &self.client.environment.network;
         let mut status_timeout = STATUS_TIMEOUT_STEP;
-        while timeout(status_timeout, self.fetch_status()).await.is_err() {
+        while timeout(status_timeout, self.client.fetch_status()).await.is_err() {
             status_timeout += STATUS_TIMEOUT_STEP;
             let checks = network.genesis.relays().map(async |relay| Some((relay, self.check_clock(relay).await?)));
             let (relays, reports): (Vec<_>, Vec<ClockReport>) = join_all(checks).await.into_iter().flatten().unzip();
@@ -60,9 +61,9 @@ impl CommandSigner {
 
     /// Returns the report of the replica on `relay`, if its clock agrees with this machine's.
     async fn check_clock(&self, relay: &RelayInfo) -> Option<ClockReport> {
-        let start_time = self.environment.clock.get_time();
+        let start_time = self.client.environment.clock.get_time();
         let status = extract_status(self.call_relay(relay, &build_status_request()).await?)?;
-        let times = start_time - CLOCK_TOLERANCE..=self.environment.clock.get_time() + CLOCK_TOLERANCE;
+        let times = start_time - CLOCK_TOLERANCE..=self.client.environment.clock.get_time() + CLOCK_TOLERANCE;
         let replica = status.replicas.iter().find(|replica| replica.relay_id == relay.id.0)?;
         times
             .contains(&Timestamp(status.time_ms))
@@ -70,7 +71,7 @@ impl CommandSigner {
     }
 
     async fn call_relay(&self, relay: &RelayInfo, request: &wire::RegistryRequest) -> Option<wire::RegistryResponse> {
-        apply_relay_timeout(relay, CALL_TIMEOUT, Session::call_registry_at(&self.environment, relay, request))
+        apply_relay_timeout(relay, CALL_TIMEOUT, Session::call_registry_at(&self.client.environment, relay, request))
             .await
             .ok()?
             .ok()

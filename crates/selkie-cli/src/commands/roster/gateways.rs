@@ -23,19 +23,19 @@ pub(super) fn read_gateway_entry(path: &Path) -> Result<GatewayInfo> {
 impl CommandSigner {
     pub(super) async fn add_gateway(&self, gateway: GatewayInfo) -> Result<Summary> {
         self.submit_action(Action::AddGateway(gateway.to_wire())).await?;
-        self.wait_for_directory(|directory| directory.gateways().contains(&gateway).then_some(())).await?;
+        self.client.wait_for_directory(|directory| directory.gateways().contains(&gateway).then_some(())).await?;
         let GatewayInfo { id, name, address, .. } = gateway;
         Ok((format!("Gateway {name} ({id}) is listed at {address}."), json!({ "id": id.to_string() })))
     }
 
     pub(super) async fn remove_gateway(&self, label: &str) -> Result<Summary> {
-        let directory = self.fetch_directory().await?;
+        let directory = self.client.fetch_directory().await?;
         let gateway =
             directory.gateways().iter().find(|gateway| gateway.name == label || gateway.id.to_string() == label);
         let GatewayInfo { id, name, public_key, .. } =
             gateway.with_context(|| format!("no gateway has the name or id {label:?}"))?;
         self.submit_action(Action::RemoveGateway(public_key.as_bytes().to_vec().into())).await?;
-        self.wait_for_directory(|directory| directory.get_gateway(*id).is_none().then_some(())).await?;
+        self.client.wait_for_directory(|directory| directory.get_gateway(*id).is_none().then_some(())).await?;
         Ok((format!("Gateway {name} ({id}) is no longer listed."), json!({ "id": id.to_string() })))
     }
 }

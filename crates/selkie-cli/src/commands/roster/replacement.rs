@@ -97,7 +97,7 @@ fn build_replacement(old: &RelayInfo, new: &RelayInfo) -> Action {
 
 impl CommandSigner {
     pub(super) async fn replace_replica(&self, old_label: &str, new_label: &str) -> Result<Summary> {
-        let (status, directory) = (self.fetch_current_status().await?, self.fetch_directory().await?);
+        let (status, directory) = (self.client.fetch_current_status().await?, self.client.fetch_directory().await?);
         let (plan, old, new) = plan_replacement(&directory, &status, old_label, new_label)?;
         let cancellation = Action::CancelReplacement(wire::CancelReplacement {});
         let last_sequence = status.command_sequence;
@@ -139,7 +139,7 @@ impl CommandSigner {
     /// Returns the voters once they are the replica set that the command `sequence` has led to.
     pub(super) async fn wait_for_voters(&self, sequence: u64) -> Result<Vec<u32>> {
         loop {
-            let mut status = self.fetch_status().await?;
+            let mut status = self.client.fetch_status().await?;
             status.signer_ids.sort_unstable();
             status.voter_ids.sort_unstable();
             // No later command takes effect before this one's replacement has ended.

@@ -74,7 +74,7 @@ pub fn describe_pending_change(directory: &Directory, pending: wire::PendingRepl
 impl CommandSigner {
     pub(super) async fn change_replica_count(&self, label: &str, change: CountChange) -> Result<Summary> {
         let (relay, sequence) = loop {
-            let (status, directory) = (self.fetch_current_status().await?, self.fetch_directory().await?);
+            let (status, directory) = (self.client.fetch_current_status().await?, self.client.fetch_directory().await?);
             let relay = resolve_label(&directory, label)?;
             let sequence = match change.plan_action(&directory, &status, relay)? {
                 Some(action) => self.submit_after(status.command_sequence, action).await?,

@@ -23,7 +23,7 @@ pub fn describe_standbys(directory: &Directory) -> String {
 
 impl CommandSigner {
     pub(super) async fn set_standbys(&self, labels: &[String]) -> Result<Summary> {
-        let directory = self.fetch_directory().await?;
+        let directory = self.client.fetch_directory().await?;
         let ids = labels.iter().map(|label| Ok(resolve_label(&directory, label)?.id)).collect::<Result<Vec<_>>>()?;
         directory.check_standbys(&ids)?;
         self.submit_action(Action::SetStandbys(wire::Standbys { relay_ids: ids.iter().map(|id| id.0).collect() }))
@@ -33,7 +33,7 @@ impl CommandSigner {
             let remaining_ids = ids.iter().filter(|&&id| !directory.replicas().contains(id));
             directory.standby_ids().iter().eq(remaining_ids).then(|| describe_standbys(directory))
         };
-        let text = format!("The registry's standbys: {}.", self.wait_for_directory(describe_if_current).await?);
+        let text = format!("The registry's standbys: {}.", self.client.wait_for_directory(describe_if_current).await?);
         Ok((text, json!({ "standby_ids": Vec::from_iter(ids.iter().map(RelayId::to_string)) })))
     }
 }

@@ -14,7 +14,7 @@ use crate::output::describe_epoch;
 
 impl CommandSigner {
     pub(super) async fn activate_version(&self, version: u32, allows_lagging: bool) -> Result<Summary> {
-        let directory = self.fetch_directory().await?;
+        let directory = self.client.fetch_directory().await?;
         let (newest_version, _) = directory.versions().get_newest();
         ensure!(version >= newest_version, "version {version} is below the activated version {newest_version}");
         if version > newest_version {
@@ -35,7 +35,7 @@ impl CommandSigner {
         }
         let get_activation =
             |directory: &Directory| Some(directory.versions().get_newest()).filter(|newest| newest.0 >= version);
-        let (version, first_epoch) = self.wait_for_directory(get_activation).await?;
+        let (version, first_epoch) = self.client.wait_for_directory(get_activation).await?;
         let text = match first_epoch.0 {
             0 => format!("Protocol version {version} is active."),
             _ => format!("Protocol version {version} applies from {}.", describe_epoch(first_epoch)),
@@ -46,9 +46,12 @@ impl CommandSigner {
     /// Returns the relays that stay in the roster, and do not report that they support `version`.
     async fn list_lagging_relays<'a>(&self, directory: &'a Directory, version: u32) -> Vec<&'a RelayInfo> {
         let queries = directory.relays().filter(|relay| relay.end_epoch.is_none()).map(async |relay| {
-            let answer =
-                apply_relay_timeout(relay, QUERY_TIMEOUT, Session::fetch_relay_statistics(&self.environment, relay))
-                    .await;
+            let answer = apply_relay_timeout(
+                relay,
+                QUERY_TIMEOUT,
+                Session::fetch_relay_statistics(&self.client.environment, relay),
+            )
+            .await;
             let is_upgraded = matches!(answer, Ok(Ok(statistics)) if statistics.max_protocol_version >= version);
             (!is_upgraded).then_some(&**relay)
         });

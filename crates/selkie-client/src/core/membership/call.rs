@@ -86,6 +86,8 @@ enum Stage {
     Located,
     /// The registry does not know the member.
     Repeating,
+    /// The voucher's key is revoked, which does not matter if this or another device has spent it before.
+    VoucherRefused,
 }
 
 /// How a call continues.
@@ -263,6 +265,13 @@ impl Round {
             (Question::Register { .. }, Stage::First, Err(Rejection { code: RejectionCode::CommitmentUsed, .. })) => {
                 return Ok(Next::Ask(Question::Locate, Stage::Located));
             }
+            (Question::Register { .. }, Stage::First, Err(Rejection { code: RejectionCode::BadVoucher, .. })) => {
+                return Ok(Next::Ask(Question::Locate, Stage::VoucherRefused));
+            }
+            (_, Stage::VoucherRefused, Err(Rejection { code: RejectionCode::Conflict, .. })) => {
+                let detail = "the voucher is not signed by this network's issuer, or the operator has revoked that key";
+                return Err(Rejection::new(RejectionCode::BadVoucher, detail).into());
+            }
             (Question::Register { .. }, Stage::Repeating, Err(_)) => Report::Unknown,
             (Question::Locate, _, Err(Rejection { code: RejectionCode::Conflict, .. })) => {
                 let may_repeat = !matches!(goal, Goal::Register { .. }) && !self.basis.state.has_ended();
@@ -371,7 +380,7 @@ fn is_restored_since_refund(
     let clock_offset = requests.connections.list_proxies().filter_map(|proxy| proxy.clock_offset).last();
     let Some((view, clock_offset)) = requests.view().merged().zip(clock_offset) else { return Ok(None) };
     check_checkpoint_age(&view.checkpoint, clock_offset.to_network_time(context.now))?;
-    match view.directory.replicas().restore_time().cmp(&context.store.load_refund_restore_time()?) {
+    match view.directory.replicas().revocation_time().cmp(&context.store.load_refund_restore_time()?) {
         Ordering::Less => Err(reject_as_undecided(MISSED_RESTORE_DETAIL).into()),
         ordering => Ok(Some(ordering.is_gt())),
     }

@@ -118,7 +118,7 @@ impl Question {
         network_time: Timestamp,
         body: reply::Body,
     ) -> Result<Answer, Rejection> {
-        let restore_time = view.directory.replicas().restore_time();
+        let restore_time = view.directory.replicas().revocation_time();
         let verify_tree = |leaf_index, tree: wire::Tree| {
             let path = BucketVersion::verify(&context.environment, &view.directory, leaf_index, None, &tree)?.path;
             let listing = Listing { leaf_index, checkpoint: path.checkpoint.clone(), restore_time, tree: tree.into() };

@@ -6,6 +6,7 @@ mod edited_files;
 mod faults;
 mod forks;
 mod formats;
+mod keys;
 mod later_release;
 mod leader;
 mod load_reports;

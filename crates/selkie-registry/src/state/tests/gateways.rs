@@ -13,7 +13,12 @@ fn gateways_have_distinct_names_and_a_limit_and_change_no_seat() {
         GatewaySection::new(&RelayKeys::from_seed(&[100 + seed; 32]), name, address).to_wire().unwrap()
     };
     let mut apply_action = |action| {
-        let request = Request::Command { sequence: sequence + 1, action, digest: [sequence as u8 + 1; 32] };
+        let request = Request::Command {
+            sequence: sequence + 1,
+            action,
+            digest: [sequence as u8 + 1; 32],
+            controls_registry: true,
+        };
         fixture.registry.apply_request(&request).map_err(|rejection| rejection.code)?;
         sequence += 1;
         Ok(fixture.registry.directory.clone())

@@ -1,6 +1,7 @@
 mod checkpoints;
 mod credit;
 mod gateways;
+mod keys;
 mod members;
 mod relocation;
 mod restore;
@@ -17,8 +18,8 @@ use selkie_protocol::{Network, RejectionCode, Timestamp, wire};
 
 use super::checkpoints::CHECKPOINT_VERSION;
 use super::{CommittedCheckpoint, Outcome, Registry};
-use crate::testing::{ISSUER_KEY, START_EPOCH, make_network};
-use crate::verify_request;
+use crate::testing::{START_EPOCH, make_network};
+use crate::{RequestKeys, verify_request};
 
 /// A registry with its first checkpoint, and a clock.
 struct Fixture {
@@ -42,7 +43,8 @@ impl Fixture {
     }
 
     fn apply_request(&mut self, request: &wire::RegistryRequest) -> Result<Outcome, RejectionCode> {
-        let request = verify_request(&self.network, &ISSUER_KEY.get_public_key(), request);
+        let keys = RequestKeys::new(&self.network, self.registry.get_directory().keys());
+        let request = verify_request(&self.network, &keys, request);
         request.and_then(|request| self.registry.apply_request(&request)).map_err(|rejection| rejection.code)
     }
 

@@ -9,7 +9,12 @@ fn activation_of_an_unsupported_or_active_version_changes_nothing() {
     let mut fixture = Fixture::new(9);
     let snapshot = encode_snapshot(&fixture.registry);
     for (version, expected) in [(FIRST_VERSION, RejectionCode::Conflict), (90, RejectionCode::UpgradeRequired)] {
-        let request = Request::Command { sequence: 1, action: Action::ActivateVersion(version), digest: [1; 32] };
+        let request = Request::Command {
+            sequence: 1,
+            action: Action::ActivateVersion(version),
+            digest: [1; 32],
+            controls_registry: true,
+        };
         assert_eq!(fixture.registry.apply_request(&request).err().unwrap().code, expected);
         assert!(encode_snapshot(&fixture.registry) == snapshot);
     }

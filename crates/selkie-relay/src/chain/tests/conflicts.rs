@@ -70,7 +70,11 @@ fn second_checkpoint_at_one_height_is_a_conflict_only_with_a_majoritys_signature
     let mut minority = other.clone();
     minority.checkpoint.as_mut().unwrap().signatures.truncate(2);
     let to_head = |update: &wire::ChainUpdate| {
-        chain_message::Body::Head(wire::ChainHead { checkpoint: update.checkpoint.clone(), handovers: Vec::new() })
+        chain_message::Body::Head(wire::ChainHead {
+            keys: None,
+            checkpoint: update.checkpoint.clone(),
+            handovers: Vec::new(),
+        })
     };
     cluster.deliver_chain_message(7, 0, to_head(&minority));
     cluster.deliver_chain_message(7, 0, chain_message::Body::Update(minority));

@@ -147,7 +147,7 @@ fn only_a_signed_later_checkpoint_blocks_a_conditional_restore() {
     for (signature_count, expected) in [(2, None), (3, Some(3))] {
         let mut signed = cluster.registry.make_snapshot().checkpoint.unwrap();
         signed.signatures.truncate(signature_count);
-        let head = wire::ChainHead { checkpoint: Some(signed), handovers: Vec::new() };
+        let head = wire::ChainHead { checkpoint: Some(signed), ..Default::default() };
         let node = &mut cluster.nodes[8];
         node.chain.follower.handle_head(&mut node.context, None, head);
         assert_eq!(node.chain.follower.conflicts.find_height(&node.context), expected);
@@ -246,4 +246,40 @@ fn deltas_for_a_restore_outlive_the_rewrite_of_the_stored_chain() {
     cluster.restart_node(0);
     let history = describe_chain(cluster.nodes[0].chain.follower.chain_state_mut().unwrap()).unwrap().history;
     assert_eq!(history[1..].iter().map(|(_, delta)| delta.as_ref().unwrap().leaves.len()).sum::<usize>(), 5);
+}
+
+fn publish_keys(cluster: &mut Cluster, keys: &selkie_protocol::KeyList) -> u64 {
+    let directory = cluster.network.edit_directory(|directory| directory.keys = Some(keys.to_wire()));
+    cluster.registry.directory = directory.encoded().clone();
+    cluster.publish_checkpoint(false)
+}
+
+#[test]
+fn relays_that_have_seen_a_rotation_refuse_the_former_root_key_and_win_back_one_that_was_offline() {
+    let mut cluster = Cluster::start(9);
+    let (committed, rotated) = (cluster.network.commit_successor(), cluster.network.rotate_root());
+    let without_successor = make_restored_snapshot(&cluster, &cluster.network.operator_keys);
+    publish_keys(&mut cluster, &committed);
+    cluster.run_for(SECOND);
+    cluster.deliver_chain_message(8, 8, chain_message::Body::Snapshot(without_successor));
+    assert_eq!(cluster.nodes[8].chain.get_height(), 2);
+
+    let stolen = make_restored_snapshot(&cluster, &cluster.network.operator_keys);
+    cluster.partition(|index| index == 8);
+    let height = publish_keys(&mut cluster, &rotated);
+    cluster.run_for(SECOND);
+    cluster.restart_node(7);
+    for index in [6, 7, 8] {
+        cluster.deliver_chain_message(index, index, chain_message::Body::Snapshot(stolen.clone()));
+    }
+    cluster.run_for(SECOND);
+    let is_captured = |index: usize| cluster.nodes[index].chain.get_signed_head() == stolen.checkpoint.as_ref();
+    assert_eq!([6, 7, 8].map(is_captured), [false, false, true]);
+
+    cluster.heal();
+    cluster.restart_node(8);
+    cluster.run_until_all(5 * SECOND, |_, chain| {
+        chain.get_height() == height && **chain.get_directory().keys() == rotated
+    });
+    assert!(cluster.nodes.iter().all(|node| node.chain.follower.conflicts.find_height(&node.context).is_none()));
 }

@@ -1,0 +1,82 @@
+//! "Replace a key" in `docs/operations.md`.
+
+use super::*;
+
+const ROOT: &str = "--network net/network.toml --key net/operator.key";
+const SUCCESSOR: &str = "--network net/network.toml --key net/successor.key";
+const PUBLISH: &str = "keys publish --network net/network.toml";
+
+#[tokio::test]
+async fn successor_recovers_the_network_from_a_thiefs_restore_with_a_backup_from_before_all_key_changes() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::create_stopped(&mut ports, &["f"]).await;
+    let (names, address) = (["a", "b", "c", "d", "e", "f"], ports.reserve_any().unwrap());
+    let read_file =
+        |deployment: &Deployment| fs::read_to_string(deployment.workspace.join("net/network.toml")).unwrap();
+    let first_file = read_file(&deployment).replace("issuer.invalid", &address.to_string());
+    for name in ["net/network.toml", "net/first.toml", "net/thief.toml"] {
+        fs::write(deployment.workspace.join(name), &first_file).unwrap();
+    }
+    deployment.start_relays(&names);
+    let workspace = &deployment.workspace;
+    let issuer_options =
+        format!("issuer run --network net/network.toml --data ledger --mirror mirror --open --listen {address}");
+    let issuer = workspace.spawn(&format!("{issuer_options} --key net/issuer.pem"));
+    deployment.wait_for_member_count(0).await;
+    workspace.register_members(&["alice"]).await;
+    issuer.stop(Signal::TERM).await;
+
+    let delegate = "--network net/network.toml --key net/delegate.key";
+    workspace.run(&format!("roster admit new/entry.toml {delegate}")).await;
+    workspace.expect_failure(&format!("roster replace-replica a f {delegate}"), 1, "needs the root key").await;
+    deployment.stop_relays(&["a"]).await;
+    deployment.copy_segments("a/data", "backup");
+    let workspace = &deployment.workspace;
+    let keys = workspace.run_json("keys show --network net/network.toml").await;
+    workspace.run(&format!("keys revoke {} {ROOT}", keys["delegates"][0]["id"].as_str().unwrap())).await;
+    workspace.run(&format!("keys rotate-issuer --revoke --new-key net/issuer-2.pem {ROOT}")).await;
+    workspace.run(PUBLISH).await;
+    workspace.expect_failure(&format!("roster remove new {delegate}"), 1, "revoked").await;
+    workspace.expect_failure("keys publish --network net/first.toml", 1, "outdated").await;
+    workspace.expect_failure(&format!("{issuer_options} --key net/issuer.pem"), 1, "does not match").await;
+
+    // The thief has operator.key, and the relays follow its restore.
+    let thief = "--network net/thief.toml --key net/operator.key";
+    workspace.expect_failure(&format!("keys commit-successor --new-key thief.key {thief}"), 1, "has a successor").await;
+    deployment.stop_relays(&names[1..]).await;
+    let inputs = "--backup backup --allow-unconfirmed-chain --discard-later-checkpoints";
+    deployment.workspace.run(&format!("network restore {thief} {inputs} --chain f/data --dir stolen {REPLICAS}")).await;
+    names.iter().for_each(|name| deployment.copy_segments("stolen", &format!("{name}/data")));
+    deployment.start_relays(&names);
+    deployment.wait_for_member_count(1).await;
+
+    deployment.workspace.run(&format!("keys rotate-root --new-key net/successor-2.key {SUCCESSOR}")).await;
+    deployment.workspace.expect_failure(PUBLISH, 1, "restore the registry").await;
+    deployment.stop_relays(&REPLICA_NAMES).await;
+    let restore = format!("network restore --backup backup --without-chain --dir restored {REPLICAS}");
+    deployment.workspace.expect_failure(&format!("{restore} {ROOT}"), 1, "not the network's root key").await;
+    deployment.workspace.run(&format!("{restore} {SUCCESSOR}")).await;
+    deployment.install_files(&REPLICA_NAMES);
+    deployment.wait_for_member_count(1).await;
+
+    // Relay f has only ever had the first network file.
+    deployment.stop_relays(&["f"]).await;
+    deployment.copy_segments("stolen", "f/data");
+    let workspace = &deployment.workspace;
+    let _relay = workspace.spawn("relay --config f/relay.toml");
+    wait_for_relays(workspace, 7, |relay| relay["name"] == "new" || relay["state"] == "ready").await;
+    let _issuer = workspace.spawn(&format!("{issuer_options} --key net/issuer-2.pem"));
+    workspace.run("--home bob register --network net/first.toml").await;
+    assert_eq!(workspace.run_json("--home alice status").await["membership"], "active");
+    for options in [ROOT, delegate] {
+        workspace.expect_failure(&format!("roster remove new {options}"), 1, "revoked").await;
+    }
+    workspace.run(&format!("roster remove new {SUCCESSOR}")).await;
+
+    // A planned rotation follows a restore.
+    workspace
+        .run("keys rotate-root --new-key net/successor-3.key --network net/network.toml --key net/successor-2.key")
+        .await;
+    workspace.run(PUBLISH).await;
+    workspace.run("--home alice withdraw").await;
+}

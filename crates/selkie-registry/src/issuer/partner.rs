@@ -1,0 +1,183 @@
+//! Lets two issuers with one key serve side by side.
+//!
+//! Neither signs before both ledgers have the claim. So either ledger is enough for a takeover, and an issuer that has
+//! taken over stops the other by no longer answering it. After each start, both merge the other's ledger first.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reqwest::Url;
+use selkie_protocol::{Hash, hash_parts};
+use selkie_voucher::IssuerSecretKey;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::ledger::{ClaimLedger, PAGE_COUNT, Pairing, Record, compute_fingerprint};
+use crate::{codec, run_blocking};
+
+/// Where an issuer answers its partner.
+pub const PARTNER_PATH: &str = "/v1/partner";
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    /// Keeps an earlier response from being valid for this request.
+    nonce: u128,
+    run_id: u128,
+    action: Action,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Action {
+    GetRunId,
+    /// Asks for a page's records, unless they have `fingerprint`.
+    GetPage {
+        page_index: u8,
+        fingerprint: u128,
+    },
+    Spend(Record),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Response {
+    run_id: u128,
+    records: Vec<Record>,
+    /// The result of [`Action::Spend`], or `None` until the ledger has been merged with that of the sender's run.
+    is_spent: Option<bool>,
+}
+
+/// The other issuer.
+pub struct Partner {
+    url: Url,
+    client: reqwest::Client,
+    mac_key: Hash,
+    ledger: Arc<ClaimLedger>,
+    /// Random at each start. Between two starts an issuer can have served alone.
+    own_run_id: u128,
+    /// The partner's run whose records the ledger has.
+    merged_run_id: Mutex<Option<u128>>,
+}
+
+impl Partner {
+    pub fn new(base_url: &Url, client: reqwest::Client, key: &IssuerSecretKey, ledger: Arc<ClaimLedger>) -> Self {
+        let mut url = base_url.clone();
+        url.set_path(&format!("{}{PARTNER_PATH}", base_url.path().trim_end_matches('/')));
+        let mac_key = hash_parts("selkie issuer partner key v1", &[key.to_pem().as_bytes()]);
+        Self { url, client, mac_key, ledger, own_run_id: rand::random(), merged_run_id: Mutex::default() }
+    }
+
+    /// Merges the ledger of each run of the partner.
+    pub async fn follow_runs(&self) -> Infallible {
+        let mut last_error = None;
+        loop {
+            let error = self.merge_ledger().await.err().map(|error| error.to_string());
+            if error.is_some() && error != last_error {
+                tracing::warn!(
+                    error,
+                    "no voucher is issued until --partner answers, or this issuer runs with --take-over"
+                );
+            }
+            last_error = error;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn merge_ledger(&self) -> io::Result<()> {
+        let run_id = self.send_request(Action::GetRunId, REQUEST_TIMEOUT).await?.run_id;
+        if Some(run_id) == *self.merged_run_id.lock() {
+            return Ok(());
+        }
+        let mut records = Vec::new();
+        for page_index in 0..PAGE_COUNT {
+            let ledger = self.ledger.clone();
+            let fingerprint = run_blocking(move || compute_fingerprint(&ledger.list_page(page_index))).await;
+            let response = self.send_request(Action::GetPage { page_index, fingerprint }, PAGE_TIMEOUT).await?;
+            if response.run_id != run_id {
+                return Err(io::Error::other("the partner has restarted"));
+            }
+            records.extend(response.records);
+        }
+        let ledger = self.ledger.clone();
+        run_blocking(move || ledger.merge_records(&records).and_then(|()| ledger.write_pairing(Pairing::Paired)))
+            .await?;
+        *self.merged_run_id.lock() = Some(run_id);
+        tracing::info!("this issuer has its partner's ledger, and can take over");
+        Ok(())
+    }
+
+    /// Adds `record` to both ledgers. Returns false if one has spent its claim on another message.
+    pub async fn spend_claim(&self, record: Record) -> io::Result<bool> {
+        let to_error = || io::Error::other("the two issuers have not merged their ledgers yet");
+        let run_id = self.merged_run_id.lock().ok_or_else(to_error)?;
+        let spend_remotely = async {
+            let response = self.send_request(Action::Spend(record), REQUEST_TIMEOUT).await?;
+            response.is_spent.filter(|_| response.run_id == run_id).ok_or_else(to_error)
+        };
+        // Both start with the same ledger, so that one of two concurrent requests for a claim wins.
+        if self.own_run_id < run_id {
+            return Ok(self.spend_locally(record).await? && spend_remotely.await?);
+        }
+        Ok(spend_remotely.await? && self.spend_locally(record).await?)
+    }
+
+    async fn spend_locally(&self, record: Record) -> io::Result<bool> {
+        let ledger = self.ledger.clone();
+        run_blocking(move || ledger.spend_claim(record)).await
+    }
+
+    /// Returns the body of the response to the partner's request `body`.
+    pub async fn answer_request(&self, body: &[u8]) -> io::Result<Vec<u8>> {
+        let Request { run_id, action, .. } = self.open_message(&[], body)?;
+        let mut response = Response { run_id: self.own_run_id, ..Response::default() };
+        let (ledger, is_merged) = (self.ledger.clone(), *self.merged_run_id.lock() == Some(run_id));
+        match action {
+            Action::GetPage { page_index, fingerprint } => {
+                let list_records =
+                    move || Some(ledger.list_page(page_index)).filter(|page| compute_fingerprint(page) != fingerprint);
+                response.records = run_blocking(list_records).await.unwrap_or_default();
+            }
+            Action::Spend(record) if is_merged => response.is_spent = Some(self.spend_locally(record).await?),
+            Action::GetRunId | Action::Spend(_) => {}
+        }
+        Ok(self.seal_message(body, &response))
+    }
+
+    async fn send_request(&self, action: Action, timeout: Duration) -> io::Result<Response> {
+        let request = self.seal_message(&[], &Request { nonce: rand::random(), run_id: self.own_run_id, action });
+        let exchange = async {
+            let builder = self.client.post(self.url.clone()).timeout(timeout).body(request.clone());
+            builder.send().await?.error_for_status()?.bytes().await
+        };
+        let body: Bytes = exchange.await.map_err(|error| io::Error::other(error.without_url()))?;
+        let response: Response = self.open_message(&request, &body)?;
+        if response.run_id == self.own_run_id {
+            return Err(io::Error::other("--partner leads to this issuer itself"));
+        }
+        Ok(response)
+    }
+
+    /// `request` is the body that `message` answers, or empty.
+    fn seal_message(&self, request: &[u8], message: &impl Serialize) -> Vec<u8> {
+        let encoded = codec::encode(message);
+        [&self.compute_mac(request, &encoded).as_bytes()[..], &encoded].concat()
+    }
+
+    fn open_message<T: DeserializeOwned>(&self, request: &[u8], body: &[u8]) -> io::Result<T> {
+        // blake3 compares hashes in constant time.
+        match body.split_first_chunk() {
+            Some((mac, encoded)) if self.compute_mac(request, encoded) == *mac => codec::decode(encoded),
+            _ => Err(io::Error::new(io::ErrorKind::PermissionDenied, "the partner has another --key")),
+        }
+    }
+
+    fn compute_mac(&self, request: &[u8], encoded: &[u8]) -> blake3::Hash {
+        blake3::keyed_hash(&self.mac_key, &hash_parts("selkie issuer partner message v1", &[request, encoded]))
+    }
+}
