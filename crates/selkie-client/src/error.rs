@@ -106,6 +106,9 @@ pub enum Error {
     /// No listed request has this id.
     #[error("no contact request has the id {0:?}")]
     UnknownContactRequest(String),
+    /// An argument has too many bytes.
+    #[error("{name} has more than {limit} bytes")]
+    TooLong { name: &'static str, limit: usize },
     /// The text of a contact request is too long.
     #[error("the request's text has {length} bytes, and at most {} are allowed", crate::MAX_REQUEST_BYTES)]
     RequestTooLong { length: usize },

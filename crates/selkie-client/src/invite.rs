@@ -135,7 +135,7 @@ impl Invite {
     /// The nonce is a keyed hash of the epoch and the plaintext. A retry in the same epoch therefore has the same bytes
     /// and reveals no second share, and a retry in another epoch has no bytes in common with it.
     pub fn encrypt_content(&self, epoch: Epoch, content: &Content) -> Result<Bytes> {
-        let plaintext = content.encode()?;
+        let plaintext = content.encode(epoch)?;
         let aad = epoch.0.to_le_bytes();
         let mut nonce = XNonce::default();
         let mut hasher = blake3::Hasher::new_derive_key("selkie channel nonce v1");
@@ -154,7 +154,7 @@ impl Invite {
         let (nonce, msg) = ciphertext.split_first_chunk::<NONCE_BYTES>()?;
         let plaintext =
             self.create_cipher().decrypt(nonce.into(), Payload { msg, aad: &epoch.0.to_le_bytes() }).ok()?;
-        Content::decode(&plaintext)
+        Content::decode(epoch, &plaintext)
     }
 
     fn create_cipher(&self) -> XChaCha20Poly1305 {

@@ -38,12 +38,14 @@ mod error;
 mod home;
 mod identity;
 mod invite;
+mod order;
 mod progress;
 mod proof;
 mod push;
 mod reader_key;
 mod redial;
 mod rollback_counts;
+mod send_options;
 mod session;
 mod store;
 mod timing;
@@ -63,7 +65,7 @@ pub use self::code::CodeError;
 pub use self::contact::{
     Contact, ContactRequest, ContactState, EstablishedContact, MAX_CONTACT_REQUESTS, MAX_CONTACTS, MAX_REQUEST_BYTES,
 };
-pub use self::content::{Content, Item, ItemKind, MAX_ITEMS};
+pub use self::content::{Content, Item, ItemKind, MAX_ITEM_BYTES, MAX_ITEMS};
 pub use self::core::{
     Action, ActivityMode, CallId, ClientCore, ConnectionId, Connectivity, Event, ProofId, TlsExporter, WakeupState,
 };
@@ -73,14 +75,16 @@ pub use self::error::{Error, Result};
 pub use self::home::{find_database, set_lock_wait_hook};
 pub use self::identity::Identity;
 pub use self::invite::{Invite, MessageUid};
+pub use self::order::{SortKey, Stamp};
 pub use self::proof::{Groth16Source, PreparedProof, ProofSource};
 pub use self::push::{PushEndpoint, PushResult, PushState, PushStatus};
 pub use self::reader_key::ReaderKey;
+pub use self::send_options::{MAX_REPLACEMENT_KEY_BYTES, Priority, SendOptions, StopReason};
 pub use self::session::{Replies, Session};
 pub use self::store::{HISTORY_RETENTION, MAX_CHANNEL_NAME_BYTES, MAX_CHANNELS, MAX_PENDING_MESSAGES, Store};
 pub use self::tree::MemberPath;
 pub use self::types::{
     CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, RebuildReport, SendState,
-    Status,
+    SilentItem, Status,
 };
 pub use self::view::NetworkView;

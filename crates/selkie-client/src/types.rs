@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use selkie_protocol::{Epoch, RejectionCode, Timestamp};
 
-use crate::MessageUid;
+use crate::{MessageUid, SortKey, StopReason};
 
 /// A received message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +22,27 @@ pub struct Message {
     /// Whether this member sent it, from any of its devices.
     pub is_own: bool,
     /// Names the message among those that this home has received.
+    pub sequence: i64,
+    /// Its position in the chat.
+    pub sort_key: SortKey,
+    /// See [`HistoryEntry::is_backdated`].
+    pub is_backdated: bool,
+}
+
+/// What another device has passed to [`Client::send_silent`](crate::Client::send_silent).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SilentItem {
+    /// The id that the sender's call returned.
+    pub id: MessageUid,
+    /// This phone's name for the channel, or for the contact.
+    pub channel: String,
+    /// The time that the sender claims for the message that has carried it.
+    pub time: Timestamp,
+    /// The decrypted content.
+    pub payload: Vec<u8>,
+    /// Whether this member sent it, from any of its devices.
+    pub is_own: bool,
+    /// Names the item among those that this home has received.
     pub sequence: i64,
 }
 
@@ -44,7 +65,7 @@ pub enum SendState {
         /// The cause's parameter and public values.
         detail: String,
     },
-    /// This home can no longer send, and subscribers may have the message from an unanswered attempt or from a copy of
+    /// This home can no longer send, or has [stopped](StopReason) sending it. Subscribers may have the message from an unanswered attempt or from a copy of
     /// the home. If the home is [`Membership::Unlisted`], the message is *held*: it becomes
     /// pending again once the home is active.
     Unconfirmed,
@@ -57,8 +78,8 @@ pub struct HistoryEntry {
     pub id: MessageUid,
     /// The content.
     pub payload: Vec<u8>,
-    /// The network time at which this phone queued or received it, or the end of its epoch if it arrived after that.
-    /// After a change of the phone's clock, the next connection corrects that of a pending message, but not its position.
+    /// The network time at which its sender claims to have written it. After a change of the phone's clock, the next
+    /// connection corrects that of a message which has not left yet, but not its position.
     pub time: Timestamp,
     /// `None` for another member's message.
     pub send_state: Option<SendState>,
@@ -66,6 +87,13 @@ pub struct HistoryEntry {
     pub is_deferred: bool,
     /// For [`Client::list_history_before`](crate::Client::list_history_before).
     pub cursor: HistoryCursor,
+    /// The history is sorted by it. That of a sent message is final once a share has left.
+    pub sort_key: SortKey,
+    /// Whether relays cannot vouch for `time`, so that the message may have been inserted into the past: it is over a minute
+    /// before the message's epoch, as for one that was written offline, or two copies have claimed different times.
+    pub is_backdated: bool,
+    /// Set if this home has sent it, and its lifetime has ended. Cancelled and replaced messages are not listed.
+    pub stop_reason: Option<StopReason>,
 }
 
 /// The position of an entry in its channel's history. It stays valid while messages are added and deleted.

@@ -32,20 +32,37 @@ pub struct Message {
     /// Names the message among those that this home has received.
     #[uniffi(default = 0)]
     pub sequence: i64,
+    /// Its position in the chat, which is the same for every subscriber. Compare keys as strings.
+    #[uniffi(default = "")]
+    pub sort_key: String,
+    /// Whether relays cannot vouch for the time in `sort_key`, as for a message that was written offline.
+    #[uniffi(default = false)]
+    pub is_backdated: bool,
 }
 
 impl From<client::Message> for Message {
     fn from(message: client::Message) -> Self {
-        let client::Message { id, channel, epoch, payload, is_own, sequence } = message;
-        Self { id: id.0.into(), channel, epoch: epoch.0, payload, is_own, sequence }
+        let client::Message { id, channel, epoch, payload, is_own, sequence, sort_key, is_backdated } = message;
+        Self {
+            id: id.0.into(),
+            channel,
+            epoch: epoch.0,
+            payload,
+            is_own,
+            sequence,
+            sort_key: sort_key.to_string(),
+            is_backdated,
+        }
     }
 }
 
 impl TryFrom<Message> for client::Message {
     type Error = SelkieError;
 
-    fn try_from(Message { id, channel, epoch, payload, is_own, sequence }: Message) -> Result<Self> {
-        Ok(Self { id: parse_id(&id)?, channel, epoch: Epoch(epoch), payload, is_own, sequence })
+    fn try_from(Message { id, channel, epoch, payload, is_own, sequence, is_backdated, .. }: Message) -> Result<Self> {
+        // No method that takes a message reads its key.
+        let sort_key = Default::default();
+        Ok(Self { id: parse_id(&id)?, channel, epoch: Epoch(epoch), payload, is_own, sequence, sort_key, is_backdated })
     }
 }
 
@@ -146,7 +163,7 @@ pub enum SendState {
     Accepted { epoch: u64 },
     /// It was not stored and never will be. `code` is a rejection code in snake case.
     Rejected { code: String, detail: String },
-    /// This home can no longer send, and subscribers may or may not have it. An unlisted home sends it once it
+    /// This home can no longer send, or has stopped sending it, and subscribers may or may not have it. An unlisted home sends it once it
     /// is active again.
     Unconfirmed,
 }
@@ -169,7 +186,7 @@ pub struct HistoryEntry {
     pub id: Vec<u8>,
     /// The content.
     pub payload: Vec<u8>,
-    /// When this phone queued or received it.
+    /// When its sender claims to have written it.
     pub time: SystemTime,
     /// Absent for another member's message.
     pub send_state: Option<SendState>,
@@ -179,10 +196,30 @@ pub struct HistoryEntry {
     /// For `list_history_before`. The library always sets it.
     #[uniffi(default = None)]
     pub cursor: Option<HistoryCursor>,
+    /// The history is sorted by it, and every subscriber has the same. Compare keys as strings.
+    #[uniffi(default = "")]
+    pub sort_key: String,
+    /// Whether relays cannot vouch for `time`, as for a message that was written offline.
+    #[uniffi(default = false)]
+    pub is_backdated: bool,
+    /// Set for a sent message whose lifetime has ended.
+    #[uniffi(default = None)]
+    pub stop_reason: Option<client::StopReason>,
 }
 
 impl From<client::HistoryEntry> for HistoryEntry {
-    fn from(client::HistoryEntry { id, payload, time, send_state, is_deferred, cursor }: client::HistoryEntry) -> Self {
+    fn from(entry: client::HistoryEntry) -> Self {
+        let client::HistoryEntry {
+            id,
+            payload,
+            time,
+            send_state,
+            is_deferred,
+            cursor,
+            sort_key,
+            is_backdated,
+            stop_reason,
+        } = entry;
         Self {
             id: id.0.into(),
             payload,
@@ -190,6 +227,9 @@ impl From<client::HistoryEntry> for HistoryEntry {
             send_state: send_state.map(Into::into),
             is_deferred,
             cursor: Some(cursor),
+            sort_key: sort_key.to_string(),
+            is_backdated,
+            stop_reason,
         }
     }
 }

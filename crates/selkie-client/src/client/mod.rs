@@ -7,6 +7,7 @@ mod driver;
 mod gateway;
 mod membership;
 mod network_file;
+mod outbox;
 mod push;
 mod received;
 mod retry;
@@ -27,6 +28,7 @@ pub use self::received::ClaimedMessage;
 use crate::home::Home;
 use crate::home::claims::Claims;
 use crate::home::ownership::{Ownership, REQUEST_INTERVAL, Request};
+use crate::send_options::TEXT_ID_COUNT;
 use crate::{
     CatchUpResult, ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, RebuildReport, Result,
     SendState, Status, Store,
@@ -387,7 +389,14 @@ impl Client {
         self.wait_for(|state| {
             let (store, quota) = (state.core.store(), state.core.get_quota(self.shared.get_time())?);
             // The ids are read first, so that a binding by another process between the two reads is seen as pending.
-            let has_free_id = store.load_bindings(quota.epoch)?.len() < quota.limit.into();
+            let used_count = store.load_bindings(quota.epoch)?.len();
+            let kept_count =
+                if store.has_earlier_urgent(end_id)? || store.count_earlier_pending(end_id, quota.epoch)?.0 == 0 {
+                    0
+                } else {
+                    TEXT_ID_COUNT
+                };
+            let has_free_id = used_count + kept_count < quota.limit.into();
             let (pending_count, bound_count) = store.count_earlier_pending(end_id, quota.epoch)?;
             // Without a connection, `quota` rests on a stored clock offset and registry state, which may be stale.
             let may_send_more = has_free_id || !state.connectivity.is_connected;

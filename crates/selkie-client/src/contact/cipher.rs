@@ -70,7 +70,7 @@ impl DirectionKey {
     }
 
     pub fn encrypt(&self, target: Target, content: &Content) -> Result<Bytes> {
-        let plaintext = content.encode()?;
+        let plaintext = content.encode(target.0)?;
         let salt = take_prefix(&hash_parts("selkie pair nonce v1", &[&self.0, &target.encode(), &plaintext]));
         let nonce = self.derive_hint_key().build_nonce(&salt);
         Ok([&nonce[..], &seal(&self.derive_encryption_key(), &nonce, target, &plaintext)].concat().into())
@@ -78,7 +78,7 @@ impl DirectionKey {
 
     pub fn decrypt(&self, target: Target, ciphertext: &[u8]) -> Option<Content> {
         let (nonce, sealed) = ciphertext.split_first_chunk()?;
-        Content::decode(&open(&self.derive_encryption_key(), nonce, target, sealed)?)
+        Content::decode(target.0, &open(&self.derive_encryption_key(), nonce, target, sealed)?)
     }
 
     fn derive_encryption_key(&self) -> Zeroizing<[u8; 32]> {
@@ -104,7 +104,8 @@ impl Introduction {
 
     pub fn encrypt(&self, target: Target, content: &Content) -> Result<Bytes> {
         let ciphertext_bytes = get_size_class(content.compute_payload_length() + INTRODUCTION_BYTES)?;
-        let mut plaintext = Zeroizing::new([&self.pair_seed[..], &self.location.0, &content.encode()?].concat());
+        let mut plaintext =
+            Zeroizing::new([&self.pair_seed[..], &self.location.0, &content.encode(target.0)?].concat());
         // This adds or removes only padding.
         plaintext.resize(ciphertext_bytes - ENCRYPTION_OVERHEAD_BYTES - 32, 0);
         // A key that served two messages would link them for everybody who knows the code.
@@ -150,7 +151,10 @@ impl CodeKey {
         let plaintext = open(&key, nonce, target, sealed)?;
         let (&pair_seed, rest) = plaintext.split_first_chunk()?;
         let (location, content) = rest.split_at_checked(Location::BYTES)?;
-        Some((Introduction { public_key, pair_seed, location: Location::decode(location)? }, Content::decode(content)?))
+        Some((
+            Introduction { public_key, pair_seed, location: Location::decode(location)? },
+            Content::decode(target.0, content)?,
+        ))
     }
 }
 

@@ -5,9 +5,9 @@ use selkie_protocol::{InboxKey, Timestamp};
 use zeroize::Zeroizing;
 
 use super::ClientCore;
-use super::sender::TEXT_ID_COUNT;
 use crate::contact::code::{ADDRESS_LABEL, ContactCode, INVITE_LABEL};
 use crate::contact::record::{Role, Standing};
+use crate::send_options::TEXT_ID_COUNT;
 use crate::{Contact, ContactRequest, Error, EstablishedContact, MAX_REQUEST_BYTES, MessageUid, Result};
 
 impl ClientCore {
@@ -35,7 +35,7 @@ impl ClientCore {
                 .use_contact_code(name, &code, Role::Requester, now)?
                 .ok_or_else(|| Error::ContactCodeUsed(name.into()))
         };
-        self.enqueue_message(now, add_contact, text, false)
+        self.enqueue_message(now, add_contact, text, &Default::default(), false)
     }
 
     /// Returns the contacts, including open invites and blocked ones.
@@ -112,7 +112,8 @@ impl ClientCore {
         let (store, time) = (self.store(), self.store().estimate_network_time(now)?);
         // In this order, an item that another process packs meanwhile is seen.
         let is_item_due = store.find_item_due_time()?.is_some_and(|due_time| due_time <= time)
-            && usize::from(store.get_quota(time)?.remaining) > TEXT_ID_COUNT;
+            && usize::from(store.get_quota(time)?.remaining) > TEXT_ID_COUNT
+            || store.plan_application_message(time)?.is_some_and(|(_, send_time)| send_time < time.epoch().end_time());
         Ok((is_item_due || store.has_silent_message()?) && store.load_registered_member()?.get_membership().can_send())
     }
 

@@ -19,10 +19,12 @@ mod connections;
 mod contacts;
 mod context;
 mod failover;
+mod holds;
 mod hubs;
 mod membership;
 mod online;
 mod operations;
+mod outbox;
 mod preparation;
 mod push;
 mod push_sharing;
@@ -514,6 +516,9 @@ impl ClientCore {
         if let Some(mut online) = self.online.take() {
             online.close_connections(&mut self.context);
             online.sender.keep_placeholders(&mut self.context);
+        }
+        if let Err(error) = self.receive_state.release_holds(&mut self.context) {
+            tracing::warn!(%error, "held texts stay hidden until the next connection");
         }
         if let Some((_, roots)) = &mut self.member {
             roots.handle_offline();

@@ -109,6 +109,7 @@ impl Online {
         }
         roots.follow_restore(context, &mut self.requests)?;
         self.reload_channels(context, receive_state)?;
+        self.sender.is_outbox_changed |= std::mem::take(&mut receive_state.has_corrected_times);
         self.has_open_request = context.is_catch_up_requested || (self.has_open_request && receive_state.is_stale);
         if self.requests.connections.is_network_full() {
             context.revision += context.store.defer_pending()?;
@@ -136,6 +137,9 @@ impl Online {
             self.requests.fail_orphaned_requests();
             if !self.requests.has_replies() {
                 let has_changed = receive_state.save(context)?;
+                if self.has_open_request && !context.is_catch_up_requested {
+                    receive_state.release_holds(context)?;
+                }
                 if receive_state.maintain_contacts(context, self.catch_up.has_finished_round)? || has_changed {
                     (receive_state.is_stale, self.transfers.is_stale) = (true, true);
                     self.push_sharing.handle_store_change();

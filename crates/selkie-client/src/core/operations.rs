@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
-use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, KeyList, Pass, RelayId, Shortfall, Timestamp, get_size_class};
+use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, KeyList, Pass, RelayId, Shortfall, Timestamp};
 use selkie_voucher::{IssuerPublicKey, Voucher};
 
 use super::activity::PollState;
@@ -13,12 +12,8 @@ use super::preparation::RELAYS_PER_HOUR;
 use super::{CallId, ClientCore, Goal, Outcome};
 use crate::destination::Destination;
 use crate::device_state::DeviceState;
-use crate::identity::{derive_uid, derive_uid_key};
-use crate::store::{Expiry, Member, NewItem};
-use crate::{
-    CatchUpResult, Environment, Error, Identity, Invite, ItemKind, Membership, Message, MessageUid, Quota, Result,
-    SendState, Status, Store,
-};
+use crate::store::{Expiry, Member};
+use crate::{CatchUpResult, Environment, Error, Identity, Invite, Membership, Message, Quota, Result, Status, Store};
 
 impl ClientCore {
     /// Stores an identity that the registry holds at `leaf_index`.
@@ -150,38 +145,6 @@ impl ClientCore {
         self.announcements.insert(now, destination);
     }
 
-    /// Queues a message for a joined channel or a contact.
-    pub fn send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
-        self.enqueue_message(now, |store| store.find_writable_chat(channel), payload, false)
-    }
-
-    /// Queues a message for any channel.
-    pub fn send_to(&mut self, now: Timestamp, invite: &Invite, payload: &[u8]) -> Result<MessageUid> {
-        self.enqueue_message(now, |_| Ok(invite.clone()), payload, false)
-    }
-
-    /// Queues a message only if the current epoch has quota for it.
-    pub fn try_send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
-        self.enqueue_message(now, |store| store.find_writable_chat(channel), payload, true)
-    }
-
-    /// Queues a silent item for a joined channel. It leaves with the channel's next text that has room for it, or with a spare id.
-    pub fn send_item(&mut self, now: Timestamp, channel: &str, kind: ItemKind, content: &[u8]) -> Result<MessageUid> {
-        let item = NewItem { kind, content, due_time: Timestamp(0), replacement_key: None };
-        let nonce = self.context.rng.random();
-        self.update_store(now, |store| store.enqueue_item(&store.find_writable_chat(channel)?, item, nonce))
-    }
-
-    /// Returns the state of a queued message or item.
-    pub fn get_send_state(&self, id: MessageUid) -> Result<SendState> {
-        self.store().get_send_state(id)
-    }
-
-    /// Returns whether a message is pending because the network is overloaded.
-    pub fn is_deferred(&self, id: MessageUid) -> Result<bool> {
-        self.store().is_deferred(id)
-    }
-
     /// Returns the oldest unread message of `channel`, or of any channel, and leaves it unread.
     pub fn peek_message(&self, channel: Option<&str>) -> Result<Option<Message>> {
         self.store().peek_unread(channel)
@@ -292,41 +255,5 @@ impl ClientCore {
 
     fn get_membership(&self) -> Result<Membership> {
         Ok(self.store().load_member()?.map_or(Membership::Unregistered, |member| member.get_membership()))
-    }
-
-    /// Calls `find_invite` under the write lock, so that no other process can leave the channel before the commit.
-    pub(super) fn enqueue_message(
-        &mut self,
-        now: Timestamp,
-        find_invite: impl FnOnce(&Store) -> Result<Invite>,
-        payload: &[u8],
-        requires_quota: bool,
-    ) -> Result<MessageUid> {
-        get_size_class(payload.len())?;
-        let nonce = self.context.rng.random();
-        let uid = self.store().run_transaction(|| {
-            let invite = &find_invite(self.store())?;
-            let Member { identity, state, .. } = self.store().load_registered_member()?;
-            let membership = state.to_membership();
-            if membership != Membership::Active {
-                return Err(Error::Membership(membership));
-            }
-            if requires_quota && let Quota { remaining: 0, epoch, resets_in, .. } = self.get_quota(now)? {
-                return Err(Error::QuotaExhausted { epoch, resets_in });
-            }
-            let uid = derive_uid(&derive_uid_key(identity.owner_key.expose_seed()), nonce, invite, payload);
-            let time = self.store().estimate_network_time(now)?;
-            self.store().enqueue_record_updates(Some(invite), time)?;
-            self.store().enqueue_message(uid, invite, payload, time)?;
-            Ok(uid)
-        })?;
-        // The commit shows that the disk has room again.
-        self.failure.take_if(|(error, _)| matches!(error, Error::Database(_)));
-        self.request_connection(now);
-        self.context.revision += 1;
-        if let Some(online) = &mut self.online {
-            online.sender.is_outbox_changed = true;
-        }
-        Ok(uid)
     }
 }

@@ -9,9 +9,10 @@ use selkie_protocol::wire::RollbackRange;
 use selkie_protocol::{CertifiedMessage, Epoch, MessageId, TagPrefix, Timestamp, WRITE_QUORUM};
 
 use super::context::Context;
-use crate::Result;
+use super::holds::Holds;
 use crate::rollback_counts::{RollbackCounts, create_range};
 use crate::store::{Channel, ChannelId, ChannelKind, Delivery, InboxMessage, ReceivedItem};
+use crate::{Result, Stamp};
 
 /// Forgetting an id costs only a second download.
 const MAX_REMEMBERED_IDS: usize = 65_536;
@@ -29,13 +30,17 @@ pub struct ReceiveState {
     pub has_new_gaps: bool,
     /// The same for gaps whose messages a fanout or an earlier read has delivered, and that lack only the confirmation.
     pub has_unconfirmed_epochs: bool,
+    /// Whether the time of a pending message has changed since the sender last looked.
+    pub has_corrected_times: bool,
     /// The messages received in epochs that are not complete yet, which relays need not send again.
     known_ids: BTreeSet<(Epoch, ChannelId, MessageId)>,
     has_loaded_ids: bool,
     unsaved_ids: Vec<(Epoch, ChannelId, MessageId)>,
     /// The complete epochs whose ids the store still has.
     unsaved_completions: Vec<(Epoch, ChannelId)>,
-    unsaved_deliveries: Vec<Delivery>,
+    unsaved_deliveries: Vec<(Delivery, Stamp)>,
+    /// Only the process that stays online holds texts.
+    pub holds: Option<Holds>,
     unsaved_items: Vec<ReceivedItem>,
     unsaved_inbox_messages: Vec<InboxMessage>,
     /// The epoch of the last [`Self::maintain_contacts`], unless the store has changed since.
@@ -60,7 +65,10 @@ impl ReceiveState {
     pub fn reload(&mut self, context: &Context) -> Result<bool> {
         let network_time = context.get_network_time().max(self.verified_time);
         context.store.correct_future_dates(network_time.epoch())?;
-        context.store.correct_send_times(network_time)?;
+        self.has_corrected_times |= context.store.correct_send_times(network_time)?;
+        // An earlier process can have left texts held.
+        let holds = self.holds.get_or_insert_default();
+        context.store.run_transaction(|| holds.update(context))?;
         let reopened_ids = context.store.reopen_skipped_epochs()?;
         let channels: BTreeMap<_, _> =
             context.store.load_channels()?.into_iter().map(|channel| (channel.id, channel)).collect();
@@ -104,13 +112,11 @@ impl ReceiveState {
         } else if let Some(content) =
             channel.and_then(|channel| channel.invite.decrypt_content(epoch, envelope.payload()))
         {
-            self.unsaved_deliveries.extend(content.text.map(|(uid, payload)| Delivery {
-                channel_id,
-                uid,
-                epoch,
-                payload,
-            }));
-            self.unsaved_items.extend(content.items.into_iter().map(|item| ReceivedItem { channel_id, epoch, item }));
+            let stamp = content.get_stamp(epoch);
+            let delivery = content.text.map(|(uid, payload)| Delivery { channel_id, uid, epoch, payload });
+            self.unsaved_deliveries.extend(delivery.map(|delivery| (delivery, stamp)));
+            let items = content.items.into_iter();
+            self.unsaved_items.extend(items.map(|item| ReceivedItem { channel_id, epoch, time: stamp.time, item }));
         }
         is_new
     }
@@ -189,6 +195,11 @@ impl ReceiveState {
         }
     }
 
+    /// See [`Holds::release_all`].
+    pub fn release_holds(&mut self, context: &mut Context) -> Result<()> {
+        self.holds.as_mut().map_or(Ok(()), |holds| holds.release_all(context))
+    }
+
     /// Returns the `known_ids` field of a request for these channels and epochs.
     pub fn encode_known_ids(&self, keys: impl Iterator<Item = (Epoch, ChannelId)>) -> Bytes {
         MessageId::encode_list(self.list_known_ids(keys).take(MAX_IDS_PER_REQUEST))
@@ -227,11 +238,11 @@ impl ReceiveState {
             || !self.unsaved_items.is_empty()
             || !self.unsaved_ids.is_empty()
             || !self.unsaved_inbox_messages.is_empty();
-        if !has_messages && self.unsaved_cursors.is_empty() && is_time_saved {
+        let is_hold_due = self.holds.as_ref().is_some_and(|holds| holds.is_due(context));
+        if !has_messages && !is_hold_due && self.unsaved_cursors.is_empty() && is_time_saved {
             return Ok(false);
         }
-        let (store, time) = (&context.store, context.get_network_time());
-        let mut has_changed = false;
+        let (store, mut has_changed) = (&context.store, false);
         store.run_transaction(|| {
             store.record_verified_time(self.verified_time)?;
             for item in std::mem::take(&mut self.unsaved_items) {
@@ -240,7 +251,10 @@ impl ReceiveState {
             for message in &self.unsaved_inbox_messages {
                 has_changed |= store.receive_inbox_message(message, context.now)?;
             }
-            self.unsaved_deliveries.iter().try_for_each(|delivery| store.insert_delivery(delivery, time))?;
+            self.unsaved_deliveries.iter().try_for_each(|(delivery, stamp)| store.insert_delivery(delivery, *stamp))?;
+            if let Some(holds) = self.holds.as_mut().filter(|_| has_messages || is_hold_due) {
+                holds.update(context)?;
+            }
             store.insert_known_ids(&self.unsaved_ids, MAX_REMEMBERED_IDS)?;
             self.unsaved_completions.iter().try_for_each(|&(epoch, id)| store.delete_known_ids(epoch, id))?;
             for (&channel_id, epochs) in &self.unsaved_uncertain_epochs {
@@ -259,6 +273,8 @@ impl ReceiveState {
         }
         (self.unsaved_ids, self.unsaved_completions, self.unsaved_uncertain_epochs) = Default::default();
         self.unsaved_cursors.clear();
+        // This arms the timer of a new hold.
+        self.holds.as_ref().map(|holds| holds.is_due(context));
         self.saved_verified_epoch = self.verified_time.epoch();
         context.revision += 1;
         Ok(has_changed)

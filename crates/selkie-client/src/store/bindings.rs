@@ -14,6 +14,9 @@ impl Store {
             let is_bound = self.bind_signal(epoch, message_id, x)?;
             if is_bound {
                 self.execute("UPDATE outbox SET epoch = ? WHERE uid = ? AND is_pending", (epoch.0, uid.0))?;
+                let sql = "UPDATE bindings SET is_silent = TRUE WHERE epoch = ? AND message_id = ?
+                           AND EXISTS (SELECT 1 FROM outbox WHERE uid = ? AND silent_length IS NOT NULL)";
+                self.execute(sql, (epoch.0, message_id, uid.0))?;
             }
             Ok(is_bound)
         })
@@ -21,7 +24,7 @@ impl Store {
 
     /// Like [`Self::bind_message_id`], for a signal that is no message's.
     pub(crate) fn bind_signal(&self, epoch: Epoch, message_id: u16, x: Signal) -> Result<bool> {
-        let sql = "INSERT INTO bindings VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET x = ?3 WHERE x = ?3";
+        let sql = "INSERT INTO bindings (epoch, message_id, x) VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET x = ?3 WHERE x = ?3";
         Ok(self.execute(sql, (epoch.0, message_id, x.as_bytes()))? == 1)
     }
 
@@ -41,7 +44,7 @@ impl Store {
         let epoch = network_time.epoch();
         let sql = "SELECT (SELECT count(*) FROM bindings WHERE epoch = ?1)
                         + (SELECT count(*) FROM outbox WHERE is_pending AND NOT has_receipt AND NOT is_waiting AND epoch IS NOT ?1
-                           AND silent_length IS NULL)";
+                           AND silent_length IS NULL AND priority >= 0)";
         let remaining = MESSAGE_LIMIT.saturating_sub(self.query_value(sql, [epoch.0])?);
         Ok(Quota { epoch, limit: MESSAGE_LIMIT, remaining, resets_in: epoch.end_time().duration_since(network_time) })
     }

@@ -1,18 +1,23 @@
 //! Silent items. A queued item leaves with its chat's next text if that has room, or else in a *silent message* once it is due.
 
 use rusqlite::Row;
-use selkie_protocol::{Epoch, Timestamp, get_size_class};
+use selkie_protocol::{Epoch, Timestamp, hash_parts, take_prefix};
 
 use super::contacts::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND, COPY_KIND, UPDATE_KIND, URGENT_UPDATE_KIND};
 use super::{ChannelId, Store};
-use crate::content::{Content, Item, ItemKind, MAX_ITEMS};
+use crate::content::{APPLICATION_KIND, Content, Item, ItemKind, MAX_ITEM_BYTES, MAX_ITEMS};
 use crate::identity::{derive_uid, derive_uid_key};
 use crate::push::record::RECORD_KIND;
-use crate::{Invite, MessageUid, Result};
+use crate::send_options::Terms;
+use crate::{Error, Invite, MessageUid, Result};
 
 const SELECT_ITEMS: &str = "SELECT kind, uid, content FROM outbox_items";
 /// The items of the devices' channel `?1` also wait until `?2`.
 const DUE_TIME: &str = "max(due_time_ms, iif(channel_secret = ?1, ?2, 0))";
+
+/// Selects the library's own items that are part of no message. The application's have a budget of their own.
+const IS_WAITING: &str = "message_sequence IS NULL AND kind != 3";
+const _: () = assert!(APPLICATION_KIND.0 == 3);
 
 /// An item to send.
 pub(crate) struct NewItem<'a> {
@@ -28,6 +33,8 @@ pub(crate) struct NewItem<'a> {
 pub(crate) struct ReceivedItem {
     pub channel_id: ChannelId,
     pub epoch: Epoch,
+    /// From the stamp of its message.
+    pub time: Timestamp,
     pub item: Item,
 }
 
@@ -36,7 +43,9 @@ impl Store {
     /// member, the chat, the content and `nonce`.
     pub(crate) fn enqueue_item(&self, invite: &Invite, item: NewItem, nonce: [u8; 16]) -> Result<MessageUid> {
         let NewItem { kind, content, due_time, replacement_key } = item;
-        get_size_class(content.len())?;
+        if content.len() > MAX_ITEM_BYTES {
+            return Err(Error::TooLong { name: "payload", limit: MAX_ITEM_BYTES });
+        }
         self.run_transaction(|| {
             let key = derive_uid_key(self.load_registered_member()?.identity.owner_key.expose_seed());
             let (uid, secret) = (derive_uid(&key, nonce, invite, content), invite.expose_secret());
@@ -53,7 +62,7 @@ impl Store {
 
     /// Returns the earliest due time among the items that are part of no message.
     pub(crate) fn find_item_due_time(&self) -> Result<Option<Timestamp>> {
-        let sql = format!("SELECT min({DUE_TIME}) FROM outbox_items WHERE message_sequence IS NULL");
+        let sql = format!("SELECT min({DUE_TIME}) FROM outbox_items WHERE {IS_WAITING}");
         Ok(self
             .query_value::<Option<i64>>(&sql, self.find_device_send_time()?)?
             .filter(|&time_ms| time_ms < i64::MAX)
@@ -65,25 +74,34 @@ impl Store {
     pub(crate) fn enqueue_silent_message(&self, time: Timestamp) -> Result<()> {
         self.run_transaction(|| {
             let sql = format!(
-                "SELECT channel_secret, uid FROM outbox_items WHERE message_sequence IS NULL AND {DUE_TIME} <= ?3
+                "SELECT channel_secret FROM outbox_items WHERE {IS_WAITING} AND {DUE_TIME} <= ?3
                  ORDER BY channel_secret IS NOT ?1, due_time_ms, sequence LIMIT 1"
             );
             let (device_secret, device_time_ms) = self.find_device_send_time()?;
-            let Some((secret, uid)) = self.query_optional(&sql, (device_secret, device_time_ms, time.0), |row| {
-                <([u8; 32], [u8; 16])>::try_from(row)
-            })?
-            else {
+            let secret = self.query_optional(&sql, (device_secret, device_time_ms, time.0), |row| row.get(0))?;
+            secret.map_or(Ok(()), |secret| self.pack_items(&Invite::from_bytes(secret), time))
+        })
+    }
+
+    /// Puts a silent message with the waiting items of `chat` into the outbox.
+    pub(crate) fn pack_items(&self, chat: &Invite, time: Timestamp) -> Result<()> {
+        self.run_transaction(|| {
+            // Another process can have cancelled them.
+            let sql = "SELECT (SELECT ifnull(max(sequence), 0) FROM outbox) FROM outbox_items
+                       WHERE channel_secret = ? AND message_sequence IS NULL";
+            let Some(sequence) = self.query_optional(sql, [chat.expose_secret()], |row| row.get::<_, i64>(0))? else {
                 return Ok(());
             };
-            // No message has this uid, because the item is part of none.
-            self.insert_outgoing(MessageUid(uid), &Invite::from_bytes(secret), None, time)
+            let uid =
+                take_prefix(&hash_parts("selkie silent uid v1", &[chat.expose_secret(), &sequence.to_le_bytes()]));
+            self.insert_outgoing(MessageUid(uid), chat, None, Terms::default(), time)
         })
     }
 
     /// Adds the waiting items of `invite` that fit into `content` to the outbox's message `sequence`.
     pub(super) fn attach_items(&self, sequence: i64, invite: &Invite, mut content: Content) -> Result<()> {
         let sql = format!(
-            "{SELECT_ITEMS} WHERE channel_secret = ? AND message_sequence IS NULL ORDER BY due_time_ms, sequence LIMIT {MAX_ITEMS}"
+            "{SELECT_ITEMS} WHERE channel_secret = ? AND message_sequence IS NULL ORDER BY priority DESC, due_time_ms, sequence LIMIT {MAX_ITEMS}"
         );
         // A push record names a device, so it would show a group who has written the text.
         let group_sql = "SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ? AND kind = 'channel')";
@@ -111,8 +129,9 @@ impl Store {
     /// Items arrive in any order and any number of times, the sender's own too. Their content is untrusted: skip a malformed
     /// one, because an error would make the core read it again. Returns whether the channels or the outbox may have changed.
     pub(crate) fn apply_item(&self, received: &ReceivedItem, now: Timestamp) -> Result<bool> {
-        let ReceivedItem { channel_id, epoch, item } = received;
+        let ReceivedItem { channel_id, epoch, item, .. } = received;
         match item.kind {
+            APPLICATION_KIND => self.insert_application_item(received).map(|()| false),
             ADDRESS_KIND | ACKNOWLEDGEMENT_KIND => self.apply_address_item(received),
             UPDATE_KIND | URGENT_UPDATE_KIND | COPY_KIND => self.apply_device_item(received, now),
             RECORD_KIND => self.apply_records(*channel_id, *epoch, &item.content),
@@ -145,7 +164,7 @@ mod tests {
             store.enqueue_item(&channel.invite, item, [0; 16]).unwrap()
         });
         store.enqueue_silent_message(TIME).unwrap();
-        let pending = store.load_pending(0, &[], 0..=256, 9).unwrap();
+        let pending = store.load_pending();
         assert_eq!(pending[0].content.items, [Item { kind: ItemKind(200), uid, content: b"new".into() }]);
         assert_eq!(store.get_send_state(uid).unwrap(), SendState::Pending);
         assert_eq!(store.list_history("friends", None, 9).unwrap(), []);

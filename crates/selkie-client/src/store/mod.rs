@@ -1,6 +1,7 @@
 //! Everything that a phone keeps, in one SQLite database that several processes may open.
 
 mod admissions;
+mod application_items;
 mod backup;
 mod bindings;
 mod cache;
@@ -24,6 +25,7 @@ mod read_marks;
 mod rebuild_report;
 mod received;
 mod send_times;
+mod stops;
 #[cfg(test)]
 mod tests;
 mod uploads;
@@ -44,7 +46,7 @@ pub(crate) use downloads::{MISSING_HASH, PendingDownload};
 pub(crate) use expiry::{Expiry, get_oldest_retained_epoch};
 pub(crate) use items::{NewItem, ReceivedItem};
 pub(crate) use member::Member;
-pub(crate) use outbox::Outgoing;
+pub(crate) use outbox::{ChatKey, Outgoing, PendingEntry};
 pub(crate) use push::{ExportedPushChat, PushDevice, Target, WakePlan};
 pub(crate) use received::Delivery;
 pub(crate) use uploads::PendingUpload;

@@ -1,18 +1,46 @@
 //! Sent messages, from the call to `send` until they are settled.
 
-use std::ops::RangeInclusive;
-
 use rusqlite::Row;
+use rusqlite::types::{FromSql, FromSqlResult, ValueRef};
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
 use zeroize::Zeroizing;
 
+use super::received::compute_digest;
 use super::{Delivery, Store};
+use crate::content::APPLICATION_KIND;
 use crate::destination::Destination;
 use crate::identity::{derive_uid, derive_uid_key};
-use crate::{Content, Error, Invite, MessageUid, Result, SendState};
+use crate::order::HINT_MASK;
+use crate::send_options::Terms;
+use crate::{Content, Error, Invite, MessageUid, Priority, Result, SendState, SortKey, Stamp};
 
 /// The most messages that can wait in the outbox: over three hours of quota.
 pub const MAX_PENDING_MESSAGES: usize = 4096;
+
+/// A prefix of a chat's secret, which tells the outbox's chats apart.
+pub(crate) type ChatKey = [u8; 8];
+
+/// What decides when a pending message gets an id.
+pub(crate) struct PendingEntry {
+    pub sequence: i64,
+    pub chat: ChatKey,
+    pub priority: Priority,
+    /// That of a text of the same size class.
+    pub length: usize,
+    pub is_silent: bool,
+    pub has_receipt: bool,
+    pub revision: i64,
+}
+
+impl FromSql for Priority {
+    fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {
+        Ok(match value.as_i64()? {
+            ..0 => Self::Low,
+            0 => Self::Normal,
+            1.. => Self::High,
+        })
+    }
+}
 
 /// A pending message.
 pub(crate) struct Outgoing {
@@ -27,6 +55,11 @@ pub(crate) struct Outgoing {
     pub is_deferred: bool,
     /// Whether fewer than a quorum of stores have signed for it. Any further attempt is a *repeat*.
     pub has_receipt: bool,
+    pub priority: Priority,
+    /// See [`Store::is_current`].
+    pub revision: i64,
+    /// Whether [`Store::record_share`] has marked it.
+    pub has_left: bool,
 }
 
 impl Outgoing {
@@ -43,34 +76,42 @@ impl Store {
         payload: &[u8],
         time: Timestamp,
     ) -> Result<()> {
-        self.insert_outgoing(uid, invite, Some(payload), time)
+        self.insert_outgoing(uid, invite, Some(payload), Terms::default(), time)
     }
 
     /// Queues a message with the waiting items that it has room for. It is silent without `text`.
-    pub(super) fn insert_outgoing(
+    pub(crate) fn insert_outgoing(
         &self,
         uid: MessageUid,
         invite: &Invite,
         text: Option<&[u8]>,
+        terms: Terms,
         time: Timestamp,
     ) -> Result<()> {
+        let (Terms { priority, expiry_time_ms, replacement_key }, secret) = (terms, invite.expose_secret());
         self.run_transaction(|| {
+            replacement_key.map(|key| self.replace_texts(invite, key, time.epoch())).transpose()?;
             let is_waiting = self.lacks_address(invite, text.is_none())?;
             let sql = "SELECT count(*) FROM outbox WHERE is_pending AND is_waiting = ?";
             // The sender limits the silent messages, and an error would stop it.
             if text.is_some() && self.query_value::<usize>(sql, [is_waiting])? >= MAX_PENDING_MESSAGES {
                 return Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", limit: MAX_PENDING_MESSAGES });
             }
-            // The history is ordered by this time, and the phone's clock may have been set back.
-            let sql = "SELECT max(ifnull((SELECT time_ms FROM outbox ORDER BY sequence DESC LIMIT 1), 0),
-                       ifnull((SELECT max(time_ms) FROM received WHERE channel_id = (SELECT id FROM channels WHERE secret = ?)), 0))";
-            let min_time = Timestamp(self.query_value(sql, [invite.expose_secret()])?);
-            let is_time_unknown = time < min_time || Some(time) <= self.load_verified_time()?;
-            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, is_time_unknown, is_waiting, payload)
-                       VALUES (?, ?, ?, ?, ?, ?)";
-            let payload = text.unwrap_or_default();
-            self.execute(sql, (uid.0, invite.expose_secret(), time.max(min_time).0, is_time_unknown, is_waiting, payload))?;
-            if is_waiting && text.is_some() {
+            let sql = "SELECT iif(is_pending AND priority >= ?, sequence, NULL) FROM outbox
+                       WHERE channel_secret = ? AND silent_length IS NULL AND ? ORDER BY time_ms DESC, tiebreak DESC LIMIT 1";
+            let parameters = (priority as i8, secret, text.is_some());
+            let previous_sequence: Option<i64> = self.query_optional(sql, parameters, |row| row.get(0))?.flatten();
+            let (payload, (time, is_time_unknown)) = (text.unwrap_or_default(), self.choose_send_time(invite, time)?);
+            let tiebreak = SortKey::new(time, &compute_digest(&uid, payload)).tiebreak;
+            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, tiebreak, is_time_unknown, is_waiting, payload, length,
+                           priority, expiry_time_ms, replacement_key, previous_sequence)
+                       VALUES (?, ?, ?, ?, ?, ?, ?7, length(?7), ?, ?, ?, ?)";
+            let parameters = (
+                uid.0, secret, time.0, tiebreak, is_time_unknown, is_waiting, payload, priority as i8, expiry_time_ms, replacement_key, previous_sequence,
+            );
+            self.execute(sql, parameters)?;
+            // Such a text can wait for long.
+            if text.is_some() && (is_waiting || priority == Priority::Low) {
                 return Ok(());
             }
             let content = text.map(|payload| Content::from_text(uid, payload)).unwrap_or_default();
@@ -78,43 +119,62 @@ impl Store {
         })
     }
 
-    /// Returns the oldest `limit` pending messages after `sequence` that are not among `loaded_sequences`.
-    pub(crate) fn load_pending(
-        &self,
-        sequence: i64,
-        loaded_sequences: &[i64],
-        payload_lengths: RangeInclusive<usize>,
-        limit: usize,
-    ) -> Result<Vec<Outgoing>> {
-        let sql =
-            "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL, is_deferred, has_receipt,
-                   silent_length IS NULL FROM outbox
-                   WHERE is_pending AND NOT is_waiting AND sequence > ? AND sequence NOT IN (SELECT value FROM json_each(?))
-                   AND ifnull(silent_length, length(payload)) BETWEEN ? AND ? ORDER BY sequence LIMIT ?";
-        let mut messages = self.query_rows(
-            sql,
-            (sequence, format!("{loaded_sequences:?}"), payload_lengths.start(), payload_lengths.end(), limit),
-            |row| {
-                let uid = MessageUid(row.get(1)?);
-                Ok(Outgoing {
-                    sequence: row.get(0)?,
-                    uid,
-                    destination: Destination::Channel(Invite::from_bytes(row.get(2)?)),
-                    content: Content { text: row.get::<_, bool>(7)?.then_some((uid, row.get(3)?)), items: Vec::new() },
-                    was_attempted: row.get(4)?,
-                    is_deferred: row.get(5)?,
-                    has_receipt: row.get(6)?,
-                })
-            },
-        )?;
-        for message in &mut messages {
-            message.content.items = self.load_items(message.sequence)?;
-        }
-        // Another process can have blocked or removed the contact meanwhile.
-        let resolve = |message: Outgoing| {
-            Ok(self.find_pending_destination(message.uid)?.map(|destination| Outgoing { destination, ..message }))
-        };
-        messages.into_iter().filter_map(|message| resolve(message).transpose()).collect()
+    /// Returns the pending messages that wait for no contact's address, oldest first.
+    pub(crate) fn list_pending(&self) -> Result<Vec<PendingEntry>> {
+        let sql = "SELECT sequence, substr(channel_secret, 1, 8), priority, ifnull(silent_length, length),
+                   silent_length IS NOT NULL, has_receipt, revision FROM outbox WHERE is_pending AND NOT is_waiting ORDER BY sequence";
+        self.query_rows(sql, [], |row| {
+            let (sequence, chat, priority, length, is_silent, has_receipt, revision) = row.try_into()?;
+            Ok(PendingEntry { sequence, chat, priority, length, is_silent, has_receipt, revision })
+        })
+    }
+
+    /// Returns `None` if another process has meanwhile stopped the message `sequence`, or blocked or removed its contact.
+    pub(crate) fn load_outgoing(&self, sequence: i64) -> Result<Option<Outgoing>> {
+        let sql = "SELECT uid, channel_secret, payload, silent_length IS NULL, time_ms,
+                   ifnull((SELECT tiebreak & ?2 FROM outbox AS previous WHERE sequence = outbox.previous_sequence), 0),
+                   epoch IS NOT NULL, is_deferred, has_receipt, priority, revision, has_left
+                   FROM outbox WHERE sequence = ?1 AND is_pending";
+        let message = self.query_optional(sql, (sequence, HINT_MASK), |row| {
+            let uid = MessageUid(row.get(0)?);
+            let stamp = Some(Stamp { time: Timestamp(row.get(4)?), previous_hint: row.get(5)? });
+            Ok(Outgoing {
+                sequence,
+                uid,
+                destination: Destination::Channel(Invite::from_bytes(row.get(1)?)),
+                content: Content {
+                    text: row.get::<_, bool>(3)?.then_some((uid, row.get(2)?)),
+                    items: Vec::new(),
+                    stamp,
+                },
+                was_attempted: row.get(6)?,
+                is_deferred: row.get(7)?,
+                has_receipt: row.get(8)?,
+                priority: row.get(9)?,
+                revision: row.get(10)?,
+                has_left: row.get(11)?,
+            })
+        })?;
+        let Some(mut message) = message else { return Ok(None) };
+        message.content.items = self.load_items(sequence)?;
+        Ok(self.find_pending_destination(message.uid)?.map(|destination| Outgoing { destination, ..message }))
+    }
+
+    #[cfg(test)]
+    pub(crate) fn load_pending(&self) -> Vec<Outgoing> {
+        self.list_pending().unwrap().iter().filter_map(|entry| self.load_outgoing(entry.sequence).unwrap()).collect()
+    }
+
+    /// Whether `outgoing` is still pending, and no process has changed its content since it was loaded.
+    pub(crate) fn is_current(&self, outgoing: &Outgoing) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE sequence = ? AND is_pending AND revision = ?)";
+        self.query_value(sql, (outgoing.sequence, outgoing.revision))
+    }
+
+    /// Durably notes that a share of `outgoing` is about to leave. Returns `false` if it is not [current](Self::is_current).
+    pub(crate) fn record_share(&self, outgoing: &Outgoing) -> Result<bool> {
+        let sql = "UPDATE outbox SET has_left = TRUE WHERE sequence = ? AND is_pending AND revision = ?";
+        Ok(self.execute(sql, (outgoing.sequence, outgoing.revision))? == 1)
     }
 
     /// Returns where the message `uid` goes, or `None` if it is no longer pending.
@@ -158,26 +218,28 @@ impl Store {
     }
 
     pub(crate) fn is_deferred(&self, uid: MessageUid) -> Result<bool> {
-        let sql = "SELECT is_pending AND is_deferred FROM outbox WHERE uid = ?";
+        let sql = "SELECT is_pending AND is_deferred FROM outbox WHERE uid = ?1
+                   UNION ALL SELECT (is_pending AND is_deferred) IS TRUE
+                   FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence WHERE outbox_items.uid = ?1";
         self.query_optional(sql, [uid.0], |row| row.get(0))?.map_or_else(|| Ok(self.get_upload_state(uid)?.1), Ok)
     }
 
     /// Without `keeps_payload`, it erases a channel's text. [`Self::erase_direct_texts`] erases one to a contact.
     pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {
-        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?1, awaits_erasure = NOT ?2 AND location IS NOT NULL,
+        let sql = "UPDATE outbox SET is_pending = FALSE, has_left = TRUE, stop_reason = NULL, epoch = ?1, awaits_erasure = NOT ?2 AND location IS NOT NULL,
                    payload = iif(?2 OR location IS NOT NULL, payload, x'') WHERE uid = ?3";
         self.run_transaction(|| {
             self.copy_to_devices(uid, epoch)?;
             self.record_location(uid)?;
             self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
-            let sql = "UPDATE outbox_items SET content = x'' WHERE message_sequence = (SELECT sequence FROM outbox WHERE uid = ?)";
-            self.execute(sql, [uid.0])?;
-            self.limit_send_time(uid, Timestamp(epoch.end_time().0 - 1))
+            let sql = "UPDATE outbox_items SET content = x'', expiry_time_ms = NULL, replacement_key = iif(kind = ?, NULL, replacement_key)
+                       WHERE message_sequence = (SELECT sequence FROM outbox WHERE uid = ?)";
+            self.execute(sql, (APPLICATION_KIND.0, uid.0)).map(drop)
         })
     }
 
     /// Whether another database may hold the pending messages and send them. Nothing tells a home that its files were copied.
-    fn may_have_copy(&self) -> bool {
+    pub(super) fn may_have_copy(&self) -> bool {
         self.is_persistent() || self.has_backup.get()
     }
 
@@ -216,7 +278,8 @@ impl Store {
     /// Whether this member has sent `delivery`, from any device, and also before a refund.
     pub(super) fn is_own_message(&self, Delivery { channel_id, uid, payload, .. }: &Delivery) -> Result<bool> {
         // A home without history keeps no payload.
-        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE uid = ? AND payload IN (?, x''))";
+        let sql =
+            "SELECT EXISTS (SELECT 1 FROM outbox WHERE uid = ? AND silent_length IS NULL AND payload IN (?, x''))";
         if self.query_value(sql, (uid.0, payload))? {
             return Ok(true);
         }

@@ -14,7 +14,8 @@ const MAX_PRUNED_DIGESTS: u32 = 1 << 20;
 
 /// The received messages from before time `?1` that can be deleted. These conditions let SQLite search the history's indexes,
 /// and not the tables with their payloads.
-const PRUNABLE_RECEIVED: &str = "received WHERE channel_id IN (SELECT id FROM channels) AND time_ms < ?1 AND is_read";
+const PRUNABLE_RECEIVED: &str =
+    "received WHERE channel_id IN (SELECT id FROM channels) AND epoch < ?1 / 60000 AND is_read";
 /// The same for sent messages, and epoch `?2`. One can be accepted long after `time_ms`, which is by an unverified clock.
 const PRUNABLE_OUTBOX: &str = "outbox WHERE sequence IN (SELECT sequence FROM outbox WHERE time_ms < ?1)
                                AND NOT is_pending AND ifnull(epoch, 0) < ?2";
@@ -45,7 +46,7 @@ impl Store {
             let sql = "DELETE FROM pruned_digests WHERE sequence <= (SELECT max(sequence) FROM pruned_digests) - ?";
             self.execute(sql, [MAX_PRUNED_DIGESTS])?;
             self.delete_in_batches(PRUNABLE_OUTBOX, [cutoff_time.0, cutoff_time.epoch().0])?;
-            for table in ["held_messages WHERE request_id IS NULL AND", "copy_parts WHERE"] {
+            for table in ["held_messages WHERE request_id IS NULL AND", "copy_parts WHERE", "received_items WHERE"] {
                 self.execute(&format!("DELETE FROM {table} epoch < ?"), [cutoff_time.epoch().0])?;
             }
             self.prune_transfers(cutoff_time)?;

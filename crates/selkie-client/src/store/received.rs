@@ -1,19 +1,21 @@
 //! Received messages. The unique key of this table makes delivery exactly-once.
 
-use std::time::Duration;
-
 use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
 use super::{ChannelId, Store};
 use crate::attachment::descriptor::find_signed_prefix;
-use crate::{HistoryEntry, Message, MessageUid, Result};
+use crate::order::HINT_MASK;
+use crate::{HistoryEntry, Message, MessageUid, Result, SortKey, Stamp};
 
 const DIGEST_BYTES: usize = 16;
 /// What [`read_message`] reads, from `received` and `channels`.
-pub(super) const MESSAGE_COLUMNS: &str = "uid, name, epoch, payload, is_own, sequence";
+pub(super) const MESSAGE_COLUMNS: &str =
+    "uid, name, epoch, payload, is_own, sequence, time_ms, tiebreak, is_time_disputed";
+/// How far back a text's predecessor is searched. A longer search would find more false matches of its hint.
+const MAX_PREDECESSOR_DISTANCE: usize = 64;
 
 /// Returns the unique key of a received message.
-fn compute_digest(uid: &MessageUid, payload: &[u8]) -> selkie_protocol::Hash {
+pub(super) fn compute_digest(uid: &MessageUid, payload: &[u8]) -> selkie_protocol::Hash {
     fail::fail_point!("deduplication", |_| rand::random());
     match find_signed_prefix(payload) {
         Some(prefix) => hash_parts("selkie attachment digest v1", &[&uid.0, prefix]),
@@ -30,25 +32,60 @@ pub(crate) struct Delivery {
 }
 
 impl Store {
-    /// Adds `delivery`, which has arrived at `time`, unless it has arrived before or the channel was left.
-    pub(crate) fn insert_delivery(&self, delivery: &Delivery, time: Timestamp) -> Result<()> {
-        self.insert_received(delivery, self.is_own_message(delivery)?, time)
+    /// Adds `delivery`, unless it has arrived before or the channel was left.
+    pub(crate) fn insert_delivery(&self, delivery: &Delivery, stamp: impl Into<Stamp>) -> Result<()> {
+        self.insert_received(delivery, self.is_own_message(delivery)?, stamp.into())
     }
 
     /// Like [`Self::insert_delivery`], for a message whose author is known.
-    pub(super) fn insert_received(&self, delivery: &Delivery, is_own: bool, time: Timestamp) -> Result<()> {
+    ///
+    /// Among the copies of a message, that with the lowest epoch and then time counts. Subscribers therefore agree in whichever
+    /// order they get them, and no replay moves a message whose epoch has closed.
+    pub(super) fn insert_received(&self, delivery: &Delivery, is_own: bool, stamp: Stamp) -> Result<()> {
         let Delivery { channel_id, uid, epoch, payload } = delivery;
         let digest = compute_digest(uid, payload);
-        // A catch-up reads the newest epoch first, and the history is ordered by this time.
-        let time = time.min(epoch.end_time() - Duration::from_millis(1));
-        self.execute(
-            "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, is_own, payload)
-             SELECT id, ?2, ?3, ?4, ?5, ?7, ?6 FROM channels
-             WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = ?2)
-             ON CONFLICT DO NOTHING",
-            (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload, is_own),
-        )
-        .map(drop)
+        let (SortKey { time, tiebreak }, digest) = (SortKey::new(stamp.time, &digest), &digest[..DIGEST_BYTES]);
+        self.run_transaction(|| {
+            self.execute(
+                "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, payload, is_own, tiebreak, previous_hint)
+                 SELECT id, ?2, ?3, ?4, ?5, ?6, ?7, ?8, nullif(?9, 0) FROM channels
+                 WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = ?2)
+                 ON CONFLICT DO UPDATE SET is_time_disputed = is_time_disputed OR time_ms != ?5, epoch = min(epoch, ?4),
+                     time_ms = iif((?4, ?5) < (epoch, time_ms), ?5, time_ms) WHERE time_ms != ?5 OR epoch > ?4",
+                (channel_id.0, digest, uid.0, epoch.0, time.0, payload, is_own, tiebreak, stamp.previous_hint),
+            )?;
+            if !is_own {
+                return Ok(());
+            }
+            // A copy of this home can have sent it, and with another correction of its time.
+            let sql = "UPDATE outbox SET has_left = TRUE, time_ms = received.time_ms, revision = revision + (outbox.time_ms != received.time_ms)
+                       FROM received WHERE outbox.uid = ?3 AND outbox.tiebreak = received.tiebreak AND channel_id = ?1 AND digest = ?2
+                       AND (NOT has_left OR outbox.time_ms != received.time_ms)";
+            self.execute(sql, (channel_id.0, digest, uid.0)).map(drop)
+        })
+    }
+
+    /// Holds each unread text whose predecessor is missing or held, if `may_hold` allows that for its sequence number, and
+    /// releases the others for good. Returns the sequence numbers of the held ones.
+    pub(crate) fn hold_early_texts(&self, may_hold: impl Fn(i64) -> bool) -> Result<Vec<i64>> {
+        let sql = "SELECT sequence FROM received WHERE previous_hint IS NOT NULL ORDER BY time_ms";
+        let mut held_sequences = Vec::new();
+        for sequence in self.query_rows(sql, [], |row| row.get(0))? {
+            let sql = "SELECT NOT is_read AND previous_hint NOT IN (
+                           SELECT iif(is_held, 0, tiebreak & ?2) FROM received
+                           WHERE channel_id = early.channel_id AND time_ms < early.time_ms ORDER BY time_ms DESC LIMIT ?3
+                       ) FROM received AS early WHERE sequence = ?1";
+            if may_hold(sequence) && self.query_value(sql, (sequence, HINT_MASK, MAX_PREDECESSOR_DISTANCE))? {
+                self.execute("UPDATE received SET is_held = TRUE WHERE sequence = ? AND NOT is_held", [sequence])?;
+                held_sequences.push(sequence);
+            } else {
+                self.execute(
+                    "UPDATE received SET is_held = FALSE, previous_hint = NULL WHERE sequence = ?",
+                    [sequence],
+                )?;
+            }
+        }
+        Ok(held_sequences)
     }
 
     /// Returns the oldest unread message of `channel`, or of any channel.
@@ -67,10 +104,12 @@ impl Store {
         let sql = format!(
             "SELECT {MESSAGE_COLUMNS}
              FROM received INDEXED BY {index} CROSS JOIN channels ON channels.id = channel_id
-             WHERE NOT is_read AND {condition} AND (epoch, sequence) > (?, ?) ORDER BY epoch, sequence LIMIT 1"
+             WHERE NOT is_read AND NOT is_held AND {condition} AND (time_ms, tiebreak, sequence) > (?, ?, ?)
+             ORDER BY time_ms, tiebreak, sequence LIMIT 1"
         );
-        let (epoch, sequence) = previous.map_or((0, i64::MIN), |message| (message.epoch.0, message.sequence));
-        self.query_optional(&sql, (channel_id, epoch, sequence), read_message)
+        let (key, sequence) =
+            previous.map_or((SortKey::default(), i64::MIN), |message| (message.sort_key, message.sequence));
+        self.query_optional(&sql, (channel_id, key.time.0, key.tiebreak, sequence), read_message)
     }
 
     pub(crate) fn is_unread(&self, message: &Message) -> Result<bool> {
@@ -110,12 +149,15 @@ impl Store {
 }
 
 pub(super) fn read_message(row: &rusqlite::Row) -> rusqlite::Result<Message> {
+    let (epoch, sort_key) = (Epoch(row.get(2)?), SortKey { time: Timestamp(row.get(6)?), tiebreak: row.get(7)? });
     Ok(Message {
         id: MessageUid(row.get(0)?),
         channel: row.get(1)?,
-        epoch: Epoch(row.get(2)?),
+        epoch,
         payload: row.get(3)?,
         is_own: row.get(4)?,
         sequence: row.get(5)?,
+        sort_key,
+        is_backdated: row.get(8)? || sort_key.is_before(epoch),
     })
 }

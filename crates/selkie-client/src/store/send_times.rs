@@ -1,76 +1,95 @@
-//! Corrects the times of sent messages, which come from the phone's clock.
+//! Dates sent messages, and corrects the times that a wrong clock has given to those which have not left.
 //!
 //! The history is ordered by time, and paging would skip or repeat a message that passed another entry. So a correction
 //! stops at the message's neighbors, and [`Store::list_history`] looks up the current time of a cursor's entry.
 
-use selkie_protocol::Timestamp;
+use std::time::Duration;
+
+use selkie_protocol::{EPOCH_DURATION, Timestamp};
 
 use super::Store;
-use crate::{MessageUid, Result};
+use crate::{Invite, Result};
 
-/// Sets the time of outbox row `?1` as near to `?2` as its neighbors allow. Entries of one time are ordered by sequence
-/// number, the received ones first.
+/// How far two phones' estimates of the network time can differ. A message that is dated further ahead moves no reply.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(5);
+/// Sets the time of outbox row `?1` as near to `?2` as its neighbors allow.
 const MOVE_MESSAGE: &str = "
-    UPDATE outbox AS moved SET time_ms = max(
-        ifnull((SELECT time_ms + (sequence > ?1) FROM outbox WHERE channel_secret = moved.channel_secret
-                AND (time_ms, sequence) < (moved.time_ms, ?1) ORDER BY time_ms DESC, sequence DESC), 0),
-        ifnull((SELECT max(time_ms) FROM received WHERE time_ms <= moved.time_ms
-                AND channel_id = (SELECT id FROM channels WHERE secret = moved.channel_secret)), 0),
-        min(?2,
-            ifnull((SELECT time_ms - (sequence < ?1) FROM outbox WHERE channel_secret = moved.channel_secret
-                    AND (time_ms, sequence) > (moved.time_ms, ?1) ORDER BY time_ms, sequence), ?2),
-            ifnull((SELECT min(time_ms) - 1 FROM received WHERE time_ms > moved.time_ms
-                    AND channel_id = (SELECT id FROM channels WHERE secret = moved.channel_secret)), ?2))
-    ) WHERE sequence = ?1";
+    WITH moved AS (SELECT channel_secret AS secret, time_ms AS old_time_ms, tiebreak AS old_tiebreak,
+                   (SELECT id FROM channels WHERE secret = channel_secret) AS id FROM outbox WHERE sequence = ?1),
+    target AS (SELECT min(
+        max(?2, min(old_time_ms, 1 + max(
+            ifnull((SELECT time_ms FROM outbox WHERE channel_secret = secret
+                    AND (time_ms, tiebreak) < (old_time_ms, old_tiebreak) ORDER BY time_ms DESC), 0),
+            ifnull((SELECT time_ms FROM received WHERE channel_id = id
+                    AND (time_ms, tiebreak) < (old_time_ms, old_tiebreak) ORDER BY time_ms DESC), 0)))),
+        max(old_time_ms, min(
+            ifnull((SELECT time_ms - 1 FROM outbox WHERE channel_secret = secret
+                    AND (time_ms, tiebreak) > (old_time_ms, old_tiebreak) ORDER BY time_ms), ?2),
+            ifnull((SELECT time_ms - 1 FROM received WHERE channel_id = id
+                    AND (time_ms, tiebreak) > (old_time_ms, old_tiebreak) ORDER BY time_ms), ?2)))
+    ) AS new_time_ms FROM moved)
+    UPDATE outbox SET time_ms = new_time_ms, revision = revision + 1 FROM target WHERE sequence = ?1 AND time_ms != new_time_ms";
 
 impl Store {
+    /// Returns the time for a message of `chat` that is queued at the estimated network time `time`, and whether that is only
+    /// a lower bound. It follows this home's earlier messages, and those that the user can have read.
+    pub(super) fn choose_send_time(&self, chat: &Invite, time: Timestamp) -> Result<(Timestamp, bool)> {
+        let is_clock_behind = Some(time) <= self.load_verified_time()?;
+        let max_seen_time = time + if is_clock_behind { EPOCH_DURATION } else { MAX_CLOCK_ERROR };
+        let sql = "SELECT 1 + max(ifnull((SELECT max(time_ms) FROM outbox WHERE channel_secret = ?1), 0),
+                   ifnull((SELECT max(time_ms) FROM received
+                           WHERE channel_id = (SELECT id FROM channels WHERE secret = ?1) AND time_ms <= ?2), 0))";
+        let min_time = Timestamp(self.query_value(sql, (chat.expose_secret(), max_seen_time.0))?);
+        Ok((time.max(min_time), is_clock_behind || time + MAX_CLOCK_ERROR < min_time))
+    }
+
     /// Dates the pending messages at `network_time` whose time is unknown, or later. Call it before a connection's
-    /// first delivery, which would otherwise stop the correction.
-    pub(crate) fn correct_send_times(&self, network_time: Timestamp) -> Result<()> {
+    /// first delivery, which would otherwise stop the correction. Returns whether it has changed a message.
+    pub(crate) fn correct_send_times(&self, network_time: Timestamp) -> Result<bool> {
         self.run_transaction(|| {
-            let sql = "SELECT uid FROM outbox WHERE is_pending AND time_ms > ? ORDER BY sequence";
-            for uid in self.query_rows(sql, [network_time.0], |row| row.get(0).map(MessageUid))? {
-                self.limit_send_time(uid, network_time)?;
+            // A message that is dated two epochs ahead cannot have left, although its home was copied.
+            let sql = "SELECT sequence FROM outbox
+                       WHERE channel_secret IN (SELECT channel_secret FROM outbox WHERE is_pending AND time_ms > ?1)
+                       AND time_ms > ?1 AND (NOT has_left OR time_ms > ?2) ORDER BY time_ms, tiebreak";
+            let max_times = [MAX_CLOCK_ERROR, 2 * EPOCH_DURATION].map(|lead| (network_time + lead).0);
+            let mut moved_count = 0;
+            for sequence in self.query_rows(sql, max_times, |row| row.get::<_, i64>(0))? {
+                moved_count += self.execute(MOVE_MESSAGE, (sequence, network_time.0))?;
             }
-            let sql = "SELECT sequence FROM outbox WHERE is_pending AND is_time_unknown ORDER BY sequence DESC";
-            for sequence in self.query_rows(sql, [], |row| row.get::<_, i64>(0))? {
-                self.execute(MOVE_MESSAGE, (sequence, network_time.0))?;
+            let sql = "SELECT sequence, epoch IS NULL AND NOT has_left FROM outbox WHERE is_pending AND is_time_unknown ORDER BY sequence DESC";
+            for (sequence, may_move) in self.query_rows(sql, [], |row| <(i64, bool)>::try_from(row))? {
+                if may_move {
+                    moved_count += self.execute(MOVE_MESSAGE, (sequence, network_time.0))?;
+                }
                 self.execute("UPDATE outbox SET is_time_unknown = FALSE WHERE sequence = ?", [sequence])?;
             }
-            Ok(())
+            Ok(moved_count > 0)
         })
     }
 
     /// Adds `step_ms`, by which the clock was set back, to the times of the messages that were queued since the last
     /// contact, up to `network_time`. One that preceded the step is then dated too late, but not after it leaves.
     pub(super) fn advance_send_times(&self, step_ms: u64, network_time: Timestamp) -> Result<()> {
-        let sql = "SELECT sequence, time_ms FROM outbox WHERE is_pending
+        // A smaller step is an error of measurement. A copy of the home would measure another, and send another time.
+        if u128::from(step_ms) <= MAX_CLOCK_ERROR.as_millis() {
+            return Ok(());
+        }
+        let sql = "SELECT sequence, time_ms FROM outbox WHERE is_pending AND epoch IS NULL AND NOT has_left
                    AND time_ms >= (SELECT ifnull(verified_time_ms, 0) FROM device) ORDER BY sequence DESC";
         for (sequence, time_ms) in self.query_rows(sql, [], |row| <(i64, u64)>::try_from(row))? {
             self.execute(MOVE_MESSAGE, (sequence, time_ms.saturating_add(step_ms).min(network_time.0)))?;
         }
         Ok(())
     }
-
-    /// Dates message `uid`, and the sent messages before it in its channel, no later than `max_time`.
-    pub(super) fn limit_send_time(&self, uid: MessageUid, max_time: Timestamp) -> Result<()> {
-        let sql = "SELECT earlier.sequence FROM outbox AS last JOIN outbox AS earlier USING (channel_secret)
-                   WHERE last.uid = ? AND earlier.time_ms > ?
-                   AND (earlier.time_ms, earlier.sequence) <= (last.time_ms, last.sequence)
-                   ORDER BY earlier.time_ms, earlier.sequence";
-        let sequences: Vec<i64> = self.query_rows(sql, (uid.0, max_time.0), |row| row.get(0))?;
-        sequences.into_iter().try_for_each(|sequence| self.execute(MOVE_MESSAGE, (sequence, max_time.0)).map(drop))
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+    use crate::MessageUid;
     use crate::store::Delivery;
     use crate::store::tests::{TIME, create_delivery, create_store_with_channel};
     use crate::view::ClockOffset;
@@ -92,7 +111,7 @@ mod tests {
             }
             store.correct_send_times(connection_time).unwrap();
             let missed = create_delivery(&channel, (TIME + 5 * MINUTE).epoch(), "missed");
-            store.insert_delivery(&missed, connection_time).unwrap();
+            store.insert_delivery(&missed, TIME + 5 * MINUTE).unwrap();
             store.accept_message(uid, connection_time.epoch(), true).unwrap();
             let history = store.list_history("friends", None, 9).unwrap();
             assert_eq!((history[2].id, history[2].time), (uid, TIME + expected_minute * MINUTE));
@@ -112,7 +131,7 @@ mod tests {
                 match rng.random_range(0..6) {
                     0 => store.insert_delivery(&Delivery { uid, ..create_delivery(&channel, time.epoch(), "") }, time),
                     1 => store.accept_message(MessageUid([rng.random_range(0..=index); 16]), time.epoch(), true),
-                    2 => store.correct_send_times(time),
+                    2 => store.correct_send_times(time).map(drop),
                     3 => store.save_clock_offset(ClockOffset(rng.random_range(-99_000..99_000)), time),
                     _ => store.enqueue_message(uid, &channel.invite, b"", time),
                 }

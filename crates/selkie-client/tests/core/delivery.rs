@@ -247,7 +247,7 @@ fn process_that_runs_for_seconds_deletes_messages_after_their_retention() {
     world.publish_text("old");
     world.run_for(Duration::from_secs(5));
     assert_eq!(world.take_texts(), ["old"]);
-    world.execute_sql("UPDATE received SET time_ms = time_ms - 40 * 86400000");
+    world.execute_sql("UPDATE received SET time_ms = time_ms - 40 * 86400000, epoch = epoch - 40 * 1440");
     world.restart_phone();
     world.run_for(Duration::from_secs(5));
     world.execute_sql(

@@ -106,7 +106,7 @@ fn another_home_recognizes_the_members_message_but_not_a_copy_of_its_id() {
         world.run_for(Duration::from_secs(2));
         let messages = std::iter::from_fn(|| world.core.take_message(None).unwrap());
         let flags: Vec<_> = messages.map(|message| (message.payload, message.is_own)).collect();
-        assert_eq!(flags, [(b"ours".to_vec(), true), (b"forged".to_vec(), false)]);
+        assert_eq!(flags, [(b"forged".to_vec(), false), (b"ours".to_vec(), true)]);
         world.swap_home(&mut other_home);
     }
 }

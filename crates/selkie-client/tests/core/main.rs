@@ -17,6 +17,8 @@ mod items;
 mod lying_fanout;
 mod lying_proxy;
 mod many_channels;
+mod order;
+mod outbox;
 mod overload;
 mod owners;
 mod partition;

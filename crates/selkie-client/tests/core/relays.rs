@@ -31,6 +31,8 @@ pub enum Verdict {
     AcceptTexts,
     /// Has no room under this tag, and accepts all others.
     LackRoom(Tag),
+    /// Refuses the messages under these tags, and accepts all others.
+    RefuseTags([Tag; 2], RejectionCode),
     StoreWithoutAnswer,
     /// Claims acceptance with three receipts, and stores nothing.
     ForgeAcceptance,
@@ -437,11 +439,16 @@ impl Relays {
             Verdict::Refuse(code) => make_refusal(code),
             Verdict::AcceptTexts if envelope.payload().len() > 1024 => make_refusal(RejectionCode::StorageFull),
             Verdict::LackRoom(tag) if envelope.tag() == tag => make_refusal(RejectionCode::StorageFull),
+            Verdict::RefuseTags(tags, code) if tags.contains(&envelope.tag()) => make_refusal(code),
             Verdict::ForgeAcceptance => reply::Body::Accepted(self.test.sign_receipts(&envelope, WRITE_QUORUM - 1)),
             Verdict::SignAlone => reply::Body::PartlyStored(wire::PartlyStored {
                 receipts: self.test.sign_receipts(&envelope, 1).receipts,
             }),
-            Verdict::Accept | Verdict::AcceptTexts | Verdict::LackRoom(_) | Verdict::StoreWithoutAnswer => {
+            Verdict::Accept
+            | Verdict::AcceptTexts
+            | Verdict::LackRoom(_)
+            | Verdict::RefuseTags(..)
+            | Verdict::StoreWithoutAnswer => {
                 self.reseal_request(open, &publish).is_muted = matches!(verdict, Verdict::StoreWithoutAnswer);
                 return;
             }

@@ -159,6 +159,9 @@ mod tests {
             time: Timestamp(45_240_000),
             send_state,
             is_deferred: false,
+            sort_key: Default::default(),
+            is_backdated: false,
+            stop_reason: None,
         };
         format_entry(&entry, 40).iter().map(ToString::to_string).collect()
     }

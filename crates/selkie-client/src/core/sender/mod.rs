@@ -11,14 +11,16 @@ mod backlog;
 mod full_channels;
 mod parts;
 mod placeholders;
+mod queue;
 mod reservation_state;
 mod sending;
 mod slots;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT, Rejection, RejectionCode, SIZE_CLASSES, Timestamp};
+use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, Timestamp};
 use selkie_rln::IdentitySecret;
 
 pub use self::announcements::Announcements;
@@ -26,6 +28,7 @@ use self::attempt::{Attempt, Latencies, Outcome};
 use self::backlog::Backlog;
 use self::parts::Parts;
 pub use self::placeholders::KeptPlaceholder;
+use self::queue::{Window, sort_entries};
 use self::sending::{BLOCKED_VIEW_INTERVAL, MAX_PROMPT_DELAY, Pass, Sending};
 use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
@@ -33,13 +36,10 @@ use super::requests::{Reply, Requests};
 use super::roots::Roots;
 use super::transfers::Uploads;
 use crate::destination::Destination;
+use crate::send_options::TEXT_ID_COUNT;
+use crate::store::ChatKey;
 use crate::{Membership, NetworkView, Result};
 
-/// How much of the outbox is in memory, for each size class. Several epochs' worth, so that blocked channels hold up
-/// no others. Messages with a receipt come on top, because a long partition holds up all of them.
-const MAX_QUEUED_MESSAGES: usize = 128;
-/// A silent message is queued only while texts are left more ids of the epoch than this.
-pub const TEXT_ID_COUNT: usize = MESSAGE_LIMIT as usize / 2;
 /// How many silent messages are under way at once, apart from those that an outage holds up. This leaves texts a prover.
 const MAX_SILENT_MESSAGES: usize = 2;
 /// A proof that was prepared in one epoch is still used this far into the next.
@@ -49,16 +49,24 @@ const ROOT_PREFETCH_LEAD: Range<Duration> = Duration::from_secs(2)..Duration::fr
 
 pub struct Sender {
     secret: IdentitySecret,
-    /// Texts before silent messages, and otherwise oldest first.
+    /// In the order of [`sort_entries`].
     queue: Vec<Sending>,
+    /// The texts of each chat that were accepted in the current epoch.
+    accepted_counts: BTreeMap<ChatKey, usize>,
+    /// The queued chats for which relays have last answered with a final refusal, or that the channel is over its limit.
+    refused_chats: BTreeSet<ChatKey>,
     backlog: Backlog,
     parts: Parts,
-    /// For each size class, the last message that was loaded.
-    last_sequences: [i64; SIZE_CLASSES.len()],
-    /// Whether the outbox may have pending messages after `last_sequences`.
+    /// Whether the outbox has pending messages for which `queue` has no room.
+    has_more_messages: bool,
+    /// Whether the outbox may differ from `queue`.
     pub is_outbox_changed: bool,
     /// The network time from which a waiting item or a follow-up needs a silent message.
     item_due_time: Option<Timestamp>,
+    /// The network time at which to look again whether an application's item may take an id.
+    application_due_time: Option<Timestamp>,
+    /// When the next message or item expires.
+    expiry_time: Option<Timestamp>,
     current: Option<SlotTable>,
     previous: Option<SlotTable>,
     /// It exists in the current epoch's last seconds, and only to prepare messages.
@@ -74,11 +82,15 @@ impl Sender {
         Self {
             secret,
             queue: Vec::new(),
+            accepted_counts: BTreeMap::new(),
+            refused_chats: BTreeSet::new(),
             backlog: Backlog::default(),
             parts: Parts::default(),
-            last_sequences: Default::default(),
+            has_more_messages: false,
             is_outbox_changed: true,
             item_due_time: None,
+            application_due_time: None,
+            expiry_time: None,
             current: None,
             previous: None,
             next: None,
@@ -119,13 +131,18 @@ impl Sender {
         roots: &mut Roots,
         uploads: &mut Uploads,
     ) -> Result<()> {
-        self.load_outbox(context)?;
+        self.load_outbox(context, requests)?;
+        while self.expiry_time.is_some_and(|time| context.is_due(time)) {
+            context.store.expire_messages(context.now)?;
+            (self.is_outbox_changed, context.revision) = (true, context.revision + 1);
+            self.load_outbox(context, requests)?;
+        }
         self.announcements.remove_expired(context.now);
         let Some(view) = requests.connections.get_view() else { return Ok(()) };
         for table in self.previous.iter_mut().chain(&mut self.current).chain(&mut self.next) {
             table.follow_ticket_logs(&mut requests.connections);
         }
-        self.pack_due_items(context)?;
+        self.pack_due_items(context, requests)?;
         let is_proxy_stopping = requests.connections.list_proxies().any(|proxy| proxy.is_stopping);
         if !self.queue.is_empty()
             || !self.announcements.is_empty()
@@ -134,6 +151,7 @@ impl Sender {
             || self.parts.has_attempt()
         {
             self.rotate_tables(context)?;
+            self.load_outbox(context, requests)?;
             self.check_reservations(context, requests);
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
             roots.check_roots(context, requests, &view.checkpoint, current.epoch);
@@ -152,6 +170,8 @@ impl Sender {
                 secret,
                 spare_id_count,
                 repeat_id_count: 0,
+                refused_chats: &self.refused_chats,
+                release_time: current.epoch.end_time() - self.root_prefetch_lead,
                 full_channels: Default::default(),
             };
             for table in self.previous.iter_mut().chain([&mut *current]).chain(&mut self.next) {
@@ -161,7 +181,7 @@ impl Sender {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;
             }
             let repeat_count = repeats.iter().filter(|sending| sending.attempt.is_none()).count();
-            pass.allot_repeat_ids(current, repeat_count, self.root_prefetch_lead);
+            pass.allot_repeat_ids(current, repeat_count);
             for sending in repeats {
                 sending.renew_attempt(pass, current, None)?;
             }
@@ -171,6 +191,7 @@ impl Sender {
                 (
                     sending.outgoing.has_receipt,
                     sending.outgoing.is_silent(),
+                    std::cmp::Reverse(sending.outgoing.priority),
                     sending.attempt.as_ref().map(|attempt| attempt.next_send_time),
                 )
             });
@@ -196,6 +217,10 @@ impl Sender {
                 pass.advance_placeholders(table, &self.latencies)?;
             }
             current.release_slots();
+        }
+        if self.queue.iter().any(|sending| sending.is_stale) {
+            self.is_outbox_changed = true;
+            context.wake_at(context.now);
         }
         self.keep_placeholder_connections(context, requests);
         self.last_use_time = Some(context.now).filter(|_| !uploads.is_empty()).or(self.last_use_time);
@@ -273,13 +298,14 @@ impl Sender {
             Outcome::PartlyStored if sending.outgoing.has_receipt => {}
             Outcome::PartlyStored => {
                 context.store.record_receipt(sending.outgoing.uid)?;
-                self.release_queue_entry(index);
+                self.is_outbox_changed |= self.has_more_messages;
                 let outgoing = &mut self.queue[index].outgoing;
                 (outgoing.has_receipt, outgoing.is_deferred) = (true, false);
                 context.revision += 1;
             }
             Outcome::Deferred => sending.defer_message(context)?,
             Outcome::ChannelLimited => {
+                self.refused_chats.insert(sending.chat);
                 let destination = sending.outgoing.destination.clone();
                 for other in self.queue[index..].iter_mut().filter(|other| other.outgoing.destination == destination) {
                     other.defer_message(context)?;
@@ -298,6 +324,8 @@ impl Sender {
                     }
                     woken.map_or(Ok(()), |woken| store.record_woken(sending.outgoing.sequence, woken, time))
                 })?;
+                self.refused_chats.remove(&sending.chat);
+                *self.accepted_counts.entry(sending.chat).or_default() += usize::from(!sending.outgoing.is_silent());
                 // The text may need a follow-up, and the member's other devices a copy.
                 self.load_item_due_time(context)?;
                 self.remove_message(context, index);
@@ -323,6 +351,7 @@ impl Sender {
                     self.remove_message(context, index);
                 } else {
                     sending.first_epoch = epoch.next();
+                    self.refused_chats.insert(sending.chat);
                 }
             }
         }
@@ -341,85 +370,97 @@ impl Sender {
                 }
             }
         }
-        (self.last_sequences, self.is_outbox_changed) = (Default::default(), true);
+        self.is_outbox_changed = true;
         Ok(())
     }
 
-    /// Notes that the message at `index` is about to stop counting toward [`MAX_QUEUED_MESSAGES`].
-    fn release_queue_entry(&mut self, index: usize) {
-        self.is_outbox_changed |= self.count_queued(self.queue[index].class_index) == MAX_QUEUED_MESSAGES;
-    }
-
     fn remove_message(&mut self, context: &mut Context, index: usize) {
-        self.release_queue_entry(index);
+        self.is_outbox_changed |= self.has_more_messages;
         self.queue.remove(index);
         context.revision += 1;
     }
 
-    fn count_queued(&self, class_index: usize) -> usize {
-        self.queue.iter().filter(|sending| sending.class_index == class_index && !sending.outgoing.has_receipt).count()
-    }
-
-    fn load_outbox(&mut self, context: &mut Context) -> Result<()> {
-        while std::mem::take(&mut self.is_outbox_changed) {
-            (0..SIZE_CLASSES.len()).try_for_each(|class_index| self.load_class(context, class_index))?;
-            self.queue.sort_by_key(|sending| (sending.outgoing.is_silent(), sending.outgoing.sequence));
-            self.load_item_due_time(context)?;
+    /// Makes the queue hold the outbox's most urgent messages in their current revision, and those that have an attempt.
+    fn load_outbox(&mut self, context: &mut Context, requests: &mut Requests) -> Result<()> {
+        if !std::mem::take(&mut self.is_outbox_changed) {
+            return Ok(());
         }
-        Ok(())
-    }
-
-    fn load_item_due_time(&mut self, context: &Context) -> Result<()> {
-        let needs_follow_up = context.store.needs_follow_up(context.get_network_time())?;
-        self.item_due_time = if needs_follow_up { Some(Timestamp(0)) } else { context.store.find_item_due_time()? };
-        Ok(())
-    }
-
-    /// Queues silent messages for the items that are due, with the ids that texts can spare.
-    fn pack_due_items(&mut self, context: &mut Context) -> Result<()> {
-        while self.item_due_time.is_some_and(|time| context.is_network_time_due(time)) {
-            let silent = self.queue.iter().filter(|sending| sending.outgoing.is_silent());
-            let silent_count = silent.clone().count();
-            let prompt_count = silent.filter(|sending| !sending.is_in_backlog(context.now)).count();
-            if prompt_count >= MAX_SILENT_MESSAGES {
-                context.wake_at(context.now + MAX_PROMPT_DELAY);
-                break;
-            }
-            let network_time = context.get_network_time();
-            if usize::from(context.store.get_quota(network_time)?.remaining) <= TEXT_ID_COUNT + silent_count {
-                context.is_network_time_due(network_time.epoch().end_time());
-                break;
-            }
-            if !context.store.enqueue_follow_up(network_time)? {
-                context.store.enqueue_silent_message(network_time)?;
-            }
-            self.is_outbox_changed = true;
-            self.load_outbox(context)?;
-        }
-        Ok(())
-    }
-
-    fn load_class(&mut self, context: &mut Context, class_index: usize) -> Result<()> {
-        let lengths = SIZE_CLASSES[..class_index].last().map_or(0, |smaller| smaller + 1)..=SIZE_CLASSES[class_index];
-        let limit = MAX_QUEUED_MESSAGES - self.count_queued(class_index);
-        let last_sequence = self.last_sequences[class_index];
-        let queued = self.queue.iter().map(|sending| sending.outgoing.sequence);
-        let later_sequences = Vec::from_iter(queued.filter(|&sequence| sequence > last_sequence));
-        for outgoing in context.store.load_pending(last_sequence, &later_sequences, lengths, limit)? {
-            self.last_sequences[class_index] = outgoing.sequence;
-            self.is_outbox_changed |= outgoing.has_receipt;
-            let sending = self.queue.push_mut(Sending::new(outgoing, class_index, context.now));
-            if self.backlog.is_shedding(context.now) {
-                sending.defer_message(context)?;
-            }
-            if sending.outgoing.is_silent() {
+        let (entries, mut window) =
+            (sort_entries(context.store.list_pending()?, &self.accepted_counts), Window::default());
+        let mut loaded = BTreeMap::from_iter(self.queue.drain(..).map(|sending| (sending.outgoing.sequence, sending)));
+        for entry in &entries {
+            let current = loaded.get(&entry.sequence);
+            let current = current.filter(|sending| !sending.is_stale && sending.outgoing.revision == entry.revision);
+            if !window.admit_entry(entry) && current.is_none_or(|sending| sending.attempt.is_none()) {
                 continue;
             }
+            if current.is_some() {
+                self.queue.extend(loaded.remove(&entry.sequence));
+            } else if let Some(outgoing) = context.store.load_outgoing(entry.sequence)? {
+                self.add_message(context, Sending::new(outgoing, entry, context.now))?;
+            }
+        }
+        for mut sending in loaded.into_values() {
+            sending.end_attempt(context, requests);
+        }
+        self.refused_chats.retain(|&chat| self.queue.iter().any(|sending| sending.chat == chat));
+        self.has_more_messages = self.queue.len() < entries.len();
+        self.expiry_time = context.store.find_expiry_time()?;
+        self.load_item_due_time(context)
+    }
+
+    fn add_message(&mut self, context: &mut Context, sending: Sending) -> Result<()> {
+        let sending = self.queue.push_mut(sending);
+        if self.backlog.is_shedding(context.now) {
+            sending.defer_message(context)?;
+        }
+        if !sending.outgoing.is_silent() {
             self.announcements.remove(&sending.outgoing.destination);
             self.last_use_time = Some(context.now);
             context.record_send();
         }
         Ok(())
+    }
+
+    fn load_item_due_time(&mut self, context: &Context) -> Result<()> {
+        let (store, time) = (&context.store, context.get_network_time());
+        self.item_due_time =
+            if store.needs_follow_up(time)? { Some(Timestamp(0)) } else { store.find_item_due_time()? };
+        self.application_due_time = store.plan_application_message(time)?.map(|(_, send_time)| send_time);
+        Ok(())
+    }
+
+    /// Queues silent messages for the items that are due, with the ids that texts can spare. The library's go first.
+    fn pack_due_items(&mut self, context: &mut Context, requests: &mut Requests) -> Result<()> {
+        loop {
+            let [has_own_item, has_application_item] = [self.item_due_time, self.application_due_time]
+                .map(|due_time| due_time.is_some_and(|time| context.is_network_time_due(time)));
+            if !has_own_item && !has_application_item {
+                return Ok(());
+            }
+            let silent = self.queue.iter().filter(|sending| sending.outgoing.is_silent());
+            let silent_count = silent.clone().count();
+            let prompt_count = silent.filter(|sending| !sending.is_in_backlog(context.now)).count();
+            if prompt_count >= MAX_SILENT_MESSAGES {
+                context.wake_at(context.now + MAX_PROMPT_DELAY);
+                return Ok(());
+            }
+            let (store, time) = (&context.store, context.get_network_time());
+            if has_own_item && usize::from(store.get_quota(time)?.remaining) > TEXT_ID_COUNT + silent_count {
+                if !store.enqueue_follow_up(time)? {
+                    store.enqueue_silent_message(time)?;
+                }
+            } else if !has_application_item {
+                context.is_network_time_due(time.epoch().end_time());
+                return Ok(());
+            } else if let Some((chat, _)) =
+                store.plan_application_message(time)?.filter(|&(_, send_time)| send_time <= time)
+            {
+                store.pack_items(&chat, time)?;
+            }
+            self.is_outbox_changed = true;
+            self.load_outbox(context, requests)?;
+        }
     }
 
     fn rotate_tables(&mut self, context: &mut Context) -> Result<()> {
@@ -429,6 +470,7 @@ impl Sender {
             let next = self.next.take().filter(|table| table.epoch == epoch);
             let table = next.map_or_else(|| SlotTable::load(context, &self.secret, epoch), Ok)?;
             self.previous = self.current.replace(table);
+            self.is_outbox_changed |= !std::mem::take(&mut self.accepted_counts).is_empty() && self.queue.len() > 1;
             self.root_prefetch_lead = context.draw_duration(ROOT_PREFETCH_LEAD);
         }
         self.previous.take_if(|table| {

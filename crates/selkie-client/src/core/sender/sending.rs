@@ -1,5 +1,6 @@
 //! One pending message: which id it takes, and when it gives that id up.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,14 +12,16 @@ use selkie_rln::{IdentitySecret, Signal};
 use super::attempt::{Attempt, Groups, Latencies, Message, Subject};
 use super::backlog::{Backlog, Turn};
 use super::full_channels::FullChannels;
+use super::queue::get_class_index;
 use super::reservation_state::ReservationState;
 use super::slots::{Readiness, Slot, SlotState, SlotTable};
 use crate::core::context::{Context, ProofJob};
 use crate::core::requests::Requests;
 use crate::core::roots::Roots;
 use crate::destination::Destination;
-use crate::store::Outgoing;
-use crate::{NetworkView, Result};
+use crate::send_options::TEXT_ID_COUNT;
+use crate::store::{ChatKey, Outgoing, PendingEntry};
+use crate::{NetworkView, Priority, Result};
 
 /// An attempt ends this long before validators close its epoch.
 const CLOSE_MARGIN: Duration = Duration::from_secs(3);
@@ -28,6 +31,10 @@ pub const BLOCKED_VIEW_INTERVAL: Duration = Duration::from_secs(1);
 const REPEAT_VIEW_INTERVAL: Duration = Duration::from_millis(2200);
 /// The usable ids that repeats leave to new messages until the end of the epoch, unless the quota covers all repeats.
 const KEPT_ID_COUNT: usize = 8;
+/// The ids that large messages leave to others until the end of the epoch.
+const SMALL_ID_COUNT: usize = 4;
+/// The size classes of over 4 KiB.
+const FIRST_LARGE_CLASS_INDEX: usize = 3;
 /// After this many `NO_QUORUM` refusals that the view does not explain, a spare id is tried.
 const MAX_UNEXPLAINED_REFUSALS: u32 = 5;
 /// A message that has been queued for this long is part of the [`Backlog`].
@@ -36,6 +43,7 @@ pub const MAX_PROMPT_DELAY: Duration = Duration::from_secs(3);
 /// A pending message.
 pub struct Sending {
     pub outgoing: Outgoing,
+    pub chat: ChatKey,
     pub queued_time: Timestamp,
     /// By the parity of their epochs, because a message tries the previous epoch and the current one in turn.
     drafts: [Option<Draft>; 2],
@@ -50,6 +58,8 @@ pub struct Sending {
     pub class_index: usize,
     /// The stores had no room for this message, or for an earlier one that is no larger.
     pub lacks_room: bool,
+    /// The store has stopped or changed it since it was loaded.
+    pub is_stale: bool,
 }
 
 /// A message encrypted for one epoch.
@@ -76,23 +86,29 @@ pub struct Pass<'a> {
     pub spare_id_count: usize,
     /// The unbound ids that repeats may still take.
     pub repeat_id_count: usize,
+    /// The network time from which the ids that are kept for new messages are free for all.
+    pub release_time: Timestamp,
     /// The recent calls to `prepare` whose messages are still to come.
     pub burst_size: usize,
     pub full_channels: FullChannels,
+    pub refused_chats: &'a BTreeSet<ChatKey>,
 }
 
 impl Sending {
-    pub fn new(outgoing: Outgoing, class_index: usize, queued_time: Timestamp) -> Self {
+    pub fn new(outgoing: Outgoing, entry: &PendingEntry, queued_time: Timestamp) -> Self {
         Self {
             outgoing,
+            chat: entry.chat,
             queued_time,
             drafts: Default::default(),
             has_bound_id: false,
             attempt: None,
             abandoned: None,
             first_epoch: Epoch(0),
-            class_index,
+            class_index: get_class_index(entry.length),
             lacks_room: false,
+
+            is_stale: false,
         }
     }
 
@@ -167,8 +183,26 @@ impl Sending {
         }
     }
 
+    /// Whether the free ids of `table` are kept for messages that are more urgent, smaller, or more likely to be accepted.
+    fn must_yield(&self, pass: &mut Pass, table: &SlotTable) -> bool {
+        let free_count = table.list_unbound().filter(|slot| !slot.is_claimed).count();
+        let kept_count = match self.outgoing.priority {
+            Priority::Low => return free_count <= TEXT_ID_COUNT,
+            _ if pass.refused_chats.contains(&self.chat) => TEXT_ID_COUNT,
+            Priority::Normal if self.class_index >= FIRST_LARGE_CLASS_INDEX => SMALL_ID_COUNT,
+            _ => return false,
+        };
+        // The previous epoch's ids serve nobody else.
+        table.epoch == pass.release_time.epoch()
+            && free_count <= kept_count
+            && !pass.context.is_network_time_due(pass.release_time)
+    }
+
     /// Claims the best id of `table`, and binds it once an attempt can start.
     fn start_attempt(&mut self, pass: &mut Pass, table: &mut SlotTable, is_prepared_only: bool) -> Result<()> {
+        if self.is_stale || self.outgoing.content.get_stamp(table.epoch).time > table.epoch.close_time() {
+            return Ok(());
+        }
         let draft = self.get_draft(pass, table.epoch)?;
         let roster = pass.view.get_roster(table.epoch).ok();
         let Some(roster) =
@@ -181,6 +215,7 @@ impl Sending {
         let has_id = self.has_id(table);
         let can_take_id =
             if self.outgoing.has_receipt { pass.repeat_id_count > 0 } else { !has_id || pass.spare_id_count > 0 };
+        let can_take_id = can_take_id && !self.must_yield(pass, table);
         let is_usable = |slot: &Slot| {
             let is_ready = slot.rank_proof() == 0
                 && slot.rank_reservation(pass.context.now, &pass.requests.connections) <= Readiness::Free
@@ -279,7 +314,16 @@ impl Pass<'_> {
         };
         if !self.has_stores(attempt.get_groups().stores, &sending.outgoing) {
             self.wait_for_view(&sending.outgoing);
-        } else if attempt.send_next(self.context, self.requests, self.view, turn, latencies)? && turn == Turn::Paced {
+            return Ok(());
+        }
+        if !sending.outgoing.has_left && attempt.has_share_next() {
+            sending.outgoing.has_left = self.context.store.record_share(&sending.outgoing)?;
+            sending.is_stale = !sending.outgoing.has_left;
+        }
+        if !sending.is_stale
+            && attempt.send_next(self.context, self.requests, self.view, turn, latencies)?
+            && turn == Turn::Paced
+        {
             self.backlog.record_paced_request(self.context);
         }
         Ok(())
@@ -295,9 +339,8 @@ impl Pass<'_> {
         self.view.count_reachable(stores) >= if outgoing.has_receipt { WRITE_QUORUM } else { 1 }
     }
 
-    /// Decides how many ids `repeat_count` repeats get, after the other messages have claimed theirs. The ids that are
-    /// kept for new messages become free `release_lead` before the end of the epoch.
-    pub fn allot_repeat_ids(&mut self, table: &SlotTable, repeat_count: usize, release_lead: Duration) {
+    /// Decides how many ids `repeat_count` repeats get, after the other messages have claimed theirs.
+    pub fn allot_repeat_ids(&mut self, table: &SlotTable, repeat_count: usize) {
         let Some(roster) = self.view.get_roster(table.epoch).ok().filter(|_| repeat_count > 0) else { return };
         let free_slots = table.list_unbound().filter(|slot| !slot.is_claimed);
         let has_quorum = |slot: &&Slot| self.view.has_vote_quorum(roster.get_validators(&slot.nullifier));
@@ -306,8 +349,8 @@ impl Pass<'_> {
         if is_cut_off {
             self.requests.connections.poll_view(self.context, REPEAT_VIEW_INTERVAL);
         }
-        let keeps_ids = (is_cut_off || repeat_count > usable_count)
-            && !self.context.is_network_time_due(table.epoch.end_time() - release_lead);
+        let keeps_ids =
+            (is_cut_off || repeat_count > usable_count) && !self.context.is_network_time_due(self.release_time);
         self.repeat_id_count = usable_count.saturating_sub(if keeps_ids { KEPT_ID_COUNT } else { 0 });
     }
 
@@ -356,7 +399,7 @@ impl Pass<'_> {
         slot: &mut Slot,
         draft: Draft,
         roster: &Arc<Roster>,
-        sending: &Sending,
+        sending: &mut Sending,
     ) -> Result<Option<Attempt>> {
         let (reservation, coordinator_id) = match slot.state {
             SlotState::PlaceholderRequested(_) | SlotState::PlaceholderMoving(..) => return Ok(None),
@@ -382,7 +425,21 @@ impl Pass<'_> {
             _ => (ReservationState::SignalRequested, None),
         };
         let Some((claim, prepared)) = ProofJob::take_prepared(&mut slot.job) else { return Ok(None) };
-        if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, sending.outgoing.uid)? {
+        let (store, outgoing) = (&self.context.store, &mut sending.outgoing);
+        let is_bound = store.run_transaction(|| {
+            sending.is_stale = !store.is_current(outgoing)?;
+            let is_bound =
+                !sending.is_stale && store.bind_message_id(draft.epoch, slot.message_id, draft.x, outgoing.uid)?;
+            // A prepared message then needs no second commit.
+            if is_bound && !reservation.is_requested() && !outgoing.has_left {
+                outgoing.has_left = store.record_share(outgoing)?;
+            }
+            Ok(is_bound)
+        })?;
+        if sending.is_stale {
+            return Ok(None);
+        }
+        if !is_bound {
             slot.state = SlotState::Foreign;
             self.context.wake_at(self.context.now);
             return Ok(None);

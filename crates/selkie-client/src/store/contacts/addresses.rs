@@ -57,7 +57,7 @@ impl Store {
 
     /// Takes an address or an acknowledgement from a contact.
     pub(in crate::store) fn apply_address_item(&self, received: &ReceivedItem) -> Result<bool> {
-        let ReceivedItem { channel_id, epoch, item } = received;
+        let ReceivedItem { channel_id, epoch, item, .. } = received;
         let sql = "SELECT record FROM contacts WHERE channel_id = ?";
         let record = self.query_optional(sql, [channel_id.0], read_record::<ContactRecord>)?;
         let record = record.filter(|record| record.standing() == Standing::Open);

@@ -1,17 +1,17 @@
 //! Copies of the texts that were sent to contacts, for the member's other devices.
 
 use prost::Message;
-use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, Timestamp};
+use selkie_protocol::{Epoch, Timestamp};
 
 use super::read_record;
 use crate::contact::record::ContactRecord;
 use crate::store::{ChannelId, Delivery, Store};
-use crate::{ItemKind, MessageUid, Result};
+use crate::{ItemKind, MAX_ITEM_BYTES, MessageUid, Result};
 
 /// A [`CopyPart`].
 pub const COPY_KIND: ItemKind = ItemKind(19);
 /// The longest text and its header do not fit one item.
-const MAX_PART_BYTES: usize = MAX_PAYLOAD_BYTES - 64;
+const MAX_PART_BYTES: usize = MAX_ITEM_BYTES - 64;
 
 #[derive(Message)]
 #[prost(skip_debug)]
@@ -34,6 +34,9 @@ struct CopyPart {
     /// The first 8 bytes of the contact's `hint_key`, which find its chat.
     #[prost(bytes, tag = "7")]
     pair_id: Vec<u8>,
+    /// That of the text's sort key.
+    #[prost(uint64, tag = "8")]
+    time_ms: u64,
 }
 
 impl Store {
@@ -43,11 +46,11 @@ impl Store {
             return Ok(());
         }
         let Some(device_channel) = self.find_device_channel()? else { return Ok(()) };
-        let sql = "SELECT record, substr(hint_key, 1, 8), payload FROM outbox JOIN channels ON secret = channel_secret
+        let sql = "SELECT record, substr(hint_key, 1, 8), payload, time_ms FROM outbox JOIN channels ON secret = channel_secret
                    JOIN contacts ON channel_id = channels.id WHERE uid = ? AND silent_length IS NULL AND +hint_key IS NOT NULL";
-        let row: Option<(ContactRecord, Vec<u8>, Vec<u8>)> =
-            self.query_optional(sql, [uid.0], |row| Ok((read_record(row)?, row.get(1)?, row.get(2)?)))?;
-        let Some((record, pair_id, text)) = row else { return Ok(()) };
+        let row: Option<(ContactRecord, Vec<u8>, Vec<u8>, u64)> =
+            self.query_optional(sql, [uid.0], |row| Ok((read_record(row)?, row.get(1)?, row.get(2)?, row.get(3)?)))?;
+        let Some((record, pair_id, text, time_ms)) = row else { return Ok(()) };
         for (part_index, content) in (0..).zip(text.chunks(MAX_PART_BYTES).chain(text.is_empty().then_some(&[][..]))) {
             let part = CopyPart {
                 contact_id: record.derive_pair_record_id(),
@@ -56,6 +59,7 @@ impl Store {
                 epoch: u32::try_from(epoch.0).unwrap_or(u32::MAX),
                 length: text.len() as u32,
                 part_index,
+                time_ms,
                 content: content.into(),
             };
             self.enqueue_contact_item(&device_channel.invite, COPY_KIND, &part.encode_to_vec(), None)?;
@@ -71,32 +75,37 @@ impl Store {
     }
 
     /// Takes a part of a copy, unless this device has sent the text.
-    pub(super) fn receive_copy(&self, content: &[u8], now: Timestamp) -> Result<()> {
-        let Ok(CopyPart { contact_id, uid, epoch, length, part_index, content, pair_id }) = CopyPart::decode(content)
+    pub(super) fn receive_copy(&self, content: &[u8]) -> Result<()> {
+        let Ok(CopyPart { contact_id, uid, epoch, length, part_index, content, pair_id, time_ms }) =
+            CopyPart::decode(content)
         else {
             return Ok(());
         };
-        let sql = "INSERT OR IGNORE INTO copy_parts (uid, part_index, contact_id, epoch, length, content, pair_id)
-                   SELECT ?1, ?, ?, ?, ?, ?, ?
+        let time_ms = time_ms.min(Epoch(epoch.into()).close_time().0);
+        let sql =
+            "INSERT OR IGNORE INTO copy_parts (uid, part_index, contact_id, epoch, length, content, pair_id, time_ms)
+                   SELECT ?1, ?, ?, ?, ?, ?, ?, ?
                    WHERE length(?1) = 16 AND NOT EXISTS (SELECT 1 FROM outbox WHERE uid = ?1)";
-        self.execute(sql, (uid, part_index, contact_id, epoch, length, content, pair_id))?;
-        self.deliver_copies(now)
+        self.execute(sql, (uid, part_index, contact_id, epoch, length, content, pair_id, time_ms))?;
+        self.deliver_copies()
     }
 
     /// Delivers each copy whose pair is known and whose parts have all arrived, and deletes those of removed contacts.
-    pub(super) fn deliver_copies(&self, now: Timestamp) -> Result<()> {
+    pub(super) fn deliver_copies(&self) -> Result<()> {
         let sql = "SELECT uid, (SELECT channel_id FROM contacts WHERE hint_key >= pair_id AND substr(hint_key, 1, 8) = pair_id) AS chat_id,
-                   epoch FROM copy_parts GROUP BY uid HAVING iif(chat_id IS NULL,
+                   epoch, time_ms FROM copy_parts GROUP BY uid HAVING iif(chat_id IS NULL,
                        EXISTS (SELECT 1 FROM contacts WHERE id = contact_id AND channel_id IS NULL AND code_hint_key IS NULL),
                        sum(length(content)) = length
                    ) ORDER BY min(copy_parts.rowid)";
-        for (uid, channel_id, epoch) in self.query_rows(sql, [], |row| <([u8; 16], Option<i64>, u64)>::try_from(row))? {
+        for (uid, channel_id, epoch, time_ms) in
+            self.query_rows(sql, [], |row| <([u8; 16], Option<i64>, u64, u64)>::try_from(row))?
+        {
             let sql = "SELECT content FROM copy_parts WHERE uid = ? ORDER BY part_index";
             let payload = self.query_rows(sql, [uid], |row| row.get::<_, Vec<u8>>(0))?.concat();
             if let Some(channel_id) = channel_id.map(ChannelId) {
                 let delivery = Delivery { channel_id, uid: MessageUid(uid), epoch: Epoch(epoch), payload };
                 // The id may not show that the text is the member's own: it depends on the chat's secret, which a split of an invite replaces.
-                self.insert_received(&delivery, true, self.estimate_network_time(now)?)?;
+                self.insert_received(&delivery, true, Timestamp(time_ms).into())?;
             }
             self.execute("DELETE FROM copy_parts WHERE uid = ?", [uid])?;
         }

@@ -162,7 +162,7 @@ impl Store {
         let sql = "UPDATE device SET needs_linking = TRUE WHERE NOT has_other_devices";
         let has_found_device = is_foreign && self.execute(sql, [])? > 0;
         if item.kind == COPY_KIND {
-            return self.receive_copy(&item.content, now).map(|()| has_found_device);
+            return self.receive_copy(&item.content).map(|()| has_found_device);
         }
         if item.kind == URGENT_UPDATE_KIND {
             self.record_urgent_update(item.uid)?;

@@ -76,16 +76,16 @@ impl Store {
         let Some(channel_id) = writer.channel_id.filter(|_| writer.record.standing() == Standing::Open) else {
             return Ok(false);
         };
-        let mut has_changed = false;
+        let (stamp, mut has_changed) = (content.get_stamp(epoch), false);
         for item in content.items {
-            has_changed |= self.apply_item(&ReceivedItem { channel_id, epoch, item }, now)?;
+            has_changed |= self.apply_item(&ReceivedItem { channel_id, epoch, time: stamp.time, item }, now)?;
         }
         let delivery = content.text.map(|(uid, payload)| Delivery { channel_id, uid, epoch, payload });
         // A contact that returns this member's text under its id would have it shown as the member's own.
         if let Some(delivery) = delivery
             && !self.is_own_message(&delivery)?
         {
-            self.insert_delivery(&delivery, self.estimate_network_time(now)?)?;
+            self.insert_delivery(&delivery, stamp)?;
         }
         Ok(has_changed)
     }
@@ -130,7 +130,7 @@ impl Store {
             })?;
             message.map(|message| self.receive_inbox_message(&message, now)).transpose()?;
         }
-        self.deliver_copies(now)
+        self.deliver_copies()
     }
 
     /// Makes gaps of the skipped epochs for which a key may have arrived, and returns their inboxes. Only the process that

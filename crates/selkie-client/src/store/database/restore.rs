@@ -19,8 +19,10 @@ use crate::{Error, Result};
 const STAGING_NAME: &str = "database";
 /// Earlier versions exist only as backups, which an import migrates.
 const FIRST_WORKING_VERSION: u32 = 7;
-/// The original of a backup or of a copied database can still be in use, as another device.
-const REQUEST_LINKING: &str = "UPDATE device SET needs_linking = TRUE";
+/// The original of a backup or of a copied database can still be in use, as another device, and can have sent what is pending.
+const RECORD_COPY: &str = "UPDATE outbox SET has_left = TRUE WHERE is_pending;
+                           UPDATE outbox_items SET has_left = TRUE WHERE message_sequence IS NULL;
+                           UPDATE device SET needs_linking = TRUE";
 
 /// Returns the path of the working database of `home` and a connection to it. A home without any content gets an empty
 /// database for `network_id`, and otherwise fails with [`Error::HomeReplaced`].
@@ -49,7 +51,7 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
                 FIRST_WORKING_VERSION.. => {
                     // A home on a full disk must still open. It is then linked once it reads an update of another device.
                     if home.is_copied(&path)
-                        && let Err(error) = open_working_file(&path)?.execute_batch(REQUEST_LINKING)
+                        && let Err(error) = open_working_file(&path)?.execute_batch(RECORD_COPY)
                     {
                         tracing::warn!(%error, "cannot record that the home is a copy");
                     }
@@ -100,7 +102,7 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
         // The gateway and the chats can have later handles than the backup, so both are told these again.
         let sql = "UPDATE push_device SET has_unsent_handles = TRUE; DELETE FROM push_records WHERE origin = 'device'";
         connection.execute_batch(sql)?;
-        Ok(connection.execute_batch(REQUEST_LINKING)?)
+        Ok(connection.execute_batch(RECORD_COPY)?)
     })?;
     home.remove_backup().map(|()| new_path)
 }

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use selkie_protocol::push::PushAddress;
-use selkie_protocol::{EPOCH_DURATION, Epoch, MAX_PAYLOAD_BYTES, Timestamp, hash_parts, take_prefix};
+use selkie_protocol::{EPOCH_DURATION, Epoch, Timestamp, hash_parts, take_prefix};
 use zeroize::Zeroizing;
 
 use super::chats::{ChatKind, PushChat};
@@ -17,7 +17,7 @@ use super::records::{MAX_TIME_LEAD, Origin, RECORD_LIFETIME};
 use crate::identity::derive_uid_key;
 use crate::push::record::{RECORD_BYTES, RECORD_KIND, Record, Statement, derive_key};
 use crate::store::{ChannelId, NewItem};
-use crate::{Invite, Result, Store};
+use crate::{Invite, MAX_ITEM_BYTES, Result, Store};
 
 /// A record of this age is signed again. The new one waits as long again for a direct text or a repeat to carry it.
 const REFRESH_AGE: Duration = Duration::from_secs(RECORD_LIFETIME.as_secs() / 3);
@@ -78,7 +78,7 @@ impl Store {
     /// Counts the chats for which a changed record is not queued or not accepted yet.
     pub(crate) fn count_unshared_chats(&self, time: Timestamp) -> Result<u64> {
         let sql = "SELECT DISTINCT outbox_items.channel_secret FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
-                   WHERE kind = ? AND replacement_key = ? AND due_time_ms = 0 AND ifnull(is_pending, TRUE)";
+                   WHERE kind = ? AND outbox_items.replacement_key = ? AND due_time_ms = 0 AND ifnull(is_pending, TRUE)";
         let mut secrets: Vec<[u8; 32]> = self.query_rows(sql, (RECORD_KIND.0, OWN_KEY), |row| row.get(0))?;
         let changed = self.list_updates(None, time)?.into_iter().filter(|update| update.due_time == Timestamp(0));
         secrets.extend(changed.map(|update| *update.chat.invite.expose_secret()));
@@ -215,7 +215,7 @@ impl Store {
         self.run_transaction(|| {
             let Some(chat) = self.find_push_chat("id", channel_id.0)? else { return Ok(()) };
             let records = self.export_records(channel_id)?;
-            for (index, content) in (0..).zip(records.chunks(MAX_PAYLOAD_BYTES / RECORD_BYTES * RECORD_BYTES)) {
+            for (index, content) in (0..).zip(records.chunks(MAX_ITEM_BYTES / RECORD_BYTES * RECORD_BYTES)) {
                 self.enqueue_records(&chat, content, &[index], time, time)?;
             }
             let sql = "UPDATE push_records SET seen_epoch = max(seen_epoch, ?), first_epoch = 0 WHERE channel_id = ?";

@@ -69,13 +69,14 @@ impl Device {
         while self.store.find_item_due_time().unwrap().is_some_and(|due_time| due_time <= time) {
             self.store.enqueue_silent_message(time).unwrap();
         }
-        let messages = self.store.load_pending(0, &[], 0..=usize::from(u16::MAX) + 1, 99).unwrap();
+        let messages = self.store.load_pending();
         for message in &messages {
             self.store.accept_message(message.uid, time.epoch(), true).unwrap();
             for (reader, item) in
                 readers.iter().flat_map(|reader| message.content.items.iter().map(move |item| (reader, item)))
             {
-                let received = ReceivedItem { channel_id: reader.channel.id, epoch: time.epoch(), item: item.clone() };
+                let received =
+                    ReceivedItem { channel_id: reader.channel.id, epoch: time.epoch(), time, item: item.clone() };
                 reader.store.apply_item(&received, time).unwrap();
             }
         }
@@ -144,7 +145,7 @@ fn text_in_a_group_carries_no_record() {
     let device = Device::new(1, 1).with_push();
     device.store.share_push_address(TIME, RETENTION).unwrap();
     device.store.enqueue_message(MessageUid([1; 16]), &device.channel.invite, &[7; 100], TIME).unwrap();
-    assert_eq!(device.store.load_pending(0, &[], 0..=256, 9).unwrap()[0].content.items, []);
+    assert_eq!(device.store.load_pending()[0].content.items, []);
     let reader = Device::new(2, 1);
     assert_eq!(device.send_due_items(TIME, &[&reader]), 2);
     assert!(reader.list_recipients() == [device.get_address()]);

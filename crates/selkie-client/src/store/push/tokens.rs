@@ -131,7 +131,7 @@ impl Store {
             let encoded = encode_addresses(&recipients.addresses);
             let parts = [&recipients.text_uid.0[..], &encoded, &time.0.to_le_bytes()];
             let uid = MessageUid(take_prefix(&hash_parts("selkie follow-up uid v1", &parts)));
-            self.insert_outgoing(uid, &invite, None, time)?;
+            self.insert_outgoing(uid, &invite, None, Default::default(), time)?;
             self.execute(
                 "INSERT INTO push_wakes SELECT sequence, ?, ? FROM outbox WHERE uid = ?",
                 (text_sequence, encoded, uid.0),

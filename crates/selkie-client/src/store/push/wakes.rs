@@ -151,10 +151,10 @@ impl Store {
 
     /// Returns the sequence number of the text that `target` names.
     fn find_text(&self, target: &Target) -> Result<Option<i64>> {
-        let sql = "SELECT sequence, uid FROM received WHERE channel_id = ? AND time_ms >= ?";
-        let start_time = Epoch(target.epoch.0.saturating_sub(MAX_RETRY_EPOCHS)).start_time();
+        let sql = "SELECT sequence, uid FROM received WHERE channel_id = ? AND epoch >= ?";
+        let first_epoch = target.epoch.0.saturating_sub(MAX_RETRY_EPOCHS);
         let texts =
-            self.query_rows(sql, (target.source.id().0, start_time.0), |row| <(i64, [u8; 16])>::try_from(row))?;
+            self.query_rows(sql, (target.source.id().0, first_epoch), |row| <(i64, [u8; 16])>::try_from(row))?;
         Ok(texts.iter().find(|(_, uid)| target.has_uid(uid)).map(|&(sequence, _)| sequence))
     }
 
@@ -203,22 +203,22 @@ impl Store {
             for target in &plan.targets {
                 sequences.extend(self.find_text(target)?);
                 // A follow-up announces only the latest of several texts.
-                let sql = format!("SELECT sequence FROM received INDEXED BY unread_channel_received WHERE channel_id = ? AND epoch = ? AND {UNSHOWN}");
+                let sql = format!("SELECT sequence FROM received INDEXED BY received_epochs WHERE channel_id = ? AND epoch = ? AND {UNSHOWN}");
                 sequences.extend(self.query_rows(&sql, (target.source.id().0, target.epoch.0), |row| row.get::<_, i64>(0))?);
             }
             if let Some(epoch) = plan.gap_epoch {
-                let sql = format!("SELECT sequence FROM received INDEXED BY unread_received WHERE epoch >= ? AND {UNSHOWN}");
+                let sql = format!("SELECT sequence FROM received INDEXED BY received_epochs WHERE epoch >= ? AND {UNSHOWN}");
                 sequences.extend(self.query_rows(&sql, [epoch.0], |row| row.get::<_, i64>(0))?);
             }
             let mut keys = Vec::new();
             for sequence in sequences {
-                let sql = format!("SELECT epoch, sequence FROM received WHERE sequence = ? AND {UNSHOWN}");
-                keys.extend(self.query_rows(&sql, [sequence], |row| <(u64, i64)>::try_from(row))?);
+                let sql = format!("SELECT time_ms, tiebreak, sequence FROM received WHERE sequence = ? AND {UNSHOWN}");
+                keys.extend(self.query_rows(&sql, [sequence], |row| <(u64, u64, i64)>::try_from(row))?);
             }
             keys.sort_unstable();
             let sql = format!("SELECT {MESSAGE_COLUMNS} FROM received JOIN channels ON channels.id = channel_id WHERE sequence = ?");
             let mut messages = Vec::new();
-            for (_, sequence) in &keys[keys.len().saturating_sub(MAX_SHOWN_MESSAGES)..] {
+            for (.., sequence) in &keys[keys.len().saturating_sub(MAX_SHOWN_MESSAGES)..] {
                 self.execute("UPDATE received SET is_notified = TRUE WHERE sequence = ?", [sequence])?;
                 messages.extend(self.query_optional(&sql, [sequence], read_message)?);
             }

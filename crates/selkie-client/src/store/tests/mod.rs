@@ -73,8 +73,8 @@ fn bindings_are_pruned_only_once_their_epoch_is_closed() {
 #[test]
 fn pruning_keeps_unread_and_pending_messages() {
     let (store, channel) = create_store_with_channel();
-    for text in ["read", "unread"] {
-        store.insert_delivery(&create_delivery(&channel, EPOCH, text), TIME).unwrap();
+    for (text, time) in [("read", EPOCH.start_time()), ("unread", TIME)] {
+        store.insert_delivery(&create_delivery(&channel, EPOCH, text), time).unwrap();
     }
     store.mark_read(&store.peek_unread(None).unwrap().unwrap(), true).unwrap();
     store.enqueue_message(MessageUid([5; 16]), &channel.invite, b"pending", TIME + Duration::from_secs(1)).unwrap();

@@ -48,7 +48,7 @@ fn import_reads_every_epoch_that_the_exporting_app_has_not_read() {
     channel.complete_epochs.insert(EPOCH.0..EPOCH.0 + 5);
     store.save_cursor(&channel).unwrap();
     for (epoch, text) in [(EPOCH, "read"), (EPOCH.next(), "unread")] {
-        store.insert_delivery(&create_delivery(&channel, epoch, text), TIME).unwrap();
+        store.insert_delivery(&create_delivery(&channel, epoch, text), epoch.start_time()).unwrap();
     }
     store.mark_read(&store.peek_unread(None).unwrap().unwrap(), true).unwrap();
     let list_imported_gaps = |exported: &ExportedChannel| {
@@ -192,7 +192,7 @@ fn history_is_in_epoch_order_after_a_catch_up_of_the_newest_epoch_first() {
     let (store, channel) = create_store_with_channel();
     for offset in (0..4).rev() {
         let delivery = create_delivery(&channel, Epoch(EPOCH.0 + offset), &offset.to_string());
-        store.insert_delivery(&delivery, TIME + 3 * EPOCH_DURATION).unwrap();
+        store.insert_delivery(&delivery, delivery.epoch.start_time()).unwrap();
     }
     let history = store.list_history("friends", None, 3).unwrap();
     assert!(history.iter().map(|entry| &entry.payload).eq([b"1", b"2", b"3"]));
@@ -235,7 +235,7 @@ fn sent_messages_stay_in_order_when_the_clock_jumps() {
             store.correct_send_times(TIME).unwrap();
         }
     }
-    store.accept_message(MessageUid([4; 16]), TIME.epoch(), true).unwrap();
+    store.correct_send_times(TIME).unwrap();
     let history = store.list_history("friends", None, 10).unwrap();
     assert!(history.iter().map(|entry| entry.payload[0]).eq(0..5));
     assert!(history.iter().all(|entry| entry.time.epoch() == TIME.epoch()));

@@ -127,6 +127,11 @@ impl Attempt {
         self.message.as_ref().is_some_and(|message| message.proof.is_some()) && self.unresolved_count > 0
     }
 
+    /// Whether the next request carries the share.
+    pub fn has_share_next(&self) -> bool {
+        !self.reservation.is_requested()
+    }
+
     /// Returns the envelope, unless the next request is a reservation.
     fn get_next_envelope(&self) -> Option<&Envelope> {
         self.envelope().filter(|_| !self.reservation.is_requested())

@@ -118,7 +118,7 @@ impl Phones {
         let (store, epoch) = (&self.stores[device], self.time.epoch());
         loop {
             store.enqueue_silent_message(self.time).unwrap();
-            let pending = store.load_pending(0, &[], 0..=MAX_PAYLOAD_BYTES, 100).unwrap();
+            let pending = store.load_pending();
             if pending.is_empty() {
                 return;
             }
@@ -156,7 +156,7 @@ impl Phones {
                 store.receive_inbox_message(&message, time).unwrap();
             } else {
                 for item in channel.invite.decrypt_content(epoch, ciphertext).unwrap().items {
-                    store.apply_item(&ReceivedItem { channel_id, epoch, item }, time).unwrap();
+                    store.apply_item(&ReceivedItem { channel_id, epoch, time, item }, time).unwrap();
                 }
             }
         }

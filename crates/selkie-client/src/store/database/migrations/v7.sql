@@ -27,11 +27,19 @@ CREATE TABLE outbox_items (
     content BLOB NOT NULL,
     due_time_ms INTEGER NOT NULL,
     replacement_key BLOB,
-    -- The message that carries the item. It never changes once it is set, so that every retry has the same bytes.
+    -- The next four are as in the outbox, and concern only an application's items.
+    priority INTEGER NOT NULL DEFAULT 0,
+    expiry_time_ms INTEGER,
+    has_left INTEGER NOT NULL DEFAULT 0,
+    queue_time_ms INTEGER NOT NULL DEFAULT 0,
+    -- The message that carries the item. Once that has left it keeps its items, so that every retry has the same bytes.
     message_sequence INTEGER REFERENCES outbox ON DELETE CASCADE
 ) STRICT;
 CREATE INDEX message_items ON outbox_items (message_sequence, due_time_ms);
 CREATE INDEX channel_items ON outbox_items (channel_secret, message_sequence);
+CREATE INDEX expiring_items ON outbox_items (expiry_time_ms) WHERE expiry_time_ms IS NOT NULL;
+CREATE INDEX replaceable_items ON outbox_items (channel_secret, replacement_key) WHERE replacement_key IS NOT NULL;
+ALTER TABLE bindings ADD COLUMN is_silent INTEGER NOT NULL DEFAULT 0;
 
 -- The device and the member.
 
@@ -115,9 +123,34 @@ ALTER TABLE inbox RENAME TO received;
 DROP INDEX inbox_history;
 DROP INDEX unread_inbox;
 DROP INDEX unread_channel_inbox;
-CREATE INDEX received_history ON received (channel_id, time_ms);
-CREATE INDEX unread_received ON received (epoch, sequence) WHERE NOT is_read;
-CREATE INDEX unread_channel_received ON received (channel_id, epoch) WHERE NOT is_read;
+-- With time_ms it is the SortKey. The messages of earlier releases keep their order and their cursors.
+ALTER TABLE received ADD COLUMN tiebreak INTEGER NOT NULL DEFAULT 0;
+UPDATE received SET tiebreak = sequence;
+-- Whether two copies have claimed different times.
+ALTER TABLE received ADD COLUMN is_time_disputed INTEGER NOT NULL DEFAULT 0;
+-- From the Stamp, until the predecessor has arrived or the wait for it has ended. Readers skip the text while it is held.
+ALTER TABLE received ADD COLUMN previous_hint INTEGER;
+ALTER TABLE received ADD COLUMN is_held INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX received_history ON received (channel_id, time_ms, tiebreak);
+CREATE INDEX received_epochs ON received (channel_id, epoch);
+CREATE INDEX unread_received ON received (time_ms, tiebreak) WHERE NOT is_read;
+CREATE INDEX unread_channel_received ON received (channel_id, time_ms, tiebreak) WHERE NOT is_read;
+CREATE INDEX early_received ON received (time_ms) WHERE previous_hint IS NOT NULL;
+-- The silent items of applications. The payload is NULL once the item is read.
+CREATE TABLE received_items (
+    sequence INTEGER PRIMARY KEY,
+    channel_id INTEGER NOT NULL REFERENCES channels ON DELETE CASCADE,
+    digest BLOB NOT NULL,
+    uid BLOB NOT NULL,
+    epoch INTEGER NOT NULL,
+    time_ms INTEGER NOT NULL,
+    is_own INTEGER NOT NULL,
+    payload BLOB,
+    UNIQUE (channel_id, digest)
+) STRICT;
+CREATE INDEX item_epochs ON received_items (epoch);
+CREATE INDEX unread_items ON received_items (time_ms) WHERE payload IS NOT NULL;
+CREATE INDEX unread_channel_items ON received_items (channel_id, time_ms) WHERE payload IS NOT NULL;
 ALTER TABLE device RENAME COLUMN round_hole_limit TO round_gap_limit;
 
 -- The finished epochs that a restore of the registry has left uncertain, until their dismissal. Encoded like complete_epochs.
@@ -199,10 +232,42 @@ CREATE TABLE copy_parts (
     contact_id INTEGER NOT NULL,
     pair_id BLOB NOT NULL,
     epoch INTEGER NOT NULL,
+    time_ms INTEGER NOT NULL,
     length INTEGER NOT NULL,
     content BLOB NOT NULL,
     UNIQUE (uid, part_index)
 ) STRICT;
+
+-- The outbox's options and order.
+
+-- Priority describes the values.
+ALTER TABLE outbox ADD COLUMN priority INTEGER NOT NULL DEFAULT 0;
+-- By the phone's clock.
+ALTER TABLE outbox ADD COLUMN expiry_time_ms INTEGER;
+ALTER TABLE outbox ADD COLUMN replacement_key BLOB;
+-- StopReason describes the values.
+ALTER TABLE outbox ADD COLUMN stop_reason INTEGER;
+-- Whether a share of it has left this home, or the one that this is a copy of.
+ALTER TABLE outbox ADD COLUMN has_left INTEGER NOT NULL DEFAULT 0;
+-- Grows with each change of what the message would carry, so that the sender loads it again.
+ALTER TABLE outbox ADD COLUMN revision INTEGER NOT NULL DEFAULT 0;
+-- The text's length, also after its erasure.
+ALTER TABLE outbox ADD COLUMN length INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE outbox ADD COLUMN tiebreak INTEGER NOT NULL DEFAULT 0;
+-- The chat's previous text, if this one can overtake it.
+ALTER TABLE outbox ADD COLUMN previous_sequence INTEGER;
+UPDATE outbox SET has_left = epoch IS NOT NULL OR NOT is_pending AND rejection_code IS NULL, length = length(payload),
+    tiebreak = sequence + (1 << 62);
+-- It covers the queries about all pending messages, because reading a later column of a row means reading its payload.
+DROP INDEX pending_outbox;
+CREATE INDEX pending_outbox ON outbox (
+    sequence, is_waiting, channel_secret, priority, length, silent_length, has_receipt, revision, epoch, previous_sequence,
+    time_ms, is_time_unknown, is_pending
+) WHERE is_pending;
+CREATE INDEX expiring_outbox ON outbox (expiry_time_ms) WHERE is_pending AND expiry_time_ms IS NOT NULL;
+CREATE INDEX replaceable_outbox ON outbox (channel_secret, replacement_key) WHERE is_pending AND replacement_key IS NOT NULL;
+CREATE INDEX outbox_texts ON outbox (channel_secret, time_ms, tiebreak) WHERE silent_length IS NULL;
+CREATE INDEX outbox_tiebreaks ON outbox (tiebreak) WHERE silent_length IS NULL;
 
 -- Push.
 

@@ -1,0 +1,130 @@
+//! Cancels, replaces and expires what is queued.
+//!
+//! A stopped silent item, and a cancelled or replaced text, leaves a *tombstone*: a settled silent row of the outbox, which only
+//! reports the state. The sender checks a row's `revision` in the transaction that sets `has_left`, so any process may stop it.
+
+use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
+use rusqlite::{Params, Row};
+use selkie_protocol::{Epoch, RejectionCode, Timestamp};
+
+use super::Store;
+use crate::content::APPLICATION_KIND;
+use crate::{Error, Invite, MessageUid, Result, StopReason};
+
+impl FromSql for StopReason {
+    fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {
+        let index = usize::column_result(value)?;
+        Self::ALL.get(index).copied().ok_or(FromSqlError::InvalidType)
+    }
+}
+
+impl StopReason {
+    /// Only an expiry stops something that has left.
+    fn account_for_share(self, has_left: bool) -> Self {
+        if has_left { Self::ExpiredInFlight } else { self }
+    }
+}
+
+impl Store {
+    /// Stops the message or item `uid` unless a share of it has left. Returns whether it is stopped, and never has left.
+    pub(crate) fn cancel_message(&self, uid: MessageUid) -> Result<bool> {
+        self.run_transaction(|| {
+            self.stop_messages("uid = ? AND NOT has_left", [uid.0], StopReason::Cancelled)?;
+            self.stop_items("item.uid = ? AND NOT is_in_flight", [uid.0], StopReason::Cancelled)?;
+            Ok(self.get_stop_reason(uid)?.is_some_and(|reason| reason != StopReason::ExpiredInFlight))
+        })
+    }
+
+    pub(crate) fn get_stop_reason(&self, uid: MessageUid) -> Result<Option<StopReason>> {
+        let sql =
+            "SELECT stop_reason FROM outbox WHERE uid = ?1 UNION ALL SELECT NULL FROM outbox_items WHERE uid = ?1";
+        self.query_optional(sql, [uid.0], |row| row.get(0))?.ok_or(Error::UnknownMessage)
+    }
+
+    /// Stops the texts of `chat` with `key`. One with an id of `epoch` stays, or frequent replacements would waste every id.
+    pub(super) fn replace_texts(&self, chat: &Invite, key: &[u8], epoch: Epoch) -> Result<()> {
+        let condition = "channel_secret = ? AND replacement_key = ? AND NOT has_left AND epoch IS NOT ?";
+        self.stop_messages(condition, (chat.expose_secret(), key, epoch.0), StopReason::Replaced)
+    }
+
+    /// Like [`Self::replace_texts`], for the application's items.
+    pub(super) fn replace_items(&self, chat: &Invite, key: &[u8], epoch: Epoch) -> Result<()> {
+        let condition = "item.channel_secret = ? AND item.replacement_key = ? AND NOT is_in_flight AND epoch IS NOT ?";
+        self.stop_items(condition, (chat.expose_secret(), key, epoch.0), StopReason::Replaced)
+    }
+
+    /// Returns the phone's time at which the next pending message or item expires.
+    pub(crate) fn find_expiry_time(&self) -> Result<Option<Timestamp>> {
+        let sql = "SELECT min(time_ms) FROM (
+                       SELECT min(expiry_time_ms) AS time_ms FROM outbox WHERE is_pending AND expiry_time_ms IS NOT NULL
+                       UNION ALL SELECT min(expiry_time_ms) FROM outbox_items WHERE expiry_time_ms IS NOT NULL)";
+        Ok(self.query_value::<Option<u64>>(sql, [])?.map(Timestamp))
+    }
+
+    /// Stops all that has expired at the phone's time `now`.
+    pub(crate) fn expire_messages(&self, now: Timestamp) -> Result<()> {
+        self.run_transaction(|| {
+            self.stop_messages("expiry_time_ms <= ?", [now.0], StopReason::Expired)?;
+            self.stop_items("item.expiry_time_ms <= ?", [now.0], StopReason::Expired)?;
+            self.execute("UPDATE outbox_items SET expiry_time_ms = NULL WHERE expiry_time_ms <= ?", [now.0]).map(drop)
+        })
+    }
+
+    /// Settles the pending messages that meet `condition`. Their items wait for another message.
+    fn stop_messages(&self, condition: &str, parameters: impl Params, reason: StopReason) -> Result<()> {
+        let sql = format!("SELECT sequence, has_left FROM outbox WHERE is_pending AND {condition}");
+        for (sequence, has_left) in self.query_rows(&sql, parameters, |row| <(i64, bool)>::try_from(row))? {
+            self.settle_row(sequence, reason.account_for_share(has_left))?;
+            if reason != StopReason::Expired {
+                self.execute("UPDATE outbox SET payload = x'', silent_length = 0 WHERE sequence = ?", [sequence])?;
+            }
+            let sql = "DELETE FROM outbox_items WHERE message_sequence = ? AND uid IN (SELECT uid FROM outbox)";
+            self.execute(sql, [sequence])?;
+            let sql =
+                "UPDATE outbox_items SET message_sequence = NULL, has_left = has_left OR ? WHERE message_sequence = ?";
+            self.execute(sql, (has_left, sequence))?;
+            // Receivers would wait for the stopped text.
+            let sql = "UPDATE outbox SET previous_sequence = NULL, revision = revision + 1
+                       WHERE is_pending AND previous_sequence = ? AND epoch IS NULL";
+            self.execute(sql, [sequence])?;
+        }
+        Ok(())
+    }
+
+    /// Stops the application's pending items that meet `condition`. One whose message has left stays part of that, because other
+    /// bytes would need another id.
+    fn stop_items(&self, condition: &str, parameters: impl Params, reason: StopReason) -> Result<()> {
+        let sql = format!(
+            "SELECT item.uid, message_sequence, outbox.has_left IS TRUE, item.has_left OR outbox.has_left IS TRUE AS is_in_flight
+             FROM outbox_items AS item LEFT JOIN outbox ON outbox.sequence = message_sequence
+             WHERE {condition} AND kind = {} AND is_pending IS NOT FALSE AND item.uid NOT IN (SELECT uid FROM outbox)",
+            APPLICATION_KIND.0
+        );
+        let read_row = |row: &Row| <([u8; 16], Option<i64>, bool, bool)>::try_from(row);
+        for (uid, message_sequence, has_message_left, is_in_flight) in self.query_rows(&sql, parameters, read_row)? {
+            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, silent_length, payload)
+                       SELECT uid, channel_secret, queue_time_ms, 0, x'' FROM outbox_items WHERE uid = ? RETURNING sequence";
+            self.settle_row(self.query_value(sql, [uid])?, reason.account_for_share(is_in_flight))?;
+            if !has_message_left {
+                self.execute("DELETE FROM outbox_items WHERE uid = ?", [uid])?;
+                self.execute("UPDATE outbox SET revision = revision + 1 WHERE sequence = ?", [message_sequence])?;
+            }
+            let is_useless = "sequence = ?1 AND silent_length IS NOT NULL AND sequence NOT IN (SELECT sequence FROM push_wakes)
+                AND NOT EXISTS (SELECT 1 FROM outbox_items WHERE message_sequence = ?1 AND uid NOT IN (SELECT uid FROM outbox))";
+            self.stop_messages(is_useless, [message_sequence], reason)?;
+        }
+        Ok(())
+    }
+
+    fn settle_row(&self, sequence: i64, reason: StopReason) -> Result<()> {
+        let code = match reason {
+            _ if self.may_have_copy() => None,
+            StopReason::ExpiredInFlight => None,
+            StopReason::Expired => Some(RejectionCode::Timeout as i32),
+            StopReason::Cancelled | StopReason::Replaced => Some(RejectionCode::Unspecified as i32),
+        };
+        let sql = "UPDATE outbox SET is_pending = FALSE, is_waiting = FALSE, epoch = NULL, stop_reason = ?,
+                   rejection_code = ?, rejection_detail = ? WHERE sequence = ?";
+        self.execute(sql, (reason as i32, code, code.map(|_| reason.name()), sequence)).map(drop)
+    }
+}

@@ -1,0 +1,184 @@
+//! The sort keys of a chat's messages, under retries, wrong clocks and hostile senders.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use selkie_client::{Content, HistoryEntry, MessageUid, Stamp};
+use selkie_protocol::{EPOCH_DURATION, Envelope, Epoch, Timestamp, wire};
+use selkie_rln::Nullifier;
+
+use crate::relays::Verdict;
+use crate::world::{CHANNEL, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Returns another member of the channel of `sender`, at the same time.
+fn create_subscriber(sender: &World, seed: u64) -> World {
+    let mut world = World::connect(9, seed);
+    world.core.leave_channel(world.time, CHANNEL).unwrap();
+    world.invite = sender.invite.clone().with_start_time(world.time);
+    world.core.join_channel(world.time, CHANNEL, &world.invite).unwrap();
+    world.run_until(sender.time.max(world.time + SECOND));
+    world
+}
+
+/// Returns each envelope that `sender` has published, once, in the order of its texts.
+fn list_envelopes(sender: &World) -> Vec<wire::CertifiedEnvelope> {
+    let mut envelopes = Vec::from_iter(sender.relays.publishes.iter().map(|seen| seen.content.0.clone()));
+    envelopes.sort_by_key(|envelope| {
+        (sender.invite.decrypt(envelope.epoch(), envelope.payload()).unwrap().1, envelope.id())
+    });
+    envelopes.dedup_by_key(|envelope| envelope.id());
+    envelopes.into_iter().map(|envelope| sender.relays.test.certify(envelope).to_wire()).collect()
+}
+
+fn list_history(world: &World) -> Vec<HistoryEntry> {
+    world.core.list_history(CHANNEL, 999).unwrap()
+}
+
+fn list_texts(world: &World) -> Vec<String> {
+    list_history(world).into_iter().map(|entry| String::from_utf8(entry.payload).unwrap()).collect()
+}
+
+fn receive_texts(world: &World) -> Vec<String> {
+    let messages = std::iter::from_fn(|| world.core.take_message(None).unwrap());
+    messages.map(|message| String::from_utf8(message.payload).unwrap()).collect()
+}
+
+/// Another member publishes `text` with any time that it likes. Equal texts have the same uid.
+fn publish_dated(world: &mut World, epoch: Epoch, text: &str, time: Timestamp) {
+    let content =
+        Content { stamp: Some(Stamp::from(time)), ..Content::from_text(MessageUid([1; 16]), text.as_bytes()) };
+    let payload = world.invite.encrypt_content(epoch, &content).unwrap();
+    let nullifier = Nullifier::from_bytes(&[&world.rng.random::<[u8; 31]>()[..], &[1]].concat()).unwrap();
+    let envelope = Envelope::new(epoch, world.invite.derive_tag(epoch), payload, nullifier).unwrap();
+    world.relays.store_message(world.relays.test.certify(envelope).to_wire(), true);
+    world.run_for(SECOND / 5);
+}
+
+#[test]
+fn subscribers_that_get_different_copies_agree_with_the_sender_on_each_key() {
+    for clock_skew_ms in [0, 3_600_000, -3_600_000] {
+        // The phone has never been online, so it queues by its wrong clock. The first epoch's copies get no answer.
+        let mut sender = World::new(9, 1, clock_skew_ms);
+        let texts = Vec::from_iter((0..8).map(|index| index.to_string()));
+        let ids = sender.send_many(texts.len());
+        sender.relays.default_verdict = Verdict::StoreWithoutAnswer;
+        sender.run_until(sender.time.epoch().close_time() - 2 * SECOND);
+        sender.relays.default_verdict = Verdict::Accept;
+        sender.run_for(8 * SECOND);
+        assert_eq!((sender.list_accepted(&ids).len(), list_texts(&sender)), (ids.len(), texts.clone()));
+        let envelopes = list_envelopes(&sender);
+        assert_eq!(envelopes.len(), 2 * ids.len());
+        for seed in 2..5 {
+            let mut subscriber = create_subscriber(&sender, seed);
+            let mut copies = Vec::from_iter(
+                envelopes
+                    .chunks(2)
+                    .flat_map(|pair| &pair[[0..1, 1..2, 0..2][subscriber.rng.random_range(0..3)].clone()]),
+            );
+            copies.shuffle(&mut subscriber.rng);
+            for copy in copies {
+                subscriber.relays.store_message(copy.clone(), true);
+                subscriber.run_for(SECOND / 20);
+            }
+            subscriber.run_for(SECOND);
+            let [actual, expected] = [&subscriber, &sender].map(|world| {
+                Vec::from_iter(list_history(world).iter().map(|entry| (entry.id, entry.sort_key, entry.is_backdated)))
+            });
+            assert_eq!(actual, expected, "clock_skew_ms = {clock_skew_ms}");
+            assert!(actual.iter().all(|&(.., is_backdated)| !is_backdated));
+        }
+    }
+}
+
+/// Returns a subscriber, and the envelopes of a burst that has not reached it yet.
+fn send_burst() -> (World, Vec<wire::CertifiedEnvelope>) {
+    let mut sender = World::connect(9, 1);
+    sender.send_many(4);
+    sender.run_for(2 * SECOND);
+    (create_subscriber(&sender, 2), list_envelopes(&sender))
+}
+
+#[test]
+fn receive_returns_a_burst_in_the_order_of_sending() {
+    let (mut world, envelopes) = send_burst();
+    for (index, expected) in [(3, &[][..]), (1, &[]), (0, &["0", "1"]), (2, &["2", "3"])] {
+        world.relays.store_message(envelopes[index].clone(), true);
+        world.run_for(SECOND / 2);
+        assert_eq!(receive_texts(&world), expected);
+    }
+}
+
+#[test]
+fn missing_predecessor_delays_a_text_until_a_timeout_a_catch_up_or_a_suspension() {
+    type Step = fn(&mut World);
+    let ends: [(Step, u32); 4] = [
+        (|_| (), 3),
+        (|world| world.core.request_catch_up(world.time), 1),
+        (|world| world.core.suspend(world.time), 0),
+        (World::restart_phone, 4),
+    ];
+    for (end_wait, delay_s) in ends {
+        let (mut world, envelopes) = send_burst();
+        world.relays.store_message(envelopes[1].clone(), true);
+        world.run_for(SECOND / 5);
+        assert_eq!((receive_texts(&world).len(), list_texts(&world).len()), (0, 1));
+        end_wait(&mut world);
+        world.run_for(delay_s * SECOND);
+        assert_eq!(receive_texts(&world), ["1"], "delay_s = {delay_s}");
+    }
+}
+
+#[test]
+fn reply_follows_a_text_from_a_slightly_fast_clock() {
+    let mut world = World::connect(9, 3);
+    let time = world.time;
+    publish_dated(&mut world, time.epoch(), "question", time + 2 * SECOND);
+    world.send("answer");
+    assert_eq!(list_texts(&world), ["question", "answer"]);
+}
+
+#[test]
+fn hostile_time_pins_a_text_only_until_its_epoch_closes_and_moves_no_reply() {
+    let mut world = World::connect(9, 4);
+    let epoch = world.time.epoch();
+    publish_dated(&mut world, epoch, "pinned", Timestamp(u64::MAX));
+    let time = world.time;
+    world.send("meanwhile");
+    world.run_until(epoch.close_time());
+    world.send("later");
+    assert_eq!(list_texts(&world), ["meanwhile", "pinned", "later"]);
+    assert!(list_history(&world)[0].time.0.abs_diff(time.0) < 100);
+}
+
+#[test]
+fn text_that_is_inserted_into_the_past_is_marked_and_unread() {
+    let mut world = World::connect(9, 5);
+    let time = world.time;
+    publish_dated(&mut world, time.epoch(), "honest", time);
+    world.run_for(2 * EPOCH_DURATION);
+    assert!(!world.core.take_message(None).unwrap().unwrap().is_backdated);
+    let epoch = world.time.epoch();
+    publish_dated(&mut world, epoch, "forged", time - SECOND);
+    assert!(world.core.take_message(None).unwrap().unwrap().is_backdated);
+    assert_eq!(list_texts(&world), ["forged", "honest"]);
+    assert!(list_history(&world).iter().map(|entry| entry.is_backdated).eq([true, false]));
+}
+
+#[test]
+fn replay_with_another_time_is_marked_and_moves_no_text_of_a_closed_epoch() {
+    let entries = [false, true].map(|is_replay_first| {
+        let mut world = World::connect(9, 6);
+        let time = world.time;
+        world.run_for(EPOCH_DURATION);
+        let mut copies = [(time.epoch(), time), (time.epoch().next(), time - 5 * SECOND)];
+        copies.rotate_left(is_replay_first.into());
+        copies.into_iter().for_each(|(epoch, time)| publish_dated(&mut world, epoch, "text", time));
+        let history = list_history(&world);
+        assert_eq!((history.len(), history[0].time, history[0].is_backdated), (1, time, true));
+        history
+    });
+    assert_eq!(entries[0], entries[1]);
+}
