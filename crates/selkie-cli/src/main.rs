@@ -22,8 +22,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    ceremony, channel, chat, contact, demo, devnet, gateway, identity, issuer, keys, listen, member, message, network,
-    push, relay, roster, verify,
+    attachment, ceremony, channel, chat, contact, demo, devnet, gateway, identity, issuer, keys, listen, member,
+    message, network, push, relay, roster, verify,
 };
 use crate::home::Home;
 use crate::output::Output;
@@ -59,10 +59,12 @@ enum Command {
     /// Invite, accept, list and block contacts, for direct chats
     #[command(subcommand)]
     Contact(contact::Command),
-    /// Send a message, and wait until the network has accepted it
+    /// Send a message or a file, and wait until the network has accepted it
     Send(message::SendArguments),
     /// Print the unread messages of a channel or contact, then new ones as they arrive
     Listen(listen::Arguments),
+    /// Save a file that a channel or contact has sent
+    Download(attachment::DownloadArguments),
     /// Chat on a channel or with a contact in the terminal
     Chat(chat::Arguments),
     /// Be woken through a push service, and mute chats
@@ -169,6 +171,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Channel(command) => channel::run_command(command, home, output),
         Command::Contact(command) => contact::run_command(command, home, output).await,
         Command::Send(arguments) => message::send_message(arguments, home, output).await,
+        Command::Download(arguments) => attachment::download_file(arguments, home, output).await,
         Command::Listen(arguments) => listen::print_messages(arguments, home, output).await,
         Command::Chat(arguments) => {
             terminal::wait_until_foreground();

@@ -119,13 +119,13 @@ pub enum Error {
     #[error("no sent message has this id")]
     UnknownMessage,
     /// A file or its preview is too large, or its media type is malformed.
-    #[error("cannot send the file: {0}")]
+    #[error("invalid attachment: {0}")]
     InvalidAttachment(String),
     /// No download has this id.
     #[error("no download has this id")]
     UnknownDownload,
     /// See [`DownloadState::Lost`](crate::DownloadState::Lost).
-    #[error("the file has expired, or its relays have lost it: ask the sender for it again")]
+    #[error("the file has expired, or the relays have no intact copy: ask the sender for it again")]
     AttachmentLost,
     /// See [`DownloadState::Failed`](crate::DownloadState::Failed).
     #[error("the download has failed: {0}")]

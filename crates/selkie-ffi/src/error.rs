@@ -38,6 +38,7 @@ impl From<Error> for SelkieError {
             | Error::HomeDamaged(_)
             | Error::BackupRefused { .. }
             | Error::File { .. }
+            | Error::DownloadFailed(_)
             | Error::Database(_)
             | Error::UnsupportedStoreVersion { .. }
             | Error::Network(_)

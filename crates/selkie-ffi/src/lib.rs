@@ -3,6 +3,7 @@
 //!
 //! The wrappers in `bindings/` add what needs the foreign language: `create`, `receive`, and cancellation in Swift.
 
+mod attachments;
 mod contacts;
 mod continuation_queue;
 mod error;
@@ -15,6 +16,7 @@ mod types;
 
 use std::time::SystemTime;
 
+pub use attachments::{Attachment, Download, DownloadState, OutgoingFile, Upload, parse_attachment};
 pub use contacts::{Contact, ContactRequest, ContactState};
 pub use error::SelkieError;
 pub use message_claim::MessageClaim;

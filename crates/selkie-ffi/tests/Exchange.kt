@@ -15,9 +15,12 @@ import selkie.Client
 import selkie.ContactState
 import selkie.Membership
 import selkie.Message
+import selkie.OutgoingFile
 import selkie.PushState
 import selkie.SelkieException
 import selkie.SendState
+import selkie.parseAttachment
+import java.io.File
 
 /** Cancels `receive` in each kind of scope, before, in and after its handler, and expects every message once. */
 suspend fun checkCancelledReceives(
@@ -119,6 +122,14 @@ fun main(arguments: Array<String>) =
         receiver.acceptContact("alice", sender.inviteContact("bob"))
         sender.send("bob", "direct".encodeToByteArray())
         receiver.receive("alice") { check(it.channel == "alice" && it.payload.decodeToString() == "direct") }
+
+        val photo = File("$directory/photo.jpg").apply { writeBytes(ByteArray(200_000) { it.toByte() }) }
+        sender.sendFile("bob", OutgoingFile(photo.path, caption = "beach"))
+        receiver.receive("alice") {
+            val attachment = checkNotNull(parseAttachment(it.payload))
+            val path = receiver.waitForDownload(receiver.startDownload(attachment, "$directory/saved"))
+            check(attachment.caption == "beach" && File(path).readBytes().contentEquals(photo.readBytes()))
+        }
         sender.blockContact("bob")
         check(sender.listContacts().single().state == ContactState.BLOCKED)
 

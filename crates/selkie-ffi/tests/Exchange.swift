@@ -33,6 +33,16 @@ struct HandlerError: Error {}
         try receiver.acceptContact(name: "alice", code: sender.inviteContact(name: "bob"))
         let directId = try sender.send(channel: "bob", payload: payload)
         try await receiver.receive(channel: "alice") { precondition($0.id == directId && $0.channel == "alice") }
+
+        let photo = URL(fileURLWithPath: "\(directory)/photo.jpg"), content = Data(repeating: 7, count: 200_000)
+        try content.write(to: photo)
+        _ = try sender.sendFile(channel: "bob", file: OutgoingFile(path: photo.path, caption: "beach"))
+        try await receiver.receive(channel: "alice") {
+            let attachment = parseAttachment(payload: $0.payload)!
+            let downloadId = try receiver.startDownload(attachment: attachment, directory: "\(directory)/saved")
+            let saved = try await Data(contentsOf: URL(fileURLWithPath: receiver.waitForDownload(id: downloadId)))
+            precondition(attachment.caption == "beach" && saved == content)
+        }
         try sender.blockContact(name: "bob")
         let states = try sender.listContacts().map(\.state)
         precondition(states == [.blocked])

@@ -10,18 +10,22 @@ import os
 import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import cast
 
 from selkie import (
     Client,
     ContactState,
     DeviceLink,
+    DownloadState,
     Membership,
     Message,
+    OutgoingFile,
     PushEndpoint,
     PushState,
     SelkieError,
     SendState,
+    parse_attachment,
 )
 
 
@@ -286,6 +290,23 @@ async def check_push(sender: Client, receiver: Client, home: str) -> None:
         assert receiver.get_push_status().state == PushState.DISABLED
 
 
+async def check_attachment(sender: Client, receiver: Client, directory: Path) -> None:
+    """Send a file with a preview, and expect the same bytes in the receiver's directory."""
+    source, content = directory / "photo.jpg", os.urandom(200_000)
+    source.write_bytes(content)
+    file = OutgoingFile(path=str(source), media_type="image/jpeg", caption="beach", thumbnail=b"small")
+    message_id = sender.send_file("friends", file)
+    assert [upload.id for upload in sender.list_uploads()] == [message_id]
+    attachment = parse_attachment((await receiver.receive("friends")).payload)
+    assert attachment is not None and parse_attachment(b"text") is None
+    assert (attachment.file_name, attachment.caption, attachment.thumbnail) == ("photo.jpg", "beach", b"small")
+    download_id = receiver.start_download(attachment, str(directory / "saved"))
+    assert Path(await receiver.wait_for_download(download_id)).read_bytes() == content
+    assert isinstance(receiver.get_download(download_id).state, DownloadState.SAVED)
+    assert sender.get_upload(message_id).transferred_bytes == len(content)
+    expect_invalid(lambda: sender.send_file("friends", OutgoingFile(path=str(source), media_type="")), "media_type")
+
+
 async def exchange_messages(network_file: str, directory: str) -> None:
     """Deliver one message live and one to a phone that was offline."""
     sender = await Client.create(f"{directory}/sender", network_file)
@@ -324,6 +345,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_second_import(f"{directory}/reimported", network_file)
     await check_cancelled_creates(f"{directory}/cancelled", network_file)
     await check_second_device(receiver, f"{directory}/laptop", network_file)
+    await check_attachment(sender, receiver, Path(directory))
     await check_contacts(sender, receiver)
     await check_push(sender, receiver, f"{directory}/receiver")
 

@@ -1,5 +1,6 @@
 //! Every decoder that takes a whole input. The input's first byte selects one.
 
+mod attachments;
 mod command_line;
 mod contacts;
 mod issuer;
@@ -82,6 +83,7 @@ define_decoders! {
     "contact-identity-code": contacts::import_contacts, contacts::build_identity_code();
     "ciphertext": |input| Invite::from_bytes([2; 32]).decrypt(FIRST_EPOCH, input).is_some(), Invite::from_bytes([2; 32]).encrypt(FIRST_EPOCH, MessageUid([3; 16]), b"text").unwrap();
     "content": |input| Content::decode(FIRST_EPOCH, input).map(|content| content.encode(FIRST_EPOCH)).is_some(), Content { text: None, stamp: None, items: vec![Item { kind: ItemKind(2), uid: MessageUid([3; 16]), content: vec![4] }] }.encode(FIRST_EPOCH).unwrap();
+    "attachment": attachments::decode_descriptor, attachments::build_descriptor();
     "workload": decode_workload, include_str!("../../../workloads/crashes.toml");
     "attack-workload": decode_workload, include_str!("../../../workloads/botnet.toml");
     "key-file": decode_key_file, format!("selkie-key-v1:{}", "ab".repeat(32));

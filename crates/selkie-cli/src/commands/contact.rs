@@ -7,8 +7,9 @@ use selkie_client::{Client, Contact, ContactRequest, ContactState, Error};
 use serde_json::json;
 
 use super::member::explain_membership;
-use super::message::{report_outages, report_outcome};
+use super::message::report_outcome;
 use super::network_wait::wait_for_network;
+use super::outages::report_outages;
 use super::outbox::flush_outbox;
 use crate::home::Home;
 use crate::output::{Output, escape_controls, print_notice};

@@ -1,20 +1,21 @@
 //! `selkie listen`.
 
-use std::io;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use data_encoding::BASE64;
-use futures_util::FutureExt;
-use selkie_client::{ActivityMode, CatchUpResult, ClaimedMessage, Client, Error, ExpiredPeriod, Message};
+use selkie_client::{ActivityMode, Attachment, CatchUpResult, Client, Error, ExpiredPeriod, Message};
 use selkie_protocol::Epoch;
 use serde_json::json;
 use tokio::task::JoinSet;
 
+use super::attachment::describe_attachment;
 use super::contact::find_chat;
-use super::message::report_outages;
+use super::listen_queue::{ListenQueue, Printable};
 use super::network_wait::{MIN_NETWORK_WAIT, wait_for_network};
+use super::outages::report_outages;
 use super::outbox::flush_outbox;
 use crate::home::Home;
 use crate::output::{Output, escape_controls, format_time, print_notice};
@@ -36,6 +37,9 @@ pub struct Arguments {
     /// Exit after this long, or after up to 15 s of catching up; with status 4 if --count was not reached or the output is blocked, and else with 5 if the network has not answered
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
+    /// Save received files here, replacing none. Each is printed once it is saved, so later texts can pass it
+    #[arg(long, value_name = "DIR")]
+    download_dir: Option<PathBuf>,
     /// Keep the radio quiet: probe the relays only every five minutes, which can delay a message as long if they fall silent
     #[arg(long)]
     background: bool,
@@ -52,17 +56,28 @@ pub async fn print_messages(arguments: Arguments, home: &Home, output: Output) -
     result
 }
 
-async fn print_until_done(
+async fn print_until_done(client: &Client, arguments: Arguments, output: Output) -> Result<()> {
+    let mut queue = ListenQueue::new(client, &arguments.name, arguments.download_dir.clone(), arguments.count);
+    print_queue(client, &mut queue, &arguments, output).await?;
+    ensure!(queue.lost_count == 0, "{} file(s) were not saved: {}", queue.lost_count, Error::AttachmentLost);
+    Ok(())
+}
+
+async fn print_queue(
     client: &Client,
-    Arguments { name, count, timeout, .. }: Arguments,
+    queue: &mut ListenQueue<'_>,
+    arguments: &Arguments,
     output: Output,
 ) -> Result<()> {
+    let &Arguments { ref name, count, timeout, .. } = arguments;
     let (mut printed_count, mut write) = (0, JoinSet::new());
     // A full pipe must not block this thread, which does the network work of the whole home.
-    let start_write = |write: &mut JoinSet<Result<()>>, claimed: ClaimedMessage| {
+    let start_write = |write: &mut JoinSet<Result<()>>, Printable { claimed, download }| {
         let client = client.clone();
         write.spawn_blocking(move || {
-            print_message(claimed.message(), output)?;
+            let download = download.as_ref().map(|result| result.as_deref().map_err(String::as_str));
+            let (text, json) = describe_message(claimed.message(), download);
+            output.print_result(text, json)?;
             // Marked only once printed, so that a closed pipe or a kill loses no message.
             Ok(client.mark_read(claimed.message())?)
         });
@@ -71,7 +86,7 @@ async fn print_until_done(
         // Messages that are already received are printed whatever the outcome.
         _ = tokio::time::timeout(CATCH_UP_DELAY, client.wait_until_caught_up()).await;
         while count.is_none_or(|count| printed_count < count) {
-            start_write(&mut write, client.claim_message(Some(&name)).await?);
+            start_write(&mut write, queue.wait_for_message().await?);
             write.join_next().await.expect("the set has a task")??;
             printed_count += 1;
         }
@@ -80,8 +95,8 @@ async fn print_until_done(
     let watch_expiry = async {
         let (mut changes, mut lost_periods) = (client.watch_changes(), Vec::new());
         loop {
-            report_expired(client, &name)?;
-            report_lost(client, &name, &mut lost_periods)?;
+            report_expired(client, name)?;
+            report_lost(client, name, &mut lost_periods)?;
             changes.changed().await?;
         }
     };
@@ -92,7 +107,7 @@ async fn print_until_done(
         outcome = wait_for_timeout(client, timeout) => outcome,
     };
     // The end of the catch-up can add a period.
-    report_expired(client, &name)?;
+    report_expired(client, name)?;
     let status = client.get_status()?;
     // What has arrived in time is still printed. The count keeps later arrivals from prolonging this.
     for remaining_count in (0..=status.unread_count).rev() {
@@ -101,15 +116,16 @@ async fn print_until_done(
             result??;
             printed_count += 1;
         }
-        match client.claim_message(Some(&name)).now_or_never() {
-            Some(message) if remaining_count > 0 && count != Some(printed_count) => start_write(&mut write, message?),
-            _ => break,
-        }
+        let Some(printable) = (remaining_count > 0).then(|| queue.poll_message()).transpose()?.flatten() else { break };
+        start_write(&mut write, printable);
     }
     if count == Some(printed_count) {
         return Ok(());
     }
     let is_current = catch_up_result?;
+    if let download_count @ 1.. = queue.count_downloads() {
+        return Err(TimedOut(timeout)).context(format!("{download_count} file(s) are not saved yet, and stay unread"));
+    }
     match count {
         None if is_current => Ok(()),
         None => Err(Error::Timeout(timeout.max(MIN_NETWORK_WAIT))).context(NOT_CURRENT),
@@ -188,13 +204,13 @@ fn describe_period(period: &ExpiredPeriod) -> String {
     format!("from {start} to {end}")
 }
 
-fn print_message(message: &Message, output: Output) -> io::Result<()> {
-    let (text, json) = describe_message(message);
-    output.print_result(text, json)
-}
-
-/// Returns a message as a line of text and as JSON.
-pub fn describe_message(message: &Message) -> (String, serde_json::Value) {
+/// Returns a message as a line of text and as JSON. `download` is the path of its file, or why that is lost.
+pub fn describe_message(message: &Message, download: Option<Result<&Path, &str>>) -> (String, serde_json::Value) {
+    if let Some(attachment) = Attachment::from_payload(&message.payload) {
+        let (text, mut json) = describe_attachment(message.id, &attachment, download);
+        json["epoch"] = message.epoch.0.into();
+        return (escape_controls(&text), json);
+    }
     let text = String::from_utf8_lossy(&message.payload);
     let mut json = json!({ "id": message.id.to_string(), "epoch": message.epoch.0, "text": text });
     if text.as_bytes() != message.payload {
@@ -222,7 +238,8 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(1900)).await;
                 insert_messages(home.path(), 1, ["earlier".into()]);
             };
-            let arguments = Arguments { name: "chat".into(), count: Some(1), timeout, background: false };
+            let arguments =
+                Arguments { name: "chat".into(), count: Some(1), timeout, download_dir: None, background: false };
             tokio::join!(print_until_done(&client, arguments, Output { is_json: false }), insert_earlier).0.unwrap();
             let unread = client.claim_message(None).await.unwrap();
             assert_eq!(String::from_utf8_lossy(&unread.message().payload), "later", "timeout = {timeout:?}");
@@ -237,8 +254,13 @@ mod tests {
         // The timeout can pass before or after a message is marked as read.
         for run_index in 0..10 {
             insert_messages(home.path(), 1, (0..10).map(|index| format!("{run_index}.{index}")));
-            let arguments =
-                Arguments { name: "chat".into(), count: None, timeout: Some(Duration::ZERO), background: false };
+            let arguments = Arguments {
+                name: "chat".into(),
+                count: None,
+                timeout: Some(Duration::ZERO),
+                download_dir: None,
+                background: false,
+            };
             let error = print_until_done(&client, arguments, Output { is_json: false }).await.unwrap_err();
             assert!(matches!(error.downcast_ref(), Some(Error::Membership(_))), "{error:#}");
             assert_eq!(client.get_status().unwrap().unread_count, 0);

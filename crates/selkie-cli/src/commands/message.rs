@@ -1,6 +1,7 @@
 //! `selkie send`.
 
 use std::io::{self, Read};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -10,18 +11,17 @@ use selkie_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::json;
 use tokio::time::Instant;
 
+use super::attachment::{report_linked_epochs, report_upload, send_file};
 use super::contact::{find_chat, report_missing_acceptance};
 use super::member::{describe_membership, explain_membership};
 use super::network_wait::wait_for_network;
+use super::outages::report_outages;
 use super::outbox::flush_outbox;
 use crate::exit_code::MayBeDelivered;
 use crate::home::Home;
 use crate::output::{Output, print_notice, start_spinner};
 use crate::shutdown::watch_signals;
 use crate::timeout::{TimedOut, apply_timeout, parse_seconds};
-
-/// How long a command is without a relay before it says so.
-const OFFLINE_NOTICE_DELAY: Duration = Duration::from_secs(10);
 
 /// The context of a failure after which the same `send` may be repeated.
 const NOTHING_QUEUED: &str = "nothing was queued";
@@ -30,12 +30,15 @@ const NOTHING_QUEUED: &str = "nothing was queued";
 pub struct SendArguments {
     /// The channel or contact
     name: String,
-    /// The message, up to 65,536 bytes
-    #[arg(allow_hyphen_values = true, required_unless_present = "stdin")]
+    /// The message, up to 65,536 bytes, or with --file its caption
+    #[arg(allow_hyphen_values = true, required_unless_present_any = ["stdin", "file"])]
     text: Option<String>,
     /// Read the message from standard input instead
     #[arg(long, conflicts_with = "text")]
     stdin: bool,
+    /// Send this file of up to 100 MiB, which must stay unchanged until it is accepted. The network keeps it for three days
+    #[arg(long, value_name = "PATH", conflicts_with = "no_wait")]
+    file: Option<PathBuf>,
     /// If this epoch's quota is used up, fail and queue nothing instead of waiting for the next epoch
     #[arg(long)]
     no_wait: bool,
@@ -62,7 +65,8 @@ impl SendArguments {
 
 pub async fn send_message(arguments: SendArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
-    let payload = arguments.text.map_or_else(read_standard_input, |text| Ok(text.into_bytes()))?;
+    let payload =
+        if arguments.stdin { read_standard_input()? } else { arguments.text.unwrap_or_default().into_bytes() };
     let start_time = Instant::now();
     find_chat(&client, &arguments.name).await?;
     let mut interruption = pin!(watch_signals()?);
@@ -75,7 +79,11 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
     }
     let quota = client.get_quota()?;
     let enqueue = if arguments.no_wait { Client::try_send } else { Client::send };
-    let id = enqueue(&client, &arguments.name, &payload).map_err(explain_membership)?;
+    let id = match &arguments.file {
+        Some(path) => send_file(&client, &arguments.name, path, payload)?,
+        None => enqueue(&client, &arguments.name, &payload),
+    }
+    .map_err(explain_membership)?;
     if quota.remaining == 0 && !arguments.no_wait {
         let seconds = quota.resets_in.as_secs_f64();
         print_notice(format_args!("No quota is left in epoch {}; waiting {seconds:.0} s for more", quota.epoch));
@@ -91,6 +99,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
     };
     let state = tokio::select! {
         state = wait => state,
+        never = report_upload(&client, id, &spinner) => never,
         () = &mut interruption => Err(anyhow!("interrupted")),
     };
     drop(spinner);
@@ -101,6 +110,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
         Some(Error::HomeReplaced) => error.context(MayBeDelivered::Unconfirmed(id)),
         _ => error.context(MayBeDelivered::Queued(id)),
     });
+    report_linked_epochs(&client, id);
     let result = report_outcome(&client, id, state?, output);
     tokio::select! {
         () = flush_outbox(&client, Some(id), get_remaining_time()) => {}
@@ -142,25 +152,10 @@ pub fn report_outcome(client: &Client, id: MessageUid, state: SendState, output:
 /// Waits until the message `id` is settled, and says on standard error when an overload or the contact `name` holds it up.
 async fn wait_for_outcome(client: &Client, name: &str, id: MessageUid) -> selkie_client::Result<SendState> {
     report_missing_acceptance(client, name).await?;
-    if client.wait_until_answered(id).await? == SendState::Pending {
+    if client.wait_until_answered(id).await? == SendState::Pending && client.get_upload(id).is_err() {
         print_notice("The network is overloaded; retrying");
     }
     client.wait_until_settled(id).await
-}
-
-/// Awaits `work`, and says on standard error when the client has lost the network.
-pub async fn report_outages<T>(client: &Client, work: impl Future<Output = T>) -> T {
-    let (mut work, mut was_connected) = (pin!(work), true);
-    loop {
-        if let Ok(result) = tokio::time::timeout(OFFLINE_NOTICE_DELAY, &mut work).await {
-            return result;
-        }
-        let is_connected = client.get_status().is_ok_and(|status| status.is_connected);
-        if std::mem::replace(&mut was_connected, is_connected) && !is_connected {
-            let cause = client.get_dial_error().map(|error| format!(" ({error})")).unwrap_or_default();
-            print_notice(format_args!("No relay has accepted a connection; retrying{cause}"));
-        }
-    }
 }
 
 fn read_standard_input() -> Result<Vec<u8>> {

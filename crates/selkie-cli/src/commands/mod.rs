@@ -1,5 +1,6 @@
 //! One module for each group of commands.
 
+pub mod attachment;
 pub mod cells;
 pub mod ceremony;
 pub mod channel;
@@ -13,10 +14,12 @@ pub mod identity;
 pub mod issuer;
 pub mod keys;
 pub mod listen;
+mod listen_queue;
 pub mod member;
 pub mod message;
 pub mod network;
 mod network_wait;
+mod outages;
 mod outbox;
 pub mod push;
 pub mod relay;

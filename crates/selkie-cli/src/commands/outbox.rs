@@ -18,6 +18,11 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(3);
 /// standard error how many remain.
 pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: Option<Duration>) {
     flush_texts(client, end_id, timeout).await;
+    if let upload_count @ 1.. = client.list_uploads().map_or(0, |uploads| uploads.len()) {
+        print_notice(format_args!(
+            "{upload_count} file(s) are not uploaded yet, and continue while `listen` or `chat` runs"
+        ));
+    }
     let has_push = client.get_push_status().is_ok_and(|status| status.state == PushState::Enabled);
     if has_push || client.get_status().is_ok_and(|status| status.is_connected) {
         _ = tokio::time::timeout(timeout.unwrap_or(PUSH_TIMEOUT).min(PUSH_TIMEOUT), client.wait_until_push_flushed())

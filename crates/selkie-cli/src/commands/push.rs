@@ -120,7 +120,7 @@ async fn handle_push(payload: Option<String>, no_proof: bool, home: &Home, outpu
     }
     let result = home.open_suspended_client(!no_proof)?.handle_push(&bytes).await?;
     for message in &result.messages {
-        let (text, mut json) = describe_message(message);
+        let (text, mut json) = describe_message(message, None);
         json["chat"] = message.channel.as_str().into();
         output.print_result(format_args!("{}: {text}", escape_controls(&message.channel)), json)?;
     }

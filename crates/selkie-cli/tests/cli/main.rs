@@ -1,5 +1,6 @@
 //! The `selkie` program as scripts use it: real processes, real sockets and real proofs.
 
+mod attachments;
 mod cells;
 mod ceremony;
 mod commands;

@@ -69,9 +69,9 @@ pub enum DownloadState {
         /// Inside the download's directory.
         path: PathBuf,
     },
-    /// A part has expired, or too many of its stores have lost it. Ask the sender for the file again.
+    /// A part has expired, too many of its stores have lost it, or it does not match the descriptor. Ask the sender for the file again.
     Lost,
-    /// The file cannot be written, or its sender has encoded it wrongly.
+    /// The file cannot be written.
     Failed {
         /// The cause.
         detail: String,

@@ -36,8 +36,8 @@ pub struct Cluster {
     harness: Harness<()>,
     disks: Vec<Arc<MemoryDisk>>,
     connections: BTreeMap<ConnectionId, ConnectionNumber>,
-    /// By sender and receiver.
-    reassembler: Reassembler<(usize, RelayId)>,
+    /// By sender, receiver and whether the frame has a shard.
+    reassembler: Reassembler<(usize, RelayId, bool)>,
     outputs: Vec<Output>,
     busy_start_time: Timestamp,
 }
@@ -175,11 +175,12 @@ impl Model for Cluster {
     fn intercept_action(&mut self, relay: usize, action: Action) -> Option<Action> {
         let Action::Send(receiver, mut frame) = action else { return Some(action) };
         // The test edits whole stream frames, so the receiver gets each fragment without its data, and then the frame.
-        if let Some(Body::Fragment(fragment)) = &mut frame.body {
+        let is_bulk = matches!(frame.body, Some(Body::BulkFragment(_)));
+        if let Some(Body::Fragment(fragment) | Body::BulkFragment(fragment)) = &mut frame.body {
             let empty_fragment = wire::Fragment { sequence: fragment.sequence, ..Default::default() };
             let fragment = std::mem::replace(fragment, empty_fragment);
             self.perform_action(relay, Action::Send(receiver, frame));
-            frame = self.reassembler.add_fragment((relay, receiver), &fragment).unwrap()?;
+            frame = self.reassembler.add_fragment((relay, receiver, is_bulk), &fragment).unwrap()?;
         }
         let is_stream =
             |body: &mut _| matches!(body, Body::StreamOpen(_) | Body::StreamReply(_) | Body::StreamCancel(_));

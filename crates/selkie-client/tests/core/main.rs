@@ -1,6 +1,7 @@
 //! The client's state machine against real relays with scripted lies, in virtual time.
 
 mod admission;
+mod attachments;
 mod background;
 mod catch_up_request;
 mod chain;

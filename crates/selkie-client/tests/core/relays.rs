@@ -16,7 +16,7 @@ use selkie_protocol::{
     Envelope, Epoch, Rejection, RejectionCode, RelayId, ReplyOpener, ReplySealer, RequestKind, Tag, TagPrefix,
     Timestamp, WRITE_QUORUM, compute_epoch_digest, hash_message_ids, open_request, seal_request,
 };
-use selkie_rln::{MerkleRoot, UpperTree};
+use selkie_rln::{MerkleRoot, Signal, UpperTree};
 
 use crate::chain::Chain;
 use crate::cluster::LazyCluster;
@@ -121,6 +121,13 @@ pub struct Relays {
     pub lone_ticket_proxies: Vec<RelayId>,
     pub stale_root: Option<MerkleRoot>,
     pub publishes: Vec<Seen<(Envelope, MerkleRoot)>>,
+    pub part_requests: Vec<Seen<wire::PartRequest>>,
+    pub shard_writes: Vec<Seen<wire::ShardWrite>>,
+    pub shard_reads: Vec<Seen<wire::ShardRead>>,
+    /// These refuse every shard for lack of room.
+    pub full_shard_stores: BTreeSet<RelayId>,
+    /// These change a byte of each shard that they serve.
+    pub corrupting_stores: BTreeSet<RelayId>,
     pub reservations: Vec<Seen<wire::Reservation>>,
     pub subscribes: Vec<Seen<wire::Subscribe>>,
     pub witness_requests: Vec<Seen<wire::Subscribe>>,
@@ -137,6 +144,8 @@ pub struct Relays {
     pub cluster: LazyCluster,
     /// The value of `dead` that the cluster knows.
     killed: BTreeSet<RelayId>,
+    /// The signal of the first share under each nullifier, be it a message's or a part's.
+    signals: BTreeMap<[u8; 32], Signal>,
     streams: BTreeMap<u64, Stream>,
     /// Of the streams from a proxy to a second hop, which pass unopened.
     hop_stream_ids: BTreeSet<u64>,
@@ -180,6 +189,11 @@ impl Relays {
             lone_ticket_proxies: Vec::new(),
             stale_root: None,
             publishes,
+            part_requests: Vec::new(),
+            shard_writes: Vec::new(),
+            shard_reads: Vec::new(),
+            full_shard_stores: BTreeSet::new(),
+            corrupting_stores: BTreeSet::new(),
             reservations: Vec::new(),
             subscribes,
             witness_requests: Vec::new(),
@@ -193,6 +207,7 @@ impl Relays {
             output,
             cluster,
             killed,
+            signals: BTreeMap::new(),
             streams,
             hop_stream_ids: BTreeSet::new(),
             hop_proxies: BTreeMap::new(),
@@ -397,6 +412,21 @@ impl Relays {
                 self.reseal_request(open, &seen.content);
                 self.pass_requests.push(seen);
             }
+            RequestKind::ShardWrite => {
+                let seen: Seen<wire::ShardWrite> = self.open_stream(route, open);
+                if self.full_shard_stores.contains(&seen.target) {
+                    let refusal = Rejection::new(RejectionCode::StorageFull, "scripted");
+                    self.send_reply(open.stream_id, reply::Body::Refusal(refusal.into()));
+                } else {
+                    self.reseal_request(open, &seen.content);
+                }
+                self.shard_writes.push(seen);
+            }
+            RequestKind::ShardRead => {
+                let seen = self.open_stream(route, open);
+                self.reseal_request(open, &seen.content);
+                self.shard_reads.push(seen);
+            }
             RequestKind::Registry => {
                 let request = self.open_stream(route, open).content;
                 self.send_reply(open.stream_id, self.chain.locate_member(&self.test, request));
@@ -420,6 +450,18 @@ impl Relays {
                 Some(answer) => self.send_reply(open.stream_id, answer),
                 None => _ = self.reseal_request(open, &publish),
             };
+        }
+        let ballot = match &publish.part {
+            Some(part) => part.decode_ballot().unwrap(),
+            None => *Envelope::from_wire(publish.envelope.clone()).unwrap().ballot(),
+        };
+        let first_signal = *self.signals.entry(*ballot.nullifier.as_bytes()).or_insert(ballot.x);
+        assert!(first_signal == ballot.x, "the phone has revealed its secret");
+        if let Some(content) = publish.part.clone() {
+            replace_root(&mut publish.proof);
+            self.part_requests.push(Seen { time, proxy, sender, target, content });
+            self.reseal_request(open, &publish);
+            return;
         }
         let (envelope, root) =
             (Envelope::from_wire(publish.envelope.clone()).unwrap(), replace_root(&mut publish.proof));
@@ -489,6 +531,9 @@ impl Relays {
             }
             reply::Body::Delivery(message) if message.envelope == self.other_side_envelope => {
                 return None;
+            }
+            reply::Body::Shard(shard) if self.corrupting_stores.contains(&stream.target) => {
+                shard.data = [&[!shard.data[0]], &shard.data[1..]].concat().into();
             }
             reply::Body::Reserved(reserved) => body = (self.tamper_reservation)(stream.target, reserved.clone()),
             reply::Body::EpochComplete(_) if self.is_completion_blocked => return None,

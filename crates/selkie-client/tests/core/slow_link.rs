@@ -31,6 +31,10 @@ impl Default for Link {
 }
 
 impl Link {
+    pub fn with_rate(bytes_per_ms: u64) -> Self {
+        Self { bytes_per_ms, ..Self::default() }
+    }
+
     /// Queues a frame, and returns the delays until its first and its last byte arrive.
     pub fn queue_frame(
         &mut self,

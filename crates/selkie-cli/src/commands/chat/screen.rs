@@ -7,10 +7,11 @@ use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::Stylize;
 use ratatui::text::{Line, Span};
 use ratatui::widgets::{Block, Padding, Paragraph};
-use selkie_client::{HistoryCursor, HistoryEntry, Membership, SendState, Status};
+use selkie_client::{Attachment, HistoryCursor, HistoryEntry, Membership, SendState, Status};
 use tui_input::Input;
 
 use super::wrap::{MIN_LINE_WIDTH, insert_padding, merge_padding, wrap_text};
+use crate::commands::attachment::describe_attachment;
 use crate::output::{escape_controls, format_time};
 
 /// The time and the state. Text starts to the right of it on every line, so it cannot imitate either.
@@ -132,7 +133,10 @@ fn format_entry(entry: &HistoryEntry, width: usize) -> Vec<Line<'static>> {
         Some(SendState::Accepted { .. }) => ("accepted".green(), None),
         Some(SendState::Rejected { code, .. }) => ("rejected".red(), Some(format!("({})", code.name()))),
     };
-    let text = String::from_utf8_lossy(&entry.payload);
+    let text = match Attachment::from_payload(&entry.payload) {
+        Some(attachment) => describe_attachment(entry.id, &attachment, None).0.into(),
+        None => String::from_utf8_lossy(&entry.payload),
+    };
     let paragraphs = text.split('\n').map(escape_controls).chain(reason);
     // Characters 11 to 15 of an RFC 3339 time are the hour and minute.
     let mut gutter = Some([format!("{} ", &format_time(entry.time).to_string()[11..16]).dim(), state]);

@@ -18,7 +18,6 @@ use crate::{Error, NetworkView, Result};
 
 /// The parts that all downloads together fetch at once, apart from one for each. A part takes up to 512 KiB.
 const MAX_FETCHES: usize = 6;
-const WRONG_ENCODING: &str = "the parts do not match the file's key or hash, so its sender has encoded them wrongly";
 
 struct ActiveDownload {
     stored: PendingDownload,
@@ -49,7 +48,7 @@ impl ActiveDownload {
         let decrypt =
             |ciphertext: Vec<u8>| key.decrypt_part(index, &ciphertext, count_content_bytes(*byte_count, index));
         let Some(content) = fetch.decode().and_then(decrypt) else {
-            self.state = DownloadState::Failed { detail: WRONG_ENCODING.into() };
+            self.state = DownloadState::Lost;
             return Ok(());
         };
         if let Err(error) = write_part(&self.stored.partial_path, get_part_range(*byte_count, index).start, &content) {
@@ -86,7 +85,7 @@ impl ActiveDownload {
             let record_path = |path: &_| context.store.save_download_path(*id, path);
             let is_intact = hash_file(part_hashes) == attachment.file_hash;
             self.state = match is_intact.then(|| publish_file(partial_path, &attachment.file_name, record_path)) {
-                None => DownloadState::Failed { detail: WRONG_ENCODING.into() },
+                None => DownloadState::Lost,
                 Some(Ok(path)) => DownloadState::Saved { path },
                 Some(Err(error @ Error::File { .. })) => DownloadState::Failed { detail: error.to_string() },
                 Some(Err(error)) => return Err(error),

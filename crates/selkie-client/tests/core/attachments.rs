@@ -1,0 +1,398 @@
+//! Files, which the phone uploads and then fetches from its own message.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use rand::Rng;
+use selkie_client::{Attachment, DownloadId, DownloadState, MessageUid, OutgoingFile, SendState, SourceFile};
+use selkie_protocol::{Epoch, RejectionCode, RelayId};
+use tempfile::TempDir;
+
+use crate::frames::Input;
+use crate::slow_link::Link;
+use crate::world::{CHANNEL, World};
+
+const STEP: Duration = Duration::from_millis(20);
+/// A file of this size per part has only full parts.
+const PART_BYTES: usize = (512 << 10) - 40;
+/// 5 Mbit/s in each direction.
+const BYTES_PER_MS: u64 = 625;
+
+struct File {
+    id: MessageUid,
+    content: Vec<u8>,
+    directory: TempDir,
+}
+
+impl File {
+    fn get_path(&self) -> PathBuf {
+        self.directory.path().join("video.mp4")
+    }
+
+    fn list_downloaded_names(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.directory.path().join("saved")).unwrap();
+        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+    }
+}
+
+impl World {
+    fn send_file(&mut self, byte_count: usize) -> File {
+        self.send_file_in(CHANNEL, byte_count)
+    }
+
+    fn send_file_in(&mut self, channel: &str, byte_count: usize) -> File {
+        let mut file =
+            File { id: MessageUid([0; 16]), content: vec![0; byte_count], directory: tempfile::tempdir().unwrap() };
+        self.rng.fill_bytes(&mut file.content);
+        fs::write(file.get_path(), &file.content).unwrap();
+        let source = SourceFile::read(&OutgoingFile::new(file.get_path())).unwrap();
+        File { id: self.core.send_file(self.time, channel, source).unwrap(), ..file }
+    }
+
+    /// Returns the time until `condition` holds.
+    #[track_caller]
+    fn wait_until(&mut self, timeout_s: u64, condition: impl Fn(&Self) -> bool) -> Duration {
+        let start_time = self.time;
+        while !condition(self) {
+            assert!(self.time < start_time + Duration::from_secs(timeout_s), "timed out after {timeout_s} s");
+            self.run_for(STEP);
+        }
+        self.time.duration_since(start_time)
+    }
+
+    #[track_caller]
+    fn receive_file(&mut self, file: &File, timeout_s: u64) -> Attachment {
+        self.wait_until(timeout_s, |world| world.core.peek_message(None).unwrap().is_some());
+        let message = self.core.take_message(None).unwrap().unwrap();
+        assert_eq!((message.id, message.is_own), (file.id, true));
+        Attachment::from_payload(&message.payload).unwrap()
+    }
+
+    fn start_download(&mut self, file: &File, attachment: &Attachment) -> DownloadId {
+        self.core.start_download(self.time, attachment, &file.directory.path().join("saved")).unwrap()
+    }
+
+    #[track_caller]
+    fn wait_for_download(&mut self, id: DownloadId, timeout_s: u64) -> DownloadState {
+        self.wait_until(timeout_s, |world| world.core.get_download(id).unwrap().state != DownloadState::Pending);
+        self.core.get_download(id).unwrap().state
+    }
+
+    #[track_caller]
+    fn expect_download(&mut self, file: &File, attachment: &Attachment, timeout_s: u64) {
+        let id = self.start_download(file, attachment);
+        let DownloadState::Saved { path } = self.wait_for_download(id, timeout_s) else {
+            panic!("the file is not saved")
+        };
+        assert!(fs::read(path).unwrap() == file.content, "the file differs");
+        assert_eq!(file.list_downloaded_names(), ["video.mp4"]);
+    }
+
+    fn count_uploaded_bytes(&self, file: &File) -> u64 {
+        self.core.get_upload(file.id).unwrap().transferred_bytes
+    }
+
+    /// Returns the first part's stores, apart from the phone's proxies.
+    fn list_other_stores(&self, attachment: &Attachment) -> Vec<RelayId> {
+        let stores = attachment.list_parts().next().unwrap().1.into_iter();
+        stores.filter(|store| self.relays.proxies.values().all(|proxy| proxy != store)).collect()
+    }
+}
+
+fn connect_at_5_mbit_s(relay_count: usize, seed: u64) -> World {
+    let mut world = World::connect(relay_count, seed);
+    world.link = Link::with_rate(BYTES_PER_MS);
+    world
+}
+
+#[test]
+fn files_of_each_size_arrive_in_networks_of_each_layout() {
+    for (relay_count, byte_count) in [(5, PART_BYTES + 1), (7, PART_BYTES), (9, 0), (12, 1000)] {
+        let mut world = World::connect(relay_count, 1);
+        let file = world.send_file(byte_count);
+        let attachment = world.receive_file(&file, 3);
+        assert_eq!((&*attachment.file_name, attachment.byte_count), ("video.mp4", byte_count as u64));
+        world.expect_download(&file, &attachment, 3);
+        assert_eq!(world.list_accepted(&[file.id]).len(), 1);
+        assert_eq!(usize::from(world.get_remaining_quota()), 20 - 1 - attachment.list_parts().count());
+    }
+}
+
+#[test]
+fn photos_fill_an_uplink_of_5_mbit_s_and_each_shard_crosses_it_once() {
+    for (byte_count, max_duration_ms) in [(200_000, 1700), (3_000_000, 11_000)] {
+        let mut world = connect_at_5_mbit_s(20, 2);
+        let (file, start_time) = (world.send_file(byte_count), world.time);
+        let attachment = world.receive_file(&file, 20);
+        let upload_duration = world.time.duration_since(start_time);
+        world.expect_download(&file, &attachment, 20);
+        println!(
+            "{byte_count} bytes: message after {upload_duration:?}, file after {:?}",
+            world.time.duration_since(start_time)
+        );
+        assert!(upload_duration <= Duration::from_millis(max_duration_ms), "{upload_duration:?}");
+        let part_count = attachment.list_parts().count();
+        assert_eq!(
+            (world.relays.shard_writes.len(), world.relays.shard_reads.len()),
+            (10 * part_count, 5 * part_count)
+        );
+    }
+}
+
+#[test]
+fn video_leaves_ids_and_the_uplink_to_texts_and_no_store_links_its_epochs() {
+    let mut world = connect_at_5_mbit_s(30, 3);
+    let (file, first_epoch) = (world.send_file(20 * PART_BYTES), world.time.epoch());
+    for delay_s in [3, 5, 25, 5] {
+        world.run_for(Duration::from_secs(delay_s));
+        let id = world.send("hello");
+        let duration = world.wait_until(2, |world| world.list_accepted(&[id]) == [first_epoch]);
+        assert!(duration < Duration::from_millis(1000), "{duration:?}");
+        world.wait_until(1, |world| world.core.take_message(None).unwrap().is_some());
+    }
+    let attachment = world.receive_file(&file, 60);
+    world.expect_download(&file, &attachment, 30);
+
+    let mut epochs_by_store = BTreeMap::<RelayId, BTreeSet<Epoch>>::new();
+    for (part, stores) in attachment.list_parts() {
+        stores.into_iter().for_each(|store| _ = epochs_by_store.entry(store).or_default().insert(part.epoch));
+    }
+    assert!(
+        epochs_by_store.values().all(|epochs| epochs.len() == 1)
+            && !world.core.get_upload(file.id).unwrap().links_epochs
+    );
+    assert_eq!(attachment.list_parts().filter(|(part, _)| part.epoch == first_epoch).count(), 14);
+    let writes = world.relays.shard_writes.iter();
+    let proxies = BTreeSet::from_iter(writes.map(|seen| (seen.content.part.as_ref().unwrap().epoch, seen.proxy)));
+    assert_eq!((proxies.len(), BTreeSet::from_iter(proxies.iter().map(|(_, proxy)| proxy)).len()), (2, 2));
+    assert!(world.relays.shard_writes.iter().all(|seen| seen.proxy != seen.target));
+    assert!(world.relays.shard_reads.iter().all(|seen| seen.proxy != seen.target));
+}
+
+#[test]
+fn small_network_reports_the_link_and_reads_a_second_epoch_through_second_hops() {
+    let mut world = World::connect(20, 4);
+    world.use_coarse_timers();
+    let file = world.send_file(33 * PART_BYTES);
+    let attachment = world.receive_file(&file, 130);
+    assert!(world.core.get_upload(file.id).unwrap().links_epochs);
+    world.expect_download(&file, &attachment, 30);
+    let (direct, indirect): (Vec<_>, Vec<_>) =
+        world.relays.shard_reads.iter().partition(|seen| seen.sender == seen.proxy);
+    let pairs = BTreeSet::from_iter(direct.iter().map(|seen| (seen.target, seen.content.epoch)));
+    assert!(!indirect.is_empty() && pairs.len() == BTreeSet::from_iter(direct.iter().map(|seen| seen.target)).len());
+}
+
+#[test]
+fn small_file_of_another_chat_passes_a_large_one_and_one_chat_keeps_its_order() {
+    let mut world = connect_at_5_mbit_s(12, 5);
+    let invite = selkie_client::Invite::generate(&mut world.rng).with_start_time(world.time);
+    world.core.join_channel(world.time, "other", &invite).unwrap();
+    let (large, later) = (world.send_file(8 * PART_BYTES), world.send_file(1000));
+    world.run_for(Duration::from_secs(2));
+    let other = world.send_file_in("other", 1000);
+    for file in [&other, &large, &later] {
+        world.receive_file(file, 20);
+    }
+}
+
+#[test]
+fn killed_phone_repeats_only_its_open_parts_and_any_that_its_disk_has_lost() {
+    let mut world = connect_at_5_mbit_s(12, 6);
+    let file = world.send_file(8 * PART_BYTES);
+    world.wait_until(20, |world| world.count_uploaded_bytes(&file) >= 4 * PART_BYTES as u64);
+    world.restart_phone();
+    let attachment = world.receive_file(&file, 20);
+    assert!(world.relays.part_requests.len() <= 10, "{}", world.relays.part_requests.len());
+
+    let id = world.start_download(&file, &attachment);
+    world.wait_until(20, |world| world.core.get_download(id).unwrap().transferred_bytes >= 5 * PART_BYTES as u64);
+    world.restart_phone();
+    world.relays.shard_reads.clear();
+    let partial_path = file.directory.path().join("saved").join(&file.list_downloaded_names()[0]);
+    std::os::unix::fs::FileExt::write_all_at(
+        &fs::OpenOptions::new().write(true).open(partial_path).unwrap(),
+        &[0; 64],
+        9,
+    )
+    .unwrap();
+    assert_eq!(world.start_download(&file, &attachment), id);
+    world.expect_download(&file, &attachment, 20);
+    assert_eq!(world.relays.shard_reads.len(), 4 * 5);
+
+    // The phone is killed between the renaming and its record.
+    let payload = world.relays.publishes.last().map(|seen| &seen.content.0).unwrap();
+    let (_, payload) = world.invite.decrypt(payload.epoch(), payload.payload()).unwrap();
+    world.execute_sql(&format!(
+        "UPDATE downloads SET state = 'pending', partial_path = x'2f6e6f6e65', part_hashes = randomblob(256), descriptor = x'{}'",
+        data_encoding::HEXLOWER.encode(&payload)
+    ));
+    world.restart_phone();
+    world.expect_download(&file, &attachment, 3);
+    assert_eq!(world.relays.shard_reads.len(), 4 * 5);
+}
+
+#[test]
+fn copy_of_a_home_uploads_again_and_the_message_arrives_once() {
+    let mut world = World::connect(12, 7);
+    let file = world.send_file(1000);
+    let mut copy = world.copy_home();
+    let attachment = world.receive_file(&file, 5);
+    world.swap_home(&mut copy);
+    world.wait_until(10, |world| world.list_accepted(&[file.id]).len() == 1);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((world.relays.publishes.len(), world.core.get_status(world.time).unwrap().unread_count), (2, 1));
+    world.expect_download(&file, &attachment, 3);
+}
+
+#[test]
+fn upload_survives_dead_silent_and_full_stores_and_a_dead_transfer_proxy() {
+    for seed in 0..4 {
+        let mut world = connect_at_5_mbit_s(16, seed);
+        let file = world.send_file(4 * PART_BYTES);
+        world.wait_until(5, |world| !world.relays.shard_writes.is_empty());
+        let transfer_proxy = world.relays.shard_writes[0].proxy;
+        let ids = world.relays.test.list_relay_ids();
+        let others = Vec::from_iter(ids.filter(|id| world.relays.proxies.values().all(|proxy| proxy != id)));
+        world.relays.full_shard_stores.extend(&others[2..4]);
+        world.relays.paused.insert(others[1]);
+        world.kill_relay(others[0]);
+        if seed % 2 == 0 {
+            world.kill_relay(transfer_proxy)
+        } else {
+            _ = world.relays.paused.insert(transfer_proxy)
+        }
+        let attachment = world.receive_file(&file, 45);
+        world.expect_download(&file, &attachment, 20);
+    }
+}
+
+#[test]
+fn shard_that_a_restarting_store_has_missed_is_retried_after_the_message() {
+    let mut world = World::connect(10, 8);
+    let store =
+        world.relays.test.list_relay_ids().find(|id| world.relays.proxies.values().all(|proxy| proxy != id)).unwrap();
+    world.relays.paused.insert(store);
+    let file = world.send_file(1000);
+    world.receive_file(&file, 10);
+    world.relays.paused.clear();
+    world.wait_until(15, |world| world.relays.shard_writes.iter().any(|seen| seen.target == store));
+    assert_eq!(world.relays.part_requests.len(), 1);
+}
+
+#[test]
+fn full_stores_defer_the_file_at_a_falling_cost_until_they_have_room() {
+    let mut world = World::connect(12, 9);
+    world.use_coarse_timers();
+    world.relays.full_shard_stores = world.relays.test.list_relay_ids().collect();
+    let file = world.send_file(1000);
+    world.run_for(Duration::from_secs(45));
+    assert!(world.core.is_deferred(file.id).unwrap() && world.relays.part_requests.len() <= 7);
+    assert!(world.core.get_upload(file.id).unwrap().refusal.unwrap().starts_with("storage_full"));
+    world.relays.full_shard_stores.clear();
+    world.receive_file(&file, 130);
+    assert_eq!(world.core.get_upload(file.id).unwrap().refusal, None);
+}
+
+#[test]
+fn corrupt_and_missing_shards_are_replaced_until_too_few_are_left() {
+    let mut world = World::connect(20, 10);
+    let file = world.send_file(200_000);
+    let attachment = world.receive_file(&file, 5);
+    let stores = world.list_other_stores(&attachment);
+    world.relays.corrupting_stores.extend(&stores[..3]);
+    stores[3..5].iter().for_each(|&store| world.relays.send_input(Input::Wipe(store)));
+    world.run_for(Duration::from_secs(5));
+    world.expect_download(&file, &attachment, 5);
+    assert!(world.relays.shard_reads.iter().any(|seen| stores[..3].contains(&seen.target)));
+
+    fs::remove_file(file.directory.path().join("saved/video.mp4")).unwrap();
+    world.relays.corrupting_stores.insert(stores[5]);
+    let id = world.start_download(&file, &attachment);
+    assert_eq!(world.wait_for_download(id, 5), DownloadState::Lost);
+    assert!(file.list_downloaded_names().is_empty());
+}
+
+#[test]
+fn unreachable_stores_leave_a_download_pending_until_they_return() {
+    let mut world = World::connect(20, 11);
+    let file = world.send_file(1000);
+    let attachment = world.receive_file(&file, 5);
+    world.relays.paused.extend(&world.list_other_stores(&attachment)[..6]);
+    let id = world.start_download(&file, &attachment);
+    world.run_for(Duration::from_secs(20));
+    assert_eq!(world.core.get_download(id).unwrap().state, DownloadState::Pending);
+    world.relays.paused.clear();
+    world.expect_download(&file, &attachment, 30);
+}
+
+#[test]
+fn changed_truncated_or_deleted_source_rejects_the_message() {
+    let changes: [(fn(&File), _); 3] = [
+        (|file| fs::write(file.get_path(), [&file.content[1..], &[0]].concat()).unwrap(), "has changed"),
+        (|file| fs::write(file.get_path(), b"").unwrap(), "has changed"),
+        (|file| fs::remove_file(file.get_path()).unwrap(), "No such file"),
+    ];
+    let mut world = connect_at_5_mbit_s(12, 12);
+    for (change, expected_cause) in changes {
+        let file = world.send_file(6 * PART_BYTES);
+        world.wait_until(5, |world| world.count_uploaded_bytes(&file) > 0);
+        change(&file);
+        world.wait_until(5, |world| world.core.get_send_state(file.id).unwrap() != SendState::Pending);
+        let state = world.core.get_send_state(file.id).unwrap();
+        assert!(matches!(&state, SendState::Rejected { detail, .. } if detail.contains(expected_cause)), "{state:?}");
+    }
+    assert!(world.relays.publishes.is_empty());
+}
+
+#[test]
+fn cancellations_and_leaving_stop_the_traffic_and_leave_no_file_or_key() {
+    let mut world = connect_at_5_mbit_s(12, 13);
+    let file = world.send_file(6 * PART_BYTES);
+    let attachment = world.receive_file(&file, 20);
+    let (id, cancelled) = (world.start_download(&file, &attachment), world.send_file(6 * PART_BYTES));
+    world.run_for(Duration::from_secs(2));
+    assert!(world.core.cancel_upload(world.time, cancelled.id).unwrap());
+    world.core.cancel_download(world.time, id).unwrap();
+    let _left = world.send_file(PART_BYTES);
+    assert!(!world.core.cancel_upload(world.time, file.id).unwrap());
+    world.core.leave_channel(world.time, CHANNEL).unwrap();
+    world.run_for(Duration::from_secs(3));
+    let count_requests = |world: &World| (world.relays.shard_writes.len(), world.relays.shard_reads.len());
+    let request_counts = count_requests(&world);
+    world.run_for(Duration::from_secs(60));
+    assert_eq!((count_requests(&world), world.relays.publishes.len()), (request_counts, 1));
+    assert!(file.list_downloaded_names().is_empty() && world.core.get_download(id).is_err());
+    let database =
+        rusqlite::Connection::open(selkie_client::find_database(world.home.path()).unwrap().unwrap()).unwrap();
+    let sql = "SELECT (SELECT count(*) FROM uploads) + (SELECT count(*) FROM upload_parts) + (SELECT count(*) FROM downloads)";
+    assert_eq!(database.query_row(sql, [], |row| row.get::<_, i64>(0)).unwrap(), 0);
+}
+
+#[test]
+fn no_share_of_a_part_leaves_without_a_reservation_and_withholding_proxy_is_replaced() {
+    let mut world = World::connect(12, 14);
+    let refusal = selkie_protocol::Rejection::new(RejectionCode::NoQuorum, "scripted");
+    world.relays.reservation_answer = Some(selkie_protocol::wire::reply::Body::Refusal(refusal.into()));
+    let file = world.send_file(1000);
+    world.run_for(Duration::from_secs(10));
+    assert!(!world.relays.reservations.is_empty() && world.relays.part_requests.is_empty());
+
+    let transfer_proxy = world.relays.admits.iter().find(|(_, admit)| admit.is_transfer).unwrap().0;
+    (world.relays.reservation_answer, world.relays.withholding_proxy) = (None, Some((transfer_proxy, None)));
+    let attachment = world.receive_file(&file, 20);
+    world.expect_download(&file, &attachment, 5);
+}
+
+#[test]
+fn link_of_256_kbit_s_carries_a_file_without_repeats() {
+    let mut world = World::connect(12, 15);
+    world.link = Link::with_rate(32);
+    world.use_coarse_timers();
+    let file = world.send_file(2 * PART_BYTES);
+    let attachment = world.receive_file(&file, 80);
+    world.expect_download(&file, &attachment, 45);
+    assert_eq!((world.relays.shard_writes.len(), world.relays.shard_reads.len()), (20, 10));
+}

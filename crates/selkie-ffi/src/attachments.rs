@@ -1,0 +1,178 @@
+//! Files: the calls and their types.
+
+use selkie_client as client;
+
+use crate::types::parse_id;
+use crate::{Client, Result};
+
+/// A file to send, and what its message says about it.
+#[derive(uniffi::Record)]
+pub struct OutgoingFile {
+    /// A regular file of up to 100 MiB, which must stay unchanged at this path until its message is settled.
+    pub path: String,
+    /// The name that receivers see. By default it is the last component of `path`.
+    #[uniffi(default = None)]
+    pub file_name: Option<String>,
+    /// Such as `image/jpeg`. By default it is `application/octet-stream`.
+    #[uniffi(default = None)]
+    pub media_type: Option<String>,
+    /// A text to show with the file.
+    #[uniffi(default = "")]
+    pub caption: String,
+    /// A preview to show before the download. Together with `caption` it has at most 40 KiB.
+    #[uniffi(default = None)]
+    pub thumbnail: Option<Vec<u8>>,
+}
+
+impl From<OutgoingFile> for client::OutgoingFile {
+    fn from(OutgoingFile { path, file_name, media_type, caption, thumbnail }: OutgoingFile) -> Self {
+        Self { path: path.into(), file_name, media_type, caption, thumbnail: thumbnail.unwrap_or_default() }
+    }
+}
+
+/// The file that a message carries. Its sender has chosen every field.
+#[derive(uniffi::Record)]
+pub struct Attachment {
+    /// One path component without control characters or a leading dot, whatever the sender wrote.
+    pub file_name: String,
+    /// Such as `image/jpeg`. Nothing checks that the content has this type.
+    pub media_type: String,
+    /// Empty if there is none.
+    pub caption: String,
+    /// Empty if there is none.
+    pub thumbnail: Vec<u8>,
+    /// The file's size.
+    pub byte_count: u64,
+    /// The message's payload, which holds the file's key. Sending it to another chat forwards the file.
+    pub payload: Vec<u8>,
+}
+
+/// Returns the file of a message or history entry, or nothing if `payload` is an ordinary one.
+#[uniffi::export]
+pub fn parse_attachment(payload: Vec<u8>) -> Option<Attachment> {
+    let client::Attachment { file_name, media_type, caption, thumbnail, byte_count, .. } =
+        client::Attachment::from_payload(&payload)?;
+    Some(Attachment { file_name, media_type, caption, thumbnail, byte_count, payload })
+}
+
+/// A file that this home sends. `wait_until_settled` tells how that has ended.
+#[derive(uniffi::Record)]
+pub struct Upload {
+    /// The id of the file's message.
+    pub id: Vec<u8>,
+    /// This phone's name for the channel or contact.
+    pub channel: String,
+    /// The file's size.
+    pub total_bytes: u64,
+    /// How much of it the stores have confirmed. It grows in steps of 512 KiB.
+    pub transferred_bytes: u64,
+    /// Why the stores have refused the latest part, if they have. The library keeps trying.
+    pub refusal: Option<String>,
+    /// Whether the network is too small to keep a relay from linking the file's epochs.
+    pub links_epochs: bool,
+}
+
+impl From<client::Upload> for Upload {
+    fn from(upload: client::Upload) -> Self {
+        let client::Upload { id, channel, total_bytes, transferred_bytes, refusal, links_epochs } = upload;
+        Self { id: id.0.into(), channel, total_bytes, transferred_bytes, refusal, links_epochs }
+    }
+}
+
+/// How far a download has come.
+#[derive(uniffi::Enum)]
+pub enum DownloadState {
+    /// The library fetches it whenever the home is open and online.
+    Pending,
+    /// The file at `path` is complete, and equals the sender's.
+    Saved { path: String },
+    /// The network no longer has the file. Ask the sender for it again.
+    Lost,
+    /// The file cannot be written.
+    Failed { detail: String },
+}
+
+/// A file that this home fetches.
+#[derive(uniffi::Record)]
+pub struct Download {
+    /// The result of `start_download`.
+    pub id: i64,
+    /// The file's size.
+    pub total_bytes: u64,
+    /// How much of it is on disk. It grows in steps of 512 KiB.
+    pub transferred_bytes: u64,
+    /// Whether and how it has ended.
+    pub state: DownloadState,
+}
+
+impl From<client::Download> for Download {
+    fn from(client::Download { id, total_bytes, transferred_bytes, state }: client::Download) -> Self {
+        let state = match state {
+            client::DownloadState::Pending => DownloadState::Pending,
+            client::DownloadState::Saved { path } => DownloadState::Saved { path: path.to_string_lossy().into() },
+            client::DownloadState::Lost => DownloadState::Lost,
+            client::DownloadState::Failed { detail } => DownloadState::Failed { detail },
+        };
+        Self { id: id.0, total_bytes, transferred_bytes, state }
+    }
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Client {
+    /// Queues a file, and returns the id of its message. The call reads the file once. The upload continues after a restart.
+    /// If the file changes or vanishes before it has ended, the message is rejected.
+    pub fn send_file(&self, channel: String, file: OutgoingFile) -> Result<Vec<u8>> {
+        Ok(self.0.send_file(&channel, &file.into())?.0.into())
+    }
+
+    /// Like `send_file`, for a channel that this phone need not have joined.
+    pub fn send_file_to(&self, invite_code: String, file: OutgoingFile) -> Result<Vec<u8>> {
+        Ok(self.0.send_file_to(&invite_code.parse()?, &file.into())?.0.into())
+    }
+
+    /// Returns the progress of a file that this home sends or has sent.
+    pub fn get_upload(&self, id: Vec<u8>) -> Result<Upload> {
+        Ok(self.0.get_upload(parse_id(&id)?)?.into())
+    }
+
+    /// Returns the files that are being uploaded, oldest first. Each enters the history when it leaves this list.
+    pub fn list_uploads(&self) -> Result<Vec<Upload>> {
+        Ok(self.0.list_uploads()?.into_iter().map(Into::into).collect())
+    }
+
+    /// Stops an upload, and returns whether it was pending.
+    pub fn cancel_upload(&self, id: Vec<u8>) -> Result<bool> {
+        Ok(self.0.cancel_upload(parse_id(&id)?)?)
+    }
+
+    /// Starts to fetch `attachment` into `directory`, also after a restart, and returns the download's id. The file appears only
+    /// when it is complete, and replaces none. Repeating the call returns the same download.
+    pub fn start_download(&self, attachment: Attachment, directory: String) -> Result<i64> {
+        let attachment = client::Attachment::from_payload(&attachment.payload)
+            .ok_or_else(|| client::Error::InvalidAttachment("its payload is not that of a file".into()))?;
+        Ok(self.0.start_download(&attachment, directory.as_ref())?.0)
+    }
+
+    /// Returns the progress and the state of a download.
+    pub fn get_download(&self, id: i64) -> Result<Download> {
+        Ok(self.0.get_download(client::DownloadId(id))?.into())
+    }
+
+    /// Returns the pending downloads, oldest first.
+    pub fn list_downloads(&self) -> Result<Vec<Download>> {
+        Ok(self.0.list_downloads()?.into_iter().map(Into::into).collect())
+    }
+
+    /// Stops and forgets a download, and deletes its partial file.
+    pub fn cancel_download(&self, id: i64) -> Result<()> {
+        Ok(self.0.cancel_download(client::DownloadId(id))?)
+    }
+
+    /// Waits until a download has ended, and returns the path of its file. Cancelling the wait leaves the download running.
+    pub async fn wait_for_download(&self, id: i64) -> Result<String> {
+        self.run_in_background(async move |client| {
+            Ok(client.wait_for_download(client::DownloadId(id)).await?.to_string_lossy().into_owned())
+        })
+        .await
+    }
+}
