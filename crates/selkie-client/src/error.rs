@@ -121,6 +121,9 @@ pub enum Error {
     /// A file or its preview is too large, or its media type is malformed.
     #[error("invalid attachment: {0}")]
     InvalidAttachment(String),
+    /// See [`UploadState::Failed`](crate::UploadState::Failed).
+    #[error("the file was not sent: {0}")]
+    UploadFailed(String),
     /// No download has this id.
     #[error("no download has this id")]
     UnknownDownload,

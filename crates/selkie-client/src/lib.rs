@@ -58,7 +58,7 @@ pub use selkie_transport::{BoxedStream, ByteStream};
 
 pub use self::attachment::{
     Attachment, Download, DownloadId, DownloadState, MAX_ATTACHMENT_BYTES, MAX_PREVIEW_BYTES, MAX_TRANSFERS,
-    OutgoingFile, SourceFile, Upload,
+    OutgoingFile, SourceFile, Upload, UploadState,
 };
 pub use self::client::{ClaimedMessage, Client};
 pub use self::code::CodeError;

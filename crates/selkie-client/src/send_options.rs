@@ -70,10 +70,13 @@ pub enum StopReason {
     Expired = 2,
     /// Its lifetime has ended after a share had left, so subscribers may have it. Its state is always `Unconfirmed`.
     ExpiredInFlight = 3,
+    /// Its file has changed or vanished. [`Client::get_upload`](crate::Client::get_upload) has the cause.
+    UploadFailed = 4,
 }
 
 impl StopReason {
-    pub(crate) const ALL: [Self; 4] = [Self::Cancelled, Self::Replaced, Self::Expired, Self::ExpiredInFlight];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Cancelled, Self::Replaced, Self::Expired, Self::ExpiredInFlight, Self::UploadFailed];
 
     /// The reason in snake case.
     pub fn name(self) -> &'static str {
@@ -82,6 +85,7 @@ impl StopReason {
             Self::Replaced => "replaced",
             Self::Expired => "expired",
             Self::ExpiredInFlight => "expired_in_flight",
+            Self::UploadFailed => "upload_failed",
         }
     }
 }

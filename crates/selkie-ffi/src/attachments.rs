@@ -1,6 +1,7 @@
 //! Files: the calls and their types.
 
 use selkie_client as client;
+pub use selkie_client::UploadState;
 
 use crate::types::parse_id;
 use crate::{Client, Result};
@@ -8,7 +9,7 @@ use crate::{Client, Result};
 /// A file to send, and what its message says about it.
 #[derive(uniffi::Record)]
 pub struct OutgoingFile {
-    /// A regular file of up to 100 MiB, which must stay unchanged at this path until its message is settled.
+    /// A regular file of up to 100 MiB, which must stay unchanged at this path until it is uploaded.
     pub path: String,
     /// The name that receivers see. By default it is the last component of `path`.
     #[uniffi(default = None)]
@@ -55,7 +56,7 @@ pub fn parse_attachment(payload: Vec<u8>) -> Option<Attachment> {
     Some(Attachment { file_name, media_type, caption, thumbnail, byte_count, payload })
 }
 
-/// A file that this home sends. `wait_until_settled` tells how that has ended.
+/// A file that this home sends.
 #[derive(uniffi::Record)]
 pub struct Upload {
     /// The id of the file's message.
@@ -66,16 +67,35 @@ pub struct Upload {
     pub total_bytes: u64,
     /// How much of it the stores have confirmed. It grows in steps of 512 KiB.
     pub transferred_bytes: u64,
-    /// Why the stores have refused the latest part, if they have. The library keeps trying.
-    pub refusal: Option<String>,
     /// Whether the network is too small to keep a relay from linking the file's epochs.
     pub links_epochs: bool,
+    /// Whether and how it has ended.
+    pub state: UploadState,
+}
+
+/// How far an upload has come.
+#[uniffi::remote(Enum)]
+pub enum UploadState {
+    /// The library uploads it whenever the home is open and online.
+    Pending,
+    /// Like `Pending`, but the stores have refused its latest parts.
+    Deferred {
+        /// The last refusal.
+        detail: String,
+    },
+    /// Its message is in the outbox, or has left.
+    Stored,
+    /// It was cancelled, or the file has changed or vanished. This home never sends its message.
+    Failed {
+        /// The cause.
+        detail: String,
+    },
 }
 
 impl From<client::Upload> for Upload {
     fn from(upload: client::Upload) -> Self {
-        let client::Upload { id, channel, total_bytes, transferred_bytes, refusal, links_epochs } = upload;
-        Self { id: id.0.into(), channel, total_bytes, transferred_bytes, refusal, links_epochs }
+        let client::Upload { id, channel, total_bytes, transferred_bytes, links_epochs, state } = upload;
+        Self { id: id.0.into(), channel, total_bytes, transferred_bytes, links_epochs, state }
     }
 }
 
@@ -120,7 +140,7 @@ impl From<client::Download> for Download {
 #[uniffi::export(async_runtime = "tokio")]
 impl Client {
     /// Queues a file, and returns the id of its message. The call reads the file once. The upload continues after a restart.
-    /// If the file changes or vanishes before it has ended, the message is rejected.
+    /// If the file changes or vanishes before it has ended, the upload fails. `cancel_message` stops it.
     pub fn send_file(&self, channel: String, file: OutgoingFile) -> Result<Vec<u8>> {
         Ok(self.0.send_file(&channel, &file.into())?.0.into())
     }
@@ -140,9 +160,10 @@ impl Client {
         Ok(self.0.list_uploads()?.into_iter().map(Into::into).collect())
     }
 
-    /// Stops an upload, and returns whether it was pending.
-    pub fn cancel_upload(&self, id: Vec<u8>) -> Result<bool> {
-        Ok(self.0.cancel_upload(parse_id(&id)?)?)
+    /// Waits until a file is stored, and its message is in the outbox. It fails if the upload has.
+    pub async fn wait_for_upload(&self, id: Vec<u8>) -> Result<()> {
+        let id = parse_id(&id)?;
+        self.run_in_background(async move |client| client.wait_for_upload(id).await).await
     }
 
     /// Starts to fetch `attachment` into `directory`, also after a restart, and returns the download's id. The file appears only

@@ -39,6 +39,7 @@ impl From<Error> for SelkieError {
             | Error::BackupRefused { .. }
             | Error::File { .. }
             | Error::DownloadFailed(_)
+            | Error::UploadFailed(_)
             | Error::Database(_)
             | Error::UnsupportedStoreVersion { .. }
             | Error::Network(_)

@@ -16,7 +16,7 @@ mod types;
 
 use std::time::SystemTime;
 
-pub use attachments::{Attachment, Download, DownloadState, OutgoingFile, Upload, parse_attachment};
+pub use attachments::{Attachment, Download, DownloadState, OutgoingFile, Upload, UploadState, parse_attachment};
 pub use contacts::{Contact, ContactRequest, ContactState};
 pub use error::SelkieError;
 pub use message_claim::MessageClaim;

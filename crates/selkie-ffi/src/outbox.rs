@@ -24,6 +24,7 @@ pub enum StopReason {
     Replaced,
     Expired,
     ExpiredInFlight,
+    UploadFailed,
 }
 
 /// The options of `send_with` and `send_silent`.

@@ -297,6 +297,7 @@ async def check_attachment(sender: Client, receiver: Client, directory: Path) ->
     file = OutgoingFile(path=str(source), media_type="image/jpeg", caption="beach", thumbnail=b"small")
     message_id = sender.send_file("friends", file)
     assert [upload.id for upload in sender.list_uploads()] == [message_id]
+    await sender.wait_for_upload(message_id)
     attachment = parse_attachment((await receiver.receive("friends")).payload)
     assert attachment is not None and parse_attachment(b"text") is None
     assert (attachment.file_name, attachment.caption, attachment.thumbnail) == ("photo.jpg", "beach", b"small")
@@ -304,6 +305,7 @@ async def check_attachment(sender: Client, receiver: Client, directory: Path) ->
     assert Path(await receiver.wait_for_download(download_id)).read_bytes() == content
     assert isinstance(receiver.get_download(download_id).state, DownloadState.SAVED)
     assert sender.get_upload(message_id).transferred_bytes == len(content)
+    assert sender.cancel_message(sender.send_file("friends", file)) and not sender.list_uploads()
     expect_invalid(lambda: sender.send_file("friends", OutgoingFile(path=str(source), media_type="")), "media_type")
 
 

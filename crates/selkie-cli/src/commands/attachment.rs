@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use data_encoding::BASE64;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
-use selkie_client::{Attachment, Client, MessageUid, OutgoingFile};
+use selkie_client::{Attachment, Client, Error, MessageUid, OutgoingFile, Upload, UploadState};
 use serde_json::{Value, json};
 
 use super::contact::find_chat;
@@ -88,22 +88,29 @@ pub fn send_file(
 
 /// Shows the upload of the message `id`, if it has one, and says why the stores refuse it. It never returns.
 pub async fn report_upload<T>(client: &Client, id: MessageUid, spinner: &ProgressBar) -> T {
-    let last_refusal = std::cell::RefCell::new(None);
+    let has_reported = std::cell::Cell::new(false);
     show_progress(client, spinner, || {
         let upload = client.get_upload(id)?;
-        if let Some(refusal) = upload.refusal.filter(|refusal| last_refusal.replace(Some(refusal.clone())).is_none()) {
-            spinner.suspend(|| print_notice(format_args!("The relays do not take the file ({refusal}); retrying")));
+        if let UploadState::Deferred { detail } = upload.state
+            && !has_reported.replace(true)
+        {
+            spinner.suspend(|| print_notice(format_args!("The relays do not take the file ({detail}); retrying")));
         }
         Ok((upload.transferred_bytes, upload.total_bytes))
     })
     .await
 }
 
-/// Says on standard error if the network was too small to keep the epochs of the upload `id` apart.
-pub fn report_linked_epochs(client: &Client, id: MessageUid) {
-    if client.get_upload(id).is_ok_and(|upload| upload.links_epochs) {
+/// Fails if the message `id` had a file that was not sent. Says on standard error if relays can link the file's epochs.
+pub fn check_upload(client: &Client, id: MessageUid) -> Result<()> {
+    let Ok(Upload { state, links_epochs, .. }) = client.get_upload(id) else { return Ok(()) };
+    if let UploadState::Failed { detail } = state {
+        bail!(Error::UploadFailed(detail));
+    }
+    if links_epochs {
         print_notice("The network has too few relays to hide from them that this file's epochs have one sender");
     }
+    Ok(())
 }
 
 /// Makes `spinner` show the transferred and total bytes that `get_progress` returns. It never returns.

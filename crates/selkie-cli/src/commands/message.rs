@@ -11,7 +11,7 @@ use selkie_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::attachment::{report_linked_epochs, report_upload, send_file};
+use super::attachment::{check_upload, report_upload, send_file};
 use super::contact::{find_chat, report_missing_acceptance};
 use super::member::{describe_membership, explain_membership};
 use super::network_wait::wait_for_network;
@@ -110,7 +110,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
         Some(Error::HomeReplaced) => error.context(MayBeDelivered::Unconfirmed(id)),
         _ => error.context(MayBeDelivered::Queued(id)),
     });
-    report_linked_epochs(&client, id);
+    check_upload(&client, id)?;
     let result = report_outcome(&client, id, state?, output);
     tokio::select! {
         () = flush_outbox(&client, Some(id), get_remaining_time()) => {}

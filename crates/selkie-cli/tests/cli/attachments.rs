@@ -2,19 +2,22 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
-use selkie_client::{Attachment, Client, OutgoingFile};
+use selkie_client::{Attachment, Client, Environment, OutgoingFile};
 
 use crate::harness::{Workspace, finish, get_stdout, poll_until, reserve_machine};
+use crate::slow_dialer::SlowDialer;
 
 async fn run_recipe([alice, bob]: &[Client; 2], photo: &Path, directory: &Path) -> selkie_client::Result<PathBuf> {
     let file = OutgoingFile { caption: "the beach".into(), ..OutgoingFile::new(photo) };
-    let id = alice.send_file("chat", &file)?; // keep the file until the message is settled
+    let id = alice.send_file("chat", &file)?; // keep the file until it is uploaded
     println!("{} bytes are stored", alice.get_upload(id)?.transferred_bytes);
-    alice.wait_until_settled(id).await?;
+    alice.wait_for_upload(id).await?; // its message then leaves like a text
 
     let message = bob.receive(None).await?;
     let attachment = Attachment::from_payload(&message.payload).expect("a text has none");
@@ -119,6 +122,41 @@ async fn photo_and_video_reach_a_contact_and_a_second_device_while_relays_and_th
     for directory in ["saved", "copies"].map(|name| workspace.join(name)) {
         assert_eq!(list_names(&directory), ["photo.jpg", "video.mp4"]);
         assert!(["photo.jpg", "video.mp4"].map(|name| fs::read(directory.join(name)).unwrap()) == contents);
+    }
+    devnet.stop(Signal::TERM).await;
+}
+
+/// Prints how long files take from `send_file` until the receiver has saved them. `SIZES` lists their bytes, and `KBIT_S` the
+/// phones' uplink and downlink.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement for docs/client.md"]
+async fn measure_file_transfers() {
+    let read_numbers = |name, default: &str| {
+        Vec::from_iter(std::env::var(name).unwrap_or(default.into()).split(',').map(|number| number.parse().unwrap()))
+    };
+    let (sizes, rates) = (read_numbers("SIZES", "200000,3000000,20000000"), read_numbers("KBIT_S", "5000,25000"));
+    let (workspace, names) = (Workspace::new(), ["alice", "bob"]);
+    let mut devnet = workspace.spawn("devnet --dir net --relays 20");
+    assert_eq!(devnet.read_line().await, "ready");
+    workspace.register_members(&names).await;
+    workspace.share_channel(&names).await;
+    let [alice, bob] = names.map(|name| {
+        let environment = Environment::load(&workspace.join("net/network.toml")).unwrap();
+        let dialer = Arc::new(SlowDialer::new(rates[0], rates[1], Duration::from_millis(25)));
+        Client::open_with(Some(&workspace.join(name)), Environment { dialer, ..environment }).unwrap()
+    });
+    for size in sizes {
+        // Each file finds an unused quota, and no transfer proxy.
+        tokio::try_join!(alice.wait_until_resumed(), bob.wait_until_resumed()).unwrap();
+        tokio::time::sleep(alice.get_quota().unwrap().resets_in + Duration::from_secs(1)).await;
+        let (source, directory) = (workspace.join("file"), workspace.join("saved"));
+        let (content, start_time) = (write_random_file(&source, size as usize), Instant::now());
+        alice.send_file("chat", &OutgoingFile::new(source)).unwrap();
+        let attachment = Attachment::from_payload(&bob.receive(None).await.unwrap().payload).unwrap();
+        let message_time = start_time.elapsed();
+        let path = bob.wait_for_download(bob.start_download(&attachment, &directory).unwrap()).await.unwrap();
+        println!("{size} bytes: message after {message_time:.2?}, file after {:.2?}", start_time.elapsed());
+        assert!(fs::read(path).unwrap() == content);
     }
     devnet.stop(Signal::TERM).await;
 }

@@ -17,3 +17,4 @@ mod push;
 mod restore;
 mod roster;
 mod shared_home;
+mod slow_dialer;

@@ -24,7 +24,7 @@ pub const MAX_ATTACHMENT_BYTES: u64 = 100 << 20;
 /// The most uploads, and the most downloads, that can be unfinished at once.
 pub const MAX_TRANSFERS: usize = 256;
 
-/// A file that this home sends. [`Client::get_send_state`](crate::Client::get_send_state) tells how that has ended.
+/// A file that this home sends.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Upload {
     /// The id of the file's message.
@@ -35,11 +35,30 @@ pub struct Upload {
     pub total_bytes: u64,
     /// How much of it the stores have confirmed. It grows in steps of 512 KiB.
     pub transferred_bytes: u64,
-    /// Why the stores have refused the latest part, if they have. The library keeps trying.
-    pub refusal: Option<String>,
     /// Whether some relay stores parts of two epochs, and can link those epochs when a reader fetches them. Avoiding that takes
     /// ten relays for each 8 MiB.
     pub links_epochs: bool,
+    /// Whether and how it has ended.
+    pub state: UploadState,
+}
+
+/// How far an upload has come.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UploadState {
+    /// The library uploads it whenever the home is open and online.
+    Pending,
+    /// Like `Pending`, but the stores have refused its latest parts.
+    Deferred {
+        /// The last refusal.
+        detail: String,
+    },
+    /// Its message is in the outbox, or has left.
+    Stored,
+    /// It was cancelled, or the file has changed or vanished. This home never sends its message.
+    Failed {
+        /// The cause.
+        detail: String,
+    },
 }
 
 /// Names a download within its home.

@@ -16,7 +16,7 @@ use crate::{Error, Result};
 /// A file to send, and what its message says about it.
 #[derive(Clone, Debug, Default)]
 pub struct OutgoingFile {
-    /// A regular file, which must stay unchanged at this path until its message is settled.
+    /// A regular file, which must stay unchanged at this path until it is uploaded.
     pub path: PathBuf,
     /// The name that receivers see. By default it is the last component of `path`.
     pub file_name: Option<String>,

@@ -6,15 +6,15 @@ use super::Client;
 use crate::home::ownership::Request;
 use crate::{
     Attachment, Download, DownloadId, DownloadState, Error, Invite, MessageUid, OutgoingFile, Result, SourceFile,
-    Store, Upload,
+    Store, Upload, UploadState,
 };
 
 impl Client {
     /// Queues a file of up to 100 MiB, and returns the id of its message. The call reads the file once to hash it.
     ///
     /// The library uploads from the file's path, also after a restart, and then sends the message. If the file changes or
-    /// vanishes before that, the message is [rejected](crate::SendState::Rejected). Later texts do not wait for it, and
-    /// later files of the same chat do.
+    /// vanishes before that, the upload [fails](Self::wait_for_upload). [`Self::cancel_message`] stops it. Later texts do
+    /// not wait for it, and later files of the same chat do.
     pub fn send_file(&self, channel: &str, file: &OutgoingFile) -> Result<MessageUid> {
         let file = SourceFile::read(file)?;
         self.update_core(Request::Reload, |core, now| core.send_file(now, channel, file))
@@ -36,9 +36,14 @@ impl Client {
         self.read_store(Store::list_uploads)
     }
 
-    /// Stops an upload, and returns whether it was pending. Its message is then never sent.
-    pub fn cancel_upload(&self, id: MessageUid) -> Result<bool> {
-        self.update_core(Request::Reload, |core, now| core.cancel_upload(now, id))
+    /// Waits until a file is stored, and its message is in the outbox. It fails if the upload has.
+    pub async fn wait_for_upload(&self, id: MessageUid) -> Result<()> {
+        self.wait_for(|state| match state.core.get_upload(id)?.state {
+            UploadState::Pending | UploadState::Deferred { .. } => Ok(None),
+            UploadState::Stored => Ok(Some(())),
+            UploadState::Failed { detail } => Err(Error::UploadFailed(detail)),
+        })
+        .await
     }
 
     /// Starts to fetch `attachment` into `directory`, which it creates if necessary. That continues after a restart.

@@ -28,11 +28,6 @@ impl ClientCore {
         self.store().get_upload(id)
     }
 
-    /// Stops an upload, and returns whether it was pending.
-    pub fn cancel_upload(&mut self, now: Timestamp, id: MessageUid) -> Result<bool> {
-        self.update_store(now, |store| store.cancel_upload(id))
-    }
-
     /// Starts or continues to fetch `attachment` into `directory`.
     pub fn start_download(&mut self, now: Timestamp, attachment: &Attachment, directory: &Path) -> Result<DownloadId> {
         self.update_store(now, |store| store.insert_download(attachment, directory, store.estimate_network_time(now)?))

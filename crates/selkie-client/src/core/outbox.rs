@@ -63,6 +63,7 @@ impl ClientCore {
 
     /// Stops a message or item unless a share of it has left, and returns whether this home will never have sent it.
     pub fn cancel_message(&mut self, now: Timestamp, id: MessageUid) -> Result<bool> {
+        self.online.iter_mut().for_each(|online| online.transfers.is_stale = true);
         self.update_outbox(now, |store| store.cancel_message(id))
     }
 

@@ -220,8 +220,9 @@ impl Store {
     pub(crate) fn is_deferred(&self, uid: MessageUid) -> Result<bool> {
         let sql = "SELECT is_pending AND is_deferred FROM outbox WHERE uid = ?1
                    UNION ALL SELECT (is_pending AND is_deferred) IS TRUE
-                   FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence WHERE outbox_items.uid = ?1";
-        self.query_optional(sql, [uid.0], |row| row.get(0))?.map_or_else(|| Ok(self.get_upload_state(uid)?.1), Ok)
+                   FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence WHERE outbox_items.uid = ?1
+                   UNION ALL SELECT detail IS NOT NULL FROM uploads WHERE uid = ?1 AND is_pending";
+        self.query_optional(sql, [uid.0], |row| row.get(0))?.ok_or(Error::UnknownMessage)
     }
 
     /// Without `keeps_payload`, it erases a channel's text. [`Self::erase_direct_texts`] erases one to a contact.
@@ -297,8 +298,9 @@ impl Store {
     pub(crate) fn get_send_state(&self, uid: MessageUid) -> Result<SendState> {
         let sql = "SELECT is_pending, epoch, rejection_code, rejection_detail FROM outbox WHERE uid = ?1
                    UNION ALL SELECT ifnull(is_pending, TRUE), epoch, rejection_code, rejection_detail
-                   FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence WHERE outbox_items.uid = ?1";
-        self.query_optional(sql, [uid.0], read_send_state)?.map_or_else(|| Ok(self.get_upload_state(uid)?.0), Ok)
+                   FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence WHERE outbox_items.uid = ?1
+                   UNION ALL SELECT TRUE, NULL, NULL, NULL FROM uploads WHERE uid = ?1 AND is_pending";
+        self.query_optional(sql, [uid.0], read_send_state)?.ok_or(Error::UnknownMessage)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Cancels, replaces and expires what is queued.
 //!
-//! A stopped silent item, and a cancelled or replaced text, leaves a *tombstone*: a settled silent row of the outbox, which only
+//! A stopped silent item, a stopped upload, and a cancelled or replaced text leaves a *tombstone*: a settled silent row of the outbox, which only
 //! reports the state. The sender checks a row's `revision` in the transaction that sets `has_left`, so any process may stop it.
 
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
@@ -31,13 +31,14 @@ impl Store {
         self.run_transaction(|| {
             self.stop_messages("uid = ? AND NOT has_left", [uid.0], StopReason::Cancelled)?;
             self.stop_items("item.uid = ? AND NOT is_in_flight", [uid.0], StopReason::Cancelled)?;
+            self.stop_uploads("uid = ?", [uid.0], StopReason::Cancelled, "it was cancelled")?;
             Ok(self.get_stop_reason(uid)?.is_some_and(|reason| reason != StopReason::ExpiredInFlight))
         })
     }
 
     pub(crate) fn get_stop_reason(&self, uid: MessageUid) -> Result<Option<StopReason>> {
-        let sql =
-            "SELECT stop_reason FROM outbox WHERE uid = ?1 UNION ALL SELECT NULL FROM outbox_items WHERE uid = ?1";
+        let sql = "SELECT stop_reason FROM outbox WHERE uid = ?1 UNION ALL SELECT NULL FROM outbox_items WHERE uid = ?1
+             UNION ALL SELECT NULL FROM uploads WHERE uid = ?1 AND is_pending";
         self.query_optional(sql, [uid.0], |row| row.get(0))?.ok_or(Error::UnknownMessage)
     }
 
@@ -116,12 +117,14 @@ impl Store {
         Ok(())
     }
 
-    fn settle_row(&self, sequence: i64, reason: StopReason) -> Result<()> {
+    pub(super) fn settle_row(&self, sequence: i64, reason: StopReason) -> Result<()> {
         let code = match reason {
             _ if self.may_have_copy() => None,
             StopReason::ExpiredInFlight => None,
             StopReason::Expired => Some(RejectionCode::Timeout as i32),
-            StopReason::Cancelled | StopReason::Replaced => Some(RejectionCode::Unspecified as i32),
+            StopReason::Cancelled | StopReason::Replaced | StopReason::UploadFailed => {
+                Some(RejectionCode::Unspecified as i32)
+            }
         };
         let sql = "UPDATE outbox SET is_pending = FALSE, is_waiting = FALSE, epoch = NULL, stop_reason = ?,
                    rejection_code = ?, rejection_detail = ? WHERE sequence = ?";

@@ -7,21 +7,20 @@ use std::path::PathBuf;
 use ed25519_dalek::SigningKey;
 use prost::Message;
 use rand::{CryptoRng, RngExt};
-use rusqlite::Row;
-use selkie_protocol::{Hash, RejectionCode, Timestamp};
+use rusqlite::{Params, Row};
+use selkie_protocol::{Hash, Timestamp};
 use zeroize::Zeroizing;
 
 use super::Store;
 use crate::attachment::coding::FileKey;
 use crate::attachment::descriptor::{Header, PartLocation, encode_descriptor};
-use crate::attachment::{MAX_TRANSFERS, SourceFile, Upload};
+use crate::attachment::{MAX_TRANSFERS, SourceFile, Upload, UploadState};
 use crate::identity::derive_attachment_uid;
-use crate::{Error, Invite, MessageUid, Result, SendState};
+use crate::{Error, Invite, MessageUid, Result, StopReason};
 
-const ERASE_SECRETS: &str = "path = NULL, signing_seed = NULL, part_hashes = NULL, descriptor_prefix = NULL";
 const SELECT_UPLOADS: &str =
     "SELECT uid, ifnull((SELECT name FROM channels WHERE secret = channel_secret), ''), byte_count,
-                              stored_bytes, iif(state = 'pending', detail, NULL), links_epochs FROM uploads";
+                              stored_bytes, links_epochs, is_pending, detail FROM uploads";
 
 /// What the core needs to upload a file's parts.
 pub(crate) struct PendingUpload {
@@ -62,12 +61,12 @@ impl Store {
 
     /// Returns the sequence numbers, oldest first.
     pub(crate) fn list_pending_uploads(&self) -> Result<Vec<i64>> {
-        self.query_rows("SELECT sequence FROM uploads WHERE state = 'pending' ORDER BY sequence", [], |row| row.get(0))
+        self.query_rows("SELECT sequence FROM uploads WHERE is_pending ORDER BY sequence", [], |row| row.get(0))
     }
 
     /// Whether an upload or a download is pending.
     pub(crate) fn has_transfer(&self) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM uploads WHERE state = 'pending')
+        let sql = "SELECT EXISTS (SELECT 1 FROM uploads WHERE is_pending)
                    OR EXISTS (SELECT 1 FROM downloads WHERE state = 'pending')";
         self.query_value(sql, [])
     }
@@ -75,7 +74,7 @@ impl Store {
     /// Returns `None` unless the upload is pending.
     pub(crate) fn load_pending_upload(&self, sequence: i64) -> Result<Option<PendingUpload>> {
         let sql = "SELECT uid, channel_secret, path, part_hashes, descriptor_prefix FROM uploads
-                   WHERE sequence = ? AND state = 'pending'";
+                   WHERE sequence = ? AND is_pending";
         let upload = self.query_optional(sql, [sequence], |row| {
             let (header, _) = Header::decode_prefix(row.get_ref(4)?.as_blob()?).ok_or(rusqlite::Error::InvalidQuery)?;
             let part_hashes = row.get_ref(3)?.as_blob()?.as_chunks().0.to_vec();
@@ -106,7 +105,7 @@ impl Store {
         let links_epochs = PartLocation::has_shared_store(upload.locations.iter().flatten());
         let location = upload.locations[part_index].as_ref().map(PartLocation::encode_to_vec).unwrap_or_default();
         self.run_transaction(|| {
-            let sql = "UPDATE uploads SET stored_bytes = ?, links_epochs = ?, detail = NULL WHERE sequence = ? AND state = 'pending'";
+            let sql = "UPDATE uploads SET stored_bytes = ?, links_epochs = ?, detail = NULL WHERE sequence = ? AND is_pending";
             if self.execute(sql, (stored_bytes, links_epochs, upload.sequence))? == 1 {
                 self.execute("REPLACE INTO upload_parts VALUES (?, ?, ?)", (upload.sequence, part_index, location))?;
             }
@@ -116,64 +115,56 @@ impl Store {
 
     /// Notes why the stores have refused a part. The upload counts as deferred until its next part is stored.
     pub(crate) fn defer_upload(&self, sequence: i64, refusal: &str) -> Result<()> {
-        let sql = "UPDATE uploads SET detail = ? WHERE sequence = ? AND state = 'pending'";
+        let sql = "UPDATE uploads SET detail = ? WHERE sequence = ? AND is_pending";
         self.execute(sql, (refusal, sequence)).map(drop)
     }
 
     /// Puts the message of an upload whose parts are all stored into the outbox, unless the upload has ended meanwhile.
     pub(crate) fn finish_upload(&self, upload: &PendingUpload, time: Timestamp) -> Result<()> {
         self.run_transaction(|| {
-            let sql = "SELECT channel_secret, signing_seed, descriptor_prefix FROM uploads WHERE sequence = ? AND state = 'pending'";
+            let sql =
+                "SELECT channel_secret, signing_seed, descriptor_prefix FROM uploads WHERE sequence = ? AND is_pending";
             let row = self.query_optional(sql, [upload.sequence], |row| <(_, _, Vec<u8>)>::try_from(row))?;
             let Some((secret, seed, prefix)) = row else { return Ok(()) };
             let (chat, locations) = (Invite::from_bytes(secret), upload.locations.iter().flatten().cloned().collect());
             let payload = encode_descriptor(&prefix, locations, &SigningKey::from_bytes(&seed));
             self.enqueue_record_updates(Some(&chat), time)?;
             self.enqueue_message(upload.uid, &chat, &payload, time)?;
-            self.end_uploads("sequence = ?3", upload.sequence, "finished", None).map(drop)
+            self.end_upload(upload.sequence, None)
         })
     }
 
-    pub(crate) fn fail_upload(&self, sequence: i64, detail: &str) -> Result<()> {
-        self.end_uploads("sequence = ?3", sequence, "failed", Some(detail)).map(drop)
+    pub(crate) fn fail_upload(&self, uid: MessageUid, detail: &str) -> Result<()> {
+        self.stop_uploads("uid = ?", [uid.0], StopReason::UploadFailed, detail)
     }
 
-    /// Returns whether `uid` was a pending upload.
-    pub(crate) fn cancel_upload(&self, uid: MessageUid) -> Result<bool> {
-        Ok(self.end_uploads("uid = ?3", uid.0, "cancelled", None)? == 1)
-    }
-
-    pub(super) fn fail_chat_uploads(&self, chat: &Invite, detail: &str) -> Result<()> {
-        self.end_uploads("channel_secret = ?3", chat.expose_secret(), "failed", Some(detail)).map(drop)
-    }
-
-    /// Gives `state` to the pending uploads for which `condition` holds with `value`, and returns their number.
-    fn end_uploads(
+    /// Ends the pending uploads that meet `condition` early, and settles their messages.
+    pub(super) fn stop_uploads(
         &self,
         condition: &str,
-        value: impl rusqlite::ToSql,
-        state: &str,
-        detail: Option<&str>,
-    ) -> Result<usize> {
+        parameters: impl Params,
+        reason: StopReason,
+        detail: &str,
+    ) -> Result<()> {
         self.run_transaction(|| {
-            let sql = format!("UPDATE uploads SET state = ?1, detail = ?2, {ERASE_SECRETS} WHERE state = 'pending' AND {condition}");
-            let ended_count = self.execute(&sql, (state, detail, value))?;
-            let sql = "DELETE FROM upload_parts WHERE upload_sequence NOT IN (SELECT sequence FROM uploads WHERE state = 'pending')";
-            self.execute(sql, []).map(|_| ended_count)
+            let sql = format!("SELECT sequence FROM uploads WHERE is_pending AND {condition}");
+            for sequence in self.query_rows(&sql, parameters, |row| row.get(0))? {
+                let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, silent_length, payload)
+                           SELECT uid, channel_secret, time_ms, 0, x'' FROM uploads WHERE sequence = ? RETURNING sequence";
+                self.settle_row(self.query_value(sql, [sequence])?, reason)?;
+                self.end_upload(sequence, Some(detail))?;
+            }
+            Ok(())
         })
     }
 
-    /// Returns the state of a message that has not entered the outbox, and whether it is deferred.
-    pub(super) fn get_upload_state(&self, uid: MessageUid) -> Result<(SendState, bool)> {
-        let sql = "SELECT state, detail FROM uploads WHERE uid = ?1
-                   AND (state != 'finished' OR EXISTS (SELECT 1 FROM outbox WHERE uid = ?1))";
-        let row = self.query_optional(sql, [uid.0], |row| <(String, Option<String>)>::try_from(row))?;
-        let (state, detail) = row.ok_or(Error::UnknownMessage)?;
-        Ok(match &*state {
-            // Another process can have finished the upload since the caller has read the outbox.
-            "pending" | "finished" => (SendState::Pending, detail.is_some()),
-            _ => (SendState::Rejected { code: RejectionCode::Malformed, detail: detail.unwrap_or(state) }, false),
-        })
+    /// Erases all but the progress.
+    fn end_upload(&self, sequence: i64, detail: Option<&str>) -> Result<()> {
+        self.execute("DELETE FROM upload_parts WHERE upload_sequence = ?", [sequence])?;
+        let sql =
+            "UPDATE uploads SET is_pending = FALSE, detail = ?, path = NULL, signing_seed = NULL, part_hashes = NULL,
+                   descriptor_prefix = NULL WHERE sequence = ?";
+        self.execute(sql, (detail, sequence)).map(drop)
     }
 
     pub(crate) fn get_upload(&self, uid: MessageUid) -> Result<Upload> {
@@ -183,14 +174,13 @@ impl Store {
 
     /// Returns the pending uploads, oldest first.
     pub(crate) fn list_uploads(&self) -> Result<Vec<Upload>> {
-        self.query_rows(&format!("{SELECT_UPLOADS} WHERE state = 'pending' ORDER BY sequence"), [], read_upload)
+        self.query_rows(&format!("{SELECT_UPLOADS} WHERE is_pending ORDER BY sequence"), [], read_upload)
     }
 
     /// Deletes the uploads and downloads that have ended and were started before `time`.
     pub(super) fn prune_transfers(&self, time: Timestamp) -> Result<()> {
-        ["uploads", "downloads"].into_iter().try_for_each(|table| {
-            self.execute(&format!("DELETE FROM {table} WHERE state != 'pending' AND time_ms < ?"), [time.0]).map(drop)
-        })
+        self.execute("DELETE FROM uploads WHERE NOT is_pending AND time_ms < ?", [time.0])?;
+        self.execute("DELETE FROM downloads WHERE state != 'pending' AND time_ms < ?", [time.0]).map(drop)
     }
 }
 
@@ -199,6 +189,12 @@ pub(super) fn read_path(row: &Row, index: usize) -> rusqlite::Result<Option<Path
 }
 
 fn read_upload(row: &Row) -> rusqlite::Result<Upload> {
-    let (uid, channel, total_bytes, transferred_bytes, refusal, links_epochs) = row.try_into()?;
-    Ok(Upload { id: MessageUid(uid), channel, total_bytes, transferred_bytes, refusal, links_epochs })
+    let (uid, channel, total_bytes, transferred_bytes, links_epochs, is_pending, detail) = row.try_into()?;
+    let state = match (is_pending, detail) {
+        (true, None) => UploadState::Pending,
+        (true, Some(detail)) => UploadState::Deferred { detail },
+        (false, None) => UploadState::Stored,
+        (false, Some(detail)) => UploadState::Failed { detail },
+    };
+    Ok(Upload { id: MessageUid(uid), channel, total_bytes, transferred_bytes, links_epochs, state })
 }

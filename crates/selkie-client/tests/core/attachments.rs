@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use rand::Rng;
-use selkie_client::{Attachment, DownloadId, DownloadState, MessageUid, OutgoingFile, SendState, SourceFile};
+use selkie_client::{
+    Attachment, DownloadId, DownloadState, MessageUid, OutgoingFile, SendState, SourceFile, StopReason, UploadState,
+};
 use selkie_protocol::{Epoch, RejectionCode, RelayId};
 use tempfile::TempDir;
 
@@ -145,7 +147,7 @@ fn photos_fill_an_uplink_of_5_mbit_s_and_each_shard_crosses_it_once() {
 fn video_leaves_ids_and_the_uplink_to_texts_and_no_store_links_its_epochs() {
     let mut world = connect_at_5_mbit_s(30, 3);
     let (file, first_epoch) = (world.send_file(20 * PART_BYTES), world.time.epoch());
-    for delay_s in [3, 5, 25, 5] {
+    for delay_s in [3, 5, 5, 5, 5, 2, 2, 2] {
         world.run_for(Duration::from_secs(delay_s));
         let id = world.send("hello");
         let duration = world.wait_until(2, |world| world.list_accepted(&[id]) == [first_epoch]);
@@ -163,7 +165,7 @@ fn video_leaves_ids_and_the_uplink_to_texts_and_no_store_links_its_epochs() {
         epochs_by_store.values().all(|epochs| epochs.len() == 1)
             && !world.core.get_upload(file.id).unwrap().links_epochs
     );
-    assert_eq!(attachment.list_parts().filter(|(part, _)| part.epoch == first_epoch).count(), 14);
+    assert_eq!(attachment.list_parts().filter(|(part, _)| part.epoch == first_epoch).count(), 10);
     let writes = world.relays.shard_writes.iter();
     let proxies = BTreeSet::from_iter(writes.map(|seen| (seen.content.part.as_ref().unwrap().epoch, seen.proxy)));
     assert_eq!((proxies.len(), BTreeSet::from_iter(proxies.iter().map(|(_, proxy)| proxy)).len()), (2, 2));
@@ -290,10 +292,11 @@ fn full_stores_defer_the_file_at_a_falling_cost_until_they_have_room() {
     let file = world.send_file(1000);
     world.run_for(Duration::from_secs(45));
     assert!(world.core.is_deferred(file.id).unwrap() && world.relays.part_requests.len() <= 7);
-    assert!(world.core.get_upload(file.id).unwrap().refusal.unwrap().starts_with("storage_full"));
+    let state = world.core.get_upload(file.id).unwrap().state;
+    assert!(matches!(&state, UploadState::Deferred { detail } if detail.starts_with("storage_full")), "{state:?}");
     world.relays.full_shard_stores.clear();
     world.receive_file(&file, 130);
-    assert_eq!(world.core.get_upload(file.id).unwrap().refusal, None);
+    assert_eq!(world.core.get_upload(file.id).unwrap().state, UploadState::Stored);
 }
 
 #[test]
@@ -329,7 +332,7 @@ fn unreachable_stores_leave_a_download_pending_until_they_return() {
 }
 
 #[test]
-fn changed_truncated_or_deleted_source_rejects_the_message() {
+fn changed_truncated_or_deleted_source_fails_the_upload() {
     let changes: [(fn(&File), _); 3] = [
         (|file| fs::write(file.get_path(), [&file.content[1..], &[0]].concat()).unwrap(), "has changed"),
         (|file| fs::write(file.get_path(), b"").unwrap(), "has changed"),
@@ -341,8 +344,9 @@ fn changed_truncated_or_deleted_source_rejects_the_message() {
         world.wait_until(5, |world| world.count_uploaded_bytes(&file) > 0);
         change(&file);
         world.wait_until(5, |world| world.core.get_send_state(file.id).unwrap() != SendState::Pending);
-        let state = world.core.get_send_state(file.id).unwrap();
-        assert!(matches!(&state, SendState::Rejected { detail, .. } if detail.contains(expected_cause)), "{state:?}");
+        assert_eq!(world.core.get_stop_reason(file.id).unwrap(), Some(StopReason::UploadFailed));
+        let state = world.core.get_upload(file.id).unwrap().state;
+        assert!(matches!(&state, UploadState::Failed { detail } if detail.contains(expected_cause)), "{state:?}");
     }
     assert!(world.relays.publishes.is_empty());
 }
@@ -354,10 +358,13 @@ fn cancellations_and_leaving_stop_the_traffic_and_leave_no_file_or_key() {
     let attachment = world.receive_file(&file, 20);
     let (id, cancelled) = (world.start_download(&file, &attachment), world.send_file(6 * PART_BYTES));
     world.run_for(Duration::from_secs(2));
-    assert!(world.core.cancel_upload(world.time, cancelled.id).unwrap());
+    assert!(world.core.cancel_message(world.time, cancelled.id).unwrap());
     world.core.cancel_download(world.time, id).unwrap();
-    let _left = world.send_file(PART_BYTES);
-    assert!(!world.core.cancel_upload(world.time, file.id).unwrap());
+    world.run_for(Duration::from_secs(15));
+    assert_eq!(world.core.get_stop_reason(cancelled.id).unwrap(), Some(StopReason::Cancelled));
+    assert!(world.count_uploaded_bytes(&cancelled) < 3 * PART_BYTES as u64);
+    let _left = world.send_file(6 * PART_BYTES);
+    world.run_for(Duration::from_secs(1));
     world.core.leave_channel(world.time, CHANNEL).unwrap();
     world.run_for(Duration::from_secs(3));
     let count_requests = |world: &World| (world.relays.shard_writes.len(), world.relays.shard_reads.len());

@@ -417,6 +417,7 @@ impl Sender {
         if !sending.outgoing.is_silent() {
             self.announcements.remove(&sending.outgoing.destination);
             self.last_use_time = Some(context.now);
+            self.parts.record_message(context.now, &sending.outgoing.content);
             context.record_send();
         }
         Ok(())

@@ -3,21 +3,28 @@
 //! A part is encoded only once its id and proof are ready, because its bytes depend on the id. Its attempt then reserves that
 //! id like a message's, and ends with the certificate.
 
-use selkie_protocol::{Epoch, PartName, Rejection, RejectionCode};
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, PartName, Rejection, RejectionCode, Timestamp};
 
 use super::attempt::{Attempt, Latencies, Message, Outcome, Subject};
 use super::backlog::{Backlog, Turn};
 use super::reservation_state::ReservationState;
 use super::sending::{BLOCKED_VIEW_INTERVAL, Pass};
 use super::slots::{Slot, SlotState, SlotTable};
+use crate::attachment::descriptor::Header;
 use crate::core::context::{Context, MAX_RUNNING_PROOFS, ProofJob};
 use crate::core::requests::{Reply, Requests};
 use crate::core::roots::Roots;
 use crate::core::transfers::Uploads;
-use crate::{Invite, Result};
+use crate::{Content, Invite, Result};
 
 /// Parts leave this many unused ids of each epoch to messages. They also skip the first ones, so that all devices together do.
 const KEPT_ID_COUNT: u16 = 4;
+/// For this long after a text, parts take at most half of an epoch's ids, because more texts are likely.
+const CONVERSATION_TIME: Duration = Duration::from_secs(90);
+/// They get the rest this long before the epoch's end.
+const RELEASE_LEAD: Duration = Duration::from_secs(12);
 /// After this many `NO_QUORUM` refusals, a part takes another id.
 const MAX_QUORUM_REFUSALS: u32 = 5;
 
@@ -35,11 +42,30 @@ pub struct Parts {
     backlog: Backlog,
     /// Parts wait for this epoch, because two coordinators have refused one for good.
     first_epoch: Epoch,
+    conversation_end_time: Timestamp,
+    /// The last epoch in which parts have taken ids, and how many.
+    taken_ids: (Epoch, u16),
 }
 
 impl Parts {
     pub fn has_attempt(&self) -> bool {
         !self.attempts.is_empty()
+    }
+
+    pub fn record_message(&mut self, now: Timestamp, content: &Content) {
+        if content.text.as_ref().is_some_and(|(_, payload)| Header::decode_prefix(payload).is_none()) {
+            self.conversation_end_time = now + CONVERSATION_TIME;
+        }
+    }
+
+    /// Returns how many more ids of `epoch` a conversation leaves to parts.
+    fn count_allowed_ids(&mut self, context: &mut Context, epoch: Epoch) -> usize {
+        if self.taken_ids.0 != epoch {
+            self.taken_ids = (epoch, 0);
+        }
+        let is_unlimited =
+            context.is_due(self.conversation_end_time) || context.is_network_time_due(epoch.end_time() - RELEASE_LEAD);
+        if is_unlimited { usize::MAX } else { (MESSAGE_LIMIT / 2).saturating_sub(self.taken_ids.1).into() }
     }
 
     /// It runs after the messages have claimed their ids of `table`.
@@ -64,8 +90,12 @@ impl Parts {
             pass.context.wake_at(pass.context.now);
         }
         if table.epoch >= self.first_epoch && self.attempts.iter().all(|part| !part.is_deferred) {
-            for _ in 0..uploads.count_ready_parts(table.epoch) {
-                self.attempts.extend(pass.start_part_attempt(table, uploads)?);
+            let ready_count = uploads.count_ready_parts(table.epoch);
+            let allowed_count = if ready_count > 0 { self.count_allowed_ids(pass.context, table.epoch) } else { 0 };
+            for _ in 0..ready_count.min(allowed_count) {
+                let attempt = pass.start_part_attempt(table, uploads)?;
+                self.taken_ids.1 += u16::from(attempt.is_some());
+                self.attempts.extend(attempt);
             }
         }
         for PartAttempt { attempt, is_deferred, .. } in &mut self.attempts {

@@ -105,7 +105,7 @@ impl Uploads {
         let content = match read_part(&file.path, file.byte_count, part_index, &file.part_hashes[part_index]) {
             Ok(content) => content,
             Err(error) => {
-                context.store.fail_upload(sequence, &error.to_string())?;
+                context.store.fail_upload(file.uid, &error.to_string())?;
                 context.revision += 1;
                 context.wake_at(now);
                 return self.reload(context).map(|()| None);

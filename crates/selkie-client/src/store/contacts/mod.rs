@@ -278,7 +278,12 @@ impl Store {
 
     /// Ends the pending messages of a blocked contact as unconfirmed.
     fn abandon_chat_messages(&self, chat: &Invite) -> Result<()> {
-        self.fail_chat_uploads(chat, "the contact was blocked")?;
+        self.stop_uploads(
+            "channel_secret = ?",
+            [chat.expose_secret()],
+            crate::StopReason::UploadFailed,
+            "the contact was blocked",
+        )?;
         let sql = "UPDATE outbox SET is_pending = FALSE, is_held = FALSE, is_waiting = FALSE, epoch = NULL
                    WHERE channel_secret = ? AND (is_pending OR is_held)";
         self.execute(sql, [chat.expose_secret()])?;

@@ -338,16 +338,15 @@ CREATE TABLE push_wakes (
 ALTER TABLE admissions ADD COLUMN is_transfer INTEGER NOT NULL DEFAULT 0;
 CREATE TABLE uploads (
     sequence INTEGER PRIMARY KEY AUTOINCREMENT,
-    -- That of the message, which enters the outbox when the upload has finished.
+    -- That of the message, which enters the outbox when the upload has ended, as a tombstone if that was early.
     uid BLOB NOT NULL UNIQUE,
     channel_secret BLOB NOT NULL,
     time_ms INTEGER NOT NULL,
     byte_count INTEGER NOT NULL,
     stored_bytes INTEGER NOT NULL DEFAULT 0,
     links_epochs INTEGER NOT NULL DEFAULT 0,
-    -- 'pending', 'finished', 'failed' or 'cancelled'.
-    state TEXT NOT NULL DEFAULT 'pending',
-    -- The cause of a failure, or while pending the stores' latest refusal.
+    is_pending INTEGER NOT NULL DEFAULT 1,
+    -- While pending, the stores' latest refusal. After that, why it has ended early.
     detail TEXT,
     -- The rest is NULL unless the upload is pending.
     path BLOB,
@@ -355,7 +354,7 @@ CREATE TABLE uploads (
     part_hashes BLOB,
     descriptor_prefix BLOB
 ) STRICT;
-CREATE INDEX pending_uploads ON uploads (sequence) WHERE state = 'pending';
+CREATE INDEX pending_uploads ON uploads (sequence) WHERE is_pending;
 -- The parts that have a quorum of receipts.
 CREATE TABLE upload_parts (
     upload_sequence INTEGER NOT NULL REFERENCES uploads ON DELETE CASCADE,
