@@ -4,20 +4,16 @@ use std::collections::HashMap;
 use std::fmt::Write;
 use std::time::Duration;
 
-use prost::Message;
 use selkie_harness::{Node, Packet, Route};
-use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::wire::{self, client_frame, fanout_message, proxy_frame, stream_reply, validation_message};
+use selkie_protocol::wire::{self, client_frame, proxy_frame};
 use selkie_protocol::{Epoch, RelayId, RequestKind, open_request};
 use selkie_sim::payload::decode_payload;
 use selkie_sim::plan::derive_rng;
+use selkie_sim::relay::{get_trace_key, visit_hops};
 use selkie_sim::world::get_regions;
 
 use crate::Setup;
 use crate::phones::derive_invite;
-
-/// No shorter reply holds a message.
-const MIN_DELIVERY_BYTES: usize = 600;
 
 /// Lines of a kind, a key, the time in µs, the indices of sender and receiver, the sender's region, and further numbers.
 pub struct Trace<'a> {
@@ -27,11 +23,6 @@ pub struct Trace<'a> {
     channels: HashMap<usize, Vec<u32>>,
     /// The key of the last reply that a phone has received.
     reply_key: u64,
-}
-
-/// A sealed frame or a nullifier is known by its last bytes.
-fn get_key(bytes: &[u8]) -> u64 {
-    bytes.last_chunk().map_or(0, |chunk| u64::from_le_bytes(*chunk))
 }
 
 impl<'a> Trace<'a> {
@@ -56,7 +47,7 @@ impl<'a> Trace<'a> {
 
     pub fn record_arrival(&mut self, packet: &Packet) {
         if let Packet::Proxy(wire::ProxyFrame { body: Some(proxy_frame::Body::Reply(reply)), .. }) = packet {
-            self.reply_key = get_key(&reply.ciphertext);
+            self.reply_key = get_trace_key(&reply.ciphertext);
         }
     }
 
@@ -84,7 +75,7 @@ impl<'a> Trace<'a> {
                         return self.record_line("reservation", 0, time, ends, &[]);
                     };
                     let index = self.find_message_index(phone, &envelope).expect("the phone has sent the message");
-                    let numbers = [get_key(&forward.sealed), get_key(&envelope.nullifier)];
+                    let numbers = [get_trace_key(&forward.sealed), get_trace_key(&envelope.nullifier)];
                     self.record_line("publish", index, time, ends, &numbers);
                 }
                 Some(client_frame::Body::Forward(forward)) if forward.kind() == RequestKind::Tree => {
@@ -93,30 +84,7 @@ impl<'a> Trace<'a> {
                 Some(client_frame::Body::Ticket(_)) => self.record_line("ticket", 0, time, ends, &[]),
                 _ => {}
             },
-            (_, Packet::Peer(wire::PeerFrame { body: Some(body) })) => self.record_peer_frame(time, ends, body),
-            _ => {}
-        }
-    }
-
-    fn record_peer_frame(&mut self, time: Duration, ends: [Node; 2], body: &Body) {
-        let mut record = |kind, bytes: &[u8]| self.record_line(kind, get_key(bytes), time, ends, &[]);
-        match body {
-            Body::StreamOpen(open) if open.kind() == RequestKind::Publish => record("open", &open.sealed),
-            Body::StreamReply(wire::StreamReply { body: Some(stream_reply::Body::Reply(reply)), .. })
-                if reply.ciphertext.len() >= MIN_DELIVERY_BYTES =>
-            {
-                record("reply", &reply.ciphertext)
-            }
-            Body::Validation(wire::ValidationMessage {
-                body: Some(validation_message::Body::VoteRequest(wire::VoteRequest { ballot: Some(ballot), .. })),
-            }) => record("request", &ballot.nullifier),
-            Body::Write(wire::Write { message: Some(message), .. }) => {
-                message.envelope.iter().for_each(|envelope| record("write", &envelope.nullifier))
-            }
-            Body::Fanout(wire::FanoutMessage { body: Some(fanout_message::Body::Push(push)) }) => {
-                let messages = push.messages.iter().flat_map(|bytes| wire::CertifiedEnvelope::decode(bytes.clone()));
-                messages.flat_map(|message| message.envelope).for_each(|envelope| record("push", &envelope.nullifier));
-            }
+            (_, Packet::Peer(wire::PeerFrame { body: Some(body) })) => visit_hops(body, |kind, key| self.record_line(kind, key, time, ends, &[])),
             _ => {}
         }
     }

@@ -3,10 +3,12 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use selkie_storage::Disk;
 
 use super::SharedConditions;
+use super::trace::SharedTrace;
 
 /// A disk whose writes fail while it is full. Reading, truncating and removing still work.
 pub(super) struct FillableDisk {
@@ -15,6 +17,7 @@ pub(super) struct FillableDisk {
     /// Whether the files had that size at the last measurement, which the relay makes every 10 s.
     pub is_exhausted: AtomicBool,
     pub conditions: SharedConditions,
+    pub trace: SharedTrace,
 }
 
 impl Disk for FillableDisk {
@@ -44,7 +47,10 @@ impl Disk for FillableDisk {
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
-        self.disk.sync(name)
+        let start_time = Instant::now();
+        self.disk.sync(name)?;
+        self.trace.update(|trace| trace.record_sync(start_time.elapsed()));
+        Ok(())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

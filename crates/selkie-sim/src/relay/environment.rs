@@ -14,6 +14,7 @@ use selkie_transport::BoxedStream;
 use super::disk::FillableDisk;
 use super::liar::{Liar, TamperSettings};
 use super::throttle::CpuThrottle;
+use super::trace::SharedTrace;
 use super::{RelaySettings, SharedConditions, Status};
 use crate::audit::Tap;
 use crate::history::RelayIndex;
@@ -31,12 +32,13 @@ pub(super) struct FaultEnvironment {
     liar: Option<Mutex<Liar>>,
     throttle: Option<Mutex<CpuThrottle>>,
     tap: Tap,
+    trace: SharedTrace,
     status_count: AtomicU32,
     start_time: Instant,
 }
 
 impl FaultEnvironment {
-    pub fn new(config: &Config, settings: RelaySettings, conditions: SharedConditions, tap: Tap) -> Result<Self> {
+    pub fn new(config: &Config, settings: RelaySettings, conditions: SharedConditions, tap: Tap, trace: SharedTrace) -> Result<Self> {
         let (network, keys) = (Network::load(&config.network_file)?, selkie_relay::read_key_file(&config.key_file)?);
         let tampering = TamperSettings { seed: settings.seed, excluded_codes: &EVIDENCE_CODES };
         let liar = settings.may_lie.then(|| Mutex::new(Liar::new(network.into(), keys.into(), tampering)));
@@ -47,6 +49,7 @@ impl FaultEnvironment {
             liar,
             throttle,
             tap,
+            trace,
             status_count: AtomicU32::new(0),
             start_time: Instant::now(),
         })
@@ -66,7 +69,7 @@ impl Environment for FaultEnvironment {
 
     fn wrap_disk(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
         let size_bytes = self.settings.class.map_or(u64::MAX, |class| (class.disk_gb * 1e9) as u64);
-        Arc::new(FillableDisk { disk, size_bytes, is_exhausted: false.into(), conditions: self.conditions.clone() })
+        Arc::new(FillableDisk { disk, size_bytes, is_exhausted: false.into(), conditions: self.conditions.clone(), trace: self.trace.clone() })
     }
 
     fn get_link_rate(&self) -> Option<Rate> {
@@ -96,6 +99,7 @@ impl Environment for FaultEnvironment {
         }
         if let Event::Frame(sender, frame) = &event {
             self.tap.observe_received_frame(*sender, frame);
+            self.trace.update(|trace| frame.body.iter().for_each(|body| trace.record_received_frame(*sender, body)));
         }
         let Some(liar) = &self.liar else { return Some(event) };
         let mode = self.conditions.read(|conditions| conditions.lie_mode);
@@ -110,6 +114,7 @@ impl Environment for FaultEnvironment {
     fn intercept_action(&self, action: Action) -> Option<Action> {
         if let Action::Send(receiver, frame) = &action {
             self.tap.observe_sent_frame(*receiver, frame);
+            self.trace.update(|trace| frame.body.iter().for_each(|body| trace.record_sent_frame(*receiver, body)));
         }
         match &self.liar {
             Some(liar) => liar.lock().expect("only the core thread takes the lock").falsify_action(action),
@@ -123,6 +128,7 @@ impl Environment for FaultEnvironment {
         }
         if self.status_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(STATUS_SAMPLING_INTERVAL) {
             self.tap.synchronize();
+            self.trace.update(|trace| _ = trace.record_usage());
             let RelayStatus { is_ready, sent_bytes, link_bytes, verified_proofs, .. } = *status;
             let line = serde_json::to_string(&Status { is_ready, sent_bytes, link_bytes, verified_proofs })
                 .expect("a status is JSON");

@@ -6,6 +6,7 @@ mod disk;
 mod environment;
 mod liar;
 mod throttle;
+mod trace;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
@@ -16,6 +17,8 @@ pub use liar::{Liar, LieMode, TamperSettings, sign_false_vote};
 use selkie_relay::Config;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
+use trace::SharedTrace;
+pub use trace::{get_trace_key, visit_hops};
 
 use crate::audit::Tap;
 use crate::history::RelayIndex;
@@ -97,7 +100,8 @@ pub fn run_relay(config_file: &Path, conditions: &str, tap: Tap) -> Result<()> {
     });
 
     let config = Config::load(config_file)?;
-    let environment = Arc::new(FaultEnvironment::new(&config, settings, conditions, tap)?);
+    let trace = SharedTrace::create(&config, &settings, &config_file.with_file_name("trace"))?;
+    let environment = Arc::new(FaultEnvironment::new(&config, settings, conditions, tap, trace)?);
     selkie_relay::build_runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         Ok(selkie_relay::run(config, environment, async move { _ = terminate.recv().await }).await?)

@@ -62,6 +62,9 @@ pub struct NetworkSpec {
     pub shared_cores: Option<u32>,
     /// For messages and shares. Setting it adds the soak checks and the report's `retention_periods`.
     pub retention_s: Option<u32>,
+    /// Each relay writes a file `trace` into `--data-directory` that follows one in so many messages, for
+    /// `scripts/time_breakdown.py`.
+    pub trace_one_in: Option<NonZeroU32>,
     /// The default is that of `relay.toml`.
     pub disk_budget_mb: Option<NonZeroU32>,
     /// The regions that relays take in turn, as they do the machines of a split run. If it is empty, relays follow the
