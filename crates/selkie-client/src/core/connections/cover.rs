@@ -9,6 +9,9 @@ use selkie_protocol::{Group, RelayId, Roster};
 
 /// The share of messages that may have to wait for a new proxy. It is well below what the 99th percentile shows.
 const MAX_BLOCKED_SHARE: f64 = 0.002;
+/// The search takes time in a power of the candidates' count, so it tries this many from the oldest proxy's region, and
+/// as many from the other regions.
+const SHORTLIST_LENGTH: usize = 24;
 
 /// A relay that can become a proxy.
 #[derive(Clone, Copy)]
@@ -76,7 +79,7 @@ impl<'a> BlockedPairs<'a> {
 
     /// Returns at most `max_count` of `candidates`: the cheapest set that the search finds. Earlier ones win ties.
     pub fn find_cover(&self, candidates: &[Candidate], max_count: usize) -> Vec<Candidate> {
-        let mut best = (self.compute_cost(&[]), Vec::new());
+        let (candidates, mut best) = (&select_shortlist(candidates)[..], (self.compute_cost(&[]), Vec::new()));
         // A larger set without a light relay or a new proof is better than a smaller one with it.
         let heavy: Vec<_> = candidates.iter().copied().filter(|candidate| !candidate.is_light).collect();
         let proven: Vec<_> = heavy.iter().copied().filter(|candidate| !candidate.needs_proof).collect();
@@ -114,7 +117,10 @@ impl<'a> BlockedPairs<'a> {
         };
         for &candidate in candidates.iter().filter(is_useful) {
             chosen.push(candidate);
-            self.add_proxy(candidate).search_cover(candidates, depth, chosen, best);
+            // Further proxies lower only the excess.
+            if (Cost { excess_count: 0, ..self.compute_cost(chosen) }) < best.0 {
+                self.add_proxy(candidate).search_cover(candidates, depth, chosen, best);
+            }
             chosen.pop();
         }
     }
@@ -137,6 +143,18 @@ impl<'a> BlockedPairs<'a> {
             total_distance: chosen.iter().map(|candidate| candidate.distance).sum(),
         }
     }
+}
+
+/// Returns the cheapest candidates inside and outside the oldest proxy's region, in their given order.
+fn select_shortlist(candidates: &[Candidate]) -> Vec<Candidate> {
+    let mut ranking = Vec::from_iter(candidates.iter().enumerate());
+    ranking.sort_by_key(|(_, candidate)| (candidate.is_light, candidate.needs_proof, candidate.distance));
+    let (mut inside, mut outside): (Vec<_>, Vec<_>) = ranking.into_iter().partition(|(_, next)| !next.is_in_other_region);
+    inside.truncate(SHORTLIST_LENGTH);
+    outside.truncate(SHORTLIST_LENGTH);
+    inside.append(&mut outside);
+    inside.sort_by_key(|(index, _)| *index);
+    inside.into_iter().map(|(_, candidate)| *candidate).collect()
 }
 
 #[cfg(test)]
@@ -207,6 +225,14 @@ mod tests {
         blocked_pairs.needs_other_region = true;
         let cover = blocked_pairs.find_cover(&list_candidates(test.roster()), 4);
         assert_eq!(Vec::from_iter(cover.iter().map(|candidate| candidate.distance.as_millis())), [50]);
+    }
+
+    #[test]
+    fn shortlist_of_a_large_roster_has_the_nearest_relays_of_both_kinds_and_those_with_a_proof() {
+        let mut candidates = list_candidates(create_ring(400).roster());
+        candidates[399].needs_proof = false;
+        let positions = select_shortlist(&candidates).into_iter().map(|candidate| candidate.distance.as_millis());
+        assert_eq!(Vec::from_iter(positions), Vec::from_iter((0..24).chain(50..73).chain([399])));
     }
 
     #[test]
