@@ -5,3 +5,70 @@
 1. With reservations, the second hop and real delays, what is the p99 of the brief's peak on 400 relays, and which legs and machines make it?
    32 cores hold 20 relays, where most of a message's relays coincide.
 2. Do cost and latency per relay stay flat as the evening grows? On 32 cores the phones starve the relays from a scale of 0.01 on.
+
+## The peak on 400 relays, at `0825f25e`
+
+One run of 180 s. 134 virtual machines of 8 vCPUs had three relays each, pinned to a vCPU, and 26 had the 60,000 phones. The world's round trips were
+applied to the packets, at an MTU of 60,000. Clocks differed by up to 31 ms, which the legs are corrected for and the totals are not. All 3,561,673
+messages were accepted, and no promise was violated. `trace_one_in = 64` and `scripts/time_breakdown.py` gave the legs.
+
+The first attempt failed in its setup: each phone in na-west spent over 300 ms of CPU time in the search for further proxies, which tried all pairs
+of 400 candidates. The search is bounded now. This run has that region's phones in the other seven.
+
+| | Measured | Limit | How the limit is counted |
+|---|---|---|---|
+| Delivery p50 / p99, all phones | 347 ms / **28.8 s** | | |
+| The same, without 7 starved phone machines | 331 / **830 ms** | 368 ms at p99 | Propagation alone, on the path that privacy and the quorum require |
+| Relay CPU time per message | **5.2 ms** | 1.05 ms | Two proofs, two certificates, the packets and fsyncs of a message, at this load's batch sizes |
+| Relay traffic per message | **39 KB** | 16 KB | 20.7 copies of the padded payload, with one signature each |
+
+A message's phases, in ms. The wait is all but propagation.
+
+| Phase | Propagation p50 / p99 | Wait p50 / p99 | A relay's mean wait: half / 90% / the last |
+|---|---|---|---|
+| To the second hop, and again to the coordinator | 10 / 115 | 2.9 / 50 | 4.3 / 9.3 / 126 |
+| Coordinator: unsealing and the proof | | 7.7 / 22 | 10 / 11 / 14 |
+| Votes: the attester's proof, its word to the others, their fsync | 65 / 230 | **36 / 192** | 44 / 58 / 194 |
+| To a store | 53 / 130 | 3.2 / 52 | 4.7 / 10 / 46 |
+| Entry store, until its push | | 0.3 / 7.6 | |
+| To a fanout | 40 / 110 | 3.1 / 61 | 4.5 / 11 / 49 |
+| To a proxy | 40 / 130 | 2.8 / 91 | 6.3 / 14 / 49 |
+| Delivery p99 of a phone machine | | | 837 / 3,837 / 83,121 |
+
+| A relay's time, in % | Mean | Half / 90% / the last |
+|---|---|---|
+| Computing, in user space | 18 | 18 / 27 / 33 |
+| Sending and other system calls | 8 | 8 / 11 / 13 |
+| Protocol thread waiting for its core, behind the relay's other threads and the tunnel | 5 | 5 / 8 / 14 |
+| Protocol thread waiting for frames or its next slot | 75 | |
+| Other threads in fsync: 165 a second, of 2.6 ms, at the median relay | 35 | 37 / 67 / 113 |
+
+**The relays mostly wait, and the last ones are last because their machines are slower.** The hosts took 12% of the relay machines' CPU time on
+average, and 41% at worst:
+
+| Time stolen from a link's worse end | Relays | Wait on the link, p50 / p99, ms |
+|---|---|---|
+| Under 6% | 92 | 2.0 / 16 |
+| 6 to 12% | 158 | 2.4 / 26 |
+| 12 to 25% | 126 | 3.3 / 59 |
+| Over 25% | 24 | 6.8 / 159 |
+
+Two phone machines lost 36 and 51%, ran out of CPU time, and made the p99 of 28.8 s. The phones took 89 cores, nearly as much as the relays' 102.
+Work is uneven too: a relay in a hub region uses 30 to 35% of its core, and one in Oceania 13%.
+
+What follows from the table:
+
+- The votes have 36 of a typical message's 59 ms of waiting, and 28 to 32 even for the fastest tenth in the two large hubs. That part is coordination.
+- A message passes ten relays in sequence, so the p99 is nearly that of the worst tenth of the machines. Only avoiding or hedging those helps.
+- Phone machines need twice the cores, and the report must name a starved one. It does now.
+
+## The evening on 20 relays, at `0825f25e`
+
+`evening.toml --scale 0.02` with simulated delays, on seven relay machines and four phone machines. One run. All 106,735 messages were accepted and no
+promise was violated. The hosts took over a third of two relay machines' time.
+
+| Delivery p50 / p99 | Push p99 | Woken p95 | Catch-up p99 | Relay CPU time | Traffic, median relay | Largest relay |
+|---|---|---|---|---|---|---|
+| 467 ms / **3.4 s** | **4.3 s** | **4.0 s** | **2.1 s** | 0.36 cores, 12 ms per message | 10 Mbit/s | 275 MB |
+
+Seconds 10 to 29 had 2,100 refusals and a p99 of up to 8 s, while one machine lost 60% of its time. Most other seconds had a p99 of 600 to 900 ms.

@@ -84,7 +84,9 @@ impl<'a> Trace<'a> {
                 Some(client_frame::Body::Ticket(_)) => self.record_line("ticket", 0, time, ends, &[]),
                 _ => {}
             },
-            (_, Packet::Peer(wire::PeerFrame { body: Some(body) })) => visit_hops(body, |kind, key| self.record_line(kind, key, time, ends, &[])),
+            (_, Packet::Peer(wire::PeerFrame { body: Some(body) })) => {
+                visit_hops(body, |kind, key| self.record_line(kind, key, time, ends, &[]))
+            }
             _ => {}
         }
     }

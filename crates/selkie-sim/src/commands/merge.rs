@@ -39,7 +39,7 @@ pub fn merge_histories(Arguments { histories, partitions, events, output }: Argu
 
 /// Reads the history files of one run, which must be complete.
 pub fn load_histories(paths: &[PathBuf], partitions: &[ExternalPartition]) -> Result<(Plan, History)> {
-    let files: Vec<_> = paths.par_iter().map(|path| HistoryFile::load(path)).collect::<Result<_>>()?;
+    let mut files: Vec<_> = paths.par_iter().map(|path| HistoryFile::load(path)).collect::<Result<_>>()?;
     let header = files.first().context("no history file was given")?.header.clone();
     let mut counts = vec![0; header.shard.get_machine_count() as usize];
     for (file, path) in files.iter().zip(paths) {
@@ -50,6 +50,7 @@ pub fn load_histories(paths: &[PathBuf], partitions: &[ExternalPartition]) -> Re
     }
     let wrong: Vec<_> = (0..counts.len()).filter(|machine| counts[*machine] != 1).collect();
     ensure!(wrong.is_empty(), "the machines {wrong:?} have no history file, or more than one");
+    files.sort_by_key(|file| file.header.shard.machine);
 
     let plan = Plan::new(Workload::parse(&header.workload)?);
     let prediction =

@@ -98,7 +98,8 @@ pub struct GeneratorTotals {
     pub simulated_proofs: u64,
     /// Arrivals for which no phone had quota left.
     pub not_offered: u64,
-    /// The number of sends by how many milliseconds late they were handed to the client library.
+    /// The number of sends by how many milliseconds late they were handed to the client library. Each process that
+    /// runs phones has one event in which this is not empty.
     pub lag_counts: BTreeMap<u32, u64>,
     pub cpu_ms: u64,
 }

@@ -37,7 +37,10 @@ impl Drop for Tally {
 }
 
 pub(super) async fn send_schedule(run: Arc<Run>) -> Result<()> {
-    let tally = Arc::new(Tally(run.clone(), Mutex::default()));
+    let (tally, shard) = (Arc::new(Tally(run.clone(), Mutex::default())), &run.testbed.shard);
+    if shard.phone_machines.contains(&shard.machine) {
+        tally.edit_totals(|totals| _ = totals.lag_counts.insert(0, 0));
+    }
     for (index, message) in (0..).zip(&run.schedule) {
         match message.sender {
             Some(sender) if run.testbed.shard.has_phone(sender) => {

@@ -38,7 +38,13 @@ pub(super) struct FaultEnvironment {
 }
 
 impl FaultEnvironment {
-    pub fn new(config: &Config, settings: RelaySettings, conditions: SharedConditions, tap: Tap, trace: SharedTrace) -> Result<Self> {
+    pub fn new(
+        config: &Config,
+        settings: RelaySettings,
+        conditions: SharedConditions,
+        tap: Tap,
+        trace: SharedTrace,
+    ) -> Result<Self> {
         let (network, keys) = (Network::load(&config.network_file)?, selkie_relay::read_key_file(&config.key_file)?);
         let tampering = TamperSettings { seed: settings.seed, excluded_codes: &EVIDENCE_CODES };
         let liar = settings.may_lie.then(|| Mutex::new(Liar::new(network.into(), keys.into(), tampering)));
@@ -69,7 +75,13 @@ impl Environment for FaultEnvironment {
 
     fn wrap_disk(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
         let size_bytes = self.settings.class.map_or(u64::MAX, |class| (class.disk_gb * 1e9) as u64);
-        Arc::new(FillableDisk { disk, size_bytes, is_exhausted: false.into(), conditions: self.conditions.clone(), trace: self.trace.clone() })
+        Arc::new(FillableDisk {
+            disk,
+            size_bytes,
+            is_exhausted: false.into(),
+            conditions: self.conditions.clone(),
+            trace: self.trace.clone(),
+        })
     }
 
     fn get_link_rate(&self) -> Option<Rate> {

@@ -99,7 +99,11 @@ impl Trace {
 
     /// A failed write only shortens the sample.
     fn write_line(&mut self, kind: &str, numbers: Arguments) {
-        _ = writeln!(self.file, "{kind} {} {numbers}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros());
+        _ = writeln!(
+            self.file,
+            "{kind} {} {numbers}",
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros()
+        );
     }
 
     pub fn record_sent_frame(&mut self, receiver: RelayId, body: &Body) {

@@ -5,6 +5,7 @@
 
 mod absences;
 mod cut_off;
+mod generators;
 mod html;
 mod percentiles;
 mod plot;
@@ -20,6 +21,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
 pub use cut_off::CutOffDeliveries;
+pub use generators::{Generator, GeneratorFigures};
 pub use html::render_html;
 pub use percentiles::Percentiles;
 pub use plot::{plot_load, plot_timeline};

@@ -68,6 +68,7 @@ impl fmt::Display for Report {
         for (name, percentiles) in self.list_latencies() {
             writeln!(formatter, "{name:<24}{percentiles}")?;
         }
+        write!(formatter, "{}", traffic.generators)?;
         if traffic.delivery_ms.count > 0 {
             let (second, p99) = (traffic.worst_second, traffic.worst_second_p99_ms);
             writeln!(formatter, "{:<24}delivery p99 {p99} ms in second {second}", "worst second")?;

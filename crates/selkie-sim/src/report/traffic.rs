@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::absences::Absences;
 use super::cut_off::CutOffDeliveries;
+use super::generators::{GeneratorFigures, GeneratorTally};
 use super::percentiles::{Histogram, Percentiles};
 use super::resources::RelayLoad;
 use crate::history::{Event, History, MessageKey, Origin, Outcome, SentMessage, TimeMs, Topology, convert_seconds};
@@ -35,6 +36,8 @@ pub struct TrafficFigures {
     /// The same for the messages whose app did not call `prepare`.
     #[serde(default)]
     pub unprepared_delivery_ms: Percentiles,
+    #[serde(flatten)]
+    pub generators: GeneratorFigures,
     /// The second of the timeline with the highest delivery p99.
     #[serde(default)]
     pub worst_second: usize,
@@ -183,7 +186,7 @@ impl TrafficFigures {
     pub(super) fn new(history: &History, workload: &Workload, topology: &Topology) -> Self {
         let (absences, deferrals) = (Absences::new(history), collect_deferrals(history));
         let (mut figures, mut tallies) = (Self::default(), Tallies::new(workload));
-        let mut unprepared = Tally::default();
+        let (mut unprepared, mut generators) = (Tally::default(), GeneratorTally::new(history));
         for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
             let deliveries = history.get_deliveries(send.key);
             figures.deliveries += deliveries.len() as u64;
@@ -191,6 +194,7 @@ impl TrafficFigures {
                 topology.is_live_recipient(send, delivery.member)
                     && absences.is_online(delivery.member, send.scheduled_ms..=delivery.time_ms)
             });
+            let live = live.inspect(|delivery| generators.add_delivery(send, delivery.member, delivery.time_ms));
             let delivery_times: Vec<_> = live.map(|delivery| delivery.time_ms).collect();
             let deferred_ms = deferrals.get(&send.key).copied();
             let is_unprepared = send.key.is_scheduled() && !workload.traffic.is_prepared(send.key.get_index());
@@ -216,6 +220,7 @@ impl TrafficFigures {
         let worst = timeline.iter().max_by_key(|entry| entry.delivery_ms.p99).expect("duration_s is at least 1");
         Self {
             unprepared_delivery_ms: unprepared.delivery_ms.compute_percentiles(),
+            generators: generators.summarize(),
             worst_second: worst.second,
             worst_second_p99_ms: worst.delivery_ms.p99,
             cut_off_deliveries: CutOffDeliveries::new(history, workload, topology, &absences),

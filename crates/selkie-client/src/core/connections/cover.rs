@@ -149,7 +149,8 @@ impl<'a> BlockedPairs<'a> {
 fn select_shortlist(candidates: &[Candidate]) -> Vec<Candidate> {
     let mut ranking = Vec::from_iter(candidates.iter().enumerate());
     ranking.sort_by_key(|(_, candidate)| (candidate.is_light, candidate.needs_proof, candidate.distance));
-    let (mut inside, mut outside): (Vec<_>, Vec<_>) = ranking.into_iter().partition(|(_, next)| !next.is_in_other_region);
+    let (mut inside, mut outside): (Vec<_>, Vec<_>) =
+        ranking.into_iter().partition(|(_, next)| !next.is_in_other_region);
     inside.truncate(SHORTLIST_LENGTH);
     outside.truncate(SHORTLIST_LENGTH);
     inside.append(&mut outside);
