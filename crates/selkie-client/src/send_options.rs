@@ -70,7 +70,7 @@ pub enum StopReason {
     Expired = 2,
     /// Its lifetime has ended after a share had left, so subscribers may have it. Its state is always `Unconfirmed`.
     ExpiredInFlight = 3,
-    /// Its file has changed or vanished. [`Client::get_upload`](crate::Client::get_upload) has the cause.
+    /// Its file has changed or vanished, or can no longer be sent. [`Client::get_upload`](crate::Client::get_upload) has the cause.
     UploadFailed = 4,
 }
 

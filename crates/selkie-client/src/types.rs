@@ -224,7 +224,7 @@ pub struct Status {
     pub unknown_epoch_count: u64,
     /// Those of the missing epochs that the network [cannot recover](crate::Client::list_lost).
     pub lost_epoch_count: u64,
-    /// Messages in the outbox that are neither accepted nor rejected.
+    /// Messages in the outbox that are neither accepted nor rejected, and files that are being uploaded.
     pub pending_count: u64,
     /// Received messages that are not marked as read.
     pub unread_count: u64,

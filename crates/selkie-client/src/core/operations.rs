@@ -208,7 +208,7 @@ impl ClientCore {
             expired_epoch_count: store.count_expired(&self.context.environment.network, &reported, Expiry::Expired)?,
             unknown_epoch_count: store.count_expired(&self.context.environment.network, &reported, Expiry::Unknown)?,
             lost_epoch_count: store.count_lost(&self.context.environment.network, &reported)?,
-            pending_count: store.count_pending()?,
+            pending_count: store.count_pending()? + store.count_uploads()?,
             unread_count: store.count_unread()?,
             channel_count: store.count_channels()? as u64,
         })

@@ -259,7 +259,12 @@ impl Store {
         let sql = "UPDATE outbox SET is_pending = FALSE, epoch = NULL, is_held = ?2 AND (?1 OR epoch IS NOT NULL),
                    rejection_code = iif(?1 OR epoch IS NOT NULL, NULL, ?3),
                    rejection_detail = iif(?1 OR epoch IS NOT NULL, NULL, ?4) WHERE is_pending";
-        self.execute(sql, (self.may_have_copy(), can_return, rejection.code as i32, &rejection.detail))
+        let upload_count = if can_return { 0 } else { self.count_uploads()? as usize };
+        if upload_count > 0 {
+            self.stop_uploads("TRUE", [], crate::StopReason::UploadFailed, &rejection.detail)?;
+        }
+        Ok(upload_count
+            + self.execute(sql, (self.may_have_copy(), can_return, rejection.code as i32, &rejection.detail))?)
     }
 
     pub(crate) fn count_held_messages(&self) -> Result<u64> {

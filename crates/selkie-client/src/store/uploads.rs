@@ -44,7 +44,7 @@ impl Store {
         time: Timestamp,
         rng: &mut impl CryptoRng,
     ) -> Result<MessageUid> {
-        if self.list_pending_uploads()?.len() >= MAX_TRANSFERS {
+        if self.count_uploads()? >= MAX_TRANSFERS as u64 {
             return Err(Error::LimitReached { name: "MAX_TRANSFERS", limit: MAX_TRANSFERS });
         }
         let (SourceFile { path, header, part_hashes }, signing_key) = (file, SigningKey::from_bytes(&rng.random()));
@@ -59,16 +59,26 @@ impl Store {
         Ok(uid)
     }
 
-    /// Returns the sequence numbers, oldest first.
-    pub(crate) fn list_pending_uploads(&self) -> Result<Vec<i64>> {
-        self.query_rows("SELECT sequence FROM uploads WHERE is_pending ORDER BY sequence", [], |row| row.get(0))
+    pub(crate) fn count_uploads(&self) -> Result<u64> {
+        self.query_value("SELECT count(*) FROM uploads WHERE is_pending", [])
     }
 
-    /// Whether an upload or a download is pending.
+    /// Returns the sequence numbers of the pending uploads, oldest first. It skips those that wait for a contact's address,
+    /// whose parts could expire before their message leaves.
+    pub(crate) fn list_sendable_uploads(&self) -> Result<Vec<i64>> {
+        let sql = "SELECT sequence, channel_secret FROM uploads WHERE is_pending ORDER BY sequence";
+        let mut sequences = Vec::new();
+        for (sequence, chat) in
+            self.query_rows(sql, [], |row| Ok((row.get::<_, i64>(0)?, Invite::from_bytes(row.get(1)?))))?
+        {
+            sequences.extend((!self.lacks_address(&chat, false)?).then_some(sequence));
+        }
+        Ok(sequences)
+    }
+
+    /// Whether an upload or a download needs the network.
     pub(crate) fn has_transfer(&self) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM uploads WHERE is_pending)
-                   OR EXISTS (SELECT 1 FROM downloads WHERE state = 'pending')";
-        self.query_value(sql, [])
+        Ok(!self.list_sendable_uploads()?.is_empty() || !self.list_pending_downloads()?.is_empty())
     }
 
     /// Returns `None` unless the upload is pending.

@@ -12,6 +12,7 @@ use selkie_client::{
 use selkie_protocol::{Epoch, RejectionCode, RelayId};
 use tempfile::TempDir;
 
+use crate::contacts::Phones;
 use crate::frames::Input;
 use crate::slow_link::Link;
 use crate::world::{CHANNEL, World};
@@ -402,4 +403,55 @@ fn link_of_256_kbit_s_carries_a_file_without_repeats() {
     let attachment = world.receive_file(&file, 80);
     world.expect_download(&file, &attachment, 45);
     assert_eq!((world.relays.shard_writes.len(), world.relays.shard_reads.len()), (20, 10));
+}
+
+#[test]
+fn file_for_an_invited_contact_is_uploaded_after_the_acceptance_and_a_block_ends_an_upload() {
+    let mut phones = Phones::new();
+    let code = phones.invite("alice", "bob");
+    let file = phones.open("alice").send_file_in("bob", 1000);
+    phones.run(&["alice"]);
+    assert!(phones.world.relays.part_requests.is_empty());
+    assert_eq!(phones.world.core.get_status(phones.world.time).unwrap().pending_count, 1);
+    phones.accept("bob", "alice", &code);
+    phones.run(&["bob", "alice", "bob"]);
+    let message = phones.world.core.take_message(Some("alice")).unwrap().unwrap();
+    phones.world.expect_download(&file, &Attachment::from_payload(&message.payload).unwrap(), 5);
+
+    let (file, world) = (phones.world.send_file_in("alice", 1000), &mut phones.world);
+    world.core.block_contact(world.time, "alice").unwrap();
+    assert_eq!(
+        world.core.get_upload(file.id).unwrap().state,
+        UploadState::Failed { detail: "the contact was blocked".into() }
+    );
+}
+
+#[test]
+fn aged_parts_are_uploaded_again_and_an_expired_file_is_lost_although_no_store_answers() {
+    let mut world = World::with_edit(12, 16, 0, |file| file.parameters.retention_s = 180);
+    world.use_coarse_timers();
+    let file = world.send_file(17 * PART_BYTES);
+    world.wait_until(20, |world| world.count_uploaded_bytes(&file) == 16 * PART_BYTES as u64);
+    world.core.suspend(world.time);
+    world.run_for(Duration::from_secs(240));
+    world.core.resume(world.time);
+    let attachment = world.receive_file(&file, 70);
+    world.expect_download(&file, &attachment, 10);
+
+    fs::remove_file(file.directory.path().join("saved/video.mp4")).unwrap();
+    world.run_for(Duration::from_secs(250));
+    world.relays.paused.extend(world.list_other_stores(&attachment));
+    let id = world.start_download(&file, &attachment);
+    assert_eq!(world.wait_for_download(id, 5), DownloadState::Lost);
+}
+
+#[test]
+fn parts_that_do_not_match_the_descriptor_are_never_saved() {
+    let mut world = World::connect(12, 17);
+    let file = world.send_file(1000);
+    fs::write(file.get_path(), [7; 1000]).unwrap();
+    world.execute_sql(&format!("UPDATE uploads SET part_hashes = x'{}'", blake3::hash(&[7; 1000])));
+    let attachment = world.receive_file(&file, 5);
+    let id = world.start_download(&file, &attachment);
+    assert_eq!((world.wait_for_download(id, 5), file.list_downloaded_names()), (DownloadState::Lost, vec![]));
 }

@@ -19,7 +19,7 @@ pub struct Phones {
 }
 
 impl Phones {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self::in_world(World::new(9, 1, 0))
     }
 

@@ -62,6 +62,12 @@ impl Transfers {
         has_unsent_text: bool,
     ) -> Result<bool> {
         let Some(view) = connections.get_view() else { return Ok(false) };
+        // The texts' view can be minutes old, and a link's is from this epoch.
+        let link = self.links.get_link(context.get_network_time().epoch());
+        let view = link
+            .and_then(|link| link.connections().get_view())
+            .filter(|other| other.is_ahead_of(&view))
+            .unwrap_or(view);
         let mut silence_starts = connections.list_proxies().filter_map(|proxy| proxy.get_silence_start());
         self.links.is_paused = has_unsent_text || silence_starts.any(|time| context.now >= time + MAX_PROBE_DELAY);
         let has_queued = self.uploads.advance(context, connections, &view, &mut self.links)?;

@@ -47,12 +47,14 @@ pub struct Uploads {
 
 impl Uploads {
     pub(super) fn reload(&mut self, context: &Context) -> Result<()> {
-        let sequences = context.store.list_pending_uploads()?;
-        self.files.retain(|file| sequences.contains(&file.sequence));
+        let sequences = context.store.list_sendable_uploads()?;
         self.parts.retain(|part| part.has_quorum() || sequences.contains(&part.upload_sequence));
-        let last_sequence = self.files.last().map(|file| file.sequence);
-        for &sequence in sequences.iter().filter(|&&sequence| Some(sequence) > last_sequence) {
-            self.files.extend(context.store.load_pending_upload(sequence)?);
+        let mut loaded = BTreeMap::from_iter(self.files.drain(..).map(|file| (file.sequence, file)));
+        for sequence in sequences {
+            let file = loaded
+                .remove(&sequence)
+                .map_or_else(|| context.store.load_pending_upload(sequence), |file| Ok(Some(file)))?;
+            self.files.extend(file);
         }
         Ok(())
     }
