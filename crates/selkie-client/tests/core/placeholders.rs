@@ -137,7 +137,7 @@ fn count_usable_ids(relay_count: usize, seed: u64, interrupt: impl Fn(&mut World
     prepare_message(&mut world);
     interrupt(&mut world);
     let ids = world.send_many(20);
-    world.run_for(15 * SECOND);
+    world.run_for(10 * SECOND);
     world.list_accepted(&ids).into_iter().filter(|&other| other == epoch).count()
 }
 
@@ -154,8 +154,12 @@ fn placeholder_outlasts_a_suspension_and_changes_of_the_network() {
         world.core.resume(world.time);
     };
     for (relay_count, seed) in [(9, 0), (9, 1), (20, 0), (20, 1)] {
-        assert_eq!(count_usable_ids(relay_count, seed, suspend), 20);
-        assert_eq!(count_usable_ids(relay_count, seed, |world| (0..5).for_each(|_| change_network(world))), 20);
+        assert_eq!(count_usable_ids(relay_count, seed, suspend), 20, "{relay_count} relays, seed {seed}");
+        assert_eq!(
+            count_usable_ids(relay_count, seed, |world| (0..10).for_each(|_| change_network(world))),
+            20,
+            "{relay_count} relays, seed {seed}"
+        );
     }
 }
 
@@ -325,6 +329,25 @@ fn placeholder_of_an_unsent_message_moves_to_a_proxy_that_suits_the_next_channel
         let id = world.core.send_to(world.time, &invite, b"hello").unwrap();
         world.run_for(2 * SECOND);
         assert_eq!((world.list_accepted(&[id]).len(), world.relays.lone_ticket_proxies.len()), (1, 0));
+    }
+    assert!(move_count > 0);
+}
+
+#[test]
+fn placeholder_that_has_left_a_stopping_proxy_moves_again_for_its_channel() {
+    let mut move_count = 0;
+    for seed in 0..6 {
+        let mut world = World::connect(20, seed);
+        prepare_message(&mut world);
+        upgrade_proxies(&mut world);
+        world.relays.lone_ticket_proxies.clear();
+        let invite = Invite::generate(&mut world.rng);
+        world.core.prepare_to(world.time, &invite);
+        world.run_for(2 * SECOND);
+        move_count += world.relays.lone_ticket_proxies.drain(..).count();
+        let id = world.core.send_to(world.time, &invite, b"hello").unwrap();
+        world.run_for(2 * SECOND);
+        assert_eq!((world.list_accepted(&[id]).len(), world.relays.lone_ticket_proxies.len()), (1, 0), "seed {seed}");
     }
     assert!(move_count > 0);
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, Tag};
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, Tag};
 use selkie_rln::Nullifier;
 
 use super::attempt::{Attempt, Latencies, Outcome};
@@ -22,6 +22,8 @@ use crate::core::requests::{Reply, Requests};
 /// An epoch's placeholders that are unspent or lost. No series of failed proxies costs more ids, apart from one for each
 /// further message of a burst.
 const MAX_RISKED_IDS: usize = 4;
+/// The moves of an epoch that calls to `prepare` can cause. A proxy's ticket log has room for these and for the messages.
+const MAX_MOVES: u16 = MESSAGE_LIMIT;
 /// A placeholder whose requests have failed is not requested again for this long.
 const DEFERRAL: Duration = Duration::from_secs(5);
 
@@ -51,11 +53,10 @@ impl Pass<'_> {
                 .is_some_and(|(roster, tag)| roster.get_stores(tag.prefix()).excludes_proxy(placeholder.proxy_id));
             let slot = &mut table.slots[index];
             slot.expected_tag = expected_tag.or(slot.expected_tag);
-            return if is_excluded && !placeholder.has_moved() {
-                self.move_placeholder(slot, table.epoch)
-            } else {
-                Ok(())
-            };
+            if is_excluded && table.move_count < MAX_MOVES {
+                table.move_count += u16::from(self.move_placeholder(slot, table.epoch)?);
+            }
+            return Ok(());
         }
         let risked_count = table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count();
         let deferred = slot.get_due_placeholder(self.context.now, &self.requests.connections);
@@ -107,9 +108,9 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// Moves the placeholder of `slot` to the proxy that a new one would get.
-    fn move_placeholder(&mut self, slot: &mut Slot, epoch: Epoch) -> Result<()> {
-        let Ok(roster) = self.view.get_roster(epoch) else { return Ok(()) };
+    /// Moves the placeholder of `slot` to the proxy that a new one would get, and returns whether it has.
+    fn move_placeholder(&mut self, slot: &mut Slot, epoch: Epoch) -> Result<bool> {
+        let Ok(roster) = self.view.get_roster(epoch) else { return Ok(false) };
         let (id, expected_tag) = (slot.derive_reservable_id(self.secret, epoch, roster), slot.expected_tag);
         if let SlotState::PlaceholderHeld(placeholder, _) | SlotState::PlaceholderDeferred(placeholder, _) =
             &mut slot.state
@@ -124,8 +125,9 @@ impl Pass<'_> {
             *placeholder = moved;
             let next_state = std::mem::replace(&mut slot.state, SlotState::Abandoned);
             slot.state = SlotState::PlaceholderMoving(source.connection_id, ticket, Box::new(next_state));
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Sends the requests for placeholders that are due.

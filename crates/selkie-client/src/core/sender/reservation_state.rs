@@ -75,10 +75,6 @@ impl Placeholder {
         self.derive_ticket_for(epoch, x.as_bytes())
     }
 
-    pub fn has_moved(&self) -> bool {
-        self.ticket_key != self.value
-    }
-
     /// Returns a ticket, and what this placeholder becomes with its echo: one of the ticket log of `proxy`.
     pub fn derive_move(&self, epoch: Epoch, proxy: &Proxy) -> (Ticket, Self) {
         let (connection_id, proxy_id, ticket_log_id) =

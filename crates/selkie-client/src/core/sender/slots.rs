@@ -25,6 +25,8 @@ pub struct SlotTable {
     external_nullifier: ExternalNullifier,
     /// In random order, which breaks every tie.
     pub slots: Vec<Slot>,
+    /// How often a placeholder has left a proxy that stores its announced message.
+    pub move_count: u16,
 }
 
 /// What this device knows of an id.
@@ -166,7 +168,7 @@ impl SlotTable {
         };
         let mut slots: Vec<_> = (0..MESSAGE_LIMIT).map(create_slot).collect();
         slots.shuffle(rng);
-        Self { epoch, external_nullifier, slots }
+        Self { epoch, external_nullifier, slots, move_count: 0 }
     }
 
     pub fn list_unbound(&self) -> impl Iterator<Item = &Slot> + Clone {
