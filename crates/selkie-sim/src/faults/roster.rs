@@ -92,10 +92,20 @@ pub(super) async fn send_command(
         let Some(action) = build_action(&session) else { return true };
         let sequence = status.command_sequence + 1;
         let request = selkie_registry::sign_command(&testbed.network, &testbed.keys.operator, sequence, action);
-        match session.call_registry(request).await {
+        let mut first_session = Some(session);
+        let call = || {
+            let (session, request) = (first_session.take(), request.clone());
+            async move {
+                match session {
+                    Some(session) => session.call_registry(request).await,
+                    None => connect_to_any(testbed).await?.call_registry(request).await,
+                }
+            }
+        };
+        match call_until_decided(call).await {
             Ok(_) => return true,
             // Another machine's command may have taken the sequence number.
-            Err(error @ Error::Refused(_)) if !error.is_retryable() => {
+            Err(error) => {
                 refusal_count = if sequence == refused_sequence { refusal_count + 1 } else { 1 };
                 refused_sequence = sequence;
                 if refusal_count == MAX_REFUSAL_COUNT {
@@ -103,7 +113,18 @@ pub(super) async fn send_command(
                     return false;
                 }
             }
-            Err(_) => {}
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Repeats `call` until the registry has applied or refused its command. A lost answer can hide a commit, after which the
+/// registry confirms the same command, but refuses its action under the next sequence number.
+async fn call_until_decided<T, F: Future<Output = Result<T, Error>>>(mut call: impl FnMut() -> F) -> Result<T, Error> {
+    loop {
+        match call().await {
+            Err(error) if error.is_retryable() || !matches!(error, Error::Refused(_)) => {}
+            result => return result,
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }
@@ -114,4 +135,20 @@ pub(super) async fn fetch_status(testbed: &Testbed) -> Result<(Session, wire::Re
     let session = connect_to_any(testbed).await?;
     let status = session.fetch_registry_status().await?;
     Ok((session, status))
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::{Rejection, RejectionCode};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn command_whose_answer_is_lost_is_repeated_and_a_refused_one_is_not() {
+        let refuse = |code| Err(Error::from(Rejection::new(code, "")));
+        let results = [Err(Error::Timeout(RETRY_DELAY)), refuse(RejectionCode::Timeout), Ok(())];
+        let mut results = results.into_iter().chain([refuse(RejectionCode::Conflict), Ok(())]);
+        assert!(call_until_decided(|| std::future::ready(results.next().unwrap())).await.is_ok());
+        assert!(call_until_decided(|| std::future::ready(results.next().unwrap())).await.is_err());
+    }
 }
