@@ -67,7 +67,8 @@ Copies were to go to the member's own inbox. They use a hidden channel instead, 
 - A contact who runs a relay would see when the member *sends*, to anybody.
 - A flood of the inbox would delay the block that is meant to end it.
 
-Records merge in any order. A device keeps one message pending on that channel, and sends two per epoch. Starting the copies only once an imported
+Records merge in any order. A device keeps one message pending on that channel, and sends two per epoch. That limit at first also held
+back a block, which then stayed on a device that was switched off, so urgent updates are exempt. Starting the copies only once an imported
 device has answered would spare exports that serve as backups, but the first copies would then wait until both devices had been online in turn.
 
 At first only an export created that channel. The original of a copied home then stopped receiving once the copy had changed the inbox. Now every home with an inbox
@@ -83,6 +84,8 @@ repeats each text that went to an inbox after a newer one was announced, and the
 
 A home without history used to erase a text at its acceptance, and so could not repeat it. An inbox outlives its successor's announcement by more than an epoch, so the
 text can go once the phone has read all up to two epochs before it. For a phone that is online, that is at once.
+
+A new inbox is announced only once its record is accepted in the devices' channel. Otherwise a phone that was lost in between took the only key of an inbox that its contacts used.
 
 A restored backup can lack an inbox. Within the retention, the devices' channel supplies it. For older ones, an announcement names the last acknowledged inbox, and the contact repeats
 its texts to later ones. It repeats each only once, or else one message could take its whole quota again and again.

@@ -16,6 +16,21 @@ push. A handle that its device has throttled keeps four, and leaves no gap.
 If `wakes.sqlite` is lost, the numbers start again. At first a phone only took a later push with a lower number for a gap. A phone that had had one wake-up
 then took the next, again number 1, for a replay. Each push now says when the numbering began.
 
+## Registration
+
+At first only a rate for each address limited it. A botnet could fill the disk, and one bot could use up the rate of all phones behind its carrier's NAT.
+These were only reasoned about:
+
+| Option | Objection |
+|---|---|
+| Proof of work | It costs a phone more than a botnet. |
+| A membership proof for each day | 200,000 bots still add devices without end. |
+| **A membership proof whose scope never changes, with 16 nullifiers** | Each holds one device, so 200,000 bots hold 3.2 million, or about 1 GB. |
+
+The phone sends the signed checkpoint of its root, so the gateway follows no chain. The proof comes with the request for the test push, and the code covers its
+nullifier, because the process that handles that push may have no prover. The signal is fixed: binding it to the device would give a nullifier a second share.
+A stake that is refunded becomes a new member with 16 more nullifiers, after two days. The verification under a flood of invalid proofs was not measured.
+
 ## State on disk
 
 These were compared by arithmetic.

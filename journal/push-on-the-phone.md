@@ -22,6 +22,14 @@ A group keeps 1,024 records and evicts none, so invented devices only fill free 
 
 A device ignores records under its own key. Two copies of one home would otherwise replace each other's for ever.
 
+Leaving a channel at first erased its secret at once, so the record stayed. Eight of that group's texts then had the handle retired and throttled to one push in
+15 minutes, before a suspended phone could tell its contacts. The withdrawal now waits in the outbox, and a retired handle keeps one push a minute until all chats are told.
+
+## A published address
+
+It at first held a handle of the device that had shown it. A list of all devices' handles would miss a phone that is bought later, and an address is long-lived.
+The handle is now the hash of a seed in the inbox's record, which each device registers. A device keeps a spare one, so that an address that it publishes offline works at once.
+
 ## Tokens
 
 Tokens come from a seed of the member's key, the text, the epoch and the addresses. A retry in the epoch has the same signal, also after a restart. If
@@ -83,6 +91,6 @@ process that may not prove opens no connection after a day, and reports an incom
 
 ## Not solved
 
-- Leaving a channel erases its secret, so the phone cannot withdraw its record. Eight unknown hints later it replaces its handle in all chats.
+- A published address names one gateway, so a request wakes no device at another, and none at all if no device had push when the address was shown.
 - A member of an unmuted group can get the handle replaced once a day, and throttled to one push a minute meanwhile. Nothing shows which chat has leaked it.
 - A sender that knows only a handle whose successor it has missed for over a week wakes nobody, until the contact writes to it.

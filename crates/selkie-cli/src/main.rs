@@ -168,7 +168,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Demo => demo::run_demo().await,
         Command::Devnet(arguments) => devnet::run_devnet(arguments).await,
         Command::Register(arguments) => member::register_member(arguments, home, output).await,
-        Command::Channel(command) => channel::run_command(command, home, output),
+        Command::Channel(command) => channel::run_command(command, home, output).await,
         Command::Contact(command) => contact::run_command(command, home, output).await,
         Command::Send(arguments) => message::send_message(arguments, home, output).await,
         Command::Download(arguments) => attachment::download_file(arguments, home, output).await,

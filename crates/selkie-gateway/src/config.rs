@@ -28,8 +28,8 @@ pub struct Config {
     /// A handle causes `handle_burst` pushes at once, and then one in this time.
     pub handle_interval_s: NonZeroU32,
     pub handle_burst: NonZeroU32,
-    /// Test pushes for one IPv4 address or IPv6 /48. Each registration needs one.
-    pub registrations_per_hour: NonZeroU32,
+    /// Connections and requests of one IPv4 address or IPv6 /48. A registration takes six.
+    pub requests_per_second: NonZeroU32,
     /// Threads that open tokens, and as many for the sockets. Unset: the available cores.
     pub threads: Option<NonZeroUsize>,
     /// Without it, the gateway refuses APNs endpoints.
@@ -76,7 +76,7 @@ impl Default for Config {
             allowed_networks: Vec::new(),
             handle_interval_s: NonZeroU32::new(5).unwrap(),
             handle_burst: NonZeroU32::new(20).unwrap(),
-            registrations_per_hour: NonZeroU32::new(120).unwrap(),
+            requests_per_second: NonZeroU32::new(20).unwrap(),
             threads: None,
             apns: None,
             fcm: None,
@@ -88,8 +88,8 @@ impl Config {
     /// Returns the settings of a test network's gateway, whose phones and push endpoints are all on this host.
     pub fn for_loopback(listen_address: SocketAddr, metrics_address: SocketAddr) -> Self {
         let allowed_networks = ["127.0.0.0/8", "::1/128"].map(|text| text.parse().expect("it is a network")).into();
-        let registrations_per_hour = NonZeroU32::MAX;
-        Self { listen_address, metrics_address, allowed_networks, registrations_per_hour, ..Self::default() }
+        let requests_per_second = NonZeroU32::MAX;
+        Self { listen_address, metrics_address, allowed_networks, requests_per_second, ..Self::default() }
     }
 
     /// Reads the file at `path`, and resolves the relative paths in it against its directory.

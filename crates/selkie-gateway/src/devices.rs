@@ -15,26 +15,38 @@ use crate::database::{lock_directory, open_database};
 /// A device whose endpoint is gone keeps its handles for this long, so that a new endpoint needs no new handles.
 const GONE_DEVICE_RETENTION: Duration = Duration::from_secs(90 * 86_400);
 
+/// The most devices that one token wakes, through a shared handle.
+const MAX_HANDLE_DEVICES: usize = 8;
+
 const SCHEMA: &str = "
     CREATE TABLE devices (
         device_index INTEGER PRIMARY KEY AUTOINCREMENT,
         id BLOB NOT NULL UNIQUE,
+        nullifier_key BLOB UNIQUE,        -- NULL for an imported device.
         push_key BLOB NOT NULL,
         endpoint BLOB,                    -- An encoded PushEndpoint, or NULL from gone_time_ms on.
         gone_time_ms INTEGER,
         handles BLOB NOT NULL DEFAULT x'' -- Its keys in the next table, which saves an index.
     ) STRICT;
     CREATE TABLE handles (
-        handle BLOB PRIMARY KEY,
+        handle BLOB NOT NULL,
         device_index INTEGER NOT NULL,
         slot INTEGER NOT NULL,
-        min_interval_s INTEGER NOT NULL
+        min_interval_s INTEGER NOT NULL,
+        PRIMARY KEY (handle, device_index)
     ) STRICT, WITHOUT ROWID;
     CREATE INDEX gone_devices ON devices (gone_time_ms) WHERE gone_time_ms IS NOT NULL;
 ";
 
 /// Counts registrations from 1, and is never reused.
 pub(crate) type DeviceIndex = u32;
+
+/// What the gateway stores in place of a registration's nullifier.
+pub(crate) type NullifierKey = [u8; 16];
+
+pub(crate) fn derive_nullifier_key(nullifier: &[u8]) -> NullifierKey {
+    take_prefix(&hash_parts("selkie push nullifier v1", &[nullifier]))
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct HandleRow {
@@ -75,6 +87,11 @@ pub(crate) fn check_settings(settings: &[wire::HandleSetting]) -> Result<(), Rej
             "expected at most {MAX_HANDLES} handles with distinct slots below 256"
         )));
     }
+    if let Some(length) =
+        settings.iter().map(|setting| setting.shared_seed.len()).find(|length| ![0, 32].contains(length))
+    {
+        return Err(Rejection::malformed(format!("shared_seed has {length} bytes, expected 0 or 32")));
+    }
     let max_interval_s = MAX_HANDLE_INTERVAL.as_secs();
     match settings
         .iter()
@@ -101,16 +118,34 @@ impl DeviceTable {
         Ok(value)
     }
 
-    pub fn find_handle(&self, handle: &Handle) -> Result<Option<HandleRow>> {
-        let mut query =
-            self.0.prepare_cached("SELECT device_index, slot, min_interval_s FROM handles WHERE handle = ?")?;
-        let row = query.query_row([handle.0], |row| row.try_into()).optional()?;
-        Ok(row.map(|(device_index, slot, min_interval_s)| HandleRow { device_index, slot, min_interval_s }))
+    /// Returns the devices that `handle` wakes.
+    pub fn list_handle_rows(&self, handle: &Handle) -> Result<Vec<HandleRow>> {
+        let sql = "SELECT device_index, slot, min_interval_s FROM handles WHERE handle = ? ORDER BY device_index DESC";
+        let mut query = self.0.prepare_cached(sql)?;
+        let rows = query.query_map([handle.0], |row| {
+            Ok(HandleRow { device_index: row.get(0)?, slot: row.get(1)?, min_interval_s: row.get(2)? })
+        })?;
+        Ok(rows.take(MAX_HANDLE_DEVICES).collect::<Result<_, _>>()?)
     }
 
     pub fn find_device(&self, id: &DeviceId) -> Result<Option<DeviceIndex>> {
         let mut query = self.0.prepare_cached("SELECT device_index FROM devices WHERE id = ?")?;
         Ok(query.query_row([id], |row| row.get(0)).optional()?)
+    }
+
+    /// Whether a device other than `id` has the nullifier, and an endpoint.
+    pub fn has_other_device(&self, key: &NullifierKey, id: &DeviceId) -> Result<bool> {
+        let sql = "SELECT 1 FROM devices WHERE nullifier_key = ? AND id != ? AND endpoint IS NOT NULL";
+        Ok(self.0.prepare_cached(sql)?.exists([key, id])?)
+    }
+
+    /// Gives the device this nullifier in place of its own. Returns whether that has deleted another device.
+    pub fn assign_nullifier(&self, key: &NullifierKey, device_index: DeviceIndex) -> Result<bool> {
+        let sql = "SELECT device_index FROM devices WHERE nullifier_key = ? AND device_index != ?";
+        let holder = self.0.query_row(sql, params![key, device_index], |row| row.get(0)).optional()?;
+        holder.map(|holder| self.delete_device(holder)).transpose()?;
+        self.0.execute("UPDATE devices SET nullifier_key = ? WHERE device_index = ?", params![key, device_index])?;
+        Ok(holder.is_some())
     }
 
     pub fn find_endpoint(&self, device_index: DeviceIndex) -> Result<Option<(PushKey, wire::PushEndpoint)>> {
@@ -146,9 +181,13 @@ impl DeviceTable {
         settings: &[wire::HandleSetting],
     ) -> Result<Vec<u8>> {
         self.delete_handles(device_index)?;
-        let (mut handles, mut insert) = (Vec::new(), self.0.prepare_cached("INSERT INTO handles VALUES (?, ?, ?, ?)")?);
-        for &wire::HandleSetting { slot, generation, min_interval_s } in settings {
-            let Handle(handle) = derive_handle(keys, id, slot.try_into()?, generation);
+        let (mut handles, mut insert) =
+            (Vec::new(), self.0.prepare_cached("INSERT OR REPLACE INTO handles VALUES (?, ?, ?, ?)")?);
+        for &wire::HandleSetting { slot, generation, min_interval_s, ref shared_seed } in settings {
+            let Handle(handle) = match shared_seed.is_empty() {
+                true => derive_handle(keys, id, slot.try_into()?, generation),
+                false => Handle::from_shared_seed(shared_seed),
+            };
             insert.execute(params![handle, device_index, slot, min_interval_s])?;
             handles.extend(handle);
         }
@@ -161,8 +200,9 @@ impl DeviceTable {
         let mut query = self.0.prepare_cached("SELECT handles FROM devices WHERE device_index = ?")?;
         let handles: Vec<u8> = query.query_row([device_index], |row| row.get(0))?;
         ensure!(handles.len().is_multiple_of(size_of::<Handle>()), "device {device_index} has a damaged row");
+        let sql = "DELETE FROM handles WHERE handle = ? AND device_index = ?";
         for handle in handles.chunks(size_of::<Handle>()) {
-            self.0.prepare_cached("DELETE FROM handles WHERE handle = ?")?.execute([handle])?;
+            self.0.prepare_cached(sql)?.execute(params![handle, device_index])?;
         }
         Ok(())
     }
@@ -205,14 +245,14 @@ mod tests {
         import_devices(directory.path(), &keys, [(secret.clone(), endpoint.clone())]).unwrap();
         let (table, handle) =
             (DeviceTable::open(directory.path()).unwrap(), derive_handle(&keys, &secret.derive_id(), 0, 0));
-        let (device_index, now) = (table.find_handle(&handle).unwrap().unwrap().device_index, Timestamp(1 << 40));
+        let (device_index, now) = (table.list_handle_rows(&handle).unwrap()[0].device_index, Timestamp(1 << 40));
         table.forget_endpoint(device_index, &old_endpoint, now).unwrap();
         assert!(table.find_endpoint(device_index).unwrap().is_some());
         table.forget_endpoint(device_index, &endpoint, now).unwrap();
         assert!(table.find_endpoint(device_index).unwrap().is_none());
         for (age, is_kept) in [(GONE_DEVICE_RETENTION, true), (GONE_DEVICE_RETENTION * 2, false)] {
             table.delete_gone_devices(now + age).unwrap();
-            assert_eq!(table.find_handle(&handle).unwrap().is_some(), is_kept);
+            assert_eq!(table.list_handle_rows(&handle).unwrap().len(), usize::from(is_kept));
         }
         assert!(table.set_endpoint(&secret, &endpoint).unwrap() > device_index);
     }

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::database::lock_directory;
 use crate::devices::DeviceTable;
 use crate::intake::Intake;
+use crate::membership::MembershipVerifier;
 use crate::metrics::{Metrics, serve_metrics};
 use crate::registration::RegistrationLimits;
 use crate::roster::Roster;
@@ -38,12 +39,15 @@ pub(crate) struct Gateway {
     pub roster: Roster,
     pub intake: Intake,
     pub limits: RegistrationLimits,
+    pub membership: MembershipVerifier,
     pub services: Services,
     pub wakes: WakeQueue,
     /// Open tokens.
     pub openers: Workers,
     /// Read endpoints, which must not wait behind tokens.
     pub readers: Workers,
+    /// Verify membership proofs, which anyone can send.
+    pub verifiers: Workers,
     /// The only thread that changes the device table.
     pub writer: Workers,
 }
@@ -114,12 +118,14 @@ async fn start_tasks(
     let (wakes, deliveries) = WakeQueue::start(threads, config, metrics.clone())?;
     let gateway = Arc::new(Gateway {
         endpoint: Endpoint::new(keys.expose_seed()),
+        membership: MembershipVerifier::new(&network, keys.public_key().into()),
         roster: Roster::open(network, &directory.join("directory.sqlite"))?,
         intake: Intake::default(),
         limits: RegistrationLimits::new(config),
         services: Services::new(config, &keys)?,
         openers: Workers::start(threads, "opener", thread_count, directory)?,
         readers: Workers::start(threads, "reader", thread_count, directory)?,
+        verifiers: Workers::start(threads, "verifier", thread_count.div_ceil(2), directory)?,
         writer: Workers::start(threads, "writer", 1, directory)?,
         keys,
         metrics: metrics.clone(),

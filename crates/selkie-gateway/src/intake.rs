@@ -112,8 +112,11 @@ fn open_tokens(gateway: &Gateway, table: &DeviceTable, tokens: &[Token]) -> Resu
         metrics.opened_tokens.inc();
         if !list_accepted_epochs(now).contains(&epoch) {
             metrics.stale_tokens.inc();
-        } else if let Some(row) = table.find_handle(&handle)? {
-            let fingerprint = u64::from_le_bytes(take_prefix(&hash_parts("selkie wake v1", &[&handle.0, &hint.0])));
+            continue;
+        }
+        for row in table.list_handle_rows(&handle)? {
+            let parts: [&[u8]; 3] = [&handle.0, &hint.0, &row.device_index.to_le_bytes()];
+            let fingerprint = u64::from_le_bytes(take_prefix(&hash_parts("selkie wake v1", &parts)));
             let wake = Wake { slot: row.slot, epoch, hint };
             arrivals.push(Arrival {
                 device_index: row.device_index,

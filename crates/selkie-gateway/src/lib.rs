@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! relays ─▶ intake ─▶ wakes (one thread: duplicates, rates, numbers, journal) ─▶ delivery ─▶ services
-//! phones ─▶ registration ─▶ devices (SQLite)
+//! phones ─▶ registration ─▶ membership (proofs), devices (SQLite)
 //! ```
 //!
 //! The gateway acknowledges a batch of tokens once its wake-ups are on disk, and keeps them there until a push service
@@ -15,6 +15,7 @@ mod devices;
 mod gateway;
 mod intake;
 mod listener;
+mod membership;
 mod metrics;
 mod registration;
 mod roster;

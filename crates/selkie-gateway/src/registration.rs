@@ -14,34 +14,33 @@ use subtle::ConstantTimeEq;
 use tokio::net::TcpStream;
 
 use crate::Config;
-use crate::devices::{DeviceIndex, check_settings};
+use crate::devices::{DeviceIndex, NullifierKey, check_settings, derive_nullifier_key};
 use crate::gateway::{Gateway, read_clock};
 use crate::services::{Outcome, name_recipient};
 use crate::source_limits::{Limiter, Source};
 
 /// A code is valid in its own period and the next.
 const CODE_PERIOD: Duration = Duration::from_secs(600);
-/// Connections and requests of one source, unless its registrations need more. The burst covers a test network's relays.
-const REQUEST_RATE: Rate = Rate { per_second: 20.0, burst: 2000.0 };
-/// The connections and requests of one registration.
-const REQUESTS_PER_REGISTRATION: f64 = 8.0;
+/// Connections and requests of one source. It covers a test network's relays.
+const REQUEST_BURST: f64 = 2000.0;
+/// A checkpoint with 400 slashings or 1,000 marks fits.
+const FRAME_LIMITS: FrameLimits = FrameLimits { max_inbound_frame_bytes: 16 << 10, ..FrameLimits::UNAUTHENTICATED };
+/// Test pushes for one nullifier.
+const NULLIFIER_RATE: Rate = Rate { per_second: 1.0 / 3600.0, burst: 12.0 };
 /// Test pushes to one endpoint, whoever asks for them.
 const ENDPOINT_RATE: Rate = Rate { per_second: 1.0 / 600.0, burst: 10.0 };
 
 pub(crate) struct RegistrationLimits {
     pub requests: Limiter<Source>,
-    source_tests: Limiter<Source>,
+    nullifier_tests: Limiter<NullifierKey>,
     endpoint_tests: Limiter<Hash>,
 }
 
 impl RegistrationLimits {
     pub fn new(config: &Config) -> Self {
-        let burst = f64::from(config.registrations_per_hour.get());
-        let test_rate = Rate { per_second: burst / 3600.0, burst };
-        let per_second = REQUEST_RATE.per_second.max(REQUESTS_PER_REGISTRATION * test_rate.per_second);
         Self {
-            requests: Limiter::new(Rate { per_second, ..REQUEST_RATE }),
-            source_tests: Limiter::new(test_rate),
+            requests: Limiter::new(Rate { per_second: config.requests_per_second.get().into(), burst: REQUEST_BURST }),
+            nullifier_tests: Limiter::new(NULLIFIER_RATE),
             endpoint_tests: Limiter::new(ENDPOINT_RATE),
         }
     }
@@ -52,12 +51,14 @@ pub(crate) async fn serve_phone(
     stream: ServerStream<TcpStream>,
     source: Source,
 ) -> Result<(), TransportError> {
-    let mut connection = Connection::new(stream, FrameLimits::UNAUTHENTICATED);
+    let mut connection = Connection::new(stream, FRAME_LIMITS);
     loop {
         let (result, is_last) = match connection.receive_frame().await {
             Ok(None) => return Ok(()),
-            Ok(Some(_)) if !gateway.limits.requests.try_take(source) => (Err(reject_excess("requests")), true),
-            Ok(Some(request)) => (answer_request(gateway, request, source).await, false),
+            Ok(Some(_)) if !gateway.limits.requests.try_take(source) => {
+                (Err(reject_excess("this address", "requests")), true)
+            }
+            Ok(Some(request)) => (answer_request(gateway, request).await, false),
             Err(error) => (Err(Rejection::malformed(error.to_string())), true),
         };
         let body = result.unwrap_or_else(|rejection| {
@@ -72,32 +73,31 @@ pub(crate) async fn serve_phone(
     }
 }
 
-fn reject_excess(subject: &str) -> Rejection {
-    Rejection::new(RejectionCode::QuotaExceeded, format!("the gateway has had too many {subject} from this address"))
+fn reject_excess(subject: &str, cause: &str) -> Rejection {
+    Rejection::new(RejectionCode::QuotaExceeded, format!("{subject} has had too many {cause}"))
 }
 
 fn compute_code(
     keys: &RelayKeys,
     secret: &DeviceSecret,
     endpoint: &wire::PushEndpoint,
+    nullifier_key: &NullifierKey,
     time: Timestamp,
 ) -> [u8; CODE_BYTES] {
     let period = (time.0 / CODE_PERIOD.as_millis() as u64).to_le_bytes();
-    let parts: [&[u8]; 4] = [keys.expose_seed(), &secret.derive_id(), &endpoint.encode_to_vec(), &period];
+    let parts: [&[u8]; 5] =
+        [keys.expose_seed(), &secret.derive_id(), &endpoint.encode_to_vec(), nullifier_key, &period];
     take_prefix(&hash_parts("selkie test push v1", &parts))
 }
 
 async fn answer_request(
     gateway: &Arc<Gateway>,
     request: wire::GatewayRequest,
-    source: Source,
 ) -> Result<gateway_response::Body, Rejection> {
     let secret = DeviceSecret::from_bytes(&request.device_secret)?;
     let done = gateway_response::Body::Done(wire::GatewayDone {});
     match require_field("request body", request.body)? {
-        gateway_request::Body::TestEndpoint(endpoint) => {
-            send_test_push(gateway, &secret, &endpoint, source).await.map(|()| done)
-        }
+        gateway_request::Body::TestEndpoint(request) => send_test_push(gateway, &secret, request).await.map(|()| done),
         gateway_request::Body::SetEndpoint(request) => set_endpoint(gateway, secret, request).await,
         gateway_request::Body::SetHandles(request) => set_handles(gateway, &secret, request.settings).await,
         gateway_request::Body::Unregister(_) => {
@@ -114,19 +114,29 @@ async fn answer_request(
 }
 
 async fn send_test_push(
-    gateway: &Gateway,
+    gateway: &Arc<Gateway>,
     secret: &DeviceSecret,
-    endpoint: &wire::PushEndpoint,
-    source: Source,
+    request: wire::TestEndpoint,
 ) -> Result<(), Rejection> {
+    let endpoint = &require_field("endpoint", request.endpoint.clone())?;
     gateway.services.check_endpoint(endpoint)?;
-    if !gateway.limits.source_tests.try_take(source) {
-        return Err(reject_excess("registrations"));
+    let (key, id, job_gateway) = (derive_nullifier_key(&request.nullifier), secret.derive_id(), gateway.clone());
+    let check = gateway.verifiers.run_job(move |table| {
+        let result = job_gateway.membership.verify_request(&job_gateway.roster.get_directory(), read_clock(), &request);
+        Ok((result, !request.replaces_device && table.has_other_device(&key, &id)?))
+    });
+    let (result, is_in_use) = check.await;
+    result?;
+    if is_in_use {
+        return Err(Rejection::new(RejectionCode::AdmissionInUse, "another device of the member has this nullifier"));
+    }
+    if !gateway.limits.nullifier_tests.try_take(key) {
+        return Err(reject_excess("the nullifier", "test pushes"));
     }
     if !gateway.limits.endpoint_tests.try_take(name_recipient(endpoint)) {
-        return Err(Rejection::new(RejectionCode::QuotaExceeded, "the endpoint has had too many test pushes"));
+        return Err(reject_excess("the endpoint", "test pushes"));
     }
-    let push = Push::Test { code: compute_code(&gateway.keys, secret, endpoint, read_clock()) };
+    let push = Push::Test { code: compute_code(&gateway.keys, secret, endpoint, &key, read_clock()) };
     let sealed = secret.derive_push_key().seal_push(&push, &mut rand::rng());
     let (code, cause) = match gateway.services.send_push(endpoint, &sealed).await {
         Outcome::Delivered => return Ok(()),
@@ -143,15 +153,18 @@ async fn set_endpoint(
     request: wire::SetEndpoint,
 ) -> Result<gateway_response::Body, Rejection> {
     let (endpoint, now) = (require_field("endpoint", request.endpoint)?, read_clock());
-    let matches_code = |time| compute_code(&gateway.keys, &secret, &endpoint, time).ct_eq(&request.code).into();
+    let key = derive_nullifier_key(&request.nullifier);
+    let matches_code = |time| compute_code(&gateway.keys, &secret, &endpoint, &key, time).ct_eq(&request.code).into();
     if ![now, now - CODE_PERIOD].into_iter().any(matches_code) {
-        let detail = "code is not that of a recent test push to this device and endpoint";
+        let detail = "code is not that of a recent test push for this device, endpoint and nullifier";
         return Err(Rejection::new(RejectionCode::Unauthorized, detail));
     }
     let (metrics, endpoint_hash) = (gateway.metrics.clone(), endpoint.compute_hash());
     let update = gateway.writer.run_job(move |table| {
         metrics.devices.inc_by(table.find_device(&secret.derive_id())?.is_none().into());
-        table.set_endpoint(&secret, &endpoint)
+        let device_index = table.set_endpoint(&secret, &endpoint)?;
+        metrics.devices.dec_by(table.assign_nullifier(&key, device_index)?.into());
+        Ok(device_index)
     });
     let device_index = update.await;
     gateway.wakes.retry_device(device_index);

@@ -1,4 +1,4 @@
-//! Follows the network's directory, which says whose tokens the gateway takes.
+//! Follows the network's directory, which says whose tokens and checkpoints the gateway takes.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -43,6 +43,10 @@ impl Roster {
         Ok(Self { environment: Environment::new(network), head, database: database.into(), unknown_key: Notify::new() })
     }
 
+    pub fn get_directory(&self) -> Arc<Directory> {
+        self.head.lock().1.clone()
+    }
+
     /// Returns the relay with `key`. An unknown key has the directory fetched again.
     pub fn find_relay(&self, key: &[u8; 32]) -> Option<RelayId> {
         let key = PublicKey::from_bytes(key).ok()?;
@@ -56,7 +60,7 @@ impl Roster {
     /// Asks a random relay each time, so that one which shows an old checkpoint only delays a change.
     pub async fn follow_directory(&self, keys: &RelayKeys, metrics: &Metrics) {
         loop {
-            let directory = self.head.lock().1.clone();
+            let directory = self.get_directory();
             let relay = directory.relays().chain(self.environment.network.genesis.relays()).choose(&mut rand::rng());
             let session = Session::connect(&self.environment, relay.expect("a directory has relays").clone()).await;
             let view = session.map(|session| session.get_view()).map_err(anyhow::Error::from);

@@ -107,7 +107,7 @@ pub use part::{
 pub use placement::{Group, GroupId, MIN_RELAY_COUNT, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
 pub use rate_limit::{
     ADMISSION_LIMIT, ADMISSION_ROOT_AGE, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAGE_LIMIT, MembershipProof, Pass,
-    derive_pass,
+    REGISTRATION_LIMIT, derive_pass,
 };
 pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};

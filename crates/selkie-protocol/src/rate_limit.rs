@@ -1,16 +1,19 @@
-//! The two statements that members prove: the right to send a message, and the right to connect.
+//! The statements that members prove: the rights to send a message, to connect, and to register a device for push.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_rln::{ExternalNullifier, MerkleRoot, Nullifier, Proof, PublicInputs, ShareValue, Signal};
 
+use crate::push::GatewayId;
 use crate::{Ballot, Epoch, Hash, NetworkId, Rejection, RelayId, hash_parts, require_field, wire};
 
 /// Messages per member and epoch.
 pub const MESSAGE_LIMIT: u16 = 20;
 /// Live connections per member and relay.
 pub const ADMISSION_LIMIT: u16 = 2;
+/// Registered devices per member and push gateway.
+pub const REGISTRATION_LIMIT: u16 = 16;
 /// An admission proof may use any root that was current this recently.
 pub const ADMISSION_ROOT_AGE: Duration = Duration::from_secs(24 * 3600);
 /// The most leaves of its other homes that a member can exclude from a relocation.
@@ -30,6 +33,15 @@ impl NetworkId {
             x: Signal::derive("selkie admission signal v1", &parts),
         }
     }
+
+    /// The statement that lets a member register a device at `gateway_id`. It never changes, so neither does the limit.
+    pub fn derive_registration_scope(&self, gateway_id: GatewayId) -> AdmissionScope {
+        let parts: [&[u8]; 2] = [&self.0, &gateway_id.0.to_le_bytes()];
+        AdmissionScope {
+            external_nullifier: ExternalNullifier::derive("selkie push registration scope v1", &parts),
+            x: Signal::derive("selkie push registration signal v1", &parts),
+        }
+    }
 }
 
 /// A secret that puts one connection into the members' tier of a relay that has verified its admission ahead.
@@ -40,7 +52,7 @@ pub fn derive_pass(nullifier: &[u8]) -> Pass {
     crate::take_prefix(&hash_parts("selkie pass v1", &[nullifier]))
 }
 
-/// Both values are fixed for a relay and an hour, so an admission nullifier never has a second share.
+/// Both values are fixed for a relay and an hour, or for a gateway, so such a nullifier never has a second share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AdmissionScope {
     /// The external nullifier of the admission proof.
@@ -97,6 +109,11 @@ impl MembershipProof {
     /// What the verifier checks for an admission.
     pub fn to_admission_statement(&self, scope: &AdmissionScope, nullifier: Nullifier) -> (PublicInputs, Proof) {
         self.to_statement(scope.external_nullifier, nullifier, scope.x, ADMISSION_LIMIT)
+    }
+
+    /// What a gateway checks for a registration.
+    pub fn to_registration_statement(&self, scope: &AdmissionScope, nullifier: Nullifier) -> (PublicInputs, Proof) {
+        self.to_statement(scope.external_nullifier, nullifier, scope.x, REGISTRATION_LIMIT)
     }
 
     fn to_statement(

@@ -4,6 +4,7 @@ use anyhow::Result;
 use selkie_client::Invite;
 use serde_json::json;
 
+use super::outbox::flush_outbox;
 use crate::home::Home;
 use crate::output::Output;
 
@@ -36,7 +37,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {
+pub async fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let print_invite = |name: &str, invite: Invite| {
         output.print_result(invite.to_code(), json!({ "channel": name, "invite": invite.to_code() }))
@@ -56,6 +57,10 @@ pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> 
         Command::Leave { name } => {
             client.leave_channel(&name)?;
             output.print_result(format_args!("left {name}"), json!({ "channel": name }))?;
+            // The channel has to stop waking this home.
+            if client.has_due_updates()? {
+                flush_outbox(&client, None, None).await;
+            }
         }
     }
     Ok(())

@@ -76,11 +76,12 @@ pub enum Command {
 
 pub async fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
+    let is_change = !matches!(command, Command::List | Command::Requests);
     let result = apply_command(command, &client, output).await;
     let result = result.map_err(|error| error.downcast().map_or_else(|error| error, explain_membership));
     if result.is_ok() {
         flush_outbox(&client, None, None).await;
-        if client.has_due_updates()? {
+        if client.has_due_updates()? || (is_change && client.has_unsent_changes()?) {
             print_notice("The change has not left this home yet, and leaves with the next `send`, `listen` or `chat`");
         }
     }

@@ -23,23 +23,33 @@ pub async fn start_push_service() -> (SocketAddr, mpsc::UnboundedReceiver<Bytes>
     (address, bodies)
 }
 
+/// Creates the gateway `acme` in `directory`, for endpoints on loopback.
+pub async fn create_gateway(
+    workspace: &Workspace,
+    ports: &mut PortReservations,
+    directory: &str,
+) -> (SocketAddr, Config) {
+    let (address, metrics_address) = (ports.reserve_any().unwrap(), ports.reserve_any().unwrap());
+    let init = format!(
+        "gateway init --dir {directory} --name acme --address {address} --listen {address} --metrics {metrics_address} \
+         --network net/network.toml --contact"
+    );
+    workspace.expect_failure(&format!("{init} push@example.org"), 1, "not a mailto:").await;
+    workspace.run(&format!("{init} mailto:push@example.org")).await;
+    let config_file = workspace.join(directory).join("gateway.toml");
+    let config =
+        Config { allowed_networks: vec!["127.0.0.1/32".parse().unwrap()], ..Config::load(&config_file).unwrap() };
+    std::fs::write(config_file, config.to_toml().unwrap()).unwrap();
+    (address, config)
+}
+
 #[tokio::test]
 async fn listed_gateway_pushes_for_each_message_also_for_one_sent_while_it_was_dead() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let (devnet, mut ports) = (workspace.start_devnet().await, PortReservations::default());
     workspace.register_members(&["alice", "bob"]).await;
     let invite: Invite = workspace.share_channel(&["alice", "bob"]).await.parse().unwrap();
-    let (address, metrics_address) = (ports.reserve_any().unwrap(), ports.reserve_any().unwrap());
-    let init = format!(
-        "gateway init --dir vendor --name acme --address {address} --listen {address} --metrics {metrics_address} \
-         --network net/network.toml --contact"
-    );
-    workspace.expect_failure(&format!("{init} push@example.org"), 1, "not a mailto:").await;
-    workspace.run(&format!("{init} mailto:push@example.org")).await;
-    let config_file = workspace.join("vendor/gateway.toml");
-    let config =
-        Config { allowed_networks: vec!["127.0.0.1/32".parse().unwrap()], ..Config::load(&config_file).unwrap() };
-    std::fs::write(config_file, config.to_toml().unwrap()).unwrap();
+    let (_, config) = create_gateway(&workspace, &mut ports, "vendor").await;
     let (keys, secret) =
         (selkie_relay::read_key_file(&config.key_file).unwrap(), DeviceSecret::generate(&mut rand::rng()));
     let (service_address, mut bodies) = start_push_service().await;

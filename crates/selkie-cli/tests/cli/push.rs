@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::process::Command;
 use tokio::sync::mpsc;
 
-use crate::gateway::start_push_service;
+use crate::gateway::{create_gateway, start_push_service};
 use crate::harness::{Workspace, assert_failure, finish, get_stdout, poll_until, reserve_machine};
 
 /// The recipe of docs/client.md.
@@ -169,7 +169,7 @@ async fn extension_shows_each_text_and_request_once_and_an_abused_handle_is_repl
     while phone.list_handles().len() < 3 {
         assert_eq!(phone.show_next_push().await, "");
     }
-    assert_eq!(phone.list_handles(), [(0, 900), (1, 60), (2, 0)]);
+    assert_eq!(phone.list_handles(), [(0, 60), (1, 60), (2, 0)]);
     phone.flush_and_suspend().await;
     finish(carol.wait_until_caught_up()).await.unwrap();
     carol.send("bob", b"new handle").unwrap();
@@ -208,10 +208,10 @@ async fn add_contact(workspace: &Workspace, accepting_name: &str) -> String {
 }
 
 #[tokio::test]
-async fn push_shows_a_text_in_the_inbox_that_another_device_has_created() {
+async fn push_shows_a_text_and_a_request_in_the_inboxes_that_another_device_has_created() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let devnet = workspace.start_devnet().await;
-    workspace.register_members(&["alice", "bob"]).await;
+    workspace.register_members(&["alice", "bob", "carol"]).await;
     add_contact(&workspace, "alice").await;
     let mut phone = Phone::enable_push(&workspace).await;
     let laptop = Client::create(&workspace.join("laptop"), &workspace.join("bob/network.toml")).unwrap();
@@ -220,7 +220,14 @@ async fn push_shows_a_text_in_the_inbox_that_another_device_has_created() {
     workspace.run("--home laptop contact change-inbox").await;
     workspace.run("--home alice contact list").await;
     workspace.run("--home alice send bob hello").await;
-    assert_eq!(phone.show_next_push().await, "alice: hello");
+    // The push that announces the new inbox is lost.
+    phone.receive_body().await;
+    assert_eq!(phone.show_next_text().await, "alice: hello");
+
+    let address = workspace.run("--home laptop contact publish").await;
+    assert_eq!(phone.show_next_push().await, "");
+    workspace.run(&format!("--home carol contact request bob {address} hello")).await;
+    assert!(phone.show_next_text().await.ends_with(": hello"));
     devnet.stop(Signal::TERM).await;
 }
 
@@ -282,5 +289,43 @@ async fn published_address_wakes_the_phone_after_push_was_disabled_and_enabled()
     assert_eq!(phone.client.publish_address().unwrap(), address);
     workspace.run(&format!("--home alice contact request bob {address} hello")).await;
     assert!(phone.show_next_push().await.ends_with(": hello"));
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn registration_outlasts_a_refusal_at_another_gateway_and_follows_the_replacement_of_that() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let (devnet, mut ports) = (workspace.start_devnet().await, PortReservations::default());
+    workspace.register_members(&["alice", "bob"]).await;
+    workspace.share_channel(&["alice", "bob"]).await;
+    let mut phone = Phone::enable_push(&workspace).await;
+    let operator = "--network net/network.toml --key net/operator.key";
+    let mut start_gateway = async |directory: &str| {
+        let (address, _) = create_gateway(&workspace, &mut ports, directory).await;
+        let process = workspace.spawn(&format!("gateway --config {directory}/gateway.toml"));
+        workspace.run(&format!("roster add-gateway {directory}/entry.toml {operator}")).await;
+        poll_until(async || TcpStream::connect(address).await.ok()).await;
+        process
+    };
+
+    let gateway = start_gateway("first").await;
+    let refused = PushEndpoint::WebPush { url: "ftp://127.0.0.1/".into() };
+    poll_until(async || {
+        matches!(phone.client.enable_push("acme", &refused).await, Err(Error::Refused(_))).then_some(())
+    })
+    .await;
+    assert_eq!(phone.client.get_push_status().unwrap().state, PushState::Enabled);
+    workspace.run("--home alice send chat hello").await;
+    assert_eq!(phone.show_next_push().await, "chat: hello");
+
+    drop(gateway);
+    workspace.run(&format!("roster remove-gateway acme {operator}")).await;
+    let _gateway = start_gateway("second").await;
+    poll_until(async || phone.client.enable_push("acme", &phone.endpoint).await.ok()).await;
+    assert_eq!(phone.show_next_push().await, "");
+    phone.flush_and_suspend().await;
+    workspace.run("--home alice listen chat --timeout 0").await;
+    workspace.run("--home alice send chat again").await;
+    assert_eq!(phone.show_next_push().await, "chat: again");
     devnet.stop(Signal::TERM).await;
 }

@@ -90,6 +90,11 @@ impl Client {
         self.shared.lock_state().core.has_due_updates(self.shared.get_time())
     }
 
+    /// Returns whether a change of the contacts or inboxes has yet to leave this home, also if it has to wait for a later epoch.
+    pub fn has_unsent_changes(&self) -> Result<bool> {
+        self.read_store(Store::has_unsent_changes)
+    }
+
     /// See [`ClientCore::adopt_inbox`](crate::ClientCore::adopt_inbox).
     pub fn adopt_inbox(&self, key: &InboxKey, start_time: Timestamp) -> Result<()> {
         self.update_core(Request::Reload, |core, now| core.adopt_inbox(now, key, start_time))?;

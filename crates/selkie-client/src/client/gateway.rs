@@ -5,32 +5,50 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selkie_protocol::push::{DeviceSecret, GatewayInfo, PushAddress, PushCursor};
+use selkie_protocol::push::{DeviceSecret, GatewayId, GatewayInfo, PushAddress, PushCursor};
 use selkie_protocol::wire::{self, gateway_request, gateway_response};
-use selkie_protocol::{Rejection, RejectionCode, split_chunks};
+use selkie_protocol::{AdmissionScope, REGISTRATION_LIMIT, Rejection, RejectionCode, split_chunks};
 use selkie_transport::{Connection, FrameLimits, TransportError, connect_as_phone};
 use tokio::time::{sleep, timeout};
 
 use super::{Client, Role, Shared};
 use crate::error::reject_unexpected_reply;
 use crate::home::ownership::Request;
-use crate::store::PushDevice;
+use crate::progress::Downloads;
+use crate::proof::Claim;
+use crate::store::{Member, PushDevice, PushTest};
 use crate::timing::compute_backoff;
-use crate::{Error, PushEndpoint, PushState, Result, Store};
+use crate::tree::BucketVersion;
+use crate::{Error, PushEndpoint, PushState, Result, Session, Store};
 
 /// The gateway answers a test only once the push service has.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+const UNREGISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAYS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(600);
 
 impl Client {
     /// Has the directory's gateway `gateway_name` wake this device at `endpoint`. Call it at each start of the app, and when the
     /// endpoint changes.
     ///
-    /// For a new endpoint it returns [`PushState::Testing`], and [`Self::handle_push`] completes the registration when the
-    /// gateway's test push arrives. The device then tells its chats while it is online.
+    /// For a new endpoint it proves that the device is a member's, and returns [`PushState::Testing`]. An earlier registration
+    /// works until [`Self::handle_push`] gets the gateway's test push. The device then tells its chats while it is online.
     pub async fn enable_push(&self, gateway_name: &str, endpoint: &PushEndpoint) -> Result<PushState> {
         let is_named = |gateway: &GatewayInfo| gateway.name == gateway_name;
-        let gateway = self.find_gateway(is_named).await?.ok_or_else(|| Error::UnknownGateway(gateway_name.into()))?;
+        let find =
+            async || self.find_gateway(is_named).await?.ok_or_else(|| Error::UnknownGateway(gateway_name.into()));
+        let gateway = find().await?;
+        let result = self.register_endpoint(&gateway, endpoint).await;
+        // The operator can have moved or replaced the gateway.
+        if matches!(result, Err(Error::Gateway(_) | Error::Timeout(_))) && self.refresh_membership().await.is_ok() {
+            let listed = find().await?;
+            if (listed.id, &listed.address) != (gateway.id, &gateway.address) {
+                return self.register_endpoint(&listed, endpoint).await;
+            }
+        }
+        result
+    }
+
+    async fn register_endpoint(&self, gateway: &GatewayInfo, endpoint: &PushEndpoint) -> Result<PushState> {
         let stored = self.read_store(Store::load_push_device)?.filter(|device| device.gateway_id == gateway.id);
         if let Some(device) = &stored
             && device.state == PushState::Enabled
@@ -38,34 +56,70 @@ impl Client {
             // A copy of the home, or this one before its restore, can have set another endpoint.
             && self.send_handles().await? == device.endpoint.compute_hash()
         {
-            return self.update_store(|store| store.set_admission_preparation(true)).map(|()| PushState::Enabled);
+            self.update_store(|store| store.delete_push_test().and_then(|()| store.set_admission_preparation(true)))?;
+            return Ok(PushState::Enabled);
         }
-        let secret =
-            stored.as_ref().map_or_else(|| DeviceSecret::generate(&mut rand::rng()), |device| device.secret.clone());
-        let endpoint = endpoint.to_wire(&secret);
-        // The test push can overtake the answer, and reach another process.
-        self.update_store(|store| {
-            if stored.is_none() {
-                store.reset_push_device(gateway.id, &secret, &rand::random())?;
+        // The test push of an earlier call can still arrive.
+        let tested = self.read_store(Store::load_push_test)?.filter(|test| test.gateway_id == gateway.id);
+        let secret = stored.map(|device| device.secret).or(tested.map(|test| test.secret));
+        let secret = secret.unwrap_or_else(|| DeviceSecret::generate(&mut rand::rng()));
+        let result = self.request_test_push(gateway, &secret, endpoint.to_wire(&secret)).await;
+        if let Err(Error::Refused(_) | Error::Gateway(_)) = result {
+            self.update_store(Store::delete_push_test)?;
+        }
+        result.map(|()| PushState::Testing)
+    }
+
+    /// Tries the member's nullifiers at the gateway from a random one on, and replaces the last one's device if all are in use.
+    async fn request_test_push(
+        &self,
+        gateway: &GatewayInfo,
+        secret: &DeviceSecret,
+        endpoint: wire::PushEndpoint,
+    ) -> Result<()> {
+        let Member { identity, leaf_index, state, .. } = self.read_store(Store::load_registered_member)?;
+        if !state.to_membership().can_send() {
+            return Err(Error::Membership(state.to_membership()));
+        }
+        let directory = self.shared.lock_state().core.directory().clone();
+        let session = Session::connect_among(self.environment(), &directory, &Downloads::default(), &[]).await?;
+        let (BucketVersion { path, .. }, tree) = session.fetch_version(leaf_index, None).await?;
+        if path.leaf != identity.secret.compute_commitment().into() {
+            return Err(Rejection::new(RejectionCode::UnknownRoot, "the relay's newest root lacks this member").into());
+        }
+        let AdmissionScope { external_nullifier, x } =
+            self.environment().network.id.derive_registration_scope(gateway.id);
+        let first_slot = rand::random_range(0..REGISTRATION_LIMIT);
+        for attempt_count in 1.. {
+            let message_id = (first_slot + attempt_count) % REGISTRATION_LIMIT;
+            let claim = Claim { root: path.root, external_nullifier, message_id, limit: REGISTRATION_LIMIT };
+            let (nullifier, proof) = session.prove(&identity.secret, &path, claim, x).await?;
+            let (endpoint, nullifier) = (endpoint.clone(), nullifier.as_bytes().to_vec());
+            let test = PushTest { gateway_id: gateway.id, secret: secret.clone(), endpoint, nullifier };
+            // The test push can overtake the answer, and reach another process.
+            self.update_store(|store| store.save_push_test(&test))?;
+            let request = wire::TestEndpoint {
+                endpoint: Some(test.endpoint),
+                nullifier: test.nullifier.into(),
+                proof: Some(proof),
+                checkpoint: tree.checkpoint.clone(),
+                replaces_device: attempt_count == REGISTRATION_LIMIT,
+            };
+            match self.call_gateway(gateway, secret, gateway_request::Body::TestEndpoint(request)).await {
+                Err(Error::Refused(Rejection { code: RejectionCode::AdmissionInUse, .. }))
+                    if attempt_count < REGISTRATION_LIMIT => {}
+                result => return result.map(drop),
             }
-            store.save_push_state(PushState::Testing, &endpoint)
-        })?;
-        let result = self.call_gateway(&gateway, &secret, gateway_request::Body::TestEndpoint(endpoint.clone())).await;
-        if let Err(Error::Refused(_)) = result {
-            let (state, endpoint) =
-                stored.map_or((PushState::Disabled, endpoint), |device| (device.state, device.endpoint));
-            self.update_store(|store| store.save_push_state(state, &endpoint))?;
         }
-        result.map(|_| PushState::Testing)
+        unreachable!("the last attempt returns")
     }
 
     /// Has the gateway forget this device, and then tells the chats while the device is online. The next
     /// [`Self::enable_push`] at that gateway gets the same handles, so invites and the published address wake the device again.
     pub async fn disable_push(&self) -> Result<()> {
+        self.update_store(Store::delete_push_test)?;
         let Some(device) = self.read_store(Store::load_push_device)? else { return Ok(()) };
-        if let Some(gateway) = self.find_gateway(|gateway| gateway.id == device.gateway_id).await? {
-            self.call_gateway(&gateway, &device.secret, gateway_request::Body::Unregister(wire::Unregister {})).await?;
-        }
+        self.unregister_device(&device).await?;
         self.update_store(|store| {
             store.save_push_state(PushState::Disabled, &wire::PushEndpoint::default())?;
             store.set_admission_preparation(false)
@@ -78,22 +132,42 @@ impl Client {
         self.update_core(Request::Reload, |core, now| core.adopt_push_registration(now, secret, address))
     }
 
-    /// Answers the test push that has brought `code`.
-    pub(super) async fn confirm_endpoint(&self, device: &PushDevice, code: &[u8]) -> Result<()> {
-        let request = wire::SetEndpoint { endpoint: Some(device.endpoint.clone()), code: Bytes::copy_from_slice(code) };
-        let status = self.request_status(device, gateway_request::Body::SetEndpoint(request)).await?;
+    async fn unregister_device(&self, device: &PushDevice) -> Result<()> {
+        let Some(gateway) = self.find_gateway(|gateway| gateway.id == device.gateway_id).await? else { return Ok(()) };
+        self.call_gateway(&gateway, &device.secret, gateway_request::Body::Unregister(wire::Unregister {}))
+            .await
+            .map(drop)
+    }
+
+    /// Answers the test push that has brought `code`, and ends a registration at another gateway.
+    pub(super) async fn confirm_endpoint(&self, test: &PushTest, code: &[u8]) -> Result<()> {
+        let (endpoint, nullifier) = (Some(test.endpoint.clone()), test.nullifier.clone().into());
+        let request = wire::SetEndpoint { endpoint, nullifier, code: Bytes::copy_from_slice(code) };
+        let status =
+            self.request_status(test.gateway_id, &test.secret, gateway_request::Body::SetEndpoint(request)).await?;
         let now = self.shared.get_time();
-        self.update_store(|store| {
-            let time = store.estimate_network_time(now)?;
+        let replaced = self.update_store(|store| {
+            let (time, mut stored) = (store.estimate_network_time(now)?, store.load_push_device()?);
+            let replaced = stored.take_if(|device| device.secret.expose_bytes() != test.secret.expose_bytes());
+            if stored.is_none() {
+                store.reset_push_device(test.gateway_id, &test.secret, &rand::random())?;
+            }
+            let cursor = stored.map(|device| device.cursor).unwrap_or_default();
             // A gateway that has lost its data counts from 0 again.
-            if device.cursor == PushCursor::default() || status.last_number < device.cursor.last_number {
+            if cursor == PushCursor::default() || status.last_number < cursor.last_number {
                 store.save_push_cursor(PushCursor { time, last_number: status.last_number })?;
             }
-            store.save_push_state(PushState::Enabled, &device.endpoint)?;
+            store.delete_push_test()?;
+            store.save_push_state(PushState::Enabled, &test.endpoint)?;
             store.add_push_handles(time)?;
-            store.set_admission_preparation(true)
+            store.set_admission_preparation(true).map(|()| replaced)
         })?;
-        self.send_handles().await.map(drop)
+        let result = self.send_handles().await.map(drop);
+        if let Some(device) = replaced {
+            // If this fails, that gateway's pushes end once the chats have the new handle.
+            _ = timeout(UNREGISTRATION_TIMEOUT, self.unregister_device(&device)).await;
+        }
+        result
     }
 
     /// Brings the gateway's handles up to date, and returns the hash of the endpoint that it has, or no bytes.
@@ -101,7 +175,7 @@ impl Client {
         let Some(device) = self.read_store(Store::load_push_device)? else { return Ok(Bytes::new()) };
         let settings = self.read_store(Store::list_handle_settings)?;
         let request = gateway_request::Body::SetHandles(wire::SetHandles { settings: settings.clone() });
-        let status = match self.request_status(&device, request).await {
+        let status = match self.request_status(device.gateway_id, &device.secret, request).await {
             Err(Error::Refused(Rejection { code: RejectionCode::Unauthorized, .. })) => wire::DeviceStatus::default(),
             result => result?,
         };
@@ -150,17 +224,24 @@ impl Client {
 
     /// Looks in the network's current directory if the phone's has no such gateway.
     async fn find_gateway(&self, is_expected: impl Fn(&GatewayInfo) -> bool) -> Result<Option<GatewayInfo>> {
-        let find = || self.shared.lock_state().core.gateways().iter().find(|gateway| is_expected(gateway)).cloned();
+        let find = || {
+            self.shared.lock_state().core.directory().gateways().iter().find(|gateway| is_expected(gateway)).cloned()
+        };
         if find().is_none() {
             self.refresh_membership().await?;
         }
         Ok(find())
     }
 
-    async fn request_status(&self, device: &PushDevice, request: gateway_request::Body) -> Result<wire::DeviceStatus> {
-        let gateway = self.find_gateway(|gateway| gateway.id == device.gateway_id).await?;
-        let gateway = gateway.ok_or_else(|| Error::UnknownGateway(device.gateway_id.to_string()))?;
-        match self.call_gateway(&gateway, &device.secret, request).await? {
+    async fn request_status(
+        &self,
+        gateway_id: GatewayId,
+        secret: &DeviceSecret,
+        request: gateway_request::Body,
+    ) -> Result<wire::DeviceStatus> {
+        let gateway = self.find_gateway(|gateway| gateway.id == gateway_id).await?;
+        let gateway = gateway.ok_or_else(|| Error::UnknownGateway(gateway_id.to_string()))?;
+        match self.call_gateway(&gateway, secret, request).await? {
             gateway_response::Body::Status(status) => Ok(status),
             _ => Err(reject_unexpected_reply().into()),
         }

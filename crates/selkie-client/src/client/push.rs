@@ -47,16 +47,18 @@ impl Client {
     /// [`Self::enable_push`]. A payload that is not from this device's gateway fails with [`Error::InvalidPush`].
     pub async fn handle_push(&self, payload: &[u8]) -> Result<PushResult> {
         let deadline = Instant::now() + PUSH_TIMEOUT;
+        if let Some(test) = self.read_store(Store::load_push_test)?
+            && let Ok(Push::Test { code }) = test.secret.open_push(payload)
+        {
+            let confirmation = timeout_at(deadline, self.confirm_endpoint(&test, &code));
+            confirmation.await.map_err(|_| Error::Timeout(PUSH_TIMEOUT))??;
+            return Ok(PushResult { is_complete: true, ..PushResult::default() });
+        }
         let device = self.read_store(Store::load_push_device)?;
         let device = device.filter(|device| device.state != PushState::Disabled).ok_or(Error::InvalidPush)?;
         match device.secret.open_push(payload).map_err(|_| Error::InvalidPush)? {
-            Push::Test { code } => {
-                if device.state == PushState::Testing {
-                    let confirmation = timeout_at(deadline, self.confirm_endpoint(&device, &code));
-                    confirmation.await.map_err(|_| Error::Timeout(PUSH_TIMEOUT))??;
-                }
-                Ok(PushResult { is_complete: true, ..PushResult::default() })
-            }
+            // It repeats one that has completed the registration.
+            Push::Test { .. } => Ok(PushResult { is_complete: true, ..PushResult::default() }),
             Push::Wakes(list) => self.handle_wakes(list, deadline).await,
         }
     }
@@ -104,9 +106,14 @@ impl Client {
 
     /// Returns the state of this device's push, without using the network.
     pub fn get_push_status(&self) -> Result<PushStatus> {
+        let directory = self.shared.lock_state().core.directory().clone();
+        // The network file's directory, which has no seat table, can be older than the gateway.
+        let is_listed = |id| !directory.has_seat_table() || directory.get_gateway(id).is_some();
         self.read_store(|store| {
+            let device = store.load_push_device()?.filter(|device| is_listed(device.gateway_id));
+            let state = device.map_or(PushState::Disabled, |device| device.state);
             Ok(PushStatus {
-                state: store.load_push_device()?.map_or(PushState::Disabled, |device| device.state),
+                state: store.load_push_test()?.map_or(state, |_| PushState::Testing),
                 unshared_count: store.count_unshared_chats(store.estimate_network_time(self.shared.get_time())?)?,
                 muted_chats: store.list_muted_chats()?,
                 crowded_chats: store.list_crowded_chats()?,

@@ -306,6 +306,9 @@ pub struct InboxRecord {
     /// [`ContactRecord::derive_pair_record_id`]. Sorted.
     #[prost(sfixed64, repeated, tag = "7")]
     pub excluded_ids: Vec<i64>,
+    /// For a published inbox, the `shared_seed` of its push handle.
+    #[prost(bytes, tag = "8")]
+    pub push_seed: Vec<u8>,
 }
 
 impl InboxRecord {

@@ -426,6 +426,7 @@ impl ClientCore {
             && !roots.is_removed
             && (self.is_connection_requested
                 || self.context.store.has_readable_channel()?
+                || self.context.store.find_item_due_time()?.is_some()
                 || self.context.store.count_pending()? > 0
                 || self.context.store.has_transfer()?)
         {

@@ -1,8 +1,10 @@
 //! What the application asks of the core about push, apart from wake-ups. [`Client`](crate::Client) documents each operation.
 
+use std::sync::Arc;
+
 use rand::RngExt;
-use selkie_protocol::push::{DeviceSecret, GatewayInfo, PushAddress};
-use selkie_protocol::{Timestamp, wire};
+use selkie_protocol::push::{DeviceSecret, PushAddress};
+use selkie_protocol::{Directory, Timestamp, wire};
 
 use super::ClientCore;
 use crate::{PushState, Result};
@@ -39,9 +41,9 @@ impl ClientCore {
         self.update_store(now, |store| store.set_muted(chat, is_muted))
     }
 
-    /// The gateways of the newest directory that this core has seen.
-    pub(crate) fn gateways(&self) -> &[GatewayInfo] {
-        self.directory.gateways()
+    /// The newest directory that this core has seen.
+    pub(crate) fn directory(&self) -> &Arc<Directory> {
+        &self.directory
     }
 
     /// Returns whether the core has found a change of the handles that the gateway lacks, since the last call.

@@ -98,7 +98,7 @@ impl Session {
     /// Tries the relays of `avoided_ids` last, and takes one that cannot reach the registry only if no other answers.
     ///
     /// A region's relays fail together, so after two attempts in the environment's region the order is round-robin.
-    async fn connect_among(
+    pub(crate) async fn connect_among(
         environment: &Environment,
         directory: &Directory,
         downloads: &Downloads,
@@ -185,21 +185,25 @@ impl Session {
 
     /// Fetches the path of `leaf_index` to the root of `epoch`, or to the newest root.
     pub async fn fetch_path(&self, leaf_index: u32, epoch: Option<Epoch>) -> Result<MemberPath> {
-        Ok(Arc::unwrap_or_clone(self.fetch_version(leaf_index, epoch).await?.path))
+        Ok(Arc::unwrap_or_clone(self.fetch_version(leaf_index, epoch).await?.0.path))
     }
 
     /// Fetches the bucket that holds `leaf_index` under the newest root, and returns it with that root's height.
     pub async fn fetch_bucket(&self, leaf_index: u32) -> Result<(Bucket, u64)> {
-        let version = self.fetch_version(leaf_index, None).await?;
+        let (version, _) = self.fetch_version(leaf_index, None).await?;
         Ok((version.bucket, version.path.checkpoint.height))
     }
 
-    async fn fetch_version(&self, leaf_index: u32, epoch: Option<Epoch>) -> Result<BucketVersion> {
+    pub(crate) async fn fetch_version(
+        &self,
+        leaf_index: u32,
+        epoch: Option<Epoch>,
+    ) -> Result<(BucketVersion, wire::Tree)> {
         let request = BucketVersion::build_request(leaf_index, None, epoch);
         let reply::Body::Tree(tree) = self.call(self.draw_gateway(), RequestKind::Tree, &request).await? else {
             return Err(reject_unexpected_reply().into());
         };
-        Ok(BucketVersion::verify(&self.environment, &self.get_view().directory, leaf_index, None, &tree)?)
+        Ok((BucketVersion::verify(&self.environment, &self.get_view().directory, leaf_index, None, &tree)?, tree))
     }
 
     /// Makes this a member connection. `slot` is 0 or 1, and each holds one connection; a `Client` takes slot 0.
@@ -302,7 +306,7 @@ impl Session {
         Ok(require_field("reply", reply.and_then(|reply| reply.body))?)
     }
 
-    async fn prove(
+    pub(crate) async fn prove(
         &self,
         secret: &IdentitySecret,
         path: &MemberPath,

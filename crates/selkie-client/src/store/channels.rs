@@ -198,7 +198,7 @@ impl Store {
     pub(crate) fn remove_channel(&self, name: &str) -> Result<()> {
         self.run_transaction(|| {
             let channel = self.find_joined_channel(name)?;
-            self.delete_chat(channel.id, &channel.invite)
+            self.leave_push_chat(&channel.invite, || self.delete_chat(channel.id, &channel.invite))
         })
     }
 

@@ -67,6 +67,8 @@ impl Store {
                     _ if stored.identity.derive_successor().secret == *secret => {
                         former_uid_keys = self.load_former_uid_keys()?;
                         former_uid_keys.extend(*derive_uid_key(stored.identity.owner_key.expose_seed()));
+                        // The withdrawal has ended the updates that were queued for the other devices.
+                        self.execute("UPDATE device SET needs_linking = TRUE WHERE has_other_devices", [])?;
                     }
                     _ => return Err(Error::IdentityExists),
                 }

@@ -47,7 +47,7 @@ pub(crate) use expiry::{Expiry, get_oldest_retained_epoch};
 pub(crate) use items::{NewItem, ReceivedItem};
 pub(crate) use member::Member;
 pub(crate) use outbox::{ChatKey, Outgoing, PendingEntry};
-pub(crate) use push::{ExportedPushChat, PushDevice, Target, WakePlan};
+pub(crate) use push::{ExportedPushChat, PushDevice, PushTest, Target, WakePlan};
 pub(crate) use received::Delivery;
 pub(crate) use uploads::PendingUpload;
 pub use {

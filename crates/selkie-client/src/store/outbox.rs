@@ -233,6 +233,8 @@ impl Store {
             self.copy_to_devices(uid, epoch)?;
             self.record_location(uid)?;
             self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
+            self.announce_shared_inbox(uid, epoch)?;
+            self.delete_withdrawal(uid)?;
             let sql = "UPDATE outbox_items SET content = x'', expiry_time_ms = NULL, replacement_key = iif(kind = ?, NULL, replacement_key)
                        WHERE message_sequence = (SELECT sequence FROM outbox WHERE uid = ?)";
             self.execute(sql, (APPLICATION_KIND.0, uid.0)).map(drop)

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_client::{ContactState, Error, Identity, MessageUid, SendState};
-use selkie_protocol::{EPOCH_DURATION, MAX_PAYLOAD_BYTES};
+use selkie_client::{ContactState, Error, EstablishedContact, Identity, MessageUid, SendState};
+use selkie_protocol::{EPOCH_DURATION, InboxKey, MAX_PAYLOAD_BYTES};
 use tempfile::TempDir;
 
 use crate::world::World;
@@ -180,18 +180,23 @@ fn second_device_gets_contacts_sent_texts_and_blocks() {
 }
 
 #[test]
-fn third_update_of_an_epoch_takes_no_id_that_was_prepared_in_it() {
+fn third_copy_of_an_epoch_takes_no_id_that_was_prepared_in_it() {
     let mut world = World::connect(9, 1);
-    let (epoch, start_time) = (world.time.epoch(), world.time);
+    let (epoch, start_time, inbox) = (world.time.epoch(), world.time, InboxKey::generate(&mut world.rng));
     world.core.link_devices(start_time, start_time).unwrap();
-    for name in ["bob", "carol", "dave"] {
-        world.core.invite_contact(world.time, name).unwrap();
+    world.core.adopt_inbox(start_time, &InboxKey::generate(&mut world.rng), start_time).unwrap();
+    let contact =
+        EstablishedContact { name: "bob".into(), pair_secret: [1; 32], is_inviter: true, address: inbox.address() };
+    world.core.adopt_contacts(start_time, [contact]).unwrap();
+    for _ in 0..3 {
+        world.core.send(world.time, "bob", b"text").unwrap();
         world.run_for(Duration::from_secs(3));
     }
     world.core.prepare(world.time);
     world.run_for(EPOCH_DURATION);
-    let mut ids =
-        Vec::from_iter(world.relays.publishes.iter().map(|seen| (seen.content.0.epoch(), seen.content.0.id())));
+    let envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
+    let copies = envelopes.filter(|envelope| envelope.tag() != inbox.derive_tag(epoch));
+    let mut ids = Vec::from_iter(copies.map(|envelope| (envelope.epoch(), envelope.id())));
     ids.dedup();
     assert!(ids.iter().map(|id| id.0).eq([epoch, epoch, epoch.next()]));
 }

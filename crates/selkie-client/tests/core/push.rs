@@ -573,16 +573,41 @@ fn contact_that_the_laptop_has_added_wakes_the_phone_until_that_mutes_it() {
 }
 
 #[test]
-#[should_panic(expected = "the request has no token for the phone")]
-fn known_issue_address_that_the_laptop_has_published_wakes_no_other_device() {
+fn address_that_the_laptop_has_published_wakes_the_phone() {
     let mut all = PushPhones::new(&["alice"]);
     all.phones.add_device("alice", "laptop");
     let world = all.phones.open("laptop");
     let address = world.core.publish_address(world.time).unwrap();
-    all.phones.run(&["laptop", "alice"]);
+    all.phones.run(&["laptop"]);
+    assert_eq!(all.wake("alice"), PushResult { is_complete: true, ..PushResult::default() });
+    let sql = "SELECT slot, shared_seed FROM push_handles WHERE is_published";
+    let (slot, seed): (u8, Vec<u8>) =
+        open_database(&all.phones.world).query_row(sql, [], |row| row.try_into()).unwrap();
     let world = all.phones.open("bob");
-    world.relays.publishes.clear();
     world.core.request_contact(world.time, "alice", &address, b"request").unwrap();
     all.phones.run(&["bob"]);
-    assert_eq!(open_tokens(&list_envelopes(&all.phones.world)[0]).len(), 1, "the request has no token for the phone");
+    let world = all.phones.open("alice");
+    let mut wakes = list_wakes(world, all.handles["alice"]);
+    wakes.extend(list_wakes(world, Handle::from_shared_seed(&seed)).into_iter().map(|wake| Wake { slot, ..wake }));
+    world.core.suspend(world.time);
+    assert_eq!(handle_push(world, &wakes).requests[0].text, b"request");
+}
+
+#[test]
+fn group_stops_waking_a_device_that_has_left_it() {
+    let mut all = PushPhones::new(&["alice"]);
+    let invite = all.phones.world.invite.clone().with_start_time(all.phones.world.time);
+    for name in ["alice", "bob"] {
+        let world = all.phones.open(name);
+        world.core.join_channel(world.time, CHANNEL, &invite).unwrap();
+    }
+    all.phones.run(&["alice"]);
+    assert_eq!(all.list_woken("bob", CHANNEL), ["alice"]);
+    let world = all.phones.open("alice");
+    world.core.leave_channel(world.time, CHANNEL).unwrap();
+    all.phones.run(&["alice"]);
+    let sql =
+        "SELECT count(*) FROM (SELECT channel_secret FROM outbox UNION ALL SELECT channel_secret FROM outbox_items)";
+    assert_eq!(open_database(&all.phones.world).query_row(sql, [], |row| row.get(0)), Ok(0));
+    assert_eq!(all.list_woken("bob", CHANNEL), [""; 0]);
 }

@@ -1,7 +1,8 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
@@ -11,11 +12,14 @@ use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use data_encoding::BASE64URL_NOPAD;
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use selkie_gateway::Config;
 use selkie_protocol::push::{DeviceSecret, Handle, Hint, Push, Token, TokenContent, WakeList};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, gateway_request, gateway_response};
-use selkie_protocol::{Epoch, Rejection, RelayKeys, Timestamp};
+use selkie_protocol::{Epoch, MembershipProof, ProofSection, REGISTRATION_LIMIT, Rejection, RelayKeys, Timestamp};
+use selkie_rln::{IdentitySecret, MerkleTree, Prover, VerifyingKey, Witness};
 use selkie_transport::{ClientStream, Connection, Endpoint, FrameLimits, connect_as_phone, create_socket};
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -23,6 +27,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 pub type Link = Connection<ClientStream<TcpStream>>;
+
+static PROOF_KEYS: LazyLock<(Prover, VerifyingKey)> = LazyLock::new(|| {
+    let (proving_key, verifying_key) = selkie_rln::generate_keys(&mut StdRng::seed_from_u64(1));
+    (Prover::new(proving_key), verifying_key)
+});
 
 pub async fn apply_timeout<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(60), future).await.expect("the step has timed out")
@@ -105,6 +114,8 @@ pub struct Fixture {
     pub config: Config,
     pub keys: RelayKeys,
     pub network: TestNetwork,
+    /// The requests of [`Self::prove_membership`], by their slots.
+    proofs: Mutex<BTreeMap<u16, wire::TestEndpoint>>,
     running: Option<(oneshot::Sender<()>, JoinHandle<anyhow::Result<()>>)>,
     _ports: [TcpSocket; 3],
     pub directory: tempfile::TempDir,
@@ -116,6 +127,7 @@ impl Fixture {
         let [(first, listen_address), (second, metrics_address), (third, relay_address)] =
             [(); 3].map(|()| reserve_port());
         let network = TestNetwork::with_edit(5, |file| {
+            file.proof = ProofSection::new(&PROOF_KEYS.1, &[], Path::new("proving.key"), true);
             file.relays.iter_mut().for_each(|relay| relay.address = relay_address.to_string());
         });
         let directory = tempfile::tempdir().unwrap();
@@ -128,7 +140,15 @@ impl Fixture {
         };
         std::fs::write(&config.network_file, network.network.to_toml()).unwrap();
         let keys = RelayKeys::from_seed(&[77; 32]);
-        Self { config, keys, network, running: None, _ports: [first, second, third], directory }
+        Self {
+            config,
+            keys,
+            network,
+            proofs: Mutex::default(),
+            running: None,
+            _ports: [first, second, third],
+            directory,
+        }
     }
 
     pub async fn start() -> Self {
@@ -187,7 +207,54 @@ impl Fixture {
     }
 
     pub async fn test_endpoint(&self, secret: &DeviceSecret, endpoint: &wire::PushEndpoint) -> Result<(), Rejection> {
-        self.call(secret, gateway_request::Body::TestEndpoint(endpoint.clone())).await.map(drop)
+        self.request_test(secret, endpoint, self.prove_membership(secret)).await
+    }
+
+    pub async fn request_test(
+        &self,
+        secret: &DeviceSecret,
+        endpoint: &wire::PushEndpoint,
+        request: wire::TestEndpoint,
+    ) -> Result<(), Rejection> {
+        let request = wire::TestEndpoint { endpoint: Some(endpoint.clone()), ..request };
+        self.call(secret, gateway_request::Body::TestEndpoint(request)).await.map(drop)
+    }
+
+    /// Returns a request without an endpoint by the network's only member. The first byte of `secret` selects its nullifier.
+    pub fn prove_membership(&self, secret: &DeviceSecret) -> wire::TestEndpoint {
+        let message_id = u16::from(secret.expose_bytes()[0]) % REGISTRATION_LIMIT;
+        let prove = || {
+            let secret = IdentitySecret::generate(&mut StdRng::seed_from_u64(2));
+            let path = MerkleTree::from_leaves(&[secret.compute_commitment().into()]).unwrap().get_path(0).unwrap();
+            let scope = self.network.network.id.derive_registration_scope(self.keys.public_key().into());
+            let witness = Witness {
+                secret,
+                path,
+                external_nullifier: scope.external_nullifier,
+                message_id,
+                limit: REGISTRATION_LIMIT,
+            };
+            let (inputs, proof) = PROOF_KEYS.0.prepare(&witness, &mut rand::rng()).unwrap().finish(scope.x);
+            wire::TestEndpoint {
+                nullifier: inputs.nullifier.as_bytes().to_vec().into(),
+                proof: Some(MembershipProof::new(&inputs, proof).to_wire()),
+                checkpoint: Some(self.sign_root(inputs.root.as_bytes(), SystemTime::now().into())),
+                ..Default::default()
+            }
+        };
+        self.proofs.lock().entry(message_id).or_insert_with(prove).clone()
+    }
+
+    pub fn sign_root(&self, root: &[u8], time: Timestamp) -> wire::SignedCheckpoint {
+        let hash = Bytes::from_static(&[0; 32]);
+        self.network.sign_checkpoint(&wire::Checkpoint {
+            time_ms: time.0,
+            root: root.to_vec().into(),
+            previous_hash: hash.clone(),
+            directory_hash: hash.clone(),
+            delta_hash: hash,
+            ..Default::default()
+        })
     }
 
     pub async fn set_endpoint(
@@ -196,7 +263,11 @@ impl Fixture {
         endpoint: &wire::PushEndpoint,
         code: [u8; 16],
     ) -> Result<wire::DeviceStatus, Rejection> {
-        let request = wire::SetEndpoint { endpoint: Some(endpoint.clone()), code: code.to_vec().into() };
+        let request = wire::SetEndpoint {
+            endpoint: Some(endpoint.clone()),
+            code: code.to_vec().into(),
+            nullifier: self.prove_membership(secret).nullifier,
+        };
         self.call(secret, gateway_request::Body::SetEndpoint(request)).await
     }
 
@@ -206,8 +277,12 @@ impl Fixture {
         secret: &DeviceSecret,
         settings: &[[u32; 3]],
     ) -> Result<(Vec<Handle>, wire::DeviceStatus), Rejection> {
-        let build_setting =
-            |&[slot, generation, min_interval_s]: &[u32; 3]| wire::HandleSetting { slot, generation, min_interval_s };
+        let build_setting = |&[slot, generation, min_interval_s]: &[u32; 3]| wire::HandleSetting {
+            slot,
+            generation,
+            min_interval_s,
+            ..Default::default()
+        };
         let request = wire::SetHandles { settings: settings.iter().map(build_setting).collect() };
         let status = self.call(secret, gateway_request::Body::SetHandles(request)).await?;
         Ok((status.handles.as_chunks().0.iter().copied().map(Handle).collect(), status))

@@ -1,9 +1,13 @@
-use std::num::NonZeroU32;
+use std::time::SystemTime;
 
 use axum::http::StatusCode;
 use data_encoding::BASE64URL_NOPAD;
-use selkie_protocol::RejectionCode::{Malformed, QuotaExceeded, Unauthorized, Unreachable};
+use selkie_protocol::RejectionCode::{
+    AdmissionInUse, BadCertificate, BadProof, Malformed, QuotaExceeded, StaleRoot, Unauthorized, Unreachable,
+};
+use selkie_protocol::push::Handle;
 use selkie_protocol::wire::{self, gateway_request, push_endpoint::Service};
+use selkie_protocol::{ADMISSION_ROOT_AGE, Timestamp};
 
 use crate::fixture::*;
 
@@ -133,17 +137,80 @@ async fn bad_requests_are_refused_with_their_cause() {
 }
 
 #[tokio::test]
-async fn test_pushes_are_limited_by_endpoint_and_by_source() {
-    let (mut fixture, service) = (Fixture::create(), MockService::start().await);
-    fixture.config.registrations_per_hour = NonZeroU32::new(12).unwrap();
-    fixture.restart_gateway().await;
-    for index in 0..13 {
-        let (secret, path) = (create_secret(index), if index <= 10 { "victim" } else { "other" });
+async fn test_pushes_are_limited_by_endpoint_and_by_nullifier() {
+    let (fixture, service) = (Fixture::start().await, MockService::start().await);
+    for index in 0..15 {
+        let (secret, path) =
+            (create_secret(if index < 14 { 16 * index } else { 1 }), if index <= 10 { "victim" } else { "other" });
         let endpoint = secret.build_web_push_endpoint(format!("{}/{path}#{index}", service.url));
         match (index, fixture.test_endpoint(&secret, &endpoint).await) {
             (10, result) => expect_refusal(result, QuotaExceeded, "the endpoint"),
-            (12, result) => expect_refusal(result, QuotaExceeded, "from this address"),
+            (12 | 13, result) => expect_refusal(result, QuotaExceeded, "the nullifier"),
             (_, result) => result.unwrap(),
         }
     }
+}
+
+#[tokio::test]
+async fn requests_without_a_membership_cause_no_push_and_use_up_no_limit() {
+    let (fixture, mut service, secret) = (Fixture::start().await, MockService::start().await, create_secret(1));
+    let (endpoint, valid) =
+        (secret.build_web_push_endpoint(format!("{}/device", service.url)), fixture.prove_membership(&secret));
+    let (now, root) = (Timestamp::from(SystemTime::now()), valid.proof.clone().unwrap().root);
+    let mut unsigned = valid.checkpoint.clone().unwrap();
+    unsigned.signatures.truncate(1);
+    let other_root = fixture.sign_root(&[0; 32], now);
+    let old_root = fixture.sign_root(&root, now - ADMISSION_ROOT_AGE * 2);
+    for _ in 0..4 {
+        for (request, code, expected) in [
+            (wire::TestEndpoint::default(), Malformed, "proof"),
+            (wire::TestEndpoint { checkpoint: Some(unsigned.clone()), ..valid.clone() }, BadCertificate, "signatures"),
+            (wire::TestEndpoint { checkpoint: Some(other_root.clone()), ..valid.clone() }, StaleRoot, "root"),
+            (wire::TestEndpoint { checkpoint: Some(old_root.clone()), ..valid.clone() }, StaleRoot, "root"),
+            (wire::TestEndpoint { nullifier: vec![1; 32].into(), ..valid.clone() }, BadProof, "proof"),
+        ] {
+            expect_refusal(fixture.request_test(&secret, &endpoint, request).await, code, expected);
+        }
+    }
+    assert!(service.requests.try_recv().is_err());
+    fixture.test_endpoint(&secret, &endpoint).await.unwrap();
+    let code = open_code(&secret, &service.receive_request().await.1).to_vec().into();
+    let request = wire::SetEndpoint { endpoint: Some(endpoint), code, nullifier: vec![1; 32].into() };
+    expect_refusal(fixture.call(&secret, gateway_request::Body::SetEndpoint(request)).await, Unauthorized, "code");
+}
+
+#[tokio::test]
+async fn one_nullifier_registers_one_device() {
+    let (mut fixture, mut service) = (Fixture::start().await, MockService::start().await);
+    let (first, second) = (create_secret(1), create_secret(17));
+    fixture.register_device(&first, &mut service).await;
+    fixture.restart_gateway().await;
+    let endpoint = second.build_web_push_endpoint(service.url.clone());
+    expect_refusal(fixture.test_endpoint(&second, &endpoint).await, AdmissionInUse, "another device");
+    let request = wire::TestEndpoint { replaces_device: true, ..fixture.prove_membership(&second) };
+    fixture.request_test(&second, &endpoint, request).await.unwrap();
+    fixture.finish_registration(&second, &endpoint, &service.receive_request().await.1).await;
+    expect_refusal(fixture.set_handles(&first, &[[0; 3]]).await, Unauthorized, "not registered");
+    fixture.wait_for_metric("devices 1").await;
+}
+
+#[tokio::test]
+async fn shared_handle_wakes_each_device_that_still_has_it() {
+    let (fixture, seed) = (Fixture::start().await, [7; 32]);
+    let mut devices = [(create_secret(1), MockService::start().await), (create_secret(2), MockService::start().await)];
+    for (secret, service) in &mut devices {
+        fixture.register_device(secret, service).await;
+        let settings = vec![wire::HandleSetting { shared_seed: seed.to_vec().into(), ..Default::default() }];
+        let status = fixture.call(secret, gateway_request::Body::SetHandles(wire::SetHandles { settings })).await;
+        assert_eq!(status.unwrap().handles, Handle::from_shared_seed(&seed).0[..]);
+    }
+    fixture.wake_handle(Handle::from_shared_seed(&seed), 1).await;
+    for (secret, service) in &mut devices {
+        assert_eq!(summarize_wakes(&service.receive_wakes(secret).await), (1, vec![1]));
+    }
+    let [(first, _), (second, service)] = &mut devices;
+    fixture.set_handles(first, &[]).await.unwrap();
+    fixture.wake_handle(Handle::from_shared_seed(&seed), 2).await;
+    assert_eq!(summarize_wakes(&service.receive_wakes(second).await), (2, vec![2]));
+    fixture.wait_for_metric("wakes_total 3").await;
 }

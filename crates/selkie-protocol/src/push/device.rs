@@ -8,7 +8,7 @@ use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use super::web_push::ReceiverKeys;
-use super::{PUSH_BYTES, Push};
+use super::{Handle, PUSH_BYTES, Push};
 use crate::{Hash, Rejection, hash_parts, take_prefix, to_array, wire};
 
 /// The handles of one device.
@@ -27,6 +27,13 @@ impl wire::PushEndpoint {
     /// Returns the `endpoint_hash` of a `DeviceStatus`.
     pub fn compute_hash(&self) -> bytes::Bytes {
         hash_parts("selkie push endpoint v1", &[&prost::Message::encode_to_vec(self)]).to_vec().into()
+    }
+}
+
+impl Handle {
+    /// Returns the handle of a `HandleSetting` with `shared_seed`, which is the same at every gateway.
+    pub fn from_shared_seed(shared_seed: &[u8]) -> Self {
+        Self(take_prefix(&hash_parts("selkie shared handle v1", &[shared_seed])))
     }
 }
 

@@ -23,7 +23,7 @@ impl Store {
                        WHERE invite_id = ?1 AND epoch <= (SELECT min(epoch) FROM requests WHERE invite_id = ?1) + ?2";
             let acceptors = self.query_rows(sql, (invite.id, MAX_UNORDERED_EPOCH_DIFFERENCE), read_request)?;
             match <[_; 1]>::try_from(acceptors) {
-                Ok([acceptor]) => self.bind_invite(invite.clone(), acceptor, now).map(drop)?,
+                Ok([acceptor]) => self.bind_invite(invite.clone(), acceptor).map(drop)?,
                 Err(_) => self.merge_and_share(&ContactRecord { is_contested: true, ..invite.clone() }).map(drop)?,
             }
         }
@@ -34,17 +34,12 @@ impl Store {
     }
 
     /// Gives `invite` the pair of `acceptor`, and returns the result.
-    pub(super) fn bind_invite(
-        &self,
-        invite: ContactRecord,
-        acceptor: ContactRecord,
-        now: Timestamp,
-    ) -> Result<ContactRecord> {
+    pub(super) fn bind_invite(&self, invite: ContactRecord, acceptor: ContactRecord) -> Result<ContactRecord> {
         let record =
             ContactRecord { pair_secret: acceptor.pair_secret, announcements: acceptor.announcements, ..invite };
         self.merge_and_share(&record)?;
         self.acknowledge_address(&record)?;
-        self.enforce_exclusions(now).map(|()| record)
+        self.enforce_exclusions().map(|()| record)
     }
 
     /// Merges `record` if it would give an invite a second pair, or a pair a second chat, and then returns the result. That

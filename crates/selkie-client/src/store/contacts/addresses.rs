@@ -19,7 +19,7 @@ pub const ACKNOWLEDGEMENT_KIND: ItemKind = ItemKind(17);
 impl Store {
     /// Queues the current inbox's address for the contact.
     pub(super) fn announce_address(&self, record: &ContactRecord, now: Timestamp) -> Result<()> {
-        let Some(location) = self.find_current_location()? else { return Ok(()) };
+        let Some(location) = self.find_offered_location(record)? else { return Ok(()) };
         let content = [&location.0[..], &record.acknowledged_location].concat();
         self.enqueue_contact_item(&get_chat(record), ADDRESS_KIND, &content, Some(b""))?;
         self.postpone_announcement(record, now)
@@ -31,6 +31,17 @@ impl Store {
         self.execute(sql, (self.estimate_network_time(now)?.0, record.id)).map(drop)
     }
 
+    /// Tells the contacts of a new inbox if the message `uid`, which was accepted in `epoch`, has told the other devices.
+    pub(in crate::store) fn announce_shared_inbox(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM inboxes CROSS JOIN outbox_items ON outbox_items.uid = update_uid
+                                  WHERE message_sequence = (SELECT sequence FROM outbox WHERE uid = ?))";
+        if !self.query_value::<bool>(sql, [uid.0])? {
+            return Ok(());
+        }
+        let now = self.load_clock_offset()?.to_local_time(epoch.start_time());
+        self.announce_to_outdated(Timestamp(i64::MAX.cast_unsigned()), Timestamp(0), now).map(drop)
+    }
+
     /// Announces the address to each contact that lacks it and was not told lately. Returns whether there was one.
     pub(super) fn repeat_announcements(&self, network: &Network, now: Timestamp) -> Result<bool> {
         let time = self.estimate_network_time(now)?;
@@ -39,13 +50,8 @@ impl Store {
     }
 
     /// Announces the address to each contact that lacks it, unless it was told after `start_time` and up to `end_time`.
-    pub(super) fn announce_to_outdated(
-        &self,
-        start_time: Timestamp,
-        end_time: Timestamp,
-        now: Timestamp,
-    ) -> Result<bool> {
-        let Some(current) = self.find_current_location()? else { return Ok(false) };
+    fn announce_to_outdated(&self, start_time: Timestamp, end_time: Timestamp, now: Timestamp) -> Result<bool> {
+        let Some(current) = self.find_shared_location()? else { return Ok(false) };
         let sql = "SELECT record FROM contacts WHERE id IN (
                        SELECT id FROM contacts WHERE known_location < ?
                        UNION ALL SELECT id FROM contacts WHERE NOT has_acknowledged AND known_location IS NOT NULL
@@ -85,7 +91,7 @@ impl Store {
 
     pub(super) fn acknowledge_address(&self, record: &ContactRecord) -> Result<()> {
         let Some(location) = record.get_location() else { return Ok(()) };
-        self.enqueue_contact_item(&get_chat(record), ACKNOWLEDGEMENT_KIND, &location.0, Some(b""))
+        self.enqueue_contact_item(&get_chat(record), ACKNOWLEDGEMENT_KIND, &location.0, Some(b"")).map(drop)
     }
 
     /// Notes which inbox the accepted message `uid` has gone to, if it is a text to a contact.

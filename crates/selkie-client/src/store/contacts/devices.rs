@@ -9,19 +9,20 @@ use rangemap::RangeSet;
 use selkie_protocol::{Epoch, Network, Timestamp};
 use zeroize::Zeroize;
 
+use super::addresses::ADDRESS_KIND;
 use super::copies::COPY_KIND;
 use super::read_record;
 use crate::contact::record::{ContactRecord, InboxRecord};
 use crate::invite::InviteDate;
 use crate::store::channels::{ChannelKind, check_chat_name};
 use crate::store::{Channel, ChannelId, ExportedChannel, ReceivedItem, Store};
-use crate::{CodeError, ItemKind, Result};
+use crate::{CodeError, ItemKind, MessageUid, Result};
 
 /// A [`DeviceUpdate`].
 pub const UPDATE_KIND: ItemKind = ItemKind(18);
 /// A [`DeviceUpdate`] that wakes the other devices, because it changes what their pushes may show.
 pub const URGENT_UPDATE_KIND: ItemKind = ItemKind(20);
-/// How many ids of an epoch one device spends on the others.
+/// How many ids of an epoch one device spends on the others, unless an urgent update waits.
 const MAX_MESSAGES_PER_EPOCH: u32 = 2;
 /// Fewer than 64 KiB with the longest names.
 const MAX_CONTACTS_PER_UPDATE: usize = 100;
@@ -91,12 +92,19 @@ impl Store {
 
     pub(super) fn share_update(&self, update: &DeviceUpdate, replacement_key: Option<&[u8]>) -> Result<()> {
         let Some(channel) = self.find_device_channel()? else { return Ok(()) };
-        self.enqueue_contact_item(&channel.invite, UPDATE_KIND, &update.encode_to_vec(), replacement_key)
+        self.enqueue_contact_item(&channel.invite, UPDATE_KIND, &update.encode_to_vec(), replacement_key).map(drop)
     }
 
-    pub(super) fn share_urgent_update(&self, update: &DeviceUpdate) -> Result<()> {
-        let Some(channel) = self.find_device_channel()? else { return Ok(()) };
-        self.enqueue_contact_item(&channel.invite, URGENT_UPDATE_KIND, &update.encode_to_vec(), None)
+    pub(super) fn share_urgent_update(&self, update: &DeviceUpdate) -> Result<Option<MessageUid>> {
+        let Some(channel) = self.find_device_channel()? else { return Ok(None) };
+        self.enqueue_contact_item(&channel.invite, URGENT_UPDATE_KIND, &update.encode_to_vec(), None).map(Some)
+    }
+
+    /// Whether the other devices or a contact have yet to be sent a change of the contacts or inboxes.
+    pub(crate) fn has_unsent_changes(&self) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
+                                  WHERE kind IN (?, ?, ?) AND ifnull(is_pending, TRUE))";
+        self.query_value(sql, [UPDATE_KIND.0, URGENT_UPDATE_KIND.0, ADDRESS_KIND.0])
     }
 
     fn load_all_records(&self) -> Result<DeviceUpdate> {
@@ -143,9 +151,11 @@ impl Store {
                    ORDER BY time_ms DESC, sequence DESC LIMIT ?";
         let parameters = (channel.invite.expose_secret(), MAX_MESSAGES_PER_EPOCH);
         let latest = self.query_rows(sql, parameters, |row| <(bool, Option<u64>)>::try_from(row))?;
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ?)";
+        let is_urgent = || self.query_value::<bool>(sql, (channel.invite.expose_secret(), URGENT_UPDATE_KIND.0));
         let time_ms = match latest.get(MAX_MESSAGES_PER_EPOCH as usize - 1) {
             _ if latest.iter().any(|&(is_pending, _)| is_pending) => i64::MAX,
-            Some(&(_, Some(epoch))) => Epoch(epoch).end_time().0.cast_signed(),
+            Some(&(_, Some(epoch))) if !is_urgent()? => Epoch(epoch).end_time().0.cast_signed(),
             _ => 0,
         };
         Ok((Some(*channel.invite.expose_secret()), time_ms))
@@ -193,7 +203,7 @@ impl Store {
         if self.find_current_location()? != previous_location {
             self.execute("UPDATE contacts SET announcement_time_ms = ? WHERE has_acknowledged", [time.0])?;
         }
-        self.enforce_exclusions(now)?;
+        self.enforce_exclusions()?;
         if has_new_contact {
             self.retry_held_messages(now)?;
         }
@@ -261,6 +271,8 @@ impl DeviceUpdate {
     fn is_valid(&self) -> bool {
         let has_valid_name = |record: &ContactRecord| !record.has_chat() || check_chat_name(&record.name).is_ok();
         self.contacts.iter().all(|record| record.is_valid() && has_valid_name(record))
-            && self.inboxes.iter().all(|record| record.secret.len() == 32)
+            && self.inboxes.iter().all(|record| {
+                record.secret.len() == 32 && record.push_seed.len() == if record.is_published { 32 } else { 0 }
+            })
     }
 }

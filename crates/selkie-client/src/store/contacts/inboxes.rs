@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use prost::Message;
-use selkie_protocol::push::PushAddress;
 use selkie_protocol::{Epoch, InboxKey, Network, Timestamp, hash_parts};
 
 use super::devices::DeviceUpdate;
@@ -55,7 +54,7 @@ impl Store {
         self.merge_inbox(&InboxRecord::new(key.expose_secret(), 0, date)).map(drop)
     }
 
-    /// Replaces the current inbox with that of `secret`, and announces it to the contacts that are not blocked.
+    /// Replaces the current inbox with that of `secret`, which [`Self::announce_shared_inbox`] later tells the contacts.
     pub(crate) fn change_inbox(&self, secret: &[u8; 32], now: Timestamp) -> Result<()> {
         self.require_inbox(now)?;
         let sql = "SELECT count(*) FROM inboxes
@@ -67,12 +66,12 @@ impl Store {
             self.query_rows("SELECT record FROM contacts WHERE known_location IS NULL", [], read_record)?;
         let has_ended = |record: &&ContactRecord| matches!(record.standing(), Standing::Blocked | Standing::Removed);
         let ended_ids = records.iter().filter(has_ended).map(ContactRecord::derive_pair_record_id);
-        self.add_successor(secret, ended_ids.collect(), self.get_current_date(now)?, now)
+        self.add_successor(secret, ended_ids.collect(), self.get_current_date(now)?)
     }
 
     /// Blocks the contacts that some inbox excludes. If the current one was made without knowing of all those, it may have
     /// been announced to one, so this replaces it. All devices derive the same successor.
-    pub(super) fn enforce_exclusions(&self, now: Timestamp) -> Result<()> {
+    pub(super) fn enforce_exclusions(&self) -> Result<()> {
         let records = self.load_inbox_records("NOT is_published")?;
         let Some(current) = records.last() else { return Ok(()) };
         let excluded_ids = collect_excluded_ids(&records, BTreeSet::new());
@@ -89,54 +88,73 @@ impl Store {
         }
         let encoded_ids = Vec::from_iter(excluded_ids.iter().flat_map(|id| id.to_le_bytes()));
         let secret = hash_parts("selkie successor inbox v1", &[&current.secret, &encoded_ids]);
-        self.add_successor(&secret, BTreeSet::new(), current.get_date(), now)
+        self.add_successor(&secret, BTreeSet::new(), current.get_date())
     }
 
-    fn add_successor(
-        &self,
-        secret: &[u8; 32],
-        ended_ids: BTreeSet<i64>,
-        date: InviteDate,
-        now: Timestamp,
-    ) -> Result<()> {
+    fn add_successor(&self, secret: &[u8; 32], ended_ids: BTreeSet<i64>, date: InviteDate) -> Result<()> {
         let records = self.load_inbox_records("NOT is_published")?;
         let next_generation = records.last().map_or(0, |current| current.generation.saturating_add(1));
         // With the epoch, it also exceeds that of an inbox which a restored backup lacks.
         let generation = next_generation.max(u32::try_from(date.invite_epoch.0).unwrap_or_default());
         let excluded_ids = collect_excluded_ids(&records, ended_ids);
-        self.add_inbox(&InboxRecord { excluded_ids, ..InboxRecord::new(secret, generation, date) })?;
-        self.execute("UPDATE contacts SET announcement_time_ms = 0", [])?;
-        self.announce_to_outdated(Timestamp(0), Timestamp(0), now).map(drop)
+        self.add_inbox(&InboxRecord { excluded_ids, ..InboxRecord::new(secret, generation, date) }).map(drop)
     }
 
     /// Returns the published address, and creates one from `secret` if there is none.
     pub(crate) fn publish_address(&self, secret: &[u8; 32], now: Timestamp) -> Result<String> {
         self.require_inbox(now)?;
-        let create = || {
-            let record = InboxRecord { is_published: true, ..InboxRecord::new(secret, 0, self.get_current_date(now)?) };
-            self.add_inbox(&record)?;
-            Ok(format_address(&record, self.load_push_address(true)?))
-        };
-        self.find_published_address()?.map_or_else(create, Ok)
+        if let Some(address) = self.find_published_address()? {
+            return Ok(address);
+        }
+        let push_seed = self.find_spare_seed()?.unwrap_or(hash_parts("selkie published handle v1", &[secret]).into());
+        let record =
+            InboxRecord { is_published: true, push_seed, ..InboxRecord::new(secret, 0, self.get_current_date(now)?) };
+        self.add_inbox(&record)?;
+        self.format_address(&record)
     }
 
     pub(crate) fn find_published_address(&self) -> Result<Option<String>> {
-        let (records, push_address) = (self.load_inbox_records("is_published")?, self.load_push_address(true)?);
-        Ok(records.iter().rfind(|record| !record.is_withdrawn).map(|record| format_address(record, push_address)))
+        let record = self.load_published_records()?.into_iter().rfind(|record| !record.is_withdrawn);
+        record.map(|record| self.format_address(&record)).transpose()
+    }
+
+    pub(in crate::store) fn load_published_records(&self) -> Result<Vec<InboxRecord>> {
+        self.load_inbox_records("is_published")
+    }
+
+    fn format_address(&self, record: &InboxRecord) -> Result<String> {
+        let location = Location::new(record.generation, derive_key(record).address());
+        let public_key = CodeKey::derive(&record.secret).compute_public_key();
+        let push_address = self.find_published_push_address(&record.push_seed)?;
+        Ok(ContactCode { location, public_key, push_address, record_key_prefix: Vec::new() }.to_text(ADDRESS_LABEL))
     }
 
     /// Stops reading the published addresses. Two devices can each have made one.
     pub(crate) fn withdraw_address(&self) -> Result<()> {
-        let mut records = self.load_inbox_records("is_published")?.into_iter().filter(|record| !record.is_withdrawn);
+        let mut records = self.load_published_records()?.into_iter().filter(|record| !record.is_withdrawn);
         records.try_for_each(|record| {
             let record = InboxRecord { is_withdrawn: true, ..record };
             self.merge_inbox(&record)?;
-            self.share_urgent_update(&DeviceUpdate { inboxes: vec![record], ..Default::default() })
+            self.share_urgent_update(&DeviceUpdate { inboxes: vec![record], ..Default::default() }).map(drop)
         })
     }
 
     pub(super) fn find_current_location(&self) -> Result<Option<Location>> {
         Ok(self.query_value::<Option<_>>("SELECT max(location) FROM inboxes WHERE NOT is_published", [])?.map(Location))
+    }
+
+    /// Returns the newest inbox that contacts may be told. One whose record has yet to reach the devices' channel would take
+    /// their texts with it if this device were lost.
+    pub(super) fn find_shared_location(&self) -> Result<Option<Location>> {
+        let sql = "SELECT max(location) FROM inboxes WHERE NOT is_published AND NOT EXISTS (
+                       SELECT 1 FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
+                       WHERE outbox_items.uid = update_uid AND ifnull(is_pending OR is_held, TRUE))";
+        Ok(self.query_value::<Option<_>>(sql, [])?.map(Location))
+    }
+
+    /// Returns the inbox to tell the contact of `record`, which is never one from before its creation.
+    pub(super) fn find_offered_location(&self, record: &ContactRecord) -> Result<Option<Location>> {
+        Ok(self.find_shared_location()?.max(record.first_own_location.as_slice().try_into().ok().map(Location)))
     }
 
     pub(super) fn is_own_location(&self, location: Location) -> Result<bool> {
@@ -150,7 +168,10 @@ impl Store {
 
     fn add_inbox(&self, record: &InboxRecord) -> Result<Location> {
         let location = self.merge_inbox(record)?;
-        self.share_update(&DeviceUpdate { inboxes: vec![record.clone()], ..Default::default() }, None)?;
+        let uid = self.share_urgent_update(&DeviceUpdate { inboxes: vec![record.clone()], ..Default::default() })?;
+        // Every device derives the first inbox.
+        let sql = "UPDATE inboxes SET update_uid = ? WHERE location = ? AND ? > 0";
+        self.execute(sql, (uid.map(|uid| uid.0), location.0, record.generation))?;
         Ok(location)
     }
 
@@ -162,9 +183,7 @@ impl Store {
         let mut merged = stored.clone().unwrap_or_else(|| record.clone());
         merged.first_epoch = merged.first_epoch.min(record.first_epoch);
         merged.invite_epoch = merged.invite_epoch.min(record.invite_epoch);
-        if record.is_withdrawn && !std::mem::replace(&mut merged.is_withdrawn, true) {
-            self.replace_published_handle()?;
-        }
+        merged.is_withdrawn |= record.is_withdrawn;
         if stored.as_ref() != Some(&merged) {
             let id = self.merge_hidden_channel(
                 &Invite::from_bytes(*key.expose_secret()),
@@ -174,6 +193,9 @@ impl Store {
             let sql = "INSERT INTO inboxes (channel_id, record, location, is_published) VALUES (?1, ?2, ?3, ?4)
                        ON CONFLICT (channel_id) DO UPDATE SET record = ?2";
             self.execute(sql, (id.0, merged.encode_to_vec(), location.0, merged.is_published))?;
+            if merged.is_published {
+                self.update_published_handles(self.load_verified_time()?.unwrap_or_default())?;
+            }
         }
         Ok(location)
     }
@@ -216,10 +238,4 @@ impl Store {
 fn collect_excluded_ids(records: &[InboxRecord], mut ids: BTreeSet<i64>) -> Vec<i64> {
     ids.extend(records.iter().flat_map(|record| &record.excluded_ids));
     ids.into_iter().take(MAX_CONTACTS).collect()
-}
-
-fn format_address(record: &InboxRecord, push_address: Option<PushAddress>) -> String {
-    let location = Location::new(record.generation, derive_key(record).address());
-    let public_key = CodeKey::derive(&record.secret).compute_public_key();
-    ContactCode { location, public_key, push_address, record_key_prefix: Vec::new() }.to_text(ADDRESS_LABEL)
 }

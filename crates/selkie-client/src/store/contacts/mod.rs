@@ -29,7 +29,7 @@ use crate::contact::code::{ContactCode, INVITE_LABEL, Location};
 use crate::contact::record::{ContactRecord, Role, Standing, derive_contact_id};
 use crate::destination::Destination;
 use crate::invite::InviteDate;
-use crate::{Contact, ContactState, Error, EstablishedContact, Invite, ItemKind, MAX_CONTACTS, Result};
+use crate::{Contact, ContactState, Error, EstablishedContact, Invite, ItemKind, MAX_CONTACTS, MessageUid, Result};
 
 const SELECT_CONTACTS: &str = "SELECT record, channel_id FROM contacts";
 
@@ -167,7 +167,7 @@ impl Store {
         };
         let introduced = match record.get_state() {
             ContactState::Active => None,
-            _ => self.find_current_location()?.and_then(|location| record.build_introduction(location)),
+            _ => self.find_offered_location(&record)?.and_then(|location| record.build_introduction(location)),
         };
         let (introduction, code_location) = introduced.unzip();
         let location = record.get_location().or(code_location);
@@ -221,7 +221,7 @@ impl Store {
     /// Like [`Self::merge_and_share`], for a change of who may wake the other devices.
     fn merge_and_share_urgently(&self, record: &ContactRecord) -> Result<()> {
         let Some(merged) = self.merge_contact(record)? else { return Ok(()) };
-        self.share_urgent_update(&DeviceUpdate { contacts: vec![merged], ..Default::default() })
+        self.share_urgent_update(&DeviceUpdate { contacts: vec![merged], ..Default::default() }).map(drop)
     }
 
     /// Merges `record` into the stored one, and brings the chat and the outbox in line. Returns the result if that is new.
@@ -295,14 +295,19 @@ impl Store {
     }
 
     /// Queues an item that is due at once.
-    fn enqueue_contact_item(&self, chat: &Invite, kind: ItemKind, content: &[u8], key: Option<&[u8]>) -> Result<()> {
+    fn enqueue_contact_item(
+        &self,
+        chat: &Invite,
+        kind: ItemKind,
+        content: &[u8],
+        key: Option<&[u8]>,
+    ) -> Result<MessageUid> {
         // It differs from that of an equal item which is part of a message already.
         let sequence: i64 = self.query_value("SELECT ifnull(max(sequence), 0) FROM outbox", [])?;
         let owner_key = self.load_registered_member()?.identity.owner_key;
         let parts = [owner_key.expose_seed(), chat.expose_secret(), &sequence.to_le_bytes()[..], &[kind.0], content];
         let nonce = take_prefix(&hash_parts("selkie contact item nonce v1", &parts));
         self.enqueue_item(chat, NewItem { kind, content, due_time: Timestamp(0), replacement_key: key }, nonce)
-            .map(drop)
     }
 
     /// Does what is due for the contacts, once the phone has read all that it can. Returns whether the channels or the

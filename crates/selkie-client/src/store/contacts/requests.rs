@@ -110,7 +110,7 @@ impl Store {
         let sql = "SELECT record FROM requests JOIN contacts ON contacts.id = invite_id JOIN channels ON channels.id = channel_id
                    WHERE requests.id = ? AND name = ? AND hint_key IS NULL AND known_location IS NOT NULL";
         let record = match self.query_optional(sql, (record.id, name), read_record)? {
-            Some(invite) => self.bind_invite(invite, record, now)?,
+            Some(invite) => self.bind_invite(invite, record)?,
             None => {
                 self.add_contact(&record)?;
                 self.announce_address(&record, now)?;

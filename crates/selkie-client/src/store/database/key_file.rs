@@ -19,7 +19,7 @@ const KEY_TABLES: [(&str, &str); 8] = [
     ("contacts", "id, channel_id, hint_key, code_hint_key, known_location, has_acknowledged, record"),
     ("inboxes", "channel_id, location, is_published, end_epoch, record"),
     ("push_device", "id, record_seed, gateway_id, secret, state, endpoint"),
-    ("push_handles", "slot, generation, is_published, handle, min_interval_s, creation_time_ms, retirement_time_ms"),
+    ("push_handles", "slot, generation, shared_seed, handle, min_interval_s, creation_time_ms, retirement_time_ms"),
 ];
 
 /// Makes `connection` note its changes of the [`KEY_TABLES`] for [`save_changed_keys`]. After a failure it can be called again.

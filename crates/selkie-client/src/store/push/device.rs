@@ -9,21 +9,51 @@ use crate::{PushState, Result, Store};
 
 #[derive(Clone)]
 pub(crate) struct PushDevice {
+    /// Never [`PushState::Testing`].
     pub state: PushState,
     pub gateway_id: GatewayId,
     pub secret: DeviceSecret,
-    /// The one that is tested or in use. It is empty once the user has disabled push.
+    /// It is empty once the user has disabled push.
     pub endpoint: wire::PushEndpoint,
     pub cursor: PushCursor,
 }
 
+/// An endpoint whose test push is awaited. It replaces the [`PushDevice`]'s only when that arrives.
+pub(crate) struct PushTest {
+    pub gateway_id: GatewayId,
+    pub secret: DeviceSecret,
+    pub endpoint: wire::PushEndpoint,
+    /// That of the membership proof.
+    pub nullifier: Vec<u8>,
+}
+
 impl Store {
+    pub(crate) fn load_push_test(&self) -> Result<Option<PushTest>> {
+        self.query_optional("SELECT gateway_id, secret, endpoint, nullifier FROM push_tests", [], |row| {
+            Ok(PushTest {
+                gateway_id: GatewayId(row.get(0)?),
+                secret: DeviceSecret::from_bytes(row.get_ref(1)?.as_blob()?).map_err(FromSqlError::other)?,
+                endpoint: Message::decode(row.get_ref(2)?.as_blob()?).map_err(FromSqlError::other)?,
+                nullifier: row.get(3)?,
+            })
+        })
+    }
+
+    pub(crate) fn save_push_test(&self, PushTest { gateway_id, secret, endpoint, nullifier }: &PushTest) -> Result<()> {
+        let sql = "INSERT OR REPLACE INTO push_tests VALUES (0, ?, ?, ?, ?)";
+        self.execute(sql, (gateway_id.0, secret.expose_bytes(), endpoint.encode_to_vec(), nullifier)).map(drop)
+    }
+
+    pub(crate) fn delete_push_test(&self) -> Result<()> {
+        self.execute("DELETE FROM push_tests", []).map(drop)
+    }
+
     /// Returns `None` until push is first enabled.
     pub(crate) fn load_push_device(&self) -> Result<Option<PushDevice>> {
         let sql = "SELECT state, gateway_id, secret, endpoint, cursor_time_ms, cursor_number FROM push_device";
         self.query_optional(sql, [], |row| {
             let name = row.get_ref(0)?.as_str()?;
-            let mut states = [PushState::Disabled, PushState::Testing, PushState::Enabled].into_iter();
+            let mut states = [PushState::Disabled, PushState::Enabled].into_iter();
             Ok(PushDevice {
                 state: states.find(|state| state.name() == name).ok_or(FromSqlError::InvalidType)?,
                 gateway_id: GatewayId(row.get(1)?),

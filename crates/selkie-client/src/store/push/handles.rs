@@ -1,14 +1,14 @@
 //! This device's handles. The table holds what the gateway is to have, and [`Store::list_handle_settings`] is its request.
 //!
 //! The *current* handle is shared in the chats. A replaced one is *retired*, and works until the chats have had time to read
-//! its successor. A handle whose wake-ups match no unmuted chat is throttled and replaced. The *published*
-//! handle is part of the published address, so that strangers learn no other.
+//! its successor. A handle whose wake-ups match no unmuted chat is throttled and replaced. A *published*
+//! handle is part of a published address, so that strangers learn no other. All of the member's devices register it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selkie_protocol::push::{GatewayId, Handle, MAX_HANDLES, PushAddress};
-use selkie_protocol::{Timestamp, wire};
+use selkie_protocol::{Timestamp, hash_parts, wire};
 
 use crate::{Result, Store};
 
@@ -17,8 +17,8 @@ const DAY: Duration = Duration::from_secs(86_400);
 const MAX_UNWANTED_WAKES: u32 = 8;
 /// An abused handle is replaced at most this often, because that takes an id in every chat.
 const MIN_HANDLE_LIFETIME: Duration = DAY;
-/// The least time between the pushes of an abused handle, while it is current and otherwise. The published handle starts
-/// with the first.
+/// The least time between the pushes of an abused handle, before and after all chats were told of its successor. A published
+/// handle starts with the first.
 const CURRENT_INTERVAL_S: u32 = 60;
 const RETIRED_INTERVAL_S: u32 = 900;
 /// How long a retired handle works after the last chat was told of its successor.
@@ -26,23 +26,35 @@ const RETIREMENT_PERIOD: Duration = Duration::from_secs(7 * 86_400);
 const CURRENT_HANDLE: &str = "push_handles WHERE NOT is_published AND retirement_time_ms IS NULL";
 
 impl Store {
-    /// Returns the address for the published address if `is_published`, and otherwise that for the chats.
-    pub(crate) fn load_push_address(&self, is_published: bool) -> Result<Option<PushAddress>> {
+    /// Returns the address for the chats.
+    pub(crate) fn load_push_address(&self) -> Result<Option<PushAddress>> {
         // Until the gateway has named a new handle, its predecessor stays in use.
         let sql =
-            "SELECT gateway_id, handle FROM push_handles, push_device WHERE is_published = ? AND handle IS NOT NULL
+            "SELECT gateway_id, handle FROM push_handles, push_device WHERE NOT is_published AND handle IS NOT NULL
                    AND NOT (state = 'disabled' AND endpoint = x'') ORDER BY generation DESC";
-        self.query_optional(sql, [is_published], |row| {
+        self.query_optional(sql, [], |row| {
             Ok(PushAddress { gateway_id: GatewayId(row.get(0)?), handle: Handle(row.get(1)?) })
         })
     }
 
-    /// Adds the current and the published handle at `time`, unless they exist.
+    /// Returns the address of the published handle with `seed` at this device's gateway, or else at another device's.
+    pub(in crate::store) fn find_published_push_address(&self, seed: &[u8]) -> Result<Option<PushAddress>> {
+        let other_address = self.list_other_devices()?.pop().map(|(_, address)| address);
+        let address = self.load_push_address()?.or(other_address);
+        Ok(address.map(|address| PushAddress { handle: Handle::from_shared_seed(seed), ..address }))
+    }
+
+    /// Returns the seed of the published handle that waits for an address. Call it only while none is published.
+    pub(in crate::store) fn find_spare_seed(&self) -> Result<Option<Vec<u8>>> {
+        self.query_optional("SELECT shared_seed FROM push_handles WHERE is_published", [], |row| row.get(0))
+    }
+
+    /// Adds the current and the published handles at `time`, unless they exist.
     pub(crate) fn add_push_handles(&self, time: Timestamp) -> Result<()> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM push_handles WHERE is_published = ? AND retirement_time_ms IS NULL)";
-        [false, true].into_iter().try_for_each(|is_published| {
-            if self.query_value(sql, [is_published])? { Ok(()) } else { self.insert_handle(is_published, time) }
-        })
+        if !self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM {CURRENT_HANDLE})"), [])? {
+            self.insert_handle(None, time)?;
+        }
+        self.update_published_handles(time)
     }
 
     /// Replaces the current handle, because a contact that knows it was blocked.
@@ -50,12 +62,28 @@ impl Store {
         self.retire_handle(self.load_verified_time()?.unwrap_or_default())
     }
 
-    /// Deletes the handle of a withdrawn address, and adds one for the next.
-    pub(in crate::store) fn replace_published_handle(&self) -> Result<()> {
-        let sql = "SELECT slot FROM push_handles WHERE is_published";
-        let Some(slot) = self.query_optional(sql, [], |row| row.get::<_, u8>(0))? else { return Ok(()) };
-        self.insert_handle(true, self.load_verified_time()?.unwrap_or_default())?;
-        self.execute("DELETE FROM push_handles WHERE slot = ?", [slot]).map(drop)
+    /// Leaves one published handle for each address, or else a spare one, so that a new address wakes this device at once.
+    pub(in crate::store) fn update_published_handles(&self, time: Timestamp) -> Result<()> {
+        if !self.query_value("SELECT EXISTS (SELECT 1 FROM push_handles)", [])? {
+            return Ok(());
+        }
+        let records = self.load_published_records()?;
+        let live_records = records.iter().filter(|record| !record.is_withdrawn);
+        let mut expected_seeds = Vec::from_iter(live_records.map(|record| record.push_seed.clone()));
+        let sql = "SELECT shared_seed FROM push_handles WHERE is_published";
+        let seeds: Vec<Vec<u8>> = self.query_rows(sql, [], |row| row.get(0))?;
+        if expected_seeds.is_empty() {
+            let spare_seed = seeds.iter().find(|&seed| records.iter().all(|record| record.push_seed != *seed));
+            let parts = [&self.load_record_seed()?[..], &time.0.to_le_bytes(), &records.len().to_le_bytes()];
+            expected_seeds.push(spare_seed.cloned().unwrap_or(hash_parts("selkie spare handle v1", &parts).into()));
+        }
+        for seed in expected_seeds.iter().filter(|seed| !seeds.contains(seed)) {
+            self.insert_handle(Some(seed), time)?;
+        }
+        seeds.iter().filter(|seed| !expected_seeds.contains(seed)).try_for_each(|seed| {
+            self.execute("DELETE FROM push_handles WHERE shared_seed = ?", [seed])?;
+            self.mark_handles_changed()
+        })
     }
 
     /// Stores the current `handle` of a registration that a bulk load has put at the gateway, in slot 0 and generation 0.
@@ -68,16 +96,13 @@ impl Store {
     /// Retires the current handle at `time`, if there is one, and adds its successor.
     fn retire_handle(&self, time: Timestamp) -> Result<()> {
         let sql = format!(
-            "UPDATE push_handles SET retirement_time_ms = ?, min_interval_s = iif(min_interval_s, {RETIRED_INTERVAL_S}, 0)
-             WHERE slot IN (SELECT slot FROM {CURRENT_HANDLE} AND handle IS NOT NULL)"
+            "UPDATE push_handles SET retirement_time_ms = ? WHERE slot IN (SELECT slot FROM {CURRENT_HANDLE} AND handle IS NOT NULL)"
         );
-        self.run_transaction(
-            || if self.execute(&sql, [time.0])? > 0 { self.insert_handle(false, time) } else { Ok(()) },
-        )
+        self.run_transaction(|| if self.execute(&sql, [time.0])? > 0 { self.insert_handle(None, time) } else { Ok(()) })
     }
 
     /// The generation comes from `time`, so that a restored backup does not get an abandoned handle again.
-    fn insert_handle(&self, is_published: bool, time: Timestamp) -> Result<()> {
+    fn insert_handle(&self, shared_seed: Option<&[u8]>, time: Timestamp) -> Result<()> {
         let sql = "DELETE FROM push_handles WHERE (SELECT count(*) FROM push_handles) >= ? AND slot =
                    (SELECT slot FROM push_handles WHERE retirement_time_ms IS NOT NULL ORDER BY generation)";
         self.execute(sql, [MAX_HANDLES])?;
@@ -86,9 +111,10 @@ impl Store {
             self.query_rows("SELECT slot FROM push_handles ORDER BY generation", [], |row| row.get(0))?;
         let first_slot = slots.last().map_or(0, |slot| slot.wrapping_add(1));
         let slot = (0..=u8::MAX).map(|offset| first_slot.wrapping_add(offset)).find(|slot| !slots.contains(slot));
-        let sql = "INSERT INTO push_handles (slot, generation, is_published, creation_time_ms, min_interval_s)
-                   SELECT ?1, max(ifnull(max(generation) + 1, 0), ?3 / 60000), ?2, ?3, iif(?2, ?4, 0) FROM push_handles";
-        self.execute(sql, (slot, is_published, time.0, CURRENT_INTERVAL_S))?;
+        let sql = "INSERT INTO push_handles (slot, generation, shared_seed, handle, creation_time_ms, min_interval_s)
+                   SELECT ?1, max(ifnull(max(generation) + 1, 0), ?4 / 60000), ?2, ?3, ?4, iif(?2 IS NULL, 0, ?5) FROM push_handles";
+        let handle = shared_seed.map(|seed| Handle::from_shared_seed(seed).0);
+        self.execute(sql, (slot, shared_seed, handle, time.0, CURRENT_INTERVAL_S))?;
         self.mark_handles_changed()
     }
 
@@ -104,8 +130,8 @@ impl Store {
                    unwanted_time_ms = ? WHERE slot = ?";
         self.execute(sql, ((time - DAY).0, time.0, slot))?;
         let sql = format!(
-            "UPDATE push_handles SET min_interval_s = iif(retirement_time_ms IS NULL AND NOT is_published, {CURRENT_INTERVAL_S},
-             {RETIRED_INTERVAL_S}) WHERE min_interval_s = iif(is_published, {CURRENT_INTERVAL_S}, 0) AND unwanted_count >= {MAX_UNWANTED_WAKES}"
+            "UPDATE push_handles SET min_interval_s = iif(is_published, {RETIRED_INTERVAL_S}, {CURRENT_INTERVAL_S})
+             WHERE min_interval_s = iif(is_published, {CURRENT_INTERVAL_S}, 0) AND unwanted_count >= {MAX_UNWANTED_WAKES}"
         );
         if self.execute(&sql, [])? > 0 {
             self.mark_handles_changed()?;
@@ -128,12 +154,20 @@ impl Store {
         if !self.query_value("SELECT EXISTS (SELECT 1 FROM push_handles WHERE retirement_time_ms IS NOT NULL)", [])? {
             return Ok(());
         }
-        if self.count_unshared_chats(time)? > 0 {
+        let sql = format!("SELECT EXISTS (SELECT 1 FROM {CURRENT_HANDLE} AND handle IS NULL)");
+        if self.query_value(&sql, [])? || self.count_unshared_chats(time)? > 0 {
             let sql = "UPDATE push_handles SET retirement_time_ms = ?1 WHERE retirement_time_ms < ?1 - 3600000";
             return self.execute(sql, [time.0]).map(drop);
         }
+        let sql =
+            "UPDATE push_handles SET min_interval_s = ? WHERE retirement_time_ms IS NOT NULL AND min_interval_s = ?";
+        let throttled_count = self.execute(sql, [RETIRED_INTERVAL_S, CURRENT_INTERVAL_S])?;
         let sql = "DELETE FROM push_handles WHERE retirement_time_ms < ?";
-        if self.execute(sql, [(time - RETIREMENT_PERIOD).0])? > 0 { self.mark_handles_changed() } else { Ok(()) }
+        if throttled_count + self.execute(sql, [(time - RETIREMENT_PERIOD).0])? > 0 {
+            self.mark_handles_changed()
+        } else {
+            Ok(())
+        }
     }
 
     fn mark_handles_changed(&self) -> Result<()> {
@@ -146,8 +180,10 @@ impl Store {
     }
 
     pub(crate) fn list_handle_settings(&self) -> Result<Vec<wire::HandleSetting>> {
-        self.query_rows("SELECT slot, generation, min_interval_s FROM push_handles ORDER BY slot", [], |row| {
-            Ok(wire::HandleSetting { slot: row.get(0)?, generation: row.get(1)?, min_interval_s: row.get(2)? })
+        let sql = "SELECT slot, generation, min_interval_s, ifnull(shared_seed, x'') FROM push_handles ORDER BY slot";
+        self.query_rows(sql, [], |row| {
+            let (slot, generation, min_interval_s, shared_seed): (_, _, _, Vec<u8>) = row.try_into()?;
+            Ok(wire::HandleSetting { slot, generation, min_interval_s, shared_seed: shared_seed.into() })
         })
     }
 

@@ -11,5 +11,5 @@ mod tokens;
 mod wakes;
 
 pub(crate) use chats::ExportedPushChat;
-pub(crate) use device::PushDevice;
+pub(crate) use device::{PushDevice, PushTest};
 pub(crate) use wakes::{Target, WakePlan};

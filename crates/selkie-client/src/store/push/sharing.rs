@@ -17,7 +17,7 @@ use super::records::{MAX_TIME_LEAD, Origin, RECORD_LIFETIME};
 use crate::identity::derive_uid_key;
 use crate::push::record::{RECORD_BYTES, RECORD_KIND, Record, Statement, derive_key};
 use crate::store::{ChannelId, NewItem};
-use crate::{Invite, MAX_ITEM_BYTES, Result, Store};
+use crate::{Invite, MAX_ITEM_BYTES, MessageUid, Result, Store};
 
 /// A record of this age is signed again. The new one waits as long again for a direct text or a repeat to carry it.
 const REFRESH_AGE: Duration = Duration::from_secs(RECORD_LIFETIME.as_secs() / 3);
@@ -70,6 +70,28 @@ impl Store {
         })
     }
 
+    /// Runs `delete`, which erases the group of `invite`, and then queues the withdrawal of this device's record there, if the
+    /// group can have one. The outbox keeps the group's secret until that is accepted.
+    pub(in crate::store) fn leave_push_chat(&self, invite: &Invite, delete: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Some(chat) = self.find_push_chat("secret", invite.expose_secret())? else { return delete() };
+        let sql = "SELECT record FROM push_records WHERE channel_id = ? AND origin = 'device'";
+        let shared = self.query_optional(sql, [chat.id.0], |row| Ok(Record(row.get(0)?).read_statement()))?;
+        let Some(Statement { time, .. }) = shared else { return delete() };
+        // A record that a later join signs has a later time.
+        let statement = Statement { time: time + Duration::from_millis(1), first_epoch: Epoch(0), address: None };
+        let update = Update { chat, statement, due_time: Timestamp(0) };
+        let record = self.sign_record(&update, time)?;
+        delete()?;
+        self.enqueue_records(&update.chat, &record.0, OWN_KEY, update.due_time, time)
+    }
+
+    /// Deletes the accepted message `uid`, and with it the group's secret, if it is the withdrawal from a group that was left.
+    pub(in crate::store) fn delete_withdrawal(&self, uid: MessageUid) -> Result<()> {
+        let sql = "DELETE FROM outbox WHERE uid = ? AND channel_secret NOT IN (SELECT secret FROM channels)
+                   AND EXISTS (SELECT 1 FROM outbox_items WHERE message_sequence = outbox.sequence AND kind = ?)";
+        self.execute(sql, (uid.0, RECORD_KIND.0)).map(drop)
+    }
+
     /// Records that every chat has this device's current address, without sending it.
     pub(crate) fn mark_push_address_shared(&self, time: Timestamp) -> Result<()> {
         self.list_updates(None, time)?.iter().try_for_each(|update| self.sign_record(update, time).map(drop))
@@ -91,7 +113,7 @@ impl Store {
         if !self.query_value("SELECT EXISTS (SELECT 1 FROM push_device)", [])? {
             return Ok(Vec::new());
         }
-        let (own_address, mut updates) = (self.load_push_address(false)?, Vec::new());
+        let (own_address, mut updates) = (self.load_push_address()?, Vec::new());
         let chats = match invite {
             Some(invite) => {
                 Vec::from_iter(self.find_push_chat("secret", invite.expose_secret())?.filter(PushChat::is_direct))
@@ -125,7 +147,7 @@ impl Store {
     /// Returns the address for the invite code of `chat`, and the prefix of the key whose record replaces it. A device
     /// without push names another of the member's.
     pub(in crate::store) fn find_invite_address(&self, chat: &Invite) -> Result<(Option<PushAddress>, Vec<u8>)> {
-        let device = match self.load_push_address(false)? {
+        let device = match self.load_push_address()? {
             Some(address) => Some((derive_key(&*self.load_record_seed()?, &DEVICE_SCOPE), address)),
             None => self.list_other_devices()?.pop(),
         };
@@ -134,7 +156,7 @@ impl Store {
     }
 
     /// Returns the key and address of each of the member's other devices that has push, the most recently signed last.
-    fn list_other_devices(&self) -> Result<Vec<([u8; 32], PushAddress)>> {
+    pub(super) fn list_other_devices(&self) -> Result<Vec<([u8; 32], PushAddress)>> {
         let sql = "SELECT record FROM push_records WHERE channel_id = (SELECT id FROM channels WHERE kind = 'devices')
                    AND origin = 'member' ORDER BY time_ms";
         let records = self.query_rows(sql, [], |row| row.get(0).map(Record))?;
@@ -162,7 +184,7 @@ impl Store {
         Ok(())
     }
 
-    fn load_record_seed(&self) -> Result<Zeroizing<[u8; 32]>> {
+    pub(super) fn load_record_seed(&self) -> Result<Zeroizing<[u8; 32]>> {
         self.query_value("SELECT record_seed FROM push_device", []).map(Zeroizing::new)
     }
 

@@ -51,7 +51,7 @@ impl Device {
     }
 
     fn get_address(&self) -> PushAddress {
-        self.store.load_push_address(false).unwrap().unwrap()
+        self.store.load_push_address().unwrap().unwrap()
     }
 
     fn list_recipients(&self) -> Vec<PushAddress> {
@@ -233,15 +233,21 @@ fn abused_handle_is_throttled_replaced_at_most_daily_and_deleted_after_a_week() 
     device.receive_wakes(TIME, 0, b"unknown", 1);
     assert_eq!(
         (device.store.has_unsent_handles().unwrap(), device.list_intervals()),
-        (true, vec![(0, 900), (1, 60), (2, 0)])
+        (true, vec![(0, 60), (1, 60), (2, 0)])
     );
+    // The chats have only the old handle until they are told.
+    device.send_due_items(TIME, &[&member]);
     device.answer_handles();
     device.send_due_items(TIME, &[&member]);
+    assert_eq!(device.list_intervals()[0], (0, 60));
     assert!(member.list_recipients() == [device.get_address()] && device.get_address() != first_address);
+    device.send_due_items(TIME, &[&member]);
 
     device.store.set_muted("friends", true).unwrap();
     assert_eq!(device.receive_wakes(TIME, 2, &secret, 8), 0);
     assert_eq!(device.list_intervals(), [(0, 900), (1, 60), (2, 60)]);
+    device.send_due_items(TIME + DAY, &[]);
+    device.answer_handles();
     device.send_due_items(TIME + DAY, &[]);
     assert_eq!(device.list_intervals(), [(0, 900), (1, 60), (2, 900), (3, 0)]);
     device.send_due_items(TIME + 9 * DAY, &[]);

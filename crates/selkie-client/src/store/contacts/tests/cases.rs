@@ -303,6 +303,57 @@ fn restored_backup_gets_the_texts_of_an_inbox_that_it_lacks() {
 }
 
 #[test]
+fn contact_learns_no_inbox_that_only_a_lost_device_knows() {
+    let (mut phones, [alice, bob, _]) = create_triangle();
+    let laptop = phones.add_device(alice);
+    phones.run(&[laptop, alice, laptop]);
+    phones.change_inbox(alice).unwrap();
+    // The network accepts all of the phone's messages but those for the devices' channel.
+    let device_channel = phones.stores[alice].find_device_channel().unwrap().unwrap().invite;
+    let sql = "UPDATE outbox_items SET due_time_ms = 1 << 62 WHERE channel_secret = ?";
+    phones.stores[alice].execute(sql, [device_channel.expose_secret()]).unwrap();
+    phones.run(&[alice, bob]);
+    assert!(phones.stores[alice].has_unsent_changes().unwrap());
+    phones.send(bob, "alice", "hello");
+    phones.run(&[bob, laptop]);
+    assert_eq!(phones.take_lines(laptop), ["bob: hello"]);
+}
+
+#[test]
+fn block_does_not_wait_for_the_next_epoch_of_the_devices_channel() {
+    let (mut phones, [alice, bob, _]) = create_triangle();
+    let laptop = phones.add_device(alice);
+    for _ in 0..2 {
+        phones.send(alice, "carol", "copied");
+        phones.flush(alice);
+    }
+    phones.stores[alice].end_contact("bob", Standing::Blocked).unwrap();
+    phones.flush(alice);
+    assert!(!phones.stores[alice].has_unsent_changes().unwrap());
+    phones.run(&[laptop]);
+    phones.send(bob, "alice", "unwanted");
+    phones.run(&[bob, laptop]);
+    assert_eq!(phones.take_lines(laptop), ["carol> copied"; 2]);
+}
+
+#[test]
+fn block_that_a_withdrawal_has_stopped_reaches_the_other_device_after_the_refund() {
+    let (mut phones, [alice, ..]) = create_triangle();
+    let laptop = phones.add_device(alice);
+    phones.run(&[laptop, alice, laptop]);
+    let store = &phones.stores[alice];
+    store.end_contact("bob", Standing::Blocked).unwrap();
+    store.enqueue_silent_message(phones.time).unwrap();
+    store.abandon_pending(&selkie_protocol::Rejection::malformed("removed"), false).unwrap();
+    let successor = store.load_registered_member().unwrap().identity.derive_successor();
+    for device in [alice, laptop] {
+        phones.stores[device].save_member(&Member::new(successor.clone(), DeviceState::Active, 0)).unwrap();
+    }
+    phones.run(&[alice, laptop]);
+    assert_eq!(phones.stores[laptop].find_contact("bob").unwrap().get_state(), ContactState::Blocked);
+}
+
+#[test]
 fn contact_that_keeps_claiming_a_lost_inbox_gets_each_text_repeated_once() {
     let ((mut phones, [alice, bob, _]), home) = (create_triangle(), tempfile::tempdir().unwrap());
     phones.stores[alice].write_backup(&home.path().join("backup.sqlite")).unwrap();

@@ -148,7 +148,10 @@ impl Model {
             }
             let Some(channel) = self.phones.stores[device].find_device_channel().unwrap() else { continue };
             let is_copy = |message: &&StoredMessage| {
-                message.sender == device && message.tag == channel.invite.derive_tag(message.epoch)
+                let content = channel.invite.decrypt_content(message.epoch, &message.ciphertext);
+                let is_routine =
+                    |content: crate::Content| content.items.iter().all(|item| item.kind != URGENT_UPDATE_KIND);
+                message.sender == device && content.is_some_and(is_routine)
             };
             let epochs = Vec::from_iter(self.phones.messages.iter().filter(is_copy).map(|message| message.epoch));
             assert!(epochs.windows(3).all(|window| window[0] != window[2]), "device {device} exceeds two ids");

@@ -203,6 +203,8 @@ CREATE TABLE inboxes (
     -- The epochs with a message that held_messages had no room for, and whether a key has arrived since.
     skipped_epochs BLOB NOT NULL DEFAULT x'',
     needs_rereading INTEGER NOT NULL DEFAULT 0,
+    -- If this device has created the inbox, the item that tells the others.
+    update_uid BLOB,
     record BLOB NOT NULL
 ) STRICT;
 -- Introductions that have not become contacts. The id is that of the chat's secret.
@@ -282,7 +284,7 @@ CREATE TABLE push_device (
     record_seed BLOB NOT NULL,
     gateway_id INTEGER NOT NULL,
     secret BLOB NOT NULL,
-    -- PushState describes the values.
+    -- 'enabled' or 'disabled'.
     state TEXT NOT NULL DEFAULT 'disabled',
     endpoint BLOB NOT NULL DEFAULT x'',
     -- The newest push that was handled.
@@ -290,10 +292,20 @@ CREATE TABLE push_device (
     cursor_number INTEGER NOT NULL DEFAULT 0,
     has_unsent_handles INTEGER NOT NULL DEFAULT 1
 ) STRICT;
+-- At most one row: the endpoint whose test push is awaited. push_device keeps working meanwhile.
+CREATE TABLE push_tests (
+    id INTEGER PRIMARY KEY,
+    gateway_id INTEGER NOT NULL,
+    secret BLOB NOT NULL,
+    endpoint BLOB NOT NULL,
+    nullifier BLOB NOT NULL
+) STRICT;
 CREATE TABLE push_handles (
     slot INTEGER PRIMARY KEY,
     generation INTEGER NOT NULL,
-    is_published INTEGER NOT NULL DEFAULT 0,
+    -- Set for the handle of a published address, which all devices of the member have.
+    shared_seed BLOB,
+    is_published INTEGER GENERATED ALWAYS AS (shared_seed IS NOT NULL),
     -- NULL until the gateway has named it.
     handle BLOB,
     min_interval_s INTEGER NOT NULL DEFAULT 0,
