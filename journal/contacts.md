@@ -74,7 +74,16 @@ device has answered would spare exports that serve as backups, but the first cop
 At first only an export created that channel. The original of a copied home then stopped receiving once the copy had changed the inbox. Now every home with an inbox
 reads it and writes its changes there, so an invite takes an id. In the `costs` tests the idle hour stayed at 55,883 bytes, and the returns after 15 minutes and 8 hours rose from 62 to 64 KB and from
 481 to 488 KB. Copies of texts start when a home exports, imports, finds its database copied or restored, or reads an item that it has not sent. It then also copies its retained texts.
-A home without an inbox does not read the channel, which would cost every user of channels alone a tag. That leaves a known issue.
+
+A home that is copied before its first contact has no reason to read that channel. Three remedies were considered:
+
+| Option | Result |
+|---|---|
+| Every member's home reads it | Built and withdrawn. An idle hour with churn took 44.3 KB against a budget of 40, a catch-up of one channel 8 reads instead of 5, and each copy an id to announce itself. |
+| The first invite is announced in a group | The contact could tell by the time that the member is in that group. |
+| **A home reads it from its first call about contacts, back to its registration** | An app with channels alone pays nothing. The program makes that call for any unknown name. |
+
+An app that never lists contacts, although its copy gains some, remains a known issue.
 
 ## Changing the inbox
 

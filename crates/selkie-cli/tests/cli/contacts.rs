@@ -82,3 +82,21 @@ async fn contacts_chat_across_devices_a_block_and_a_change_of_the_inbox() {
     assert_eq!(workspace.run_json("--home bob status").await["unread_count"], 0);
     devnet.stop(Signal::TERM).await;
 }
+
+#[tokio::test]
+async fn home_that_was_copied_before_its_first_contact_gets_the_texts_of_the_copys_contact() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["alice", "bob"]).await;
+    std::fs::create_dir(workspace.join("copy")).unwrap();
+    for entry in std::fs::read_dir(workspace.join("alice")).unwrap().map(Result::unwrap) {
+        if entry.file_type().unwrap().is_file() {
+            std::fs::copy(entry.path(), workspace.join("copy").join(entry.file_name())).unwrap();
+        }
+    }
+    let code = workspace.run("--home copy contact invite bob").await;
+    workspace.run(&format!("--home bob contact accept alice {code}")).await;
+    workspace.run("--home bob send alice hello").await;
+    assert_eq!(workspace.run("--home alice listen bob --count 1").await, "hello");
+    devnet.stop(Signal::TERM).await;
+}

@@ -36,7 +36,8 @@ impl Store {
 
     /// Takes the time of a checkpoint, or the freeze time of an epoch that two relays have completed.
     pub(crate) fn record_verified_time(&self, time: Timestamp) -> Result<()> {
-        self.execute("UPDATE device SET verified_time_ms = ?1 WHERE ifnull(verified_time_ms, 0) < ?1", [time.0])
-            .map(drop)
+        let sql = "UPDATE device SET verified_time_ms = ?1, first_verified_time_ms = ifnull(first_verified_time_ms, ?1)
+                   WHERE ifnull(verified_time_ms, 0) < ?1";
+        self.execute(sql, [time.0]).map(drop)
     }
 }

@@ -186,7 +186,8 @@ impl Store {
                 return Err(Error::WrongNetwork);
             }
             self.execute_batch("DELETE FROM cache; DELETE FROM admissions")?;
-            let sql = "UPDATE device SET network_id = ?, clock_offset_ms = 0, verified_time_ms = NULL, newest_root_period = 0,
+            let sql = "UPDATE device SET network_id = ?, clock_offset_ms = 0, verified_time_ms = NULL, first_verified_time_ms = NULL,
+                       newest_root_period = 0,
                        late_root_time_ms = 0, skipped_end_epoch = 0, rollback_counts = NULL";
             self.execute(sql, [network_id.0]).map(drop)
         })

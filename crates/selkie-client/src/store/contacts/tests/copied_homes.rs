@@ -83,6 +83,23 @@ fn home_whose_snapshot_was_exported_is_linked_by_the_import() {
     assert_eq!(phones.take_lines(alice), ["bob: reply"]);
 }
 
+#[test]
+fn home_that_was_copied_before_its_first_contact_gets_those_of_the_copy_once_it_lists_contacts() {
+    // After the retention, only the copy's answer has them.
+    for absence in [Duration::ZERO, NETWORK.parameters().retention() * 2] {
+        let mut phones = Phones::new(1);
+        let [alice, bob] = [(); 2].map(|()| phones.add_member());
+        let copy = phones.clone_device(alice);
+        phones.connect((copy, "alice"), (bob, "bob"));
+        phones.skip_time(absence);
+        phones.send(bob, "alice", "hello");
+        phones.run(&[bob, copy]);
+        phones.stores[alice].follow_devices(phones.time).unwrap();
+        phones.run(&[alice, copy, alice]);
+        assert_eq!(phones.take_lines(alice), ["bob: hello"]);
+    }
+}
+
 /// Returns Alice's original home, which was copied before her first contact, and that contact Bob, who has written to her.
 fn create_early_copy() -> (Phones, [Device; 2]) {
     let mut phones = Phones::new(1);
@@ -96,7 +113,7 @@ fn create_early_copy() -> (Phones, [Device; 2]) {
 
 #[test]
 #[should_panic(expected = "known issue: the original lacks the contact")]
-fn known_issue_home_that_was_copied_before_its_first_contact_misses_those_of_the_copy() {
+fn known_issue_home_that_never_lists_contacts_misses_those_of_its_copy() {
     let (phones, [alice, _]) = create_early_copy();
     assert!(phones.take_lines(alice) == ["bob: hello"], "known issue: the original lacks the contact");
 }
