@@ -127,7 +127,7 @@ async fn photo_and_video_reach_a_contact_and_a_second_device_while_relays_and_th
 }
 
 /// Prints how long files take from `send_file` until the receiver has saved them. `SIZES` lists their bytes, and `KBIT_S` the
-/// phones' uplink and downlink.
+/// phones' uplink and downlink, or 0 for a direct connection.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement for docs/client.md"]
 async fn measure_file_transfers() {
@@ -142,7 +142,10 @@ async fn measure_file_transfers() {
     workspace.share_channel(&names).await;
     let [alice, bob] = names.map(|name| {
         let environment = Environment::load(&workspace.join("net/network.toml")).unwrap();
-        let dialer = Arc::new(SlowDialer::new(rates[0], rates[1], Duration::from_millis(25)));
+        let dialer = match rates[..] {
+            [uplink, downlink] => Arc::new(SlowDialer::new(uplink, downlink, Duration::from_millis(25))),
+            _ => environment.dialer.clone(),
+        };
         Client::open_with(Some(&workspace.join(name)), Environment { dialer, ..environment }).unwrap()
     });
     for size in sizes {

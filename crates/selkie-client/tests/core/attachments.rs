@@ -5,9 +5,10 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt};
 use selkie_client::{
-    Attachment, DownloadId, DownloadState, MessageUid, OutgoingFile, SendState, SourceFile, StopReason, UploadState,
+    Attachment, DownloadId, DownloadState, Invite, MessageUid, OutgoingFile, SendState, SourceFile, StopReason, UploadState,
 };
 use selkie_protocol::{Epoch, RejectionCode, RelayId};
 use tempfile::TempDir;
@@ -191,7 +192,7 @@ fn small_network_reports_the_link_and_reads_a_second_epoch_through_second_hops()
 #[test]
 fn small_file_of_another_chat_passes_a_large_one_and_one_chat_keeps_its_order() {
     let mut world = connect_at_5_mbit_s(12, 5);
-    let invite = selkie_client::Invite::generate(&mut world.rng).with_start_time(world.time);
+    let invite = Invite::generate(&mut world.rng).with_start_time(world.time);
     world.core.join_channel(world.time, "other", &invite).unwrap();
     let (large, later) = (world.send_file(8 * PART_BYTES), world.send_file(1000));
     world.run_for(Duration::from_secs(2));
@@ -454,4 +455,49 @@ fn parts_that_do_not_match_the_descriptor_are_never_saved() {
     let attachment = world.receive_file(&file, 5);
     let id = world.start_download(&file, &attachment);
     assert_eq!((world.wait_for_download(id, 5), file.list_downloaded_names()), (DownloadState::Lost, vec![]));
+}
+
+/// Once a second, restarts the phone, changes its network, sends a text, or changes which two relays are dead or silent.
+fn run_with_faults(world: &mut World, duration_s: u64, is_done: impl Fn(&World) -> bool) {
+    let ids = Vec::from_iter(world.relays.test.list_relay_ids());
+    for _ in 0..duration_s {
+        if is_done(world) {
+            break;
+        }
+        let proxies = Vec::from_iter(world.relays.proxies.values().copied());
+        let candidates = if world.rng.random() && !proxies.is_empty() { &proxies } else { &ids };
+        let relay_id = *candidates.choose(&mut world.rng).unwrap();
+        match world.rng.random_range(0..16) {
+            0 => world.restart_phone(),
+            1 => world.core.handle_network_change(world.time),
+            2 => _ = world.core.send_to(world.time, &Invite::from_bytes([9; 32]), b"text").unwrap(),
+            3 | 4 => world.relays.paused = [relay_id].into(),
+            5 | 6 => {
+                world.relays.dead.clear();
+                world.kill_relay(relay_id);
+            }
+            _ => {}
+        }
+        world.run_for(Duration::from_secs(1));
+    }
+    world.relays.paused.clear();
+}
+
+/// `ATTACHMENT_SEEDS` sets the number of runs.
+#[test]
+fn file_arrives_intact_through_random_faults() {
+    for seed in 0..std::env::var("ATTACHMENT_SEEDS").map_or(3, |count| count.parse().unwrap()) {
+        let mut world = connect_at_5_mbit_s([9, 12, 20][seed as usize % 3], seed);
+        let start_delay = Duration::from_secs(world.rng.random_range(0..60));
+        world.run_for(start_delay);
+        let (file, start_time) = (world.send_file(6 * PART_BYTES - 1), world.time);
+        run_with_faults(&mut world, 40, |world| world.core.peek_message(None).unwrap().is_some());
+        let attachment = world.receive_file(&file, 90);
+        let (id, upload_duration) = (world.start_download(&file, &attachment), world.time.duration_since(start_time));
+        run_with_faults(&mut world, 20, |world| world.core.get_download(id).unwrap().state != DownloadState::Pending);
+        world.expect_download(&file, &attachment, 20);
+        let (duration, id_count) = (world.time.duration_since(start_time), world.relays.part_requests.len());
+        println!("seed {seed}: message after {upload_duration:?}, file after {duration:?}, {id_count} part requests");
+        assert_eq!(world.core.get_status(world.time).unwrap().unread_count, 0);
+    }
 }
