@@ -1,9 +1,11 @@
 //! Files: the calls and their types.
 
+use std::time::SystemTime;
+
 use selkie_client as client;
 pub use selkie_client::UploadState;
 
-use crate::types::parse_id;
+use crate::types::{convert_time, parse_id};
 use crate::{Client, Result};
 
 /// A file to send, and what its message says about it.
@@ -31,6 +33,12 @@ impl From<OutgoingFile> for client::OutgoingFile {
     }
 }
 
+impl From<client::OutgoingFile> for OutgoingFile {
+    fn from(client::OutgoingFile { path, file_name, media_type, caption, thumbnail }: client::OutgoingFile) -> Self {
+        Self { path: path.to_string_lossy().into(), file_name, media_type, caption, thumbnail: Some(thumbnail) }
+    }
+}
+
 /// The file that a message carries. Its sender has chosen every field.
 #[derive(uniffi::Record)]
 pub struct Attachment {
@@ -48,6 +56,13 @@ pub struct Attachment {
     pub payload: Vec<u8>,
 }
 
+impl Attachment {
+    fn decode(&self) -> client::Result<client::Attachment> {
+        let attachment = client::Attachment::from_payload(&self.payload);
+        attachment.ok_or_else(|| client::Error::InvalidAttachment("its payload is not that of a file".into()))
+    }
+}
+
 /// Returns the file of a message or history entry, or nothing if `payload` is an ordinary one.
 #[uniffi::export]
 pub fn parse_attachment(payload: Vec<u8>) -> Option<Attachment> {
@@ -63,6 +78,10 @@ pub struct Upload {
     pub id: Vec<u8>,
     /// This phone's name for the channel or contact.
     pub channel: String,
+    /// When it was queued.
+    pub time: SystemTime,
+    /// What was queued, with its defaults filled in. Absent once the upload has ended.
+    pub file: Option<OutgoingFile>,
     /// The file's size.
     pub total_bytes: u64,
     /// How much of it the stores have confirmed. It grows in steps of 512 KiB.
@@ -94,8 +113,9 @@ pub enum UploadState {
 
 impl From<client::Upload> for Upload {
     fn from(upload: client::Upload) -> Self {
-        let client::Upload { id, channel, total_bytes, transferred_bytes, links_epochs, state } = upload;
-        Self { id: id.0.into(), channel, total_bytes, transferred_bytes, links_epochs, state }
+        let client::Upload { id, channel, time, file, total_bytes, transferred_bytes, links_epochs, state } = upload;
+        let (time, file) = (convert_time(time.0), file.map(Into::into));
+        Self { id: id.0.into(), channel, time, file, total_bytes, transferred_bytes, links_epochs, state }
     }
 }
 
@@ -169,14 +189,17 @@ impl Client {
     /// Starts to fetch `attachment` into `directory`, also after a restart, and returns the download's id. The file appears only
     /// when it is complete, and replaces none. Repeating the call returns the same download.
     pub fn start_download(&self, attachment: Attachment, directory: String) -> Result<i64> {
-        let attachment = client::Attachment::from_payload(&attachment.payload)
-            .ok_or_else(|| client::Error::InvalidAttachment("its payload is not that of a file".into()))?;
-        Ok(self.0.start_download(&attachment, directory.as_ref())?.0)
+        Ok(self.0.start_download(&attachment.decode()?, directory.as_ref())?.0)
     }
 
     /// Returns the progress and the state of a download.
     pub fn get_download(&self, id: i64) -> Result<Download> {
         Ok(self.0.get_download(client::DownloadId(id))?.into())
+    }
+
+    /// Returns the latest download of `attachment` into `directory`, and starts none.
+    pub fn find_download(&self, attachment: Attachment, directory: String) -> Result<Option<Download>> {
+        Ok(self.0.find_download(&attachment.decode()?, directory.as_ref())?.map(Into::into))
     }
 
     /// Returns the pending downloads, oldest first.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
-use selkie_client::{Attachment, Client, Environment, OutgoingFile};
+use selkie_client::{Attachment, Client, DownloadState, Environment, OutgoingFile};
 
 use crate::harness::{Workspace, finish, get_stdout, poll_until, reserve_machine};
 use crate::slow_dialer::SlowDialer;
@@ -58,11 +58,16 @@ async fn recipe_runs_and_hostile_names_stay_in_the_download_directory() {
     let path = finish(run_recipe(&clients, &photo, &directory)).await.unwrap();
     assert!(path == directory.join("photo.jpg") && fs::read(&path).unwrap() == content);
 
+    let attachment = Attachment::from_payload(&clients[0].list_history("chat", 1).unwrap()[0].payload).unwrap();
+    let states = clients.each_ref().map(|client| Some(client.find_download(&attachment, &directory).unwrap()?.state));
+    assert_eq!(states, [None, Some(DownloadState::Saved { path })]);
+
     // The programs now follow these clients, which hold the homes' connections.
     std::os::unix::fs::symlink(workspace.join("outside"), directory.join("photo (1).jpg")).unwrap();
     let file =
         OutgoingFile { file_name: Some("../photo.jpg".into()), caption: "\x1b[2J".into(), ..OutgoingFile::new(&photo) };
     clients[0].send_file("chat", &file).unwrap();
+    assert_eq!(clients[0].list_uploads().unwrap()[0].file.as_ref().unwrap().caption, file.caption);
     let line = workspace.run("--home bob listen chat --count 1 --download-dir saved").await;
     assert_eq!(
         line,

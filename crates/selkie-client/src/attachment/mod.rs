@@ -12,7 +12,7 @@ pub(crate) mod source;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use selkie_protocol::Hash;
+use selkie_protocol::{Hash, Timestamp};
 
 use self::coding::PART_CONTENT_BYTES;
 pub use self::descriptor::{Attachment, MAX_PREVIEW_BYTES};
@@ -31,6 +31,10 @@ pub struct Upload {
     pub id: MessageUid,
     /// This phone's name for the channel or contact. It is empty for a channel that the phone has not joined.
     pub channel: String,
+    /// The network time at which it was queued.
+    pub time: Timestamp,
+    /// What was queued, with its defaults filled in. The home erases that when the upload ends.
+    pub file: Option<OutgoingFile>,
     /// The file's size.
     pub total_bytes: u64,
     /// How much of it the stores have confirmed. It grows in steps of 512 KiB.

@@ -14,7 +14,7 @@ use super::{MAX_ATTACHMENT_BYTES, count_content_bytes, count_parts, get_part_ran
 use crate::{Error, Result};
 
 /// A file to send, and what its message says about it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OutgoingFile {
     /// A regular file, which must stay unchanged at this path until it is uploaded.
     pub path: PathBuf,

@@ -59,6 +59,11 @@ impl Client {
         self.read_store(|store| store.get_download(id))
     }
 
+    /// Returns the latest download of `attachment` into `directory`, and starts none. It does not look at a saved file.
+    pub fn find_download(&self, attachment: &Attachment, directory: &Path) -> Result<Option<Download>> {
+        self.read_store(|store| store.find_download(attachment, directory))
+    }
+
     /// Returns the pending downloads, oldest first.
     pub fn list_downloads(&self) -> Result<Vec<Download>> {
         self.read_store(Store::list_downloads)

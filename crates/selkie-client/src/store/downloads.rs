@@ -36,9 +36,7 @@ impl Store {
         directory: &Path,
         time: Timestamp,
     ) -> Result<DownloadId> {
-        let directory = std::path::absolute(directory).map_err(|error| Error::from_io(directory, error))?;
-        let directory = PathBuf::from_iter(directory.components());
-        let digest = hash_parts("selkie download v1", &[&attachment.payload, directory.as_os_str().as_bytes()]);
+        let (directory, digest) = identify_download(attachment, directory)?;
         let sql = "SELECT id, partial_path, path FROM downloads WHERE digest = ? AND state IN ('pending', 'saved')";
         let earlier =
             self.query_optional(sql, [digest], |row| Ok((row.get(0)?, read_path(row, 1)?, read_path(row, 2)?)))?;
@@ -130,10 +128,23 @@ impl Store {
             .ok_or(Error::UnknownDownload)
     }
 
+    pub(crate) fn find_download(&self, attachment: &Attachment, directory: &Path) -> Result<Option<Download>> {
+        let (_, digest) = identify_download(attachment, directory)?;
+        self.query_optional(&format!("{SELECT_DOWNLOADS} WHERE digest = ?"), [digest], read_download)
+    }
+
     /// Returns the pending downloads, oldest first.
     pub(crate) fn list_downloads(&self) -> Result<Vec<Download>> {
         self.query_rows(&format!("{SELECT_DOWNLOADS} WHERE state = 'pending' ORDER BY id"), [], read_download)
     }
+}
+
+/// Returns the absolute form of `directory`, and the digest of the download.
+fn identify_download(attachment: &Attachment, directory: &Path) -> Result<(PathBuf, Hash)> {
+    let directory = std::path::absolute(directory).map_err(|error| Error::from_io(directory, error))?;
+    let directory = PathBuf::from_iter(directory.components());
+    let digest = hash_parts("selkie download v1", &[&attachment.payload, directory.as_os_str().as_bytes()]);
+    Ok((directory, digest))
 }
 
 fn read_download(row: &Row) -> rusqlite::Result<Download> {

@@ -31,7 +31,7 @@ impl Store {
         self.run_transaction(|| {
             self.stop_messages("uid = ? AND NOT has_left", [uid.0], StopReason::Cancelled)?;
             self.stop_items("item.uid = ? AND NOT is_in_flight", [uid.0], StopReason::Cancelled)?;
-            self.stop_uploads("uid = ?", [uid.0], StopReason::Cancelled, "it was cancelled")?;
+            self.stop_uploads("uid = ? AND NOT has_left", [uid.0], StopReason::Cancelled, "it was cancelled")?;
             Ok(self.get_stop_reason(uid)?.is_some_and(|reason| reason != StopReason::ExpiredInFlight))
         })
     }

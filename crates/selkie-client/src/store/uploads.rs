@@ -14,13 +14,13 @@ use zeroize::Zeroizing;
 use super::Store;
 use crate::attachment::coding::FileKey;
 use crate::attachment::descriptor::{Header, PartLocation, encode_descriptor};
-use crate::attachment::{MAX_TRANSFERS, SourceFile, Upload, UploadState};
+use crate::attachment::{MAX_TRANSFERS, OutgoingFile, SourceFile, Upload, UploadState};
 use crate::identity::derive_attachment_uid;
 use crate::{Error, Invite, MessageUid, Result, StopReason};
 
 const SELECT_UPLOADS: &str =
     "SELECT uid, ifnull((SELECT name FROM channels WHERE secret = channel_secret), ''), byte_count,
-                              stored_bytes, links_epochs, is_pending, detail FROM uploads";
+                              stored_bytes, links_epochs, is_pending, detail, time_ms, path, descriptor_prefix FROM uploads";
 
 /// What the core needs to upload a file's parts.
 pub(crate) struct PendingUpload {
@@ -140,6 +140,8 @@ impl Store {
             let payload = encode_descriptor(&prefix, locations, &SigningKey::from_bytes(&seed));
             self.enqueue_record_updates(Some(&chat), time)?;
             self.enqueue_message(upload.uid, &chat, &payload, time)?;
+            let sql = "UPDATE outbox SET has_left = (SELECT has_left FROM uploads WHERE uid = ?1) WHERE uid = ?1";
+            self.execute(sql, [upload.uid.0])?;
             self.end_upload(upload.sequence, None)
         })
     }
@@ -199,12 +201,26 @@ pub(super) fn read_path(row: &Row, index: usize) -> rusqlite::Result<Option<Path
 }
 
 fn read_upload(row: &Row) -> rusqlite::Result<Upload> {
-    let (uid, channel, total_bytes, transferred_bytes, links_epochs, is_pending, detail) = row.try_into()?;
+    let (uid, channel, total_bytes, transferred_bytes, links_epochs, is_pending, detail, time_ms) = row.try_into()?;
+    let header = row.get_ref(9)?.as_blob_or_null()?.and_then(Header::decode_prefix);
+    let file =
+        read_path(row, 8)?.zip(header).map(|(path, (Header { file_name, media_type, caption, thumbnail, .. }, _))| {
+            OutgoingFile { path, file_name: Some(file_name), media_type: Some(media_type), caption, thumbnail }
+        });
     let state = match (is_pending, detail) {
         (true, None) => UploadState::Pending,
         (true, Some(detail)) => UploadState::Deferred { detail },
         (false, None) => UploadState::Stored,
         (false, Some(detail)) => UploadState::Failed { detail },
     };
-    Ok(Upload { id: MessageUid(uid), channel, total_bytes, transferred_bytes, links_epochs, state })
+    Ok(Upload {
+        id: MessageUid(uid),
+        channel,
+        time: Timestamp(time_ms),
+        file,
+        total_bytes,
+        transferred_bytes,
+        links_epochs,
+        state,
+    })
 }

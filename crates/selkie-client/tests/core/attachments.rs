@@ -8,7 +8,8 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use selkie_client::{
-    Attachment, DownloadId, DownloadState, Invite, MessageUid, OutgoingFile, SendState, SourceFile, StopReason, UploadState,
+    Attachment, DownloadId, DownloadState, Invite, MessageUid, OutgoingFile, SendState, SourceFile, StopReason,
+    UploadState,
 };
 use selkie_protocol::{Epoch, RejectionCode, RelayId};
 use tempfile::TempDir;
@@ -245,6 +246,7 @@ fn copy_of_a_home_uploads_again_and_the_message_arrives_once() {
     let mut copy = world.copy_home();
     let attachment = world.receive_file(&file, 5);
     world.swap_home(&mut copy);
+    assert!(!world.core.cancel_message(world.time, file.id).unwrap());
     world.wait_until(10, |world| world.list_accepted(&[file.id]).len() == 1);
     world.run_for(Duration::from_secs(5));
     assert_eq!((world.relays.publishes.len(), world.core.get_status(world.time).unwrap().unread_count), (2, 1));

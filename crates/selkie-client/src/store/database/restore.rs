@@ -21,6 +21,7 @@ const STAGING_NAME: &str = "database";
 const FIRST_WORKING_VERSION: u32 = 7;
 /// The original of a backup or of a copied database can still be in use, as another device, and can have sent what is pending.
 const RECORD_COPY: &str = "UPDATE outbox SET has_left = TRUE WHERE is_pending;
+                           UPDATE uploads SET has_left = TRUE WHERE is_pending;
                            UPDATE outbox_items SET has_left = TRUE WHERE message_sequence IS NULL;
                            UPDATE device SET needs_linking = TRUE";
 

@@ -361,6 +361,8 @@ CREATE TABLE uploads (
     stored_bytes INTEGER NOT NULL DEFAULT 0,
     links_epochs INTEGER NOT NULL DEFAULT 0,
     is_pending INTEGER NOT NULL DEFAULT 1,
+    -- Whether the home that this one was restored from may have sent the message.
+    has_left INTEGER NOT NULL DEFAULT 0,
     -- While pending, the stores' latest refusal. After that, why it has ended early.
     detail TEXT,
     -- The rest is NULL unless the upload is pending.
