@@ -1,5 +1,6 @@
 //! The validator: makes sure that a proof is valid, durably records its share, and votes for the first signal of each nullifier.
 
+mod early_vote;
 mod epoch_records;
 mod forwarding;
 mod idle_peers;
@@ -21,6 +22,7 @@ use selkie_protocol::{Ballot, Epoch, Evidence, Group, Rejection, RejectionCode, 
 use selkie_rln::{Nullifier, Share};
 use selkie_storage::{Storage, StorageError};
 
+use self::early_vote::EarlyVote;
 use self::epoch_records::{Insertion, Origin};
 use self::forwarding::{BacklogId, BacklogWrite, ShareForwarding};
 use self::idle_peers::IdlePeers;
@@ -307,8 +309,9 @@ impl Validator {
         Ok(())
     }
 
-    fn finish_commit(&mut self, context: &mut Context, chain: &Chain, commit: Commit, is_durable: bool) {
+    fn finish_commit(&mut self, context: &mut Context, chain: &Chain, mut commit: Commit, is_durable: bool) {
         let Some(open_records) = &mut self.open_records else { return };
+        let early_votes = std::mem::take(&mut commit.early_votes);
         match open_records.finish_commit(context, &mut self.recovery.incarnations, commit, is_durable) {
             Ok(waiters) => {
                 for (peer, request) in &waiters.page_requests {
@@ -317,7 +320,7 @@ impl Validator {
                 for answer in &waiters.merge_answers {
                     self.recovery.count_answer(context.id, chain, answer.clone());
                 }
-                self.cast_votes(context, chain, &waiters);
+                self.cast_votes(context, chain, &waiters, early_votes);
                 waiters.reservations.iter().for_each(|request| self.grant_reservations(context, chain, request));
             }
             // A merge asks again.
@@ -328,24 +331,25 @@ impl Validator {
         }
     }
 
-    fn cast_votes(&mut self, context: &mut Context, chain: &Chain, waiters: &Durable<Waiters>) {
-        for request in &waiters.votes {
-            match self.sign_vote(context, chain, &request.ballot) {
+    fn cast_votes(&mut self, context: &mut Context, chain: &Chain, waiters: &Durable<Waiters>, early_votes: Vec<Option<EarlyVote>>) {
+        for (request, early_vote) in waiters.votes.iter().zip(early_votes) {
+            match self.sign_vote(context, chain, &request.ballot, early_vote) {
                 Ok(vote) => request.send_vote(context, vote),
                 Err(rejection) => request.refuse(context, rejection),
             }
         }
     }
 
-    fn sign_vote(&self, context: &Context, chain: &Chain, ballot: &Ballot) -> Result<wire::Vote, Rejection> {
+    fn sign_vote(&self, context: &Context, chain: &Chain, ballot: &Ballot, early_vote: Option<EarlyVote>) -> Result<wire::Vote, Rejection> {
         self.check_ready(chain, ballot.epoch, &ballot.nullifier)?;
         // An earlier start may have voted for the other share, or a peer may have made it up.
         if self.count_shares(ballot) != 1 {
             return Err(reject_not_ready("a merge has reported another share of the nullifier"));
         }
-        let get_incarnation = |relay_id| self.recovery.incarnations.get_number(relay_id);
-        let vote = sign_vote(&context.keys, chain.get_roster(ballot.epoch)?, ballot, get_incarnation);
-        vote.ok_or_else(|| reject_not_ready("the roster has changed"))
+        let (roster, incarnations) = (chain.get_roster(ballot.epoch)?, &self.recovery.incarnations);
+        (early_vote.and_then(|vote| vote.into_current_vote(roster, incarnations)))
+            .or_else(|| sign_vote(&context.keys, roster, ballot, |relay_id| incarnations.get_number(relay_id)))
+            .ok_or_else(|| reject_not_ready("the roster has changed"))
     }
 
     fn update_neighbors(&mut self, context: &Context, chain: &Chain) {
@@ -396,7 +400,7 @@ impl Role for Validator {
         }
         self.handle_early_merge_requests(context, chain);
         if let Some(open_records) = &mut self.open_records {
-            open_records.start_commit(context, &mut self.recovery.incarnations);
+            open_records.start_commit(context, chain, &mut self.recovery.incarnations);
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, RelayId, Timestamp, wire};
 use selkie_storage::{Storage, StorageError};
 
+use super::early_vote::EarlyVote;
 use super::epoch_records::EpochRecords;
 use super::forwarding::{BacklogId, MAX_UNDECIDED_TIME};
 use super::idle_peers::load_idle_ids;
@@ -18,6 +19,7 @@ use super::repair::Repair;
 use super::reservations::{ReservationRequest, Reservations};
 use super::{Completion, log_failure};
 use crate::Lane;
+use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::group_commit::GroupCommit;
 use crate::common::pacer::VOTE_SLOT;
@@ -88,6 +90,8 @@ pub struct Commit {
     record_counts: Vec<(Epoch, usize)>,
     has_incarnations: bool,
     waiters: Waiters,
+    /// One for each of the waiting votes.
+    pub early_votes: Vec<Option<EarlyVote>>,
 }
 
 /// Waiters whose records and incarnations are on disk.
@@ -163,7 +167,7 @@ impl OpenRecords {
         }
     }
 
-    pub fn start_commit(&mut self, context: &mut Context, incarnations: &mut Incarnations) {
+    pub fn start_commit(&mut self, context: &mut Context, chain: &Chain, incarnations: &mut Incarnations) {
         incarnations.schedule_rewrite(context.uptime);
         let has_unwritten = |records: &EpochRecords| records.written_count < records.as_slice().len();
         let Waiters { votes, reservations, page_requests, merge_answers } = &self.waiters;
@@ -178,12 +182,16 @@ impl OpenRecords {
         // A retry always writes something, so that its success shows a working disk.
         let claims =
             (std::mem::take(&mut incarnations.is_dirty) || self.is_disk_failing()).then(|| incarnations.list_claims());
-        let commit = Commit {
+        let plan_vote = |request: &VerifiedRequest| {
+            Some(EarlyVote::new(chain.get_roster(request.ballot.epoch).ok()?, &request.ballot, incarnations))
+        };
+        let mut commit = Commit {
+            early_votes: self.waiters.votes.iter().map(plan_vote).collect(),
             record_counts: self.epochs.iter().map(|(&epoch, records)| (epoch, records.as_slice().len())).collect(),
             has_incarnations: claims.is_some(),
             waiters: std::mem::take(&mut self.waiters),
         };
-        let time = context.now;
+        let (time, keys) = (context.now, context.keys.clone());
         context.spawn(Lane::Records, move |services| {
             let storage = &services.storage;
             let result = claims.map_or(Ok(()), |claims| Incarnations::store(storage, &claims)).and_then(|()| {
@@ -192,6 +200,9 @@ impl OpenRecords {
                     .try_for_each(|(epoch, records)| RecordLog::ALL.append(storage, *epoch, time, records))?;
                 Reservations::store_requests(storage, &commit.waiters.reservations)
             });
+            for (vote, request) in commit.early_votes.iter_mut().zip(&commit.waiters.votes) {
+                vote.iter_mut().for_each(|vote| vote.sign_ballot(&keys, &request.ballot));
+            }
             Completion::Committed(commit, result)
         });
     }
