@@ -16,6 +16,8 @@ pub const TRAFFIC_PERIOD_S: u64 = 31 * 86_400;
 /// A day's peak has this multiple of its mean rate.
 const PEAK_FACTOR: u64 = 2;
 const MAX_CORE_COUNT: f64 = 1024.0;
+/// With so many cores, a relay is limited by the one thread of its state machine.
+const MAX_USABLE_MILLICORES: u32 = 4000;
 /// No relay has over one part in this many of a role's weight, unless half of the relays do. It is then in at most about half
 /// of the groups of stores, and so remains a possible proxy.
 const MIN_SHARE_DIVISOR: u64 = 14;
@@ -101,6 +103,12 @@ impl wire::Capacity {
     pub fn combine_resources(self, other: Self, combine: impl Fn(u32, u32) -> u32) -> Self {
         let [left, right] = [self, other].map(|capacity| capacity.fold_traffic_limit().list_resources());
         Self::from_resources(std::array::from_fn(|index| combine(left[index], right[index])))
+    }
+
+    /// The load that the cores carry, in thousandths of one core's. Each core after the first adds two thirds.
+    pub fn count_usable_millicores(self) -> u32 {
+        let further_millicores = self.millicores.min(MAX_USABLE_MILLICORES).saturating_sub(1000);
+        self.millicores.min(1000) + further_millicores * 2 / 3
     }
 
     /// The weight for `role`, before [`WeightScale`] limits it. It is positive.

@@ -26,20 +26,22 @@ use proofs::{CountingProver, TrapdoorSource};
 pub use push::PushAddresses;
 use selkie_client::{Client, Environment, TcpDialer};
 use selkie_devnet::{Blueprint, Layout, PortReservations, RelayBlueprint};
-use selkie_protocol::{Network, Parameters, RelayId, RelayInfo, Timestamp};
+use selkie_protocol::{CapacitySection, Network, Parameters, RelayId, RelayInfo, Timestamp, wire};
 pub use shard::{Shard, Split};
 
 use crate::history::{MemberIndex, RelayIndex};
 use crate::link::Partitions;
 use crate::plan::Plan;
 use crate::relay::RelaySettings;
-use crate::workload::FaultAction;
+use crate::workload::{FaultAction, NetworkSpec};
 use crate::world;
 
 /// The machines of a split run create their network this long before the start time at the earliest.
 pub const MAX_SETUP_DURATION: Duration = Duration::from_secs(600);
 /// The roster lease of a run in which relays join, leave or upgrade. Phones subscribe up to 30 s ahead.
 const SHORT_LEASE_S: u32 = 40;
+/// Without a class, the run measures what a relay's cores can carry.
+const UNLIMITED_BANDWIDTH_MBIT_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 const MEMBERS_FILE: &str = "members.bin";
 
 /// One machine's view of the test network.
@@ -86,7 +88,8 @@ impl Testbed {
                 (world::get_regions()[*region].name.into(), (index as u32) < plan.topology.replica_count);
             let [owner, provider] = [&plan.topology.owners, &plan.topology.providers]
                 .map(|domains| crate::plan::format_domain(domains, index));
-            let capacity = plan.relay_sizes.get(index).map(|size| size.declared);
+            let capacity =
+                plan.relay_sizes.get(index).map(|size| size.declared).or_else(|| declare_cores(&plan.workload.network));
             relays.push(RelayBlueprint {
                 index,
                 keys: keys.clone(),
@@ -168,8 +171,7 @@ impl Testbed {
             relay.write_files(&self.layout, listen_address, |config| {
                 config.metrics_address.set_port(0);
                 config.bulk_load_file = relay.is_replica.then(|| Path::new("..").join(MEMBERS_FILE));
-                // Without a class, the run measures what a relay can carry.
-                config.bandwidth_budget_mbit_s = NonZeroU32::new(10_000).expect("the budget is not zero");
+                config.bandwidth_budget_mbit_s = UNLIMITED_BANDWIDTH_MBIT_S;
                 config.disk_budget_mb = self.plan.workload.network.disk_budget_mb.unwrap_or(config.disk_budget_mb);
                 config.max_member_connections = Some(self.plan.members.online.len()).filter(|&count| count > 8192);
                 config.verifier_threads = NonZeroUsize::new(core_count.saturating_sub(1).max(1));
@@ -254,6 +256,17 @@ impl Testbed {
     pub(crate) fn edit_partitions(&self, edit: impl FnOnce(&mut Partitions)) {
         edit(&mut self.partitions.write().expect("no task panics while it holds the partitions"));
     }
+}
+
+/// Returns the capacity that a relay without a class declares, if it has several cores.
+fn declare_cores(network: &NetworkSpec) -> Option<CapacitySection> {
+    let default = CapacitySection::from_wire(wire::Capacity::DEFAULT);
+    network.relay_cores.filter(|&count| count > 1).map(|count| CapacitySection {
+        cores: count.into(),
+        bandwidth_mbit_s: UNLIMITED_BANDWIDTH_MBIT_S,
+        disk_mb: network.disk_budget_mb.unwrap_or(default.disk_mb),
+        ..default
+    })
 }
 
 /// Lets a machine that lost power write all its files again. Key files are never overwritten.

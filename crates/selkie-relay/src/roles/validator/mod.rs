@@ -331,7 +331,13 @@ impl Validator {
         }
     }
 
-    fn cast_votes(&mut self, context: &mut Context, chain: &Chain, waiters: &Durable<Waiters>, early_votes: Vec<Option<EarlyVote>>) {
+    fn cast_votes(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        waiters: &Durable<Waiters>,
+        early_votes: Vec<Option<EarlyVote>>,
+    ) {
         for (request, early_vote) in waiters.votes.iter().zip(early_votes) {
             match self.sign_vote(context, chain, &request.ballot, early_vote) {
                 Ok(vote) => request.send_vote(context, vote),
@@ -340,7 +346,13 @@ impl Validator {
         }
     }
 
-    fn sign_vote(&self, context: &Context, chain: &Chain, ballot: &Ballot, early_vote: Option<EarlyVote>) -> Result<wire::Vote, Rejection> {
+    fn sign_vote(
+        &self,
+        context: &Context,
+        chain: &Chain,
+        ballot: &Ballot,
+        early_vote: Option<EarlyVote>,
+    ) -> Result<wire::Vote, Rejection> {
         self.check_ready(chain, ballot.epoch, &ballot.nullifier)?;
         // An earlier start may have voted for the other share, or a peer may have made it up.
         if self.count_shares(ballot) != 1 {
