@@ -35,6 +35,8 @@ pub enum MayBeDelivered {
     Queued(MessageUid),
     #[error("message {0} may have been delivered, but this home can no longer ask")]
     Unconfirmed(MessageUid),
+    #[error("message {0} has left this home, and may have been delivered")]
+    HasLeft(MessageUid),
 }
 
 /// A push has announced more than `push handle` could fetch.

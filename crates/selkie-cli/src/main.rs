@@ -22,8 +22,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    attachment, ceremony, channel, chat, contact, demo, devnet, gateway, identity, issuer, keys, listen, member,
-    message, network, push, relay, roster, verify,
+    attachment, ceremony, channel, chat, contact, demo, devnet, gateway, history, identity, issuer, keys, listen,
+    member, message, network, push, relay, roster, verify,
 };
 use crate::home::Home;
 use crate::output::Output;
@@ -53,7 +53,7 @@ enum Command {
     Devnet(devnet::Arguments),
     /// Become a member of a network
     Register(member::RegisterArguments),
-    /// Create, join, list and leave channels
+    /// Create, join, rotate and leave channels
     #[command(subcommand)]
     Channel(channel::Command),
     /// Invite, accept, list and block contacts, for direct chats
@@ -61,6 +61,10 @@ enum Command {
     Contact(contact::Command),
     /// Send a message or a file, and wait until the network has accepted it
     Send(message::SendArguments),
+    /// Stop a queued message or file, unless it has left this home
+    Cancel(message::CancelArguments),
+    /// Print the last messages of a channel or contact in their order, with their ids and states
+    History(history::Arguments),
     /// Print the unread messages of a channel or contact, then new ones as they arrive
     Listen(listen::Arguments),
     /// Save a file that a channel or contact has sent
@@ -171,6 +175,8 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Channel(command) => channel::run_command(command, home, output).await,
         Command::Contact(command) => contact::run_command(command, home, output).await,
         Command::Send(arguments) => message::send_message(arguments, home, output).await,
+        Command::Cancel(arguments) => message::cancel_message(arguments, home, output),
+        Command::History(arguments) => history::print_history(arguments, home, output),
         Command::Download(arguments) => attachment::download_file(arguments, home, output).await,
         Command::Listen(arguments) => listen::print_messages(arguments, home, output).await,
         Command::Chat(arguments) => {

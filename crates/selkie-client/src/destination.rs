@@ -30,6 +30,11 @@ impl Destination {
         Self::Inbox(Box::new(InboxDestination { address, key, introduction, last_tag: Cell::new(None) }))
     }
 
+    /// Returns the epoch before which nobody reads this destination.
+    pub fn get_first_epoch(&self) -> Epoch {
+        if let Self::Channel(invite) = self { invite.first_epoch().unwrap_or_default() } else { Epoch(0) }
+    }
+
     pub fn derive_tag(&self, epoch: Epoch) -> Tag {
         match self {
             Self::Channel(invite) => invite.derive_tag(epoch),

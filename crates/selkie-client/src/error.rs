@@ -85,6 +85,17 @@ pub enum Error {
     /// The invite's channel was joined under this other name.
     #[error("the invite's channel is already joined under the name {0:?}")]
     ChannelJoined(String),
+    /// The operation needs a channel that is not archived.
+    #[error("channel {0:?} is archived: join it again first")]
+    ChannelArchived(String),
+    /// The invite has no first epoch.
+    #[error("the invite does not come from a rotation of a channel's secret")]
+    NotARotation,
+    /// The invite's first epoch is over an hour ahead.
+    #[error(
+        "the rotation's first_epoch {first_epoch} is after {max_epoch}: check the clock of this phone and of its maker"
+    )]
+    RotationTooLate { first_epoch: Epoch, max_epoch: Epoch },
     /// The operation needs a channel.
     #[error("{0:?} is a contact, not a channel")]
     NotAChannel(String),

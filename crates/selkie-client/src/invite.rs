@@ -17,6 +17,8 @@ use crate::{Content, Result};
 /// Version 1 holds the secret alone.
 const UNDATED_LABEL: &str = "selkie-invite1-";
 const DATED_LABEL: &str = "selkie-invite2-";
+/// Version 3 holds the secret and its first epoch.
+const ROTATED_LABEL: &str = "selkie-invite3-";
 const NONCE_BYTES: usize = 24;
 const AUTHENTICATOR_BYTES: usize = 16;
 pub(crate) const ENCRYPTION_OVERHEAD_BYTES: usize = NONCE_BYTES + AUTHENTICATOR_BYTES;
@@ -64,6 +66,8 @@ pub struct Invite {
     encryption_key: [u8; 32],
     #[zeroize(skip)]
     pub(crate) date: Option<InviteDate>,
+    #[zeroize(skip)]
+    first_epoch: Option<Epoch>,
 }
 
 impl PartialEq for Invite {
@@ -88,12 +92,26 @@ impl Invite {
             routing_key: blake3::derive_key("selkie channel routing key v1", &secret),
             encryption_key: blake3::derive_key("selkie channel encryption key v1", &secret),
             date: None,
+            first_epoch: None,
         }
     }
 
     /// Declares that the channel has no message from before the network time `time`, so that a subscriber starts there.
     pub fn with_start_time(self, time: Timestamp) -> Self {
         self.with_date(InviteDate::new(Some(time), time))
+    }
+
+    /// Declares that the secret replaces a channel's former one from `epoch` on, for
+    /// [`Client::apply_rotation`](crate::Client::apply_rotation). Whoever joins with it reads and writes from then on.
+    pub fn with_first_epoch(mut self, epoch: Epoch) -> Self {
+        let epoch = epoch.min(Epoch(u32::MAX.into()));
+        self.first_epoch = Some(epoch);
+        self.with_date(InviteDate { first_epoch: epoch, invite_epoch: epoch })
+    }
+
+    /// See [`Self::with_first_epoch`].
+    pub fn first_epoch(&self) -> Option<Epoch> {
+        self.first_epoch
     }
 
     pub(crate) fn with_date(mut self, date: InviteDate) -> Self {
@@ -103,6 +121,12 @@ impl Invite {
 
     /// Returns the text to give to a new subscriber, which [`str::parse`] reads.
     pub fn to_code(&self) -> String {
+        if let Some(epoch) = self.first_epoch {
+            return encode_code(
+                ROTATED_LABEL,
+                &Zeroizing::new([&self.secret[..], &(epoch.0 as u32).to_le_bytes()].concat()),
+            );
+        }
         let Some(date) = self.date else { return encode_code(UNDATED_LABEL, &self.secret) };
         let epochs =
             [date.first_epoch, date.invite_epoch].map(|epoch| u32::try_from(epoch.0).unwrap_or(u32::MAX).to_le_bytes());
@@ -168,6 +192,14 @@ impl FromStr for Invite {
     /// Reads the result of [`Invite::to_code`], ignoring spaces, line breaks and letter case.
     fn from_str(code: &str) -> Result<Self, CodeError> {
         let decode_secret = |secret: &[u8]| secret.try_into().map(Self::from_bytes).map_err(|_| CodeError::Malformed);
+        match decode_code(ROTATED_LABEL, code) {
+            Err(CodeError::WrongLabel { .. }) => {}
+            result => {
+                let content = result?;
+                let (secret, epoch) = content.split_last_chunk().ok_or(CodeError::Malformed)?;
+                return Ok(decode_secret(secret)?.with_first_epoch(Epoch(u32::from_le_bytes(*epoch).into())));
+            }
+        }
         let content = match decode_code(UNDATED_LABEL, code) {
             Err(CodeError::WrongLabel { .. }) => decode_code(DATED_LABEL, code)?,
             result => return decode_secret(&result?),
@@ -239,6 +271,15 @@ mod tests {
         for content in [&[2; 32][..], &[2; 41]] {
             assert_eq!(encode_code(DATED_LABEL, content).parse::<Invite>(), Err(CodeError::Malformed));
         }
+    }
+
+    #[test]
+    fn version_3_fixture_round_trips_with_its_first_epoch() {
+        let code = include_str!("../tests/fixtures/invite-v3.txt");
+        assert_eq!(Invite::from_bytes([2; 32]).with_first_epoch(EPOCH).to_code(), code.trim());
+        let invite: Invite = code.parse().unwrap();
+        assert_eq!((invite.expose_secret(), invite.first_epoch()), (&[2; 32], Some(EPOCH)));
+        assert_eq!(encode_code(ROTATED_LABEL, &[2; 37]).parse::<Invite>(), Err(CodeError::Malformed));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! The wrappers in `bindings/` add what needs the foreign language: `create`, `receive`, and cancellation in Swift.
 
 mod attachments;
+mod channel_changes;
 mod contacts;
 mod continuation_queue;
 mod error;

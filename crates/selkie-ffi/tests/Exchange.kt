@@ -18,9 +18,12 @@ import selkie.Message
 import selkie.OutgoingFile
 import selkie.PushState
 import selkie.SelkieException
+import selkie.SendOptions
 import selkie.SendState
+import selkie.StopReason
 import selkie.parseAttachment
 import java.io.File
+import java.time.Duration
 
 /** Cancels `receive` in each kind of scope, before, in and after its handler, and expects every message once. */
 suspend fun checkCancelledReceives(
@@ -98,6 +101,27 @@ suspend fun checkCancelledCreates(
     check(result != null) { "a cancelled create has left a client running" }
 }
 
+/** Replaces a typing notice, and rotates and archives a channel. */
+suspend fun checkOutbox(
+    sender: Client,
+    receiver: Client,
+) {
+    receiver.joinChannel("team", sender.createChannel("team"))
+    val typing = SendOptions(lifetime = Duration.ofMinutes(2), replacementKey = "typing")
+    receiver.goOffline()
+    val (replacedId, id) = List(2) { receiver.sendSilent("team", byteArrayOf(it.toByte()), typing) }
+    check(receiver.getStopReason(replacedId) == StopReason.REPLACED)
+    check(receiver.cancelMessage(receiver.send("team", ByteArray(1))))
+    receiver.goOnline()
+    val items = sender.peekSilentItems("team", 9u)
+    check(items.single().id.contentEquals(id))
+    sender.markItemsRead(items)
+
+    receiver.applyRotation("team", sender.rotateChannel("team"))
+    receiver.archiveChannel("team")
+    check(receiver.getInvite("team") == sender.getInvite("team") && receiver.listArchivedChannels() == listOf("team"))
+}
+
 /** Two members exchange a message on a live network. Arguments: a network file and a scratch directory. */
 fun main(arguments: Array<String>) =
     runBlocking {
@@ -117,6 +141,7 @@ fun main(arguments: Array<String>) =
         check(runCatching { receiver.receive("friends") { error("the handler fails") } }.isFailure)
         receiver.receive("friends") { check(it.id.contentEquals(id) && it.payload.decodeToString() == "grüß dich") }
         checkCancelledReceives(sender, receiver)
+        checkOutbox(sender, receiver)
         checkCancelledCreates("$directory/cancelled", networkFile)
 
         receiver.acceptContact("alice", sender.inviteContact("bob"))

@@ -30,6 +30,7 @@ struct HandlerError: Error {}
         } catch SelkieError.Invalid {}
 
         try await checkCancelledCalls(sender: sender, receiver: receiver)
+        try await checkOutbox(sender: sender, receiver: receiver)
         try receiver.acceptContact(name: "alice", code: sender.inviteContact(name: "bob"))
         let directId = try sender.send(channel: "bob", payload: payload)
         try await receiver.receive(channel: "alice") { precondition($0.id == directId && $0.channel == "alice") }
@@ -49,6 +50,24 @@ struct HandlerError: Error {}
 
         let deadline = try await receiver.handleAlarm()
         precondition(deadline != nil, "a connected client needs an alarm")
+    }
+
+    /// Replaces a typing notice, and rotates and archives a channel.
+    static func checkOutbox(sender: Client, receiver: Client) async throws {
+        try receiver.joinChannel(name: "team", inviteCode: sender.createChannel(name: "team"))
+        let typing = SendOptions(lifetime: 120, replacementKey: "typing")
+        receiver.goOffline()
+        let ids = try (0..<2).map { try receiver.sendSilent(channel: "team", payload: Data([$0]), options: typing) }
+        let reason = try receiver.getStopReason(id: ids[0])
+        receiver.goOnline()
+        let items = try await sender.peekSilentItems(channel: "team", limit: 9)
+        precondition(reason == .replaced && items.map(\.id) == [ids[1]])
+        try sender.markItemsRead(items: items)
+
+        try receiver.applyRotation(name: "team", inviteCode: sender.rotateChannel(name: "team"))
+        try receiver.archiveChannel(name: "team")
+        let names = try receiver.listArchivedChannels()
+        precondition(names == ["team"])
     }
 
     /// Each call would otherwise wait for ever. A cancellation also neither loses nor repeats a message.

@@ -10,6 +10,7 @@ import os
 import sys
 import time
 from collections.abc import Callable
+from datetime import timedelta
 from pathlib import Path
 from typing import cast
 
@@ -21,10 +22,13 @@ from selkie import (
     Membership,
     Message,
     OutgoingFile,
+    Priority,
     PushEndpoint,
     PushState,
     SelkieError,
+    SendOptions,
     SendState,
+    StopReason,
     parse_attachment,
 )
 
@@ -309,6 +313,34 @@ async def check_attachment(sender: Client, receiver: Client, directory: Path) ->
     expect_invalid(lambda: sender.send_file("friends", OutgoingFile(path=str(source), media_type="")), "media_type")
 
 
+async def check_outbox(directory: str, network_file: str) -> None:
+    """Replace, cancel and expire texts, send a receipt, and rotate and archive the channel."""
+    alice, bob = [await Client.create(f"{directory}/{name}", network_file) for name in ["alice", "bob"]]
+    await asyncio.gather(alice.register(None), bob.register(None))
+    bob.join_channel("team", alice.create_channel("team"))
+    alice.go_offline()
+    options = SendOptions(priority=Priority.HIGH, lifetime=timedelta(minutes=5), replacement_key="location")
+    ids = [alice.send_with("team", payload, options) for payload in [b"old", b"new"]]
+    ids += [alice.send("team", b"regretted"), alice.send_with("team", b"late", SendOptions(lifetime=timedelta(0)))]
+    assert alice.cancel_message(ids[2])
+    alice.go_online()
+    message = await bob.receive("team")
+    assert [alice.get_stop_reason(message_id) for message_id in ids] == [StopReason.REPLACED, None, StopReason.CANCELLED, StopReason.EXPIRED]
+    assert (message.sort_key, message.is_backdated) == (alice.list_history("team", 9)[0].sort_key, False)
+
+    receipt_id = bob.send_silent("team", message.id, SendOptions())
+    [item] = await alice.peek_silent_items("team", 9)
+    assert (item.id, item.payload, item.is_own) == (receipt_id, ids[1], False)
+    alice.mark_items_read([item])
+    assert alice.list_silent_items(None, 9) == []
+
+    bob.apply_rotation("team", alice.rotate_channel("team"))
+    assert bob.get_invite("team") == alice.get_invite("team")
+    expect_invalid(lambda: bob.apply_derived_rotation("team", bytes(32), 2**40), "first_epoch")
+    bob.archive_channel("team")
+    assert (bob.list_archived_channels(), len(bob.list_history("team", 9))) == (["team"], 1)
+
+
 async def exchange_messages(network_file: str, directory: str) -> None:
     """Deliver one message live and one to a phone that was offline."""
     sender = await Client.create(f"{directory}/sender", network_file)
@@ -348,6 +380,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_cancelled_creates(f"{directory}/cancelled", network_file)
     await check_second_device(receiver, f"{directory}/laptop", network_file)
     await check_attachment(sender, receiver, Path(directory))
+    await check_outbox(directory, network_file)
     await check_contacts(sender, receiver)
     await check_push(sender, receiver, f"{directory}/receiver")
 

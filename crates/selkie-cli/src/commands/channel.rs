@@ -1,4 +1,4 @@
-//! `selkie channel`: the channels of one home. None of these commands uses the network.
+//! `selkie channel`: the channels of one home. They use the network only to tell a channel or the member's other devices of a change.
 
 use anyhow::Result;
 use selkie_client::Invite;
@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::outbox::flush_outbox;
 use crate::home::Home;
-use crate::output::Output;
+use crate::output::{Output, print_notice};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -29,7 +29,23 @@ pub enum Command {
         name: String,
     },
     /// Print the names of the channels
-    List,
+    List {
+        /// Print the archived channels instead
+        #[arg(long)]
+        archived: bool,
+    },
+    /// Replace a channel's secret from the next epoch on, and print the new invite code for the members who stay
+    Rotate {
+        /// The channel
+        name: String,
+        /// The code that another member's `rotate` has printed, to follow that rotation
+        invite: Vec<String>,
+    },
+    /// Leave a channel, and keep its messages for `history`. `join` returns to it
+    Archive {
+        /// The channel
+        name: String,
+    },
     /// Leave a channel, and erase its secret and its messages, queued ones included
     Leave {
         /// The channel
@@ -42,6 +58,11 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
     let print_invite = |name: &str, invite: Invite| {
         output.print_result(invite.to_code(), json!({ "channel": name, "invite": invite.to_code() }))
     };
+    let is_change = match &command {
+        Command::Rotate { .. } | Command::Archive { .. } | Command::Leave { .. } => true,
+        Command::Join { name, .. } => client.list_archived_channels()?.contains(name),
+        _ => false,
+    };
     match command {
         Command::Create { name } => print_invite(&name, client.create_channel(&name)?)?,
         Command::Invite { name } => print_invite(&name, client.get_invite(&name)?)?,
@@ -49,18 +70,30 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
             client.join_channel(&name, &invite.concat().parse()?)?;
             output.print_result(format_args!("joined {name}"), json!({ "channel": name }))?;
         }
-        Command::List => {
-            for name in client.list_channels()? {
+        Command::Rotate { name, invite } if invite.is_empty() => print_invite(&name, client.rotate_channel(&name)?)?,
+        Command::Rotate { name, invite } => {
+            client.apply_rotation(&name, &invite.concat().parse()?)?;
+            output.print_result(format_args!("rotated {name}"), json!({ "channel": name }))?;
+        }
+        Command::Archive { name } => {
+            client.archive_channel(&name)?;
+            output.print_result(format_args!("archived {name}"), json!({ "channel": name }))?;
+        }
+        Command::List { archived } => {
+            for name in if archived { client.list_archived_channels()? } else { client.list_channels()? } {
                 output.print_result(&name, json!({ "channel": name }))?;
             }
         }
         Command::Leave { name } => {
             client.leave_channel(&name)?;
             output.print_result(format_args!("left {name}"), json!({ "channel": name }))?;
-            // The channel has to stop waking this home.
-            if client.has_due_updates()? {
-                flush_outbox(&client, None, None).await;
-            }
+        }
+    }
+    // The channel has to stop waking this home, and the other devices have to follow.
+    if is_change && client.has_due_updates()? {
+        flush_outbox(&client, None, None).await;
+        if client.has_unsent_changes()? {
+            print_notice("The change has not left this home yet, and leaves with the next `send`, `listen` or `chat`");
         }
     }
     Ok(())

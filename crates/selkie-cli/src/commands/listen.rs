@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use data_encoding::BASE64;
-use selkie_client::{ActivityMode, Attachment, CatchUpResult, Client, Error, ExpiredPeriod, Message};
+use selkie_client::{ActivityMode, Attachment, CatchUpResult, Client, Error, ExpiredPeriod, Message, MessageUid};
 use selkie_protocol::Epoch;
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -206,15 +206,26 @@ fn describe_period(period: &ExpiredPeriod) -> String {
 
 /// Returns a message as a line of text and as JSON. `download` is the path of its file, or why that is lost.
 pub fn describe_message(message: &Message, download: Option<Result<&Path, &str>>) -> (String, serde_json::Value) {
-    if let Some(attachment) = Attachment::from_payload(&message.payload) {
-        let (text, mut json) = describe_attachment(message.id, &attachment, download);
-        json["epoch"] = message.epoch.0.into();
+    let (text, mut json) = describe_payload(message.id, &message.payload, download);
+    (json["epoch"], json["sort_key"]) = (message.epoch.0.into(), message.sort_key.to_string().into());
+    json["is_backdated"] = message.is_backdated.into();
+    (text, json)
+}
+
+/// Like [`describe_message`], for the id and the payload alone.
+pub fn describe_payload(
+    id: MessageUid,
+    payload: &[u8],
+    download: Option<Result<&Path, &str>>,
+) -> (String, serde_json::Value) {
+    if let Some(attachment) = Attachment::from_payload(payload) {
+        let (text, json) = describe_attachment(id, &attachment, download);
         return (escape_controls(&text), json);
     }
-    let text = String::from_utf8_lossy(&message.payload);
-    let mut json = json!({ "id": message.id.to_string(), "epoch": message.epoch.0, "text": text });
-    if text.as_bytes() != message.payload {
-        json["base64"] = BASE64.encode(&message.payload).into();
+    let text = String::from_utf8_lossy(payload);
+    let mut json = json!({ "id": id.to_string(), "text": text });
+    if text.as_bytes() != payload {
+        json["base64"] = BASE64.encode(payload).into();
     }
     (escape_controls(&text), json)
 }

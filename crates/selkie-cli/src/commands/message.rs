@@ -1,4 +1,4 @@
-//! `selkie send`.
+//! `selkie send` and `selkie cancel`.
 
 use std::io::{self, Read};
 use std::path::PathBuf;
@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use selkie_client::{Client, Error, Membership, MessageUid, SendState};
+use selkie_client::{Client, Error, Membership, MessageUid, Priority, SendOptions, SendState, StopReason};
 use selkie_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::json;
 use tokio::time::Instant;
@@ -42,9 +42,44 @@ pub struct SendArguments {
     /// If this epoch's quota is used up, fail and queue nothing instead of waiting for the next epoch
     #[arg(long)]
     no_wait: bool,
+    /// Which queued messages get the quota first. A low one leaves ten messages of each epoch to others
+    #[arg(long, value_enum, conflicts_with_all = ["no_wait", "file"])]
+    priority: Option<PriorityName>,
+    /// Stop sending the message after this long
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, conflicts_with_all = ["no_wait", "file"])]
+    lifetime: Option<Duration>,
+    /// Stop the chat's queued messages that were sent with the same KEY
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["no_wait", "file"])]
+    replace: Option<String>,
     /// Stop waiting after this long. With status 4 the message stays queued, and the next `send`, `listen` or `chat` retries it
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum PriorityName {
+    Low,
+    Normal,
+    High,
+}
+
+#[derive(clap::Args)]
+pub struct CancelArguments {
+    /// The id that `send` or `history` has printed
+    #[arg(value_parser = parse_id)]
+    id: MessageUid,
+}
+
+fn parse_id(text: &str) -> Result<MessageUid, &'static str> {
+    let bytes = data_encoding::HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes()).unwrap_or_default();
+    bytes.try_into().map(MessageUid).map_err(|_| "expected 32 hexadecimal digits")
+}
+
+pub fn cancel_message(CancelArguments { id }: CancelArguments, home: &Home, output: Output) -> Result<()> {
+    if !home.open_client()?.cancel_message(id)? {
+        bail!(MayBeDelivered::HasLeft(id));
+    }
+    Ok(output.print_result(format_args!("cancelled {id}"), json!({ "id": id.to_string() }))?)
 }
 
 impl SendArguments {
@@ -78,10 +113,17 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
         }
     }
     let quota = client.get_quota()?;
-    let enqueue = if arguments.no_wait { Client::try_send } else { Client::send };
+    let priority = match arguments.priority {
+        Some(PriorityName::Low) => Priority::Low,
+        Some(PriorityName::Normal) | None => Priority::Normal,
+        Some(PriorityName::High) => Priority::High,
+    };
+    let options =
+        SendOptions { priority, lifetime: arguments.lifetime, replacement_key: arguments.replace.map(Into::into) };
     let id = match &arguments.file {
         Some(path) => send_file(&client, &arguments.name, path, payload)?,
-        None => enqueue(&client, &arguments.name, &payload),
+        None if arguments.no_wait => client.try_send(&arguments.name, &payload),
+        None => client.send_with(&arguments.name, &payload, &options),
     }
     .map_err(explain_membership)?;
     if quota.remaining == 0 && !arguments.no_wait {
@@ -132,6 +174,13 @@ async fn refresh_quota(client: &Client, get_remaining_time: impl Fn() -> Option<
 }
 
 pub fn report_outcome(client: &Client, id: MessageUid, state: SendState, output: Output) -> Result<()> {
+    match if state == SendState::Unconfirmed { client.get_stop_reason(id)? } else { None } {
+        Some(StopReason::ExpiredInFlight) => {
+            return Err(anyhow!("its lifetime has ended").context(MayBeDelivered::HasLeft(id)));
+        }
+        Some(reason) => bail!("message {id} was stopped before it left this home: {}", reason.name()),
+        None => {}
+    }
     match state {
         SendState::Accepted { epoch } => {
             let json = json!({ "id": id.to_string(), "epoch": epoch.0 });

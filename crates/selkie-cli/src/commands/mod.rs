@@ -10,6 +10,7 @@ mod declarations;
 pub mod demo;
 pub mod devnet;
 pub mod gateway;
+pub mod history;
 pub mod identity;
 pub mod issuer;
 pub mod keys;

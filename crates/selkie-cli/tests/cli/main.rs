@@ -12,6 +12,7 @@ mod gateway;
 mod harness;
 mod log_failure;
 mod operations;
+mod outbox;
 mod promises;
 mod push;
 mod restore;

@@ -1,6 +1,7 @@
 //! The async API.
 
 mod attachments;
+mod channel_changes;
 mod contacts;
 mod devices;
 mod driver;
@@ -303,9 +304,9 @@ impl Client {
         self.read_store(|store| store.find_channel(name)).map(drop)
     }
 
-    /// Returns the invite of a joined channel again, with its original time.
+    /// Returns the invite of a joined channel again, with its original time, or that of its latest rotation.
     pub fn get_invite(&self, name: &str) -> Result<Invite> {
-        Ok(self.read_store(|store| store.find_joined_channel(name))?.invite)
+        Ok(self.read_store(|store| store.find_own_channel(name))?.get_latest_invite().clone())
     }
 
     /// Prepares the proof and reserves the id of one message, so that it leaves at its `send`. Call it when the user starts

@@ -32,6 +32,22 @@ impl ClientCore {
         self.update_store(now, |store| store.remove_channel(name))
     }
 
+    /// Replaces a channel's secret from the next epoch on, and returns the new invite.
+    pub fn rotate_channel(&mut self, now: Timestamp, name: &str) -> Result<Invite> {
+        let secret = rand::RngExt::random(&mut self.context.rng);
+        self.update_store(now, |store| store.rotate_channel(name, secret, now))
+    }
+
+    /// Makes `invite` the channel's secret from its first epoch on.
+    pub fn apply_rotation(&mut self, now: Timestamp, name: &str, invite: &Invite) -> Result<()> {
+        self.update_store(now, |store| store.apply_rotation(name, invite, now))
+    }
+
+    /// Unsubscribes, and keeps the channel's history.
+    pub fn archive_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
+        self.update_store(now, |store| store.archive_channel(name))
+    }
+
     /// Starts to register `identity` with a voucher for its owner key. [`Self::take_call_result`] has the result.
     pub fn start_registration(&mut self, now: Timestamp, identity: Identity, voucher: Voucher) -> Result<CallId> {
         let network = self.environment().network.clone();

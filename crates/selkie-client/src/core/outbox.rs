@@ -114,7 +114,12 @@ impl ClientCore {
             if requires_quota && let Quota { remaining: 0, epoch, resets_in, .. } = store.get_quota(time)? {
                 return Err(Error::QuotaExhausted { epoch, resets_in });
             }
-            let uid = derive_uid(&derive_uid_key(identity.owner_key.expose_seed()), nonce, invite, payload);
+            let uid = derive_uid(
+                &derive_uid_key(identity.owner_key.expose_seed()),
+                nonce,
+                &store.find_latest_invite(invite)?,
+                payload,
+            );
             store.enqueue_record_updates(Some(invite), time)?;
             store.insert_outgoing(uid, invite, Some(payload), terms, time).map(|()| uid)
         })

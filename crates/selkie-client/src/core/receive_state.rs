@@ -30,6 +30,8 @@ pub struct ReceiveState {
     pub has_new_gaps: bool,
     /// The same for gaps whose messages a fanout or an earlier read has delivered, and that lack only the confirmation.
     pub has_unconfirmed_epochs: bool,
+    /// The channels whose secret has changed since the running catch-up round has started, so that its results do not count.
+    pub rotated_ids: BTreeSet<ChannelId>,
     /// Whether the time of a pending message has changed since the sender last looked.
     pub has_corrected_times: bool,
     /// The messages received in epochs that are not complete yet, which relays need not send again.
@@ -69,9 +71,14 @@ impl ReceiveState {
         // An earlier process can have left texts held.
         let holds = self.holds.get_or_insert_default();
         context.store.run_transaction(|| holds.update(context))?;
-        let reopened_ids = context.store.reopen_skipped_epochs()?;
+        let mut reopened_ids = context.store.reopen_skipped_epochs()?;
         let channels: BTreeMap<_, _> =
             context.store.load_channels()?.into_iter().map(|channel| (channel.id, channel)).collect();
+        let is_rotated =
+            |channel: &&Channel| self.channels.get(&channel.id).is_some_and(|old| old.rotations != channel.rotations);
+        self.rotated_ids.extend(
+            channels.values().filter(is_rotated).map(|channel| channel.id).inspect(|&id| reopened_ids.push(id)),
+        );
         let get_key = |channel: &Channel| (channel.id, channel.first_epoch);
         let has_changed =
             !reopened_ids.is_empty() || !channels.values().map(get_key).eq(self.channels.values().map(get_key));
@@ -110,7 +117,7 @@ impl ReceiveState {
             let (kind, ciphertext) = (kind.clone(), Bytes::copy_from_slice(envelope.payload()));
             self.unsaved_inbox_messages.push(InboxMessage { inbox_id: channel_id, kind, epoch, ciphertext });
         } else if let Some(content) =
-            channel.and_then(|channel| channel.invite.decrypt_content(epoch, envelope.payload()))
+            channel.and_then(|channel| channel.get_secret(epoch).decrypt_content(epoch, envelope.payload()))
         {
             let stamp = content.get_stamp(epoch);
             let delivery = content.text.map(|(uid, payload)| Delivery { channel_id, uid, epoch, payload });
@@ -123,6 +130,9 @@ impl ReceiveState {
 
     /// Records that two relays have confirmed that the phone has every message of this channel and epoch.
     pub fn mark_complete(&mut self, channel_id: ChannelId, epoch: Epoch) {
+        if self.rotated_ids.contains(&channel_id) {
+            return;
+        }
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.complete_epochs.insert(epoch.0..epoch.next().0);
         channel.lost_epochs.remove(epoch.0..epoch.next().0);
@@ -145,7 +155,10 @@ impl ReceiveState {
     /// Records that two stores cannot recover this channel and epoch. It is still read, because relays can return.
     pub fn mark_lost(&mut self, channel_id: ChannelId, epoch: Epoch) {
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
-        if channel.needs_epoch(epoch) && !channel.lost_epochs.contains(&epoch.0) {
+        if channel.needs_epoch(epoch)
+            && !channel.lost_epochs.contains(&epoch.0)
+            && !self.rotated_ids.contains(&channel_id)
+        {
             channel.lost_epochs.insert(epoch.0..epoch.next().0);
             self.unsaved_cursors.insert(channel_id);
         }
@@ -186,7 +199,7 @@ impl ReceiveState {
         for channel in self.channels.values_mut().filter(|channel| channel.reopened_epochs.overlaps(&epochs)) {
             for epoch in epochs.clone().map(Epoch) {
                 if channel.reopened_epochs.contains(&epoch.0)
-                    && has_quorum_rollback(epoch, channel.get_reader_key().derive_tag(epoch).prefix())
+                    && has_quorum_rollback(epoch, channel.derive_tag(epoch).prefix())
                 {
                     channel.reopened_epochs.remove(epoch.0..epoch.next().0);
                     self.unsaved_cursors.insert(channel.id);

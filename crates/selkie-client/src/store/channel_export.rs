@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rangemap::RangeSet;
 use selkie_protocol::{Epoch, Timestamp};
-use zeroize::Zeroize;
+use zeroize::{Zeroize, Zeroizing};
 
+use super::channel_changes::ChannelRecord;
 use super::channels::{decode_epochs, encode_epochs};
 use super::read_marks::ReadMark;
 use super::{Channel, ChannelKind, MAX_CHANNEL_NAME_BYTES, Store};
@@ -35,6 +36,11 @@ pub(crate) struct ExportedChannel {
     /// The read messages of the other epochs.
     #[prost(message, repeated, tag = "7")]
     read_marks: Vec<ReadMark>,
+    /// [`ChannelRecord`] describes these two.
+    #[prost(bytes, tag = "8")]
+    rotations: Vec<u8>,
+    #[prost(uint32, tag = "9")]
+    archive_count: u32,
 }
 
 impl ExportedChannel {
@@ -44,6 +50,14 @@ impl ExportedChannel {
 
     pub(super) fn get_date(&self, now: Timestamp) -> InviteDate {
         InviteDate { first_epoch: Epoch(self.first_epoch), invite_epoch: self.invite_epoch.map_or(now.epoch(), Epoch) }
+    }
+
+    fn to_record(&self) -> ChannelRecord {
+        ChannelRecord {
+            first_secret: self.secret.clone(),
+            rotations: self.rotations.clone(),
+            archive_count: self.archive_count,
+        }
     }
 
     pub(super) fn has_read_marks(&self) -> bool {
@@ -78,6 +92,8 @@ impl Store {
             invite_epoch: Some(channel.invite_epoch.0),
             read_epochs: if is_read_elsewhere { Vec::new() } else { encode_epochs(read_epochs) },
             read_marks: self.export_read_marks(channel.id, read_epochs)?,
+            rotations: channel.rotations.encode().to_vec(),
+            archive_count: channel.archive_count,
         })
     }
 
@@ -98,7 +114,14 @@ impl Store {
     /// A name that has meant two channels goes to neither, and both get a numeric suffix. One may have replaced the other
     /// to exclude someone, and the home cannot know which.
     pub(crate) fn import_channels(&self, channels: &[ExportedChannel], now: Timestamp) -> Result<()> {
-        let local_channels = self.query_channels("kind IN ('channel', 'contact')", [])?;
+        let mut channels = Zeroizing::new(channels.to_vec());
+        for exported in channels.iter_mut() {
+            // One of the homes can have joined after a rotation.
+            if let Some(local) = self.find_by_record(&exported.to_record())? {
+                exported.secret = local.invite.expose_secret().into();
+            }
+        }
+        let local_channels = self.query_channels("kind IN ('channel', 'archived', 'contact')", [])?;
         let local: SecretsByName =
             local_channels.iter().map(|channel| (&*channel.name, &channel.invite.expose_secret()[..])).collect();
         let exported: SecretsByName = channels.iter().map(|channel| (&*channel.name, &*channel.secret)).collect();
@@ -111,7 +134,7 @@ impl Store {
             self.execute("UPDATE channels SET name = ? WHERE name = ?", (allocate_name(name), name))?;
         }
         let mut names = Vec::new();
-        for ExportedChannel { name, secret, .. } in channels {
+        for ExportedChannel { name, secret, .. } in &*channels {
             if !is_name_ambiguous(name, &exported, &local) {
                 names.push(name.clone());
                 continue;
@@ -132,7 +155,8 @@ impl Store {
         let is_joined: bool = self.query_value("SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ?)", [secret])?;
         // The migration of an old home can have left two rows with one secret.
         self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (name, secret))?;
-        self.add_channel(name, &invite, now)?;
+        self.insert_channel(name, &invite, now)?;
+        self.merge_channel_record(&exported.to_record())?;
         if is_joined { Ok(()) } else { self.import_position(self.find_channel(name)?, exported) }
     }
 

@@ -5,11 +5,12 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use rusqlite::{Params, Row};
 use selkie_protocol::wire::RollbackRange;
-use selkie_protocol::{Epoch, InboxKey, Timestamp};
+use selkie_protocol::{Epoch, InboxKey, Tag, Timestamp};
 
 use super::Store;
 use crate::invite::InviteDate;
 use crate::rollback_counts::{FINAL_COUNT, RollbackCounts, create_range};
+use crate::rotation::Rotations;
 use crate::{Error, Invite, ReaderKey, Result};
 
 /// The most channels that one phone can join.
@@ -19,7 +20,7 @@ pub const MAX_CHANNEL_NAME_BYTES: usize = 256;
 const SELECT_ROLLBACK_COUNTS: &str = "SELECT rollback_counts FROM device WHERE rollback_counts IS NOT NULL";
 const SELECT_CHANNELS: &str =
     "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch, lost_epochs,
-    reopened_epochs, uncertain_epochs, kind FROM channels";
+    reopened_epochs, uncertain_epochs, kind, rotations, archive_count FROM channels";
 const READABLE_KINDS: &str = "kind IN ('channel', 'devices', 'inbox', 'published_inbox')";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +31,8 @@ pub(crate) struct ChannelId(pub i64);
 pub(crate) enum ChannelKind {
     /// A chat that the phone reads under its own tags.
     Channel,
+    /// A channel that the member has left, and whose history remains.
+    Archived,
     /// A chat whose messages arrive through an inbox. Its cursor is unused.
     Contact,
     /// The channel of the member's devices.
@@ -56,6 +59,7 @@ impl ChannelKind {
     fn name(&self) -> &'static str {
         match self {
             Self::Channel => "channel",
+            Self::Archived => "archived",
             Self::Contact => "contact",
             Self::Devices => "devices",
             Self::Inbox(_) => "inbox",
@@ -67,6 +71,7 @@ impl ChannelKind {
     fn from_name(name: &str, secret: [u8; 32]) -> Self {
         match name {
             "channel" => Self::Channel,
+            "archived" => Self::Archived,
             "contact" => Self::Contact,
             "devices" => Self::Devices,
             "inbox" => Self::Inbox(InboxKey::from_bytes(secret)),
@@ -80,8 +85,11 @@ pub(crate) struct Channel {
     pub id: ChannelId,
     pub kind: ChannelKind,
     pub name: String,
-    /// For a contact, it only identifies the chat in this member's databases. See [`Store::find_destination`].
+    /// A channel's first secret. For a contact, it only identifies the chat in this member's databases. See [`Store::find_destination`].
     pub invite: Invite,
+    pub rotations: Rotations,
+    /// See [`ChannelRecord`](super::channel_changes::ChannelRecord).
+    pub archive_count: u32,
     pub first_epoch: Epoch,
     /// The epochs of which two relays have confirmed that the phone has every message.
     pub complete_epochs: RangeSet<u64>,
@@ -106,11 +114,23 @@ struct StoredRollbackCounts {
 }
 
 impl Channel {
-    pub fn get_reader_key(&self) -> ReaderKey {
+    pub fn get_secret(&self, epoch: Epoch) -> &Invite {
+        self.rotations.find_secret(epoch).unwrap_or(&self.invite)
+    }
+
+    pub fn get_latest_invite(&self) -> &Invite {
+        self.rotations.get_latest().unwrap_or(&self.invite)
+    }
+
+    pub fn derive_tag(&self, epoch: Epoch) -> Tag {
+        self.get_reader_key(epoch).derive_tag(epoch)
+    }
+
+    pub fn get_reader_key(&self, epoch: Epoch) -> ReaderKey {
         match &self.kind {
             ChannelKind::Inbox(key) => ReaderKey::Inbox(key.clone()),
             ChannelKind::PublishedInbox(key) => ReaderKey::PublishedInbox(key.clone()),
-            _ => ReaderKey::Channel(self.invite.clone()),
+            _ => ReaderKey::Channel(self.get_secret(epoch).clone()),
         }
     }
 
@@ -142,8 +162,23 @@ impl Channel {
 }
 
 impl Store {
-    /// Joins a channel at `now`, by the phone's clock. Joining it again under the same name can only move its start back.
+    /// Joins a channel at `now`, by the phone's clock. Joining it again under the same name ends its archiving, and can move its start back.
     pub(crate) fn add_channel(&self, name: &str, invite: &Invite, now: Timestamp) -> Result<()> {
+        self.run_transaction(|| {
+            invite.first_epoch().map(|epoch| self.check_first_epoch(epoch, now)).transpose()?;
+            match self.find_by_secret(invite.expose_secret())? {
+                Some(channel) if channel.invite == *invite => self.insert_channel(name, invite, now)?,
+                Some(channel) if channel.name != name => return Err(Error::ChannelJoined(channel.name)),
+                Some(_) => {}
+                None => self.insert_channel(name, invite, now)?,
+            }
+            let mut channel = self.find_own_channel(name)?;
+            invite.first_epoch().map(|epoch| self.insert_rotation(&mut channel, epoch, invite)).transpose()?;
+            self.restore_channel(channel)
+        })
+    }
+
+    pub(super) fn insert_channel(&self, name: &str, invite: &Invite, now: Timestamp) -> Result<()> {
         check_chat_name(name)?;
         self.run_transaction(|| {
             let sql = "SELECT name, name = ?1 AND secret = ?2 FROM channels WHERE name = ?1 OR secret = ?2";
@@ -197,7 +232,7 @@ impl Store {
     /// Deletes a channel with its received, sent and queued messages.
     pub(crate) fn remove_channel(&self, name: &str) -> Result<()> {
         self.run_transaction(|| {
-            let channel = self.find_joined_channel(name)?;
+            let channel = self.find_own_channel(name)?;
             self.leave_push_chat(&channel.invite, || self.delete_chat(channel.id, &channel.invite))
         })
     }
@@ -214,13 +249,27 @@ impl Store {
 
     /// Returns the channel or contact `name`.
     pub(crate) fn find_channel(&self, name: &str) -> Result<Channel> {
-        let chat = self.query_channels("name = ? AND +kind IN ('channel', 'contact')", [name])?.pop();
+        let chat = self.query_channels("name = ? AND +kind IN ('channel', 'archived', 'contact')", [name])?.pop();
         chat.ok_or_else(|| Error::UnknownChannel(name.into()))
     }
 
-    pub(crate) fn find_joined_channel(&self, name: &str) -> Result<Channel> {
+    /// Returns the joined or archived channel `name`.
+    pub(crate) fn find_own_channel(&self, name: &str) -> Result<Channel> {
         let channel = self.find_channel(name)?;
-        if matches!(channel.kind, ChannelKind::Channel) { Ok(channel) } else { Err(Error::NotAChannel(name.into())) }
+        if matches!(channel.kind, ChannelKind::Contact) { Err(Error::NotAChannel(name.into())) } else { Ok(channel) }
+    }
+
+    pub(crate) fn find_joined_channel(&self, name: &str) -> Result<Channel> {
+        let channel = self.find_own_channel(name)?;
+        if matches!(channel.kind, ChannelKind::Archived) {
+            Err(Error::ChannelArchived(name.into()))
+        } else {
+            Ok(channel)
+        }
+    }
+
+    pub(crate) fn list_archived_channels(&self) -> Result<Vec<String>> {
+        self.query_rows("SELECT name FROM channels WHERE kind = 'archived' ORDER BY id", [], |row| row.get(0))
     }
 
     pub(super) fn load_channel(&self, id: ChannelId) -> Result<Channel> {
@@ -249,11 +298,12 @@ impl Store {
         self.query_rows(&format!("{SELECT_CHANNELS} WHERE {condition} ORDER BY id"), parameters, read_channel)
     }
 
+    /// It does nothing if the secret was rotated since `channel` was loaded, because the cursor is then that of other tags.
     pub(crate) fn save_cursor(&self, channel: &Channel) -> Result<()> {
         let [complete, lost, reopened] =
             [&channel.complete_epochs, &channel.lost_epochs, &channel.reopened_epochs].map(encode_epochs);
-        let sql = "UPDATE channels SET complete_epochs = ?, lost_epochs = ?, reopened_epochs = ? WHERE id = ?";
-        self.execute(sql, (complete, lost, reopened, channel.id.0)).map(drop)
+        let sql = "UPDATE channels SET complete_epochs = ?, lost_epochs = ?, reopened_epochs = ? WHERE id = ? AND rotations = ?";
+        self.execute(sql, (complete, lost, reopened, channel.id.0, &channel.rotations.encode()[..])).map(drop)
     }
 
     /// Applies `change` to the stored [`Channel::uncertain_epochs`], which any process can dismiss.
@@ -301,6 +351,8 @@ fn read_channel(row: &Row) -> rusqlite::Result<Channel> {
         kind: ChannelKind::from_name(row.get_ref(10)?.as_str()?, row.get(2)?),
         name: row.get(1)?,
         invite: Invite::from_bytes(row.get(2)?).with_date(InviteDate { first_epoch, invite_epoch }),
+        rotations: Rotations::decode(row.get_ref(11)?.as_blob()?),
+        archive_count: row.get(12)?,
         first_epoch,
         complete_epochs: decode_epochs(row.get_ref(4)?.as_blob()?),
         lost_epochs: decode_epochs(row.get_ref(7)?.as_blob()?),

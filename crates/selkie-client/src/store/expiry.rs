@@ -85,6 +85,8 @@ impl Store {
         let chat = channel.map(|name| self.find_channel(name)).transpose()?;
         if let Some(Channel { kind: ChannelKind::Channel, .. }) = chat {
             return Ok(Vec::from_iter(chat));
+        } else if let Some(Channel { kind: ChannelKind::Archived, .. }) = chat {
+            return Ok(Vec::new());
         }
         let mut channels = self.query_channels("kind = 'inbox' OR kind = 'channel' AND ?", [chat.is_none()])?;
         for inbox in channels.iter_mut().filter(|channel| channel.kind.is_inbox()) {

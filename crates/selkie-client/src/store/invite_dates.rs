@@ -16,6 +16,10 @@ impl Store {
 
     /// Returns the date of `invite`, which is no later than its join at `now`, by the phone's clock.
     pub(super) fn get_invite_date(&self, invite: &Invite, now: Timestamp) -> Result<InviteDate> {
+        // Unlike another date, that of a rotation can be in the future.
+        if invite.first_epoch() > Some(self.estimate_network_time(now)?.epoch()) {
+            return self.get_current_date(now);
+        }
         let undated = InviteDate::new(None, self.estimate_network_time(now)?);
         // After a start in the future, the inviter's clock or this phone's is wrong, so the invite can be of any age.
         let date = invite.date.filter(|date| date.first_epoch <= undated.invite_epoch).unwrap_or(undated);

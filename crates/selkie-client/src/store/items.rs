@@ -48,7 +48,8 @@ impl Store {
         }
         self.run_transaction(|| {
             let key = derive_uid_key(self.load_registered_member()?.identity.owner_key.expose_seed());
-            let (uid, secret) = (derive_uid(&key, nonce, invite, content), invite.expose_secret());
+            let (uid, secret) =
+                (derive_uid(&key, nonce, &self.find_latest_invite(invite)?, content), invite.expose_secret());
             let sql = "DELETE FROM outbox_items
                        WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ? AND replacement_key = ?";
             self.execute(sql, (secret, kind.0, replacement_key))?;

@@ -6,6 +6,7 @@ mod backup;
 mod bindings;
 mod cache;
 mod catch_up;
+mod channel_changes;
 mod channel_export;
 mod channels;
 mod clock;

@@ -11,11 +11,15 @@ use crate::content::APPLICATION_KIND;
 use crate::destination::Destination;
 use crate::identity::{derive_uid, derive_uid_key};
 use crate::order::HINT_MASK;
+use crate::rotation::Rotations;
 use crate::send_options::Terms;
 use crate::{Content, Error, Invite, MessageUid, Priority, Result, SendState, SortKey, Stamp};
 
 /// The most messages that can wait in the outbox: over three hours of quota.
 pub const MAX_PENDING_MESSAGES: usize = 4096;
+
+/// Beyond these, the member's other devices do not recognize a message as their own. Each costs a hash of every received text.
+const MAX_ROTATIONS_WHILE_QUEUED: usize = 3;
 
 /// A prefix of a chat's secret, which tells the outbox's chats apart.
 pub(crate) type ChatKey = [u8; 8];
@@ -104,10 +108,11 @@ impl Store {
             let (payload, (time, is_time_unknown)) = (text.unwrap_or_default(), self.choose_send_time(invite, time)?);
             let tiebreak = SortKey::new(time, &compute_digest(&uid, payload)).tiebreak;
             let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, tiebreak, is_time_unknown, is_waiting, payload, length,
-                           priority, expiry_time_ms, replacement_key, previous_sequence)
-                       VALUES (?, ?, ?, ?, ?, ?, ?7, length(?7), ?, ?, ?, ?)";
+                           priority, expiry_time_ms, replacement_key, previous_sequence, first_epoch)
+                       VALUES (?, ?, ?, ?, ?, ?, ?7, length(?7), ?, ?, ?, ?, ?)";
             let parameters = (
                 uid.0, secret, time.0, tiebreak, is_time_unknown, is_waiting, payload, priority as i8, expiry_time_ms, replacement_key, previous_sequence,
+invite.first_epoch().map(|epoch| epoch.0),
             );
             self.execute(sql, parameters)?;
             // Such a text can wait for long.
@@ -179,8 +184,11 @@ impl Store {
 
     /// Returns where the message `uid` goes, or `None` if it is no longer pending.
     pub(crate) fn find_pending_destination(&self, uid: MessageUid) -> Result<Option<Destination>> {
-        let sql = "SELECT channel_secret FROM outbox WHERE uid = ? AND is_pending";
-        let chat = self.query_optional(sql, [uid.0], |row| row.get(0).map(Invite::from_bytes))?;
+        let sql = "SELECT channel_secret, first_epoch FROM outbox WHERE uid = ? AND is_pending";
+        let chat = self.query_optional(sql, [uid.0], |row| {
+            let chat = Invite::from_bytes(row.get(0)?);
+            Ok(row.get::<_, Option<u64>>(1)?.map(Epoch).into_iter().fold(chat, Invite::with_first_epoch))
+        })?;
         chat.map_or(Ok(None), |chat| self.find_destination(&chat))
     }
 
@@ -284,21 +292,25 @@ impl Store {
     }
 
     /// Whether this member has sent `delivery`, from any device, and also before a refund.
-    pub(super) fn is_own_message(&self, Delivery { channel_id, uid, payload, .. }: &Delivery) -> Result<bool> {
+    pub(super) fn is_own_message(&self, Delivery { channel_id, uid, payload, epoch }: &Delivery) -> Result<bool> {
         // A home without history keeps no payload.
         let sql =
             "SELECT EXISTS (SELECT 1 FROM outbox WHERE uid = ? AND silent_length IS NULL AND payload IN (?, x''))";
         if self.query_value(sql, (uid.0, payload))? {
             return Ok(true);
         }
-        let sql = "SELECT owner_seed, former_uid_keys, channels.secret FROM member, channels WHERE id = ?";
-        let keys = self.query_optional(sql, [channel_id.0], |row| {
+        let sql = "SELECT owner_seed, former_uid_keys, channels.secret, rotations FROM member, channels WHERE id = ?";
+        let is_own = self.query_optional(sql, [channel_id.0], |row| {
             let own_key = derive_uid_key(&Zeroizing::new(row.get(0)?));
-            Ok((Zeroizing::new([&own_key[..], row.get_ref(1)?.as_blob()?].concat()), Invite::from_bytes(row.get(2)?)))
+            let keys = Zeroizing::new([&own_key[..], row.get_ref(1)?.as_blob()?].concat());
+            let (first, rotations) = (Invite::from_bytes(row.get(2)?), Rotations::decode(row.get_ref(3)?.as_blob()?));
+            // The uid depends on the secret that was the latest when the message was queued.
+            let rotated = rotations.list_invites().rev().filter(|invite| invite.first_epoch() <= Some(*epoch));
+            let mut invites = rotated.take(MAX_ROTATIONS_WHILE_QUEUED + 1).chain([&first]);
+            Ok(invites
+                .any(|invite| keys.as_chunks().0.iter().any(|key| derive_uid(key, uid.0, invite, payload) == *uid)))
         })?;
-        Ok(keys.is_some_and(|(keys, invite)| {
-            keys.as_chunks().0.iter().any(|key| derive_uid(key, uid.0, &invite, payload) == *uid)
-        }))
+        Ok(is_own == Some(true))
     }
 
     /// Returns the state of a message or of an item.

@@ -51,7 +51,7 @@ impl Store {
         let verifying_key = signing_key.verifying_key().to_bytes().into();
         let header = Header { key: rng.random::<[u8; 32]>().into(), verifying_key, ..header };
         let prefix = Zeroizing::new(header.encode_prefix());
-        let uid = derive_attachment_uid(uid_key, rng.random(), chat, &prefix);
+        let uid = derive_attachment_uid(uid_key, rng.random(), &self.find_latest_invite(chat)?, &prefix);
         let sql = "INSERT INTO uploads (uid, channel_secret, time_ms, byte_count, path, signing_seed, part_hashes, descriptor_prefix)
                    VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
         let (secret, path, hashes) = (chat.expose_secret(), path.as_os_str().as_bytes(), part_hashes.as_flattened());

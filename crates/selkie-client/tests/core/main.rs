@@ -29,6 +29,7 @@ mod push;
 mod quota;
 mod relays;
 mod restores;
+mod rotation;
 mod sleep;
 mod slow_link;
 mod snapshots;

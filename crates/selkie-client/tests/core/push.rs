@@ -611,3 +611,63 @@ fn group_stops_waking_a_device_that_has_left_it() {
     assert_eq!(open_database(&all.phones.world).query_row(sql, [], |row| row.get(0)), Ok(0));
     assert_eq!(all.list_woken("bob", CHANNEL), [""; 0]);
 }
+
+#[test]
+fn silent_items_wake_nobody() {
+    let mut world = create_world(9, 1);
+    world.core.add_push_addresses(world.time, CHANNEL, &list_addresses(3)).unwrap();
+    let id = world.core.send_silent(world.time, CHANNEL, b"receipt", &Default::default()).unwrap();
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    assert!(list_envelopes(&world).iter().all(|envelope| envelope.tokens().as_slice().is_empty()));
+}
+
+#[test]
+fn rotation_stops_waking_former_devices_and_lets_only_the_new_secret_wake_this_one() {
+    let mut world = create_world(9, 2);
+    register_device(&mut world, HANDLE);
+    world.core.prepare_admissions(world.time);
+    world.core.add_push_addresses(world.time, CHANNEL, &list_addresses(3)).unwrap();
+    world.run_for(Duration::from_secs(20));
+    world.relays.publishes.clear();
+    let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.send("text");
+    world.run_for(EPOCH_DURATION);
+    assert!(list_envelopes(&world).iter().all(|envelope| open_tokens(envelope).is_empty()));
+    let count_records = |world: &World| {
+        let contents =
+            list_envelopes(world).into_iter().map(|envelope| new.decrypt_content(envelope.epoch(), envelope.payload()));
+        contents.flat_map(|content| content.unwrap().items).count()
+    };
+    assert_eq!(count_records(&world), 1);
+
+    world.core.suspend(world.time);
+    let mut wakes = vec![publish_text(&mut world, "former secret")];
+    assert_eq!((receive_push(&mut world, &wakes).len(), world.costs.frame_bytes), (0, 0));
+    world.invite = new.clone();
+    wakes.push(publish_text(&mut world, "new secret"));
+    assert_eq!(receive_push(&mut world, &wakes), ["new secret"]);
+
+    // The withdrawal of the record also takes the new secret.
+    world.core.archive_channel(world.time, CHANNEL).unwrap();
+    world.core.resume(world.time);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(count_records(&world), 2);
+}
+
+#[test]
+fn push_shows_a_text_that_was_written_long_before_it_left() {
+    let mut world = create_sleeper(9, 3);
+    let epoch = world.time.epoch();
+    let text = selkie_client::Content::from_text(selkie_client::MessageUid([1; 16]), b"offline");
+    let payload = world
+        .invite
+        .encrypt_content(epoch, &selkie_client::Content { stamp: Some((world.time - HOUR).into()), ..text });
+    let nullifier = selkie_rln::Nullifier::from_bytes(&[1; 32]).unwrap();
+    let envelope = Envelope::new(epoch, world.invite.derive_tag(epoch), payload.unwrap(), nullifier).unwrap();
+    let message = world.relays.test.certify(envelope).to_wire();
+    world.relays.store_message(message.clone(), true);
+    world.run_for(Duration::from_millis(500));
+    let wake = create_wake(&world, &message);
+    assert_eq!(receive_push(&mut world, &[wake]), ["offline"]);
+}

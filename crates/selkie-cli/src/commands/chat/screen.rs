@@ -7,7 +7,7 @@ use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::Stylize;
 use ratatui::text::{Line, Span};
 use ratatui::widgets::{Block, Padding, Paragraph};
-use selkie_client::{Attachment, HistoryCursor, HistoryEntry, Membership, SendState, Status};
+use selkie_client::{Attachment, HistoryCursor, HistoryEntry, Membership, SendState, Status, StopReason};
 use tui_input::Input;
 
 use super::wrap::{MIN_LINE_WIDTH, insert_padding, merge_padding, wrap_text};
@@ -129,6 +129,7 @@ fn format_entry(entry: &HistoryEntry, width: usize) -> Vec<Line<'static>> {
         None => ("        ".into(), None),
         Some(SendState::Pending) if entry.is_deferred => ("deferred".yellow(), None),
         Some(SendState::Pending) => ("pending ".yellow(), None),
+        Some(SendState::Unconfirmed) if entry.stop_reason == Some(StopReason::Expired) => ("expired ".red(), None),
         Some(SendState::Unconfirmed) => ("unknown ".yellow(), None),
         Some(SendState::Accepted { .. }) => ("accepted".green(), None),
         Some(SendState::Rejected { code, .. }) => ("rejected".red(), Some(format!("({})", code.name()))),
@@ -138,8 +139,9 @@ fn format_entry(entry: &HistoryEntry, width: usize) -> Vec<Line<'static>> {
         None => String::from_utf8_lossy(&entry.payload),
     };
     let paragraphs = text.split('\n').map(escape_controls).chain(reason);
+    let mark = if entry.is_backdated { '?' } else { ' ' };
     // Characters 11 to 15 of an RFC 3339 time are the hour and minute.
-    let mut gutter = Some([format!("{} ", &format_time(entry.time).to_string()[11..16]).dim(), state]);
+    let mut gutter = Some([format!("{}{mark}", &format_time(entry.time).to_string()[11..16]).dim(), state]);
     let format_line = |text: String| {
         let [time, state] = gutter.take().unwrap_or_else(|| ["      ".into(), "        ".into()]);
         Line::from(vec![time, state, " │ ".dim(), insert_padding(&text).into()])

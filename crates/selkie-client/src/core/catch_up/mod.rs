@@ -93,6 +93,7 @@ impl CatchUp {
         let awaits_report = self.second_report_deadline.is_some_and(|time| !context.is_due(time));
         loop {
             if self.round.is_none() {
+                receive_state.has_new_gaps |= !std::mem::take(&mut receive_state.rotated_ids).is_empty();
                 // Only between rounds, because a running one can hold answers from before the reopening.
                 let has_quorum_rollback = |epoch, prefix| requests.connections.has_quorum_rollback(epoch, prefix);
                 receive_state.reopen_epochs(requests.connections.list_rollback_ranges(), &epochs, has_quorum_rollback);

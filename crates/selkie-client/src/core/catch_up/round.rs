@@ -73,7 +73,7 @@ pub struct Round {
 }
 
 fn create_gap(channel: &Channel, epoch: Epoch, quorum: Quorum) -> Gap {
-    let mut gap = Gap::new(channel.id, epoch, channel.get_reader_key().derive_tag(epoch).prefix(), quorum);
+    let mut gap = Gap::new(channel.id, epoch, channel.derive_tag(epoch).prefix(), quorum);
     gap.was_lost = channel.lost_epochs.contains(&epoch.0);
     gap
 }
@@ -439,7 +439,7 @@ impl Round {
             return Some(wire::Read::for_channels(batch.entries.iter().map(|entry| (entry.epoch.0, entry.prefix))));
         };
         let channel = receive_state.channels.get(&self.gaps[entry.get_gap_index()?].channel_id)?;
-        Some(channel.get_reader_key().create_read(entry.epoch.0, batch.store.id))
+        Some(channel.get_reader_key(entry.epoch.0).create_read(entry.epoch.0, batch.store.id))
     }
 
     /// Returns the ids that the next request of `batch` names, or `None` if it needs an [`IdListing`].

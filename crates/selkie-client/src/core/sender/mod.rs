@@ -315,6 +315,8 @@ impl Sender {
                 sending.lacks_room = true;
                 sending.defer_message(context)?;
             }
+            // Another process can have rotated the channel's secret, so that nobody reads this copy.
+            Outcome::Accepted if !context.store.is_current(&sending.outgoing)? => sending.is_stale = true,
             Outcome::Accepted => {
                 let (store, time, woken) = (&context.store, context.get_network_time(), sending.get_woken(epoch));
                 store.run_transaction(|| {

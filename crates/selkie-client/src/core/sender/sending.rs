@@ -200,7 +200,10 @@ impl Sending {
 
     /// Claims the best id of `table`, and binds it once an attempt can start.
     fn start_attempt(&mut self, pass: &mut Pass, table: &mut SlotTable, is_prepared_only: bool) -> Result<()> {
-        if self.is_stale || self.outgoing.content.get_stamp(table.epoch).time > table.epoch.close_time() {
+        if self.is_stale
+            || table.epoch < self.outgoing.destination.get_first_epoch()
+            || self.outgoing.content.get_stamp(table.epoch).time > table.epoch.close_time()
+        {
             return Ok(());
         }
         let draft = self.get_draft(pass, table.epoch)?;

@@ -52,7 +52,7 @@ impl Subscriber {
     /// Whether a subscription is still responsible for `channel` in `epoch`.
     pub fn covers(&self, epoch: Epoch, channel: &Channel) -> bool {
         let mut subscriptions = self.subscriptions.iter().filter(|other| other.epoch == epoch);
-        subscriptions.any(|other| other.channels.contains_key(&channel.get_reader_key().derive_tag(epoch)))
+        subscriptions.any(|other| other.channels.contains_key(&channel.derive_tag(epoch)))
     }
 
     /// Returns the epochs and channels for which a subscription is still responsible.
@@ -67,7 +67,7 @@ impl Subscriber {
     }
 
     /// Makes the next pass subscribe to the new channels. It cancels only the subscriptions that have a channel that was
-    /// left, and those that an idle phone has planned far ahead.
+    /// left or rotated, and those that an idle phone has planned far ahead.
     pub fn handle_channel_change(
         &mut self,
         context: &mut Context,
@@ -76,7 +76,13 @@ impl Subscriber {
     ) {
         let next_epoch = context.get_network_time().epoch().next();
         self.plan_again(context, requests, |Subscription { epoch, channels, .. }| {
-            *epoch > next_epoch || channels.values().any(|channel_id| !receive_state.channels.contains_key(channel_id))
+            let is_outdated = |(tag, channel_id)| {
+                let channel = receive_state.channels.get(channel_id);
+                channel.is_none_or(|channel| {
+                    channel.rotations.get_latest().is_some() && &channel.derive_tag(*epoch) != tag
+                })
+            };
+            *epoch > next_epoch || channels.iter().any(is_outdated)
         });
     }
 
@@ -215,11 +221,11 @@ impl Subscriber {
             .values()
             .filter(|channel| channel.needs_epoch(epoch) && !covered_ids.contains(&channel.id));
         let mut channels = Vec::from_iter(channels);
-        let is_inbox = |channel: &&Channel| matches!(channel.get_reader_key(), ReaderKey::Inbox(_));
+        let is_inbox = |channel: &&Channel| matches!(channel.get_reader_key(epoch), ReaderKey::Inbox(_));
         let shared_inbox_id = receive_state.channels.values().rfind(is_inbox).map(|channel| channel.id);
         // A fanout could recognize a phone by its number of inboxes, and anyone could by its published one.
         let is_alone = |channel: &Channel| {
-            Some(channel.id) != shared_inbox_id && !matches!(channel.get_reader_key(), ReaderKey::Channel(_))
+            Some(channel.id) != shared_inbox_id && !matches!(channel.get_reader_key(epoch), ReaderKey::Channel(_))
         };
         while !channels.iter().copied().all(is_alone) {
             let max_count = (MERGE_RATIO * channels.len()).clamp(ALWAYS_MERGED_CHANNELS, MAX_SUBSCRIBE_TAGS - 1);

@@ -117,7 +117,7 @@ impl Subscription {
     pub fn new(context: &mut Context, epoch: Epoch, members: &[&Channel], is_alone: bool) -> Self {
         let (mut channels, mut padded_tags, mut inbox) = (BTreeMap::new(), Vec::new(), None);
         for channel in members {
-            let key = channel.get_reader_key();
+            let key = channel.get_reader_key(epoch);
             let tag = key.derive_tag(epoch);
             channels.insert(tag, channel.id);
             match key {

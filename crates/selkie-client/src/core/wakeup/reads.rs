@@ -128,7 +128,7 @@ impl Round {
     fn new(context: &Context, keys: &[(Epoch, ChannelId)]) -> Result<Self> {
         let receive_state = ReceiveState::load_for_wakeup(context)?;
         let reads = keys.iter().filter_map(|&key @ (epoch, channel_id)| {
-            let reader_key = receive_state.channels.get(&channel_id)?.get_reader_key();
+            let reader_key = receive_state.channels.get(&channel_id)?.get_reader_key(epoch);
             Some((key, TagRead::new(reader_key, epoch, receive_state.list_known_ids([key].into_iter()))))
         });
         Ok(Self { reads: reads.collect(), receive_state, start_time: context.now, answer_time: None })

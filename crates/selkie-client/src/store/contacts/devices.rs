@@ -14,6 +14,7 @@ use super::copies::COPY_KIND;
 use super::read_record;
 use crate::contact::record::{ContactRecord, InboxRecord};
 use crate::invite::InviteDate;
+use crate::store::channel_changes::ChannelRecord;
 use crate::store::channels::{ChannelKind, check_chat_name};
 use crate::store::{Channel, ChannelId, ExportedChannel, ReceivedItem, Store};
 use crate::{CodeError, ItemKind, MessageUid, Result};
@@ -37,6 +38,8 @@ pub(super) struct DeviceUpdate {
     /// The sender has missed updates, and asks for all records.
     #[prost(bool, tag = "3")]
     pub requests_all: bool,
+    #[prost(message, repeated, tag = "4")]
+    pub channels: Vec<ChannelRecord>,
 }
 
 /// The part of an identity code that concerns contacts.
@@ -118,9 +121,14 @@ impl Store {
         self.query_value(sql, [UPDATE_KIND.0, URGENT_UPDATE_KIND.0, ADDRESS_KIND.0])
     }
 
+    /// Tells the other devices of a rotation or an archiving of `channel`.
+    pub(in crate::store) fn share_channel(&self, channel: &Channel) -> Result<()> {
+        self.share_urgent_update(&DeviceUpdate { channels: vec![channel.to_record()], ..Default::default() }).map(drop)
+    }
+
     fn load_all_records(&self) -> Result<DeviceUpdate> {
         let contacts = self.query_rows("SELECT record FROM contacts ORDER BY channel_id", [], read_record)?;
-        Ok(DeviceUpdate { contacts, inboxes: self.load_inbox_records("TRUE")?, requests_all: false })
+        Ok(DeviceUpdate { contacts, inboxes: self.load_inbox_records("TRUE")?, ..Default::default() })
     }
 
     fn share_all_records(&self) -> Result<()> {
@@ -129,7 +137,9 @@ impl Store {
             inboxes.into_iter().map(|inbox| DeviceUpdate { inboxes: vec![inbox], ..Default::default() });
         let contact_updates = (contacts.chunks(MAX_CONTACTS_PER_UPDATE))
             .map(|contacts| DeviceUpdate { contacts: contacts.into(), ..Default::default() });
-        let mut updates = (0u32..).zip(inbox_updates.chain(contact_updates));
+        let channel_updates = (self.list_channel_records()?.into_iter())
+            .map(|record| DeviceUpdate { channels: vec![record], ..Default::default() });
+        let mut updates = (0u32..).zip(inbox_updates.chain(contact_updates).chain(channel_updates));
         updates.try_for_each(|(index, update)| self.share_update(&update, Some(&index.to_le_bytes())))
     }
 
@@ -218,7 +228,11 @@ impl Store {
         if has_new_contact {
             self.retry_held_messages(now)?;
         }
-        Ok(has_new_contact || !update.inboxes.is_empty())
+        let mut has_changed = has_new_contact || !update.inboxes.is_empty();
+        for record in &update.channels {
+            has_changed |= self.merge_channel_record(record)?;
+        }
+        Ok(has_changed)
     }
 
     /// Returns the contacts for an identity code, and links this device to those that import it.

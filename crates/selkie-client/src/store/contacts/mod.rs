@@ -155,13 +155,16 @@ impl Store {
             ChannelKind::Contact if self.find_contact(name)?.standing() != Standing::Open => {
                 Err(Error::ContactBlocked(name.into()))
             }
+            ChannelKind::Archived => Err(Error::ChannelArchived(name.into())),
             _ => Ok(invite),
         }
     }
 
     /// Returns where the messages of `chat` go. A blocked contact has no destination, nor has an invite before its acceptance.
     pub(crate) fn find_destination(&self, chat: &Invite) -> Result<Option<Destination>> {
-        let Some(record) = self.find_chat_contact(chat)? else { return Ok(Some(Destination::Channel(chat.clone()))) };
+        let Some(record) = self.find_chat_contact(chat)? else {
+            return Ok(Some(Destination::Channel(self.find_latest_invite(chat)?)));
+        };
         let Some(key) = record.derive_sending_key().filter(|_| record.standing() == Standing::Open) else {
             return Ok(None);
         };

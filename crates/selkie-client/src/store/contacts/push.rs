@@ -11,7 +11,9 @@ impl Store {
     /// Returns the secret of the hints that this member sends in `chat`, and the code that has started it if its push address
     /// applies. The receiver finds that secret in the columns `hint_key` or `code_hint_key`.
     pub(in crate::store) fn find_hint_secret(&self, chat: &Invite) -> Result<([u8; 32], Option<ContactCode>)> {
-        let Some(record) = self.find_chat_contact(chat)? else { return Ok((*chat.expose_secret(), None)) };
+        let Some(record) = self.find_chat_contact(chat)? else {
+            return Ok((*self.find_latest_invite(chat)?.expose_secret(), None));
+        };
         let is_introducing = matches!(record.get_state(), ContactState::Accepted | ContactState::Requested);
         let code = ContactCode::decode(&record.code);
         let hint_key = match code.as_ref().filter(|_| is_introducing) {

@@ -15,7 +15,10 @@ const KEY_TABLES: [(&str, &str); 8] = [
     ("device", "network_id, has_other_devices"),
     ("member", "*"),
     ("credentials", "*"),
-    ("channels", "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind, is_muted"),
+    (
+        "channels",
+        "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind, is_muted, rotations, archive_count",
+    ),
     ("contacts", "id, channel_id, hint_key, code_hint_key, known_location, has_acknowledged, record"),
     ("inboxes", "channel_id, location, is_published, end_epoch, record"),
     ("push_device", "id, record_seed, gateway_id, secret, state, endpoint"),

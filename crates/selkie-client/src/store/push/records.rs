@@ -26,6 +26,10 @@ impl Store {
     /// Takes the records in `content`, which a message of `epoch` has carried. Returns whether any was new or newer.
     pub(in crate::store) fn apply_records(&self, channel_id: ChannelId, epoch: Epoch, content: &[u8]) -> Result<bool> {
         let Some(chat) = self.find_push_chat("id", channel_id.0)? else { return Ok(false) };
+        // A removed member can have written the records from before the latest rotation.
+        if self.find_latest_invite(&chat.invite)?.first_epoch() > Some(epoch) {
+            return Ok(false);
+        }
         let (uid_keys, mut has_changed) = (self.load_uid_keys()?, false);
         for record in content.as_chunks().0.iter().copied().map(Record) {
             let sql = "UPDATE push_records SET seen_epoch = max(seen_epoch, ?1), join_epoch = min(join_epoch, ?1)

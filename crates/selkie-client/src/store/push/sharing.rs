@@ -70,7 +70,7 @@ impl Store {
         })
     }
 
-    /// Runs `delete`, which erases the group of `invite`, and then queues the withdrawal of this device's record there, if the
+    /// Runs `delete`, which erases or archives the group of `invite`, and then queues the withdrawal of this device's record there, if the
     /// group can have one. The outbox keeps the group's secret until that is accepted.
     pub(in crate::store) fn leave_push_chat(&self, invite: &Invite, delete: impl FnOnce() -> Result<()>) -> Result<()> {
         let Some(chat) = self.find_push_chat("secret", invite.expose_secret())? else { return delete() };
@@ -81,8 +81,10 @@ impl Store {
         let statement = Statement { time: time + Duration::from_millis(1), first_epoch: Epoch(0), address: None };
         let update = Update { chat, statement, due_time: Timestamp(0) };
         let record = self.sign_record(&update, time)?;
+        let chat = PushChat { invite: self.find_latest_invite(invite)?, ..update.chat };
         delete()?;
-        self.enqueue_records(&update.chat, &record.0, OWN_KEY, update.due_time, time)
+        let due_time = chat.invite.first_epoch().unwrap_or_default().start_time();
+        self.enqueue_records(&chat, &record.0, OWN_KEY, due_time, time)
     }
 
     /// Deletes the accepted message `uid`, and with it the group's secret, if it is the withdrawal from a group that was left.

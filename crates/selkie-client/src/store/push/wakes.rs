@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use selkie_protocol::push::{Handle, HintKey, TOKEN_LIFETIME, Wake, WakeList};
 use selkie_protocol::{Epoch, Timestamp};
 
-use crate::store::ChannelId;
 use crate::store::received::{MESSAGE_COLUMNS, read_message};
+use crate::store::{ChannelId, ChannelKind};
 use crate::{ContactRequest, Message, MessageUid, Result, Store};
 
 /// The most messages that one push returns. With the largest texts they take 4 MB.
@@ -86,10 +86,17 @@ impl Store {
         let (wakes, has_gap) = cursor.advance(list);
         let mut plan = WakePlan { gap_epoch: has_gap.then_some(first_epoch), ..WakePlan::default() };
         let (sources, handles) = (self.list_sources()?, self.load_handles()?);
+        let channels = self.query_channels("kind IN ('channel', 'devices') AND NOT is_muted", [])?;
         let inbox_ids =
             self.query_rows("SELECT id FROM channels WHERE kind = 'inbox'", [], |row| row.get(0).map(ChannelId))?;
         for &wake in wakes {
-            let found = sources.iter().find(|(_, key)| key.has_created(wake.epoch, &wake.hint)).cloned();
+            let channel_sources = channels.iter().map(|channel| {
+                let create_source =
+                    if matches!(channel.kind, ChannelKind::Channel) { Source::Channel } else { Source::Device };
+                (create_source(channel.id), HintKey::derive(channel.get_secret(wake.epoch).expose_secret()))
+            });
+            let found =
+                channel_sources.chain(sources.iter().cloned()).find(|(_, key)| key.has_created(wake.epoch, &wake.hint));
             let Some(((source, hint_key), &handle)) = found.zip(handles.get(&wake.slot)) else {
                 plan.unwanted_slots.push(wake.slot);
                 continue;
@@ -104,14 +111,9 @@ impl Store {
         Ok(plan)
     }
 
-    /// Returns whoever may wake this device, with the key of its hints.
+    /// Returns whoever may wake this device through an inbox, with the key of its hints.
     fn list_sources(&self) -> Result<Vec<(Source, HintKey)>> {
-        let sql =
-            "SELECT id, secret, kind = 'channel' FROM channels WHERE kind IN ('channel', 'devices') AND NOT is_muted";
-        let mut sources = self.query_rows(sql, [], |row| {
-            let create_source = if row.get(2)? { Source::Channel } else { Source::Device };
-            Ok((create_source(ChannelId(row.get(0)?)), HintKey::derive(row.get_ref(1)?.as_blob()?)))
-        })?;
+        let mut sources = Vec::new();
         let sql = "SELECT channel_id, hint_key, code_hint_key FROM contacts JOIN channels ON channels.id = channel_id
                    WHERE known_location IS NOT NULL AND NOT is_muted";
         for (id, pair_key, code_key) in self.query_rows(sql, [], |row| <(i64, Option<[u8; 32]>, _)>::try_from(row))? {

@@ -143,7 +143,7 @@ impl Phones {
             let messages = self.messages.iter().filter(|message| message.epoch >= first_epoch);
             let messages = Vec::from_iter(messages.filter(|message| channel.needs_epoch(message.epoch)));
             for messages in messages.chunk_by(|first, second| first.epoch == second.epoch) {
-                let tag = channel.get_reader_key().derive_tag(messages[0].epoch);
+                let tag = channel.derive_tag(messages[0].epoch);
                 found.extend(messages.iter().filter(|message| message.tag == tag).map(|&message| (channel, message)));
             }
         }
@@ -207,7 +207,7 @@ impl Phones {
     fn list_inbox_tags(&self, device: Device) -> Vec<Tag> {
         let inboxes =
             self.stores[device].load_channels().unwrap().into_iter().filter(|channel| channel.kind.is_inbox());
-        inboxes.map(|inbox| inbox.get_reader_key().derive_tag(self.time.epoch())).collect()
+        inboxes.map(|inbox| inbox.derive_tag(self.time.epoch())).collect()
     }
 
     fn find_destination(&self, device: Device, name: &str) -> Destination {

@@ -161,6 +161,10 @@ ALTER TABLE channels ADD COLUMN uncertain_epochs BLOB NOT NULL DEFAULT x'';
 -- ChannelKind describes the values.
 ALTER TABLE channels ADD COLUMN kind TEXT NOT NULL DEFAULT 'channel';
 CREATE INDEX channel_kinds ON channels (kind);
+-- ChannelRecord describes these two.
+ALTER TABLE channels ADD COLUMN rotations BLOB NOT NULL DEFAULT x'';
+ALTER TABLE channels ADD COLUMN archive_count INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX rotated_channels ON channels (id) WHERE rotations != x'';
 -- Whether the member is known to have another device, which gets copies of the sent direct texts.
 ALTER TABLE device ADD COLUMN has_other_devices INTEGER NOT NULL DEFAULT 0;
 -- Whether this home is a copy, was rebuilt or has found another device, and has yet to exchange all records with the others.
@@ -259,6 +263,8 @@ ALTER TABLE outbox ADD COLUMN revision INTEGER NOT NULL DEFAULT 0;
 -- The text's length, also after its erasure.
 ALTER TABLE outbox ADD COLUMN length INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE outbox ADD COLUMN tiebreak INTEGER NOT NULL DEFAULT 0;
+-- That of the invite, for a rotated channel that is not joined.
+ALTER TABLE outbox ADD COLUMN first_epoch INTEGER;
 -- The chat's previous text, if this one can overtake it.
 ALTER TABLE outbox ADD COLUMN previous_sequence INTEGER;
 UPDATE outbox SET has_left = epoch IS NOT NULL OR NOT is_pending AND rejection_code IS NULL, length = length(payload),

@@ -1,0 +1,65 @@
+//! The secrets that have replaced a channel's first one, each from an epoch on.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use selkie_protocol::Epoch;
+use zeroize::Zeroizing;
+
+use crate::Invite;
+
+/// The most rotations of one channel.
+pub const MAX_ROTATIONS: usize = 1024;
+/// A little-endian 32-bit epoch, and the secret.
+const ENTRY_BYTES: usize = 36;
+
+/// Devices can learn rotations in any order, and end with the same ones.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Rotations(BTreeMap<Epoch, Invite>);
+
+impl Rotations {
+    pub fn decode(encoded: &[u8]) -> Self {
+        let mut rotations = Self::default();
+        for entry in encoded.as_chunks::<ENTRY_BYTES>().0.iter().take(MAX_ROTATIONS) {
+            let (epoch, secret) = entry.split_at(4);
+            let epoch = Epoch(u32::from_le_bytes(epoch.try_into().expect("it has 4 bytes")).into());
+            rotations
+                .0
+                .insert(epoch, Invite::from_bytes(secret.try_into().expect("it has 32 bytes")).with_first_epoch(epoch));
+        }
+        rotations
+    }
+
+    pub fn encode(&self) -> Zeroizing<Vec<u8>> {
+        let entries = self
+            .0
+            .iter()
+            .flat_map(|(epoch, invite)| (epoch.0 as u32).to_le_bytes().into_iter().chain(*invite.expose_secret()));
+        Zeroizing::new(entries.collect())
+    }
+
+    /// Returns the rotations, oldest first.
+    pub fn list_invites(&self) -> impl DoubleEndedIterator<Item = &Invite> + ExactSizeIterator {
+        self.0.values()
+    }
+
+    pub fn get_latest(&self) -> Option<&Invite> {
+        self.0.values().next_back()
+    }
+
+    /// Returns the secret of `epoch`, unless that is the channel's first.
+    pub fn find_secret(&self, epoch: Epoch) -> Option<&Invite> {
+        self.0.range(..=epoch).next_back().map(|(_, invite)| invite)
+    }
+
+    /// Adds `invite` from `first_epoch` on, and returns the epochs that it governs if it is new. Of two secrets for one epoch, the
+    /// greater counts.
+    pub fn insert(&mut self, first_epoch: Epoch, invite: &Invite) -> Option<Range<u64>> {
+        if self.0.get(&first_epoch).is_some_and(|other| other.expose_secret() >= invite.expose_secret()) {
+            return None;
+        }
+        self.0.insert(first_epoch, invite.clone().with_first_epoch(first_epoch));
+        let next_epoch = self.0.range(first_epoch.next()..).next().map(|(epoch, _)| epoch.0);
+        Some(first_epoch.0..next_epoch.unwrap_or(i64::MAX.cast_unsigned()))
+    }
+}

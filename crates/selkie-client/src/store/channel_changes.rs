@@ -1,0 +1,182 @@
+//! Rotates a channel's secret, and archives a channel. The member's other devices follow both.
+//!
+//! A channel keeps its first secret as its key in the database. A phone reads each epoch under that epoch's secret, and writes
+//! only under the latest, so nothing that it sends after a rotation reaches a removed member.
+
+use std::ops::Range;
+
+use selkie_protocol::{Epoch, Timestamp};
+use zeroize::Zeroize;
+
+use super::{Channel, ChannelKind, Store};
+use crate::rotation::{MAX_ROTATIONS, Rotations};
+use crate::{Error, Invite, Result};
+
+/// How far ahead a rotation can start. The channel's messages wait until then.
+const MAX_LEAD_EPOCHS: u64 = 60;
+
+/// What a member's devices tell each other about a channel. Records merge in any order.
+#[derive(prost::Message, Clone, Zeroize)]
+#[prost(skip_debug)]
+pub(crate) struct ChannelRecord {
+    #[prost(bytes, tag = "1")]
+    pub first_secret: Vec<u8>,
+    /// From [`Rotations::encode`].
+    #[prost(bytes, tag = "2")]
+    pub rotations: Vec<u8>,
+    /// Grows with each archiving and each return, so that it is odd while the channel is archived.
+    #[prost(uint32, tag = "3")]
+    pub archive_count: u32,
+}
+
+impl Channel {
+    pub(super) fn to_record(&self) -> ChannelRecord {
+        let first_secret = self.invite.expose_secret().into();
+        ChannelRecord { first_secret, rotations: self.rotations.encode().to_vec(), archive_count: self.archive_count }
+    }
+}
+
+impl Store {
+    /// Makes `secret` that of the channel `name` from the next epoch on, and returns its invite.
+    pub(crate) fn rotate_channel(&self, name: &str, secret: [u8; 32], now: Timestamp) -> Result<Invite> {
+        let latest_epoch = self.find_joined_channel(name)?.get_latest_invite().first_epoch();
+        let first_epoch = self.estimate_network_time(now)?.epoch().max(latest_epoch.unwrap_or_default()).next();
+        let invite = Invite::from_bytes(secret).with_first_epoch(first_epoch);
+        self.apply_rotation(name, &invite, now).map(|()| invite)
+    }
+
+    pub(crate) fn apply_rotation(&self, name: &str, invite: &Invite, now: Timestamp) -> Result<()> {
+        let (mut channel, first_epoch) =
+            (self.find_own_channel(name)?, invite.first_epoch().ok_or(Error::NotARotation)?);
+        self.check_first_epoch(first_epoch, now)?;
+        if let Some(other) = self.find_by_secret(invite.expose_secret())?.filter(|other| other.id != channel.id) {
+            return Err(Error::ChannelJoined(other.name));
+        }
+        if channel.rotations.list_invites().len() >= MAX_ROTATIONS {
+            return Err(Error::LimitReached { name: "MAX_ROTATIONS", limit: MAX_ROTATIONS });
+        }
+        if self.insert_rotation(&mut channel, first_epoch, invite)? { self.share_channel(&channel) } else { Ok(()) }
+    }
+
+    pub(super) fn check_first_epoch(&self, first_epoch: Epoch, now: Timestamp) -> Result<()> {
+        let max_epoch = Epoch(self.estimate_network_time(now)?.epoch().0 + MAX_LEAD_EPOCHS);
+        if first_epoch > max_epoch { Err(Error::RotationTooLate { first_epoch, max_epoch }) } else { Ok(()) }
+    }
+
+    /// Returns whether the rotation was new.
+    pub(super) fn insert_rotation(&self, channel: &mut Channel, first_epoch: Epoch, invite: &Invite) -> Result<bool> {
+        let has_other_secret = channel.get_secret(first_epoch) != invite;
+        let Some(epochs) = channel.rotations.insert(first_epoch, invite) else { return Ok(false) };
+        self.execute(
+            "UPDATE channels SET rotations = ? WHERE id = ?",
+            (&channel.rotations.encode()[..], channel.id.0),
+        )?;
+        let sql = "UPDATE outbox SET revision = revision + 1 WHERE is_pending AND channel_secret = ?";
+        self.execute(sql, [channel.invite.expose_secret()])?;
+        if has_other_secret {
+            self.discard_epochs(channel, epochs)?;
+            // Each remaining device announces itself under the new secret.
+            let sql = "DELETE FROM push_records WHERE channel_id = ? AND ?";
+            self.execute(sql, (channel.id.0, channel.get_latest_invite() == invite))?;
+        }
+        Ok(true)
+    }
+
+    /// Undoes what this phone has read and sent in `epochs` under a secret that it has only now found replaced.
+    fn discard_epochs(&self, channel: &mut Channel, epochs: Range<u64>) -> Result<()> {
+        for cursor in [&mut channel.complete_epochs, &mut channel.lost_epochs, &mut channel.reopened_epochs] {
+            cursor.remove(epochs.clone());
+        }
+        self.save_cursor(channel)?;
+        for rows in
+            ["received WHERE NOT is_read AND", "received_items WHERE payload IS NOT NULL AND", "known_ids WHERE"]
+        {
+            let rows = format!("{rows} channel_id = ? AND epoch >= ? AND epoch < ?");
+            self.delete_in_batches(&rows, (channel.id.0, epochs.start, epochs.end))?;
+        }
+        // Nobody who has the rotation reads these. What is erased already cannot be sent again, and becomes unconfirmed.
+        let accepted = "outbox WHERE channel_secret = ?1 AND NOT is_pending AND rejection_code IS NULL AND epoch >= ?2 AND epoch < ?3";
+        let parameters = (channel.invite.expose_secret(), epochs.start, epochs.end);
+        let is_kept = "silent_length IS NULL AND length(payload) = length";
+        let sql = format!(
+            "DELETE FROM outbox_items WHERE message_sequence IN (SELECT sequence FROM {accepted} AND {is_kept})"
+        );
+        self.execute(&sql, parameters)?;
+        self.execute(
+            &format!("DELETE FROM push_wakes WHERE text_sequence IN (SELECT sequence FROM {accepted})"),
+            parameters,
+        )?;
+        let sql = format!(
+            "UPDATE outbox SET is_pending = {is_kept}, epoch = iif({is_kept}, 0, NULL), has_receipt = FALSE, is_deferred = FALSE
+             WHERE sequence IN (SELECT sequence FROM {accepted})"
+        );
+        self.execute(&sql, parameters).map(drop)
+    }
+
+    /// Stops reading the channel `name`, and keeps its history.
+    pub(crate) fn archive_channel(&self, name: &str) -> Result<()> {
+        let mut channel = self.find_own_channel(name)?;
+        let archive_count = channel.archive_count | 1;
+        if self.raise_archive_count(&mut channel, archive_count)? { self.share_channel(&channel) } else { Ok(()) }
+    }
+
+    /// Reads `channel` again if it is archived, from where it has stopped.
+    pub(super) fn restore_channel(&self, mut channel: Channel) -> Result<()> {
+        let archive_count = channel.archive_count.saturating_add(1) & !1;
+        if self.raise_archive_count(&mut channel, archive_count)? { self.share_channel(&channel) } else { Ok(()) }
+    }
+
+    fn raise_archive_count(&self, channel: &mut Channel, archive_count: u32) -> Result<bool> {
+        if archive_count <= channel.archive_count {
+            return Ok(false);
+        }
+        channel.archive_count = archive_count;
+        let sql = "UPDATE channels SET archive_count = ?1, kind = iif(?1 % 2, 'archived', 'channel') WHERE id = ?2";
+        let update = || {
+            self.execute("DELETE FROM push_records WHERE channel_id = ? AND ? % 2", (channel.id.0, archive_count))?;
+            self.execute(sql, (archive_count, channel.id.0)).map(drop)
+        };
+        if archive_count % 2 == 1 { self.leave_push_chat(&channel.invite, update) } else { update() }.map(|()| true)
+    }
+
+    /// Returns this home's channel that has any secret of `record`.
+    pub(super) fn find_by_record(&self, record: &ChannelRecord) -> Result<Option<Channel>> {
+        let rotations = Rotations::decode(&record.rotations);
+        let secrets = rotations.list_invites().map(|invite| &invite.expose_secret()[..]);
+        let mut found = [&record.first_secret[..]].into_iter().chain(secrets).map(|secret| self.find_by_secret(secret));
+        found.find_map(Result::transpose).transpose()
+    }
+
+    /// Takes another device's `record`, if this home has that channel. Returns whether anything was new.
+    pub(super) fn merge_channel_record(&self, record: &ChannelRecord) -> Result<bool> {
+        let Some(mut channel) = self.find_by_record(record)? else { return Ok(false) };
+        let mut has_changed = false;
+        for invite in Rotations::decode(&record.rotations).list_invites() {
+            if self.find_by_secret(invite.expose_secret())?.is_none_or(|other| other.id == channel.id) {
+                has_changed |= self.insert_rotation(&mut channel, invite.first_epoch().unwrap_or_default(), invite)?;
+            }
+        }
+        Ok(self.raise_archive_count(&mut channel, record.archive_count)? || has_changed)
+    }
+
+    /// Returns the records of the channels that were ever rotated or archived.
+    pub(super) fn list_channel_records(&self) -> Result<Vec<ChannelRecord>> {
+        Ok(self.query_channels("rotations != x'' OR archive_count > 0", [])?.iter().map(Channel::to_record).collect())
+    }
+
+    /// Returns the joined or archived channel that has or has had `secret`.
+    pub(super) fn find_by_secret(&self, secret: &[u8]) -> Result<Option<Channel>> {
+        let condition = "length(?1) = 32 AND id IN (SELECT id FROM channels WHERE secret = ?1
+                         UNION ALL SELECT id FROM channels WHERE rotations != x'' AND instr(rotations, ?1))";
+        let channels = self.query_channels(condition, [secret])?;
+        Ok(channels.into_iter().find(|channel| matches!(channel.kind, ChannelKind::Channel | ChannelKind::Archived)))
+    }
+
+    /// Returns the secret under which this phone writes to `chat`.
+    pub(crate) fn find_latest_invite(&self, chat: &Invite) -> Result<Invite> {
+        let sql = "SELECT rotations FROM channels WHERE secret = ? AND rotations != x''";
+        let rotations =
+            self.query_optional(sql, [chat.expose_secret()], |row| Ok(Rotations::decode(row.get_ref(0)?.as_blob()?)))?;
+        Ok(rotations.as_ref().and_then(Rotations::get_latest).unwrap_or(chat).clone())
+    }
+}

@@ -1,0 +1,183 @@
+//! The rotation of a channel's secret, and archived channels.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_client::{Client, Environment, Error, Invite, SendState};
+use selkie_protocol::{EPOCH_DURATION, Epoch};
+
+use crate::channels::FixedClock;
+use crate::world::{CHANNEL, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_rotation(byte: u8, first_epoch: Epoch) -> Invite {
+    Invite::from_bytes([byte; 32]).with_first_epoch(first_epoch)
+}
+
+fn publish_text(world: &mut World, invite: &Invite, text: &str) {
+    let message = world.certify_text(invite, world.time.epoch(), text);
+    world.relays.store_message(message, true);
+    world.run_for(SECOND);
+}
+
+/// Returns the texts that the phone has published under `invite`, with their epochs.
+fn list_readable(world: &World, invite: &Invite) -> Vec<(String, Epoch)> {
+    let envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
+    let texts = envelopes.filter_map(|envelope| {
+        let (_, text) = invite.decrypt(envelope.epoch(), envelope.payload())?;
+        assert_eq!(envelope.tag(), invite.derive_tag(envelope.epoch()));
+        Some((String::from_utf8(text).unwrap(), envelope.epoch()))
+    });
+    texts.collect()
+}
+
+/// Runs `call` on the home, as a second process that uses no network.
+fn call_client<T>(world: &World, call: impl FnOnce(&Client) -> T) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let (_guard, clock) = (runtime.enter(), Arc::new(FixedClock(world.time)));
+    call(&Client::open_with(Some(world.home.path()), Environment { clock, ..world.environment.clone() }).unwrap())
+}
+
+#[test]
+fn removed_member_reads_nothing_that_is_sent_after_a_rotation_and_writes_only_until_its_epoch() {
+    let mut world = World::connect(9, 1);
+    let (old, epoch) = (world.invite.clone(), world.time.epoch());
+    world.send("before");
+    world.run_for(SECOND);
+    let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    let new: Invite = new.to_code().parse().unwrap();
+    world.send("after");
+    publish_text(&mut world, &old, "old secret in time");
+    world.run_until(epoch.end_time() + 2 * SECOND);
+    publish_text(&mut world, &old, "old secret too late");
+    publish_text(&mut world, &new, "new secret");
+    assert_eq!(world.take_texts(), ["after", "before", "new secret", "old secret in time"]);
+    assert_eq!(list_readable(&world, &old), [("before".into(), epoch)]);
+    assert_eq!(list_readable(&world, &new), [("after".into(), epoch.next())]);
+    assert_eq!(world.core.list_history(CHANNEL, 9).unwrap().len(), 4);
+
+    // The former invite undoes nothing.
+    world.core.join_channel(world.time, CHANNEL, &old).unwrap();
+    assert_eq!(call_client(&world, |client| client.get_invite(CHANNEL)).unwrap().to_code(), new.to_code());
+    assert!(matches!(world.core.join_channel(world.time, "again", &new), Err(Error::ChannelJoined(_))));
+}
+
+#[test]
+fn member_that_learns_of_a_rotation_late_loses_no_text_in_either_direction() {
+    // The rotation arrives at each stage of a catch-up that reads the former secret.
+    for delay_ms in [0, 400, 450, 500, 550, 600, 700, 5000] {
+        let mut world = World::connect(9, 2);
+        let (old, new) = (world.invite.clone(), create_rotation(7, world.time.epoch().next()));
+        world.run_for(EPOCH_DURATION);
+        let id = world.send("unaware");
+        world.run_for(SECOND);
+        world.core.suspend(world.time);
+        publish_text(&mut world, &old, "removed member");
+        publish_text(&mut world, &new, "missed");
+        world.run_for(2 * EPOCH_DURATION);
+        world.restart_phone();
+        world.run_for(Duration::from_millis(delay_ms));
+        world.core.apply_rotation(world.time, CHANNEL, &new).unwrap();
+        assert_eq!(world.core.get_send_state(id).unwrap(), SendState::Pending);
+        world.run_for(3 * SECOND);
+        assert_eq!(world.take_texts(), ["missed", "unaware"], "delay_ms = {delay_ms}");
+        assert_eq!(list_readable(&world, &new), [("unaware".into(), world.time.epoch())]);
+    }
+}
+
+#[test]
+fn rotation_by_another_process_outdates_a_message_that_is_under_way() {
+    let mut world = World::connect(9, 3);
+    let (id, new) = (world.send("racing"), create_rotation(7, world.time.epoch()));
+    while world.relays.publishes.is_empty() {
+        world.run_for(SECOND / 100);
+    }
+    call_client(&world, |client| client.apply_rotation(CHANNEL, &new)).unwrap();
+    world.run_for(2 * SECOND);
+    assert_eq!((world.list_accepted(&[id]).len(), list_readable(&world, &new).len()), (1, 1));
+}
+
+#[test]
+fn holder_of_a_future_invite_writes_from_its_first_epoch_and_reports_no_unknown_period() {
+    let mut world = World::connect(9, 4);
+    let epoch = world.time.epoch().next();
+    let invites = [7, 8].map(|byte| create_rotation(byte, epoch));
+    world.core.join_channel(world.time, "joined", &invites[0]).unwrap();
+    world.core.send(world.time, "joined", b"early").unwrap();
+    world.core.send_to(world.time, &invites[1], b"early").unwrap();
+    world.run_for(EPOCH_DURATION);
+    assert!(invites.iter().all(|invite| list_readable(&world, invite) == [("early".into(), epoch)]));
+    assert_eq!((world.take_texts().len(), world.core.get_status(world.time).unwrap().unknown_epoch_count), (1, 0));
+}
+
+#[test]
+fn rotations_count_in_the_order_of_their_epochs_and_bad_ones_are_refused() {
+    let mut world = World::connect(9, 5);
+    let epoch = world.time.epoch();
+    for rotation in [create_rotation(7, epoch.next()), create_rotation(6, epoch.next()), create_rotation(9, epoch)] {
+        world.core.apply_rotation(world.time, CHANNEL, &rotation).unwrap();
+    }
+    assert_eq!(call_client(&world, |client| client.get_invite(CHANNEL)).unwrap(), Invite::from_bytes([7; 32]));
+    world.core.join_channel(world.time, "other", &Invite::from_bytes([1; 32])).unwrap();
+    let mut apply = |invite: Invite| world.core.apply_rotation(world.time, CHANNEL, &invite).unwrap_err();
+    assert!(matches!(apply(Invite::from_bytes([2; 32])), Error::NotARotation));
+    assert!(matches!(apply(create_rotation(1, epoch)), Error::ChannelJoined(name) if name == "other"));
+    assert!(matches!(apply(create_rotation(2, Epoch(u64::MAX))), Error::RotationTooLate { .. }));
+}
+
+#[test]
+fn other_devices_follow_a_rotation_an_archiving_and_a_return() {
+    let mut world = World::connect(9, 6);
+    let mut other_home = world.import_into_new_home();
+    let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.send("from the first device");
+    world.run_for(EPOCH_DURATION);
+    let mut later_home = world.import_into_new_home();
+    for home in [&mut other_home, &mut later_home] {
+        world.swap_home(home);
+        world.run_for(5 * SECOND);
+        let message = world.core.take_message(None).unwrap().unwrap();
+        assert_eq!((&message.payload[..], message.is_own), (&b"from the first device"[..], true));
+        assert_eq!(call_client(&world, |client| client.get_invite(CHANNEL)).unwrap().to_code(), new.to_code());
+    }
+    for is_archived in [true, false] {
+        if is_archived {
+            world.core.archive_channel(world.time, CHANNEL)
+        } else {
+            world.core.join_channel(world.time, CHANNEL, &new)
+        }
+        .unwrap();
+        world.run_for(EPOCH_DURATION);
+        world.swap_home(&mut other_home);
+        world.run_for(5 * SECOND);
+        assert_eq!(world.core.get_status(world.time).unwrap().channel_count, u64::from(!is_archived));
+    }
+}
+
+#[test]
+fn archived_channel_keeps_its_history_sends_what_is_queued_and_catches_up_on_a_return() {
+    let mut world = World::connect(9, 7);
+    let invite = world.invite.clone();
+    publish_text(&mut world, &invite, "hello");
+    let id = world.send("goodbye");
+    world.core.archive_channel(world.time, CHANNEL).unwrap();
+    assert!(matches!(world.core.send(world.time, CHANNEL, b""), Err(Error::ChannelArchived(_))));
+    world.run_for(SECOND);
+    world.relays.subscribes.clear();
+    publish_text(&mut world, &invite, "meanwhile");
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!((world.list_accepted(&[id]).len(), world.relays.subscribes.len()), (1, 0));
+    let history = world.core.list_history(CHANNEL, 9).unwrap();
+    assert!(history.iter().map(|entry| &entry.payload[..]).eq([&b"hello"[..], b"goodbye"]));
+    let lists =
+        call_client(&world, |client| [client.list_channels().unwrap(), client.list_archived_channels().unwrap()]);
+    assert_eq!(lists, [vec![], vec![CHANNEL.to_owned()]]);
+
+    world.core.join_channel(world.time, CHANNEL, &invite).unwrap();
+    world.run_for(5 * SECOND);
+    assert_eq!(world.take_texts(), ["goodbye", "hello", "meanwhile"]);
+    world.core.archive_channel(world.time, CHANNEL).unwrap();
+    world.core.leave_channel(world.time, CHANNEL).unwrap();
+    assert!(matches!(world.core.list_history(CHANNEL, 9), Err(Error::UnknownChannel(_))));
+}
