@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Sends and receives from Python, Kotlin and, if it is installed, Swift on a local network.
+# Sends and receives from Python, Kotlin and, if it is installed, Swift on a local network, and runs the MLS example there.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -21,9 +21,12 @@ read -r line <"$scratch/output"
 [[ $line == ready ]]
 
 network_file=$scratch/network/network.toml
+timeout 180 target/debug/selkie-mls-example "$network_file" &
+mls_id=$!
 PYTHONPATH=target/bindings/python timeout 180 python crates/selkie-ffi/tests/exchange.py "$network_file" "$scratch/python"
 timeout 180 java --enable-native-access=ALL-UNNAMED -classpath "$classpath:$scratch/exchange.jar" \
     -Djna.library.path=target/bindings/kotlin ExchangeKt "$network_file" "$scratch/kotlin"
+wait "$mls_id"
 if command -v swiftc >/dev/null; then
     timeout 300 scripts/test-swift.sh "$network_file" "$scratch/swift"
     echo "bindings: 3 passed, 0 failed"

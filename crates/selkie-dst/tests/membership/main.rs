@@ -1,5 +1,6 @@
 //! A member's life on real relays and phones in virtual time: registration, two devices, withdrawal and refund.
 
+mod mls;
 mod network;
 mod registrar;
 
