@@ -1,5 +1,6 @@
 //! Faults that random draws once found, and would show only by chance.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use selkie_harness::{Model, Node};
@@ -8,8 +9,9 @@ use selkie_protocol::Group;
 use crate::network::{CHANNEL_SIZE, Network, SECOND};
 use crate::seeds::check_seeds;
 use crate::{
-    MAX_CRASH_P99_MS, MAX_P99_MS, RELAY_COUNT, check_crash, check_worst_second, compute_p99, crash_relays, fail_region,
-    fail_tenth, find_slowest, isolate_relays, measure_worst_second, pause_relays, run_fault, start_network,
+    MAX_CRASH_P99_MS, MAX_P99_MS, MAX_TOLERATED_CRASH_P99_MS, RELAY_COUNT, check_crash, check_worst_second,
+    compute_p99, crash_relays, fail_region, fail_tenth, find_slowest, isolate_relays, measure_worst_second,
+    pause_relays, run_fault, start_network,
 };
 
 const FIRST_TWO_COORDINATORS: [usize; 2] = [0, 1];
@@ -47,17 +49,31 @@ fn crash_distant_coordinators(network: &mut Network) {
     crash_relays(network, relays);
 }
 
+/// The p99 and the slowest message of each of three seeds.
+static DISTANT_CRASH_LATENCIES: LazyLock<[(u128, u128); 3]> = LazyLock::new(|| {
+    [1, 2, 3].map(|seed| {
+        let seconds = run_fault(&mut start_network(seed), 5, crash_distant_coordinators);
+        let later_p99 = compute_p99(&seconds[3..].concat());
+        assert!(later_p99 <= MAX_CRASH_P99_MS, "later_p99 = {later_p99}");
+        (compute_p99(&seconds.concat()), find_slowest(&seconds))
+    })
+});
+
+#[test]
+fn crash_of_a_cells_coordinators_keeps_the_p99_of_a_crash_and_delays_no_message_for_a_second() {
+    let latencies = *DISTANT_CRASH_LATENCIES;
+    println!("{latencies:?}");
+    assert!(
+        latencies.iter().all(|&(p99, slowest)| p99 <= MAX_TOLERATED_CRASH_P99_MS && slowest < 1000),
+        "{latencies:?}"
+    );
+}
+
 /// A fifth of the messages under way then cross an ocean again, so the miss rests on the propagation and on no seed.
 #[test]
 #[should_panic(expected = "known issue: messages")]
 fn known_issue_crash_of_a_cells_coordinators_delays_messages_beyond_600_ms() {
-    let measure = |seed| {
-        let seconds = run_fault(&mut start_network(seed), 5, crash_distant_coordinators);
-        let later_p99 = compute_p99(&seconds[3..].concat());
-        assert!(later_p99 <= MAX_CRASH_P99_MS, "later_p99 = {later_p99}");
-        find_slowest(&seconds)
-    };
-    let latencies = [1, 2, 3].map(measure);
+    let latencies = DISTANT_CRASH_LATENCIES.map(|(_, slowest)| slowest);
     assert!(
         latencies.iter().all(|&latency| latency <= MAX_CRASH_P99_MS),
         "known issue: messages take {latencies:?} ms"
