@@ -10,6 +10,7 @@ const PRINTABLE_MESSAGES: &[&str] = &[
     "Continent",
     "Credit",
     "FormerDomains",
+    "FormerKey",
     "SeatRevision",
     "SeatEdits",
     "CellLayout",

@@ -50,11 +50,11 @@ impl Roster {
     /// Returns the relay with `key`. An unknown key has the directory fetched again.
     pub fn find_relay(&self, key: &[u8; 32]) -> Option<RelayId> {
         let key = PublicKey::from_bytes(key).ok()?;
-        let is_known = self.head.lock().1.get_relay(key.relay_id()).is_some_and(|relay| relay.public_key == key);
-        if !is_known {
+        let relay_id = self.head.lock().1.find_relay(&key).map(|relay| relay.id);
+        if relay_id.is_none() {
             self.unknown_key.notify_one();
         }
-        is_known.then(|| key.relay_id())
+        relay_id
     }
 
     /// Asks a random relay each time, so that one which shows an old checkpoint only delays a change.

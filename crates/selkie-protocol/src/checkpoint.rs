@@ -157,6 +157,30 @@ pub fn sign_handover(keys: &RelayKeys, network_id: &NetworkId, next_version: u32
     keys.sign_digest(&hash_handover(network_id, next_version, next_keys))
 }
 
+/// Returns the `public_keys` of a handover to `replicas`.
+pub fn encode_replica_keys(replicas: &[(RelayId, PublicKey)]) -> Vec<Bytes> {
+    let has_ids = replicas.iter().any(|(id, key)| *id != key.relay_id());
+    let encode_key = |(id, key): &(RelayId, PublicKey)| match has_ids {
+        true => [&key.as_bytes()[..], &id.0.to_be_bytes()].concat().into(),
+        false => key.to_wire(),
+    };
+    replicas.iter().map(encode_key).collect()
+}
+
+/// Decodes a handover's `public_keys`. Signatures cover their concatenation, so each set has only one encoding.
+pub fn decode_replica_keys(public_keys: &[Bytes]) -> Result<Vec<(RelayId, PublicKey)>, Rejection> {
+    let decode_key = |encoded: &Bytes| {
+        let (key, id) = encoded.split_at(encoded.len().min(32));
+        let key = PublicKey::from_bytes(key)?;
+        Ok((id.try_into().map_or(key.relay_id(), |id| RelayId(u32::from_be_bytes(id))), key))
+    };
+    let replicas = public_keys.iter().map(decode_key).collect::<Result<Vec<_>, Rejection>>()?;
+    if encode_replica_keys(&replicas) != public_keys {
+        return Err(Rejection::malformed("the handover's public_keys have unexpected lengths"));
+    }
+    Ok(replicas)
+}
+
 /// The relays that run the registry during one stretch of the chain.
 #[derive(Clone, Debug)]
 pub struct ReplicaSet {
@@ -166,13 +190,16 @@ pub struct ReplicaSet {
     restore_time: Timestamp,
     restore_hash: Option<Hash>,
     keys: Vec<PublicKey>,
+    /// In the order of `keys`.
+    ids: Vec<RelayId>,
 }
 
 impl ReplicaSet {
     /// The set of a network file. Refuses an empty set, and one that repeats a key.
     pub fn new(network_id: NetworkId, operator_key: PublicKey, keys: Vec<PublicKey>) -> Result<Self, Rejection> {
         let roots = Arc::new(RootChain::new(network_id, operator_key));
-        Self { roots, version: 0, restore_time: Timestamp(0), restore_hash: None, keys }.check_keys()
+        let ids = keys.iter().map(PublicKey::relay_id).collect();
+        Self { roots, version: 0, restore_time: Timestamp(0), restore_hash: None, keys, ids }.check_keys()
     }
 
     /// Verifies `handovers` from this first set under `roots`, and returns all sets by version.
@@ -258,7 +285,13 @@ impl ReplicaSet {
 
     /// The replicas' ids, in `signer_index` order.
     pub fn ids(&self) -> impl Iterator<Item = RelayId> + Clone + '_ {
-        self.keys.iter().map(PublicKey::relay_id)
+        self.ids.iter().copied()
+    }
+
+    /// The `signer_index` of the relay with `keys`, and those of its keys that this set has.
+    pub fn find_signer<'a>(&self, keys: &'a RelayKeys) -> Option<(u32, &'a RelayKeys)> {
+        let signer_index = self.ids().position(|id| id == keys.relay_id())?;
+        Some((signer_index as u32, keys.find_version(&self.keys[signer_index])?))
     }
 
     /// Whether `relay_id` is one of the replicas.
@@ -288,9 +321,9 @@ impl ReplicaSet {
 
     /// Verifies `handover`, and returns the set that it installs.
     pub fn apply_handover(&self, handover: &wire::ReplicaHandover) -> Result<Self, Rejection> {
-        let keys = handover.public_keys.iter().map(|key| PublicKey::from_bytes(key)).collect::<Result<_, _>>()?;
+        let (ids, keys) = decode_replica_keys(&handover.public_keys)?.into_iter().unzip();
         let wire::ReplicaHandover { public_keys, signatures, restore_time_ms } = handover;
-        let next = Self { version: self.version + 1, keys, ..self.clone() };
+        let next = Self { version: self.version + 1, keys, ids, ..self.clone() };
         if *restore_time_ms == 0 {
             let digest = hash_handover(self.network_id(), next.version, public_keys);
             self.verify_quorum("replica handover", &digest, signatures)?;

@@ -11,8 +11,8 @@ use crate::push::{GatewayId, GatewayInfo};
 use crate::roster::order_ring;
 use crate::seats::{SeatTable, check_revisions, plan_revision};
 use crate::{
-    CellsSection, Checkpoint, Epoch, Hash, KeyList, MIN_RELAY_COUNT, NetworkId, PublicKey, Rejection, RejectionCode,
-    RelayId, ReplicaSet, Roster, SealingKey, VersionSchedule, hash_bytes, wire,
+    CellsSection, Checkpoint, Epoch, FormerKey, Hash, KeyList, MIN_RELAY_COUNT, NetworkId, PublicKey, Rejection,
+    RejectionCode, RelayId, ReplicaSet, Roster, SealingKey, VersionSchedule, hash_bytes, wire,
 };
 
 /// The longest name, address or region of a relay.
@@ -23,10 +23,12 @@ const MAX_DECLARATION_BYTES: usize = 64;
 /// A validated directory entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RelayInfo {
-    /// Derived from `public_key`.
+    /// Derived from [`Self::get_first_key`].
     pub id: RelayId,
-    /// Verifies the relay's TLS handshakes and signatures.
+    /// Verifies the relay's TLS handshakes and signatures. A directory has the newest key, and a roster its epoch's.
     pub public_key: PublicKey,
+    /// Oldest first.
+    pub former_keys: Vec<FormerKey>,
     /// Phones seal requests to it.
     pub sealing_key: SealingKey,
     /// A label for operators.
@@ -86,9 +88,11 @@ impl RelayInfo {
         check_address("relay address", &entry.address)?;
         entry.capacity.iter().try_for_each(wire::Capacity::check_values)?;
         let public_key = PublicKey::from_bytes(&entry.public_key)?;
+        let former_keys = FormerKey::decode_list(&entry.former_keys)?;
         Ok(Self {
-            id: public_key.relay_id(),
+            id: former_keys.first().map_or(public_key, |former| former.public_key).relay_id(),
             public_key,
+            former_keys,
             sealing_key: SealingKey::from_bytes(&entry.sealing_key)?,
             name: entry.name,
             address: entry.address,
@@ -109,6 +113,7 @@ impl RelayInfo {
     pub fn to_wire(&self) -> wire::RelayEntry {
         wire::RelayEntry {
             public_key: Bytes::copy_from_slice(self.public_key.as_bytes()),
+            former_keys: self.former_keys.iter().copied().map(FormerKey::to_wire).collect(),
             sealing_key: Bytes::copy_from_slice(&self.sealing_key.to_bytes()),
             name: self.name.clone(),
             address: self.address.clone(),
@@ -188,8 +193,10 @@ impl Directory {
         let seat_revisions = directory.seat_revisions;
         check_revisions(&seat_revisions)?;
         let former_domains = relays.values().flat_map(|relay| &relay.former_domains);
+        let former_keys = relays.values().flat_map(|relay| &relay.former_keys);
         let table_changes = former_domains
             .map(|former| former.end_epoch)
+            .chain(former_keys.map(|former| former.end_epoch.0))
             .chain(seat_revisions.iter().map(|revision| revision.first_epoch));
         let rosters =
             changes.chain(seat_changes).chain(table_changes.map(Epoch)).map(|epoch| (epoch, OnceLock::new())).collect();
@@ -326,7 +333,7 @@ impl Directory {
     }
 
     fn list_active_relays(&self, epoch: Epoch) -> impl Iterator<Item = Arc<RelayInfo>> {
-        self.relays().filter(move |relay| relay.is_active(epoch)).cloned()
+        self.relays().filter(move |relay| relay.is_active(epoch)).map(move |relay| relay.bind_epoch(epoch))
     }
 
     /// The first epoch of each revision of the seat table. There is none until the registry has activated the table.

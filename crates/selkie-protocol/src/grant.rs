@@ -79,7 +79,11 @@ impl wire::ReservationAnswer {
 
     /// Signs the `statuses` and `incarnations` for `batch`, which is not empty. `roster` is that of its epoch.
     pub fn sign_batch(&mut self, keys: &RelayKeys, roster: &Roster, batch: &[Reservation]) {
-        self.signature = keys.sign_digest(&hash_grant(roster, &self.build_tree(batch).0, &self.incarnations));
+        self.signature = keys.select_for_roster(roster).sign_digest(&hash_grant(
+            roster,
+            &self.build_tree(batch).0,
+            &self.incarnations,
+        ));
     }
 
     /// Returns the grant of each reservation of `batch` that the validator with `signer_index` has not refused, with its

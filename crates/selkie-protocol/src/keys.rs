@@ -12,7 +12,7 @@ use crate::hash::take_prefix;
 use crate::sealing::OpeningKey;
 use crate::{Hash, Rejection, SealingKey, hash_parts, to_array};
 
-/// The first four bytes of a relay's public key, big-endian. The registry admits no two relays with one id.
+/// The first four bytes of a relay's first public key, big-endian. The registry admits no two relays with one id.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RelayId(pub u32);
 
@@ -55,7 +55,7 @@ impl PublicKey {
         self.0.to_edwards()
     }
 
-    /// The id of the relay with this key.
+    /// The id of the relay whose first key this is.
     pub fn relay_id(&self) -> RelayId {
         RelayId(u32::from_be_bytes(take_prefix(self.as_bytes())))
     }
@@ -74,6 +74,9 @@ pub struct RelayKeys {
     signing_key: Ed25519KeyPair,
     public_key: PublicKey,
     pub(crate) opening_key: OpeningKey,
+    relay_id: RelayId,
+    /// The keys that rotations have replaced, oldest first. The relay answers under whichever its peers still expect.
+    former_keys: Vec<RelayKeys>,
 }
 
 impl RelayKeys {
@@ -89,7 +92,30 @@ impl RelayKeys {
         let opening_key = OpeningKey::derive(&hash_parts("selkie sealing key v1", &[seed]));
         let signing_key = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are an Ed25519 seed");
         let public_key = PublicKey::from_bytes(signing_key.public_key().as_ref()).expect("a derived key is valid");
-        Self { seed: Zeroizing::new(*seed), signing_key, public_key, opening_key }
+        let relay_id = public_key.relay_id();
+        Self { seed: Zeroizing::new(*seed), signing_key, public_key, opening_key, relay_id, former_keys: Vec::new() }
+    }
+
+    /// Returns `next` as the newest keys of this relay.
+    pub fn rotate_to(mut self, next: Self) -> Self {
+        let (relay_id, mut former_keys) = (self.relay_id, std::mem::take(&mut self.former_keys));
+        former_keys.push(self);
+        Self { relay_id, former_keys, ..next }
+    }
+
+    /// All keys of the relay, oldest first.
+    pub fn list_versions(&self) -> impl DoubleEndedIterator<Item = &Self> {
+        self.former_keys.iter().chain([self])
+    }
+
+    /// The keys among [`Self::list_versions`] that have `public_key`.
+    pub fn find_version(&self, public_key: &PublicKey) -> Option<&Self> {
+        self.list_versions().rfind(|keys| keys.public_key == *public_key)
+    }
+
+    /// The relay's first public key, which its id and its data directory are bound to.
+    pub fn get_first_key(&self) -> PublicKey {
+        self.former_keys.first().unwrap_or(self).public_key
     }
 
     /// The seed, for the key file and for TLS. The caller must not leak its copy.
@@ -109,7 +135,7 @@ impl RelayKeys {
 
     /// This relay's id.
     pub fn relay_id(&self) -> RelayId {
-        self.public_key().relay_id()
+        self.relay_id
     }
 
     /// Signs `digest`, a domain-separated hash from [`hash_parts`].

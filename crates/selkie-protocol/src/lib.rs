@@ -35,6 +35,7 @@ mod read_queries;
 mod reassembler;
 mod receipt;
 mod rejection;
+mod relay_rotation;
 mod reservation;
 mod reservation_key;
 mod root_chain;
@@ -72,7 +73,8 @@ pub use cells::{COORDINATOR_SEATS, CellsSection, ZoneSection};
 pub use certificate::{CertifiedMessage, UncheckedMessage};
 pub use checkpoint::{
     Checkpoint, EPOCH_ROOT_AGE, MAX_CHECKPOINT_LAG, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT, RECOMMENDED_REPLICA_COUNT,
-    ReplicaSet, check_replica_count, compute_signing_quorum, sign_checkpoint, sign_handover, sign_restore,
+    ReplicaSet, check_replica_count, compute_signing_quorum, decode_replica_keys, encode_replica_keys, sign_checkpoint,
+    sign_handover, sign_restore,
 };
 pub use custody::Holder;
 pub use delays::{DelayEstimator, compute_backoff};
@@ -112,6 +114,7 @@ pub use rate_limit::{
 pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};
 pub use rejection::{Rejection, RetryClass, require_field};
+pub use relay_rotation::{FormerKey, MAX_RELAY_KEY_COUNT};
 pub use reservation::{Reservation, ReservationDigest};
 pub use reservation_key::{OwnedKey, ReservationKey};
 pub use root_chain::{RootChain, compute_root_start_time, extract_wall_time};

@@ -151,6 +151,9 @@ pub struct RelaySection {
     pub provider: String,
     /// The relay's Ed25519 key.
     pub public_key: String,
+    /// The Ed25519 keys that rotations have replaced, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_keys: Vec<String>,
     /// The relay's X25519 key.
     pub sealing_key: String,
     /// Whether the relay is in the first replica set of the registry.
@@ -169,13 +172,17 @@ pub struct RelaySection {
 impl RelaySection {
     /// Describes the relay that has `keys`.
     pub fn new(keys: &RelayKeys, name: &str, address: &str, region: &str, is_replica: bool) -> Self {
+        let mut former_keys =
+            Vec::from_iter(keys.list_versions().map(|keys| HEXLOWER.encode(keys.public_key().as_bytes())));
+        let public_key = former_keys.pop().expect("the newest keys are the last version");
         Self {
             name: name.into(),
             address: address.into(),
             region: region.into(),
             owner: String::new(),
             provider: String::new(),
-            public_key: HEXLOWER.encode(keys.public_key().as_bytes()),
+            public_key,
+            former_keys,
             sealing_key: HEXLOWER.encode(&keys.sealing_key().to_bytes()),
             is_replica,
             is_standby: false,
@@ -186,7 +193,11 @@ impl RelaySection {
 
     /// The relay's directory entry, active from epoch 0.
     pub fn to_wire(&self) -> Result<wire::RelayEntry, Rejection> {
+        let decode_former_key = |text: &String| {
+            Ok(wire::FormerKey { public_key: decode_hex("former_keys", text)?.to_vec().into(), end_epoch: 0 })
+        };
         Ok(wire::RelayEntry {
+            former_keys: self.former_keys.iter().map(decode_former_key).collect::<Result<_, Rejection>>()?,
             public_key: decode_hex("public_key", &self.public_key)?.to_vec().into(),
             sealing_key: decode_hex("sealing_key", &self.sealing_key)?.to_vec().into(),
             name: self.name.clone(),
@@ -284,7 +295,7 @@ impl Network {
             |section: &RelaySection| Ok(wire::RelayEntry { first_epoch: file.first_epoch, ..section.to_wire()? });
         let relays = file.relays.iter().map(to_entry).collect::<Result<Vec<_>, Rejection>>()?;
         let replica_keys = (file.relays.iter().zip(&relays).filter(|(section, _)| section.is_replica))
-            .map(|(_, entry)| PublicKey::from_bytes(&entry.public_key))
+            .map(|(_, entry)| entry.decode_first_key())
             .collect::<Result<Vec<_>, _>>()?;
 
         let Parameters { lease_s, retention_s, evidence_retention_s, unbonding_s } = file.parameters;
@@ -301,7 +312,7 @@ impl Network {
             ],
         ));
         let standby_ids = (file.relays.iter().zip(&relays).filter(|(section, _)| section.is_standby))
-            .map(|(_, entry)| Ok(PublicKey::from_bytes(&entry.public_key)?.relay_id().0))
+            .map(|(_, entry)| Ok(entry.decode_first_key()?.relay_id().0))
             .collect::<Result<_, Rejection>>()?;
         let layout = file.cells.as_ref().map(|cells| cells.to_wire(Epoch(file.first_epoch), &relays)).transpose()?;
         let gateways = file.gateways.iter().map(GatewaySection::to_wire).collect::<Result<_, _>>()?;

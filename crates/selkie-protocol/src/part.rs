@@ -238,7 +238,7 @@ impl Part {
 
     /// Checks that `store` has signed `receipt` for this part.
     pub fn verify_receipt(&self, store: &RelayInfo, receipt: &wire::ShardReceipt) -> Result<(), Rejection> {
-        match store.public_key.has_signed(&self.hash_receipt(), &receipt.signature) {
+        match store.has_signed_since(self.epoch, &self.hash_receipt(), &receipt.signature) {
             true => Ok(()),
             false => {
                 Err(crate::certificate::reject_certificate(format!("the receipt of relay {} is invalid", store.id)))

@@ -113,6 +113,11 @@ impl Roster {
         self.indices.contains_key(&relay_id)
     }
 
+    /// The member with `relay_id`.
+    pub fn get_relay(&self, relay_id: RelayId) -> Option<&Arc<RelayInfo>> {
+        self.indices.get(&relay_id).map(|&index| &self.relays[index as usize])
+    }
+
     /// Gives the relays' weights for `role`.
     pub fn get_weight_scale(&self, role: Role) -> &WeightScale {
         let create_scale = |role| WeightScale::new(self.relays.iter().map(Arc::as_ref), role);

@@ -118,8 +118,13 @@ impl PreparedRequests {
     ) -> Result<(T, ReplySealer), Rejection> {
         let (encapsulated_key, ciphertext) = sealed.split_first_chunk().ok_or(HpkeError::OpenError)?;
         let prepared = self.generations.lock().iter_mut().find_map(|contexts| contexts.remove(encapsulated_key));
-        let mut context = prepared.map_or_else(|| set_up_context(keys, encapsulated_key), Ok)?;
-        let request = T::decode(Bytes::from(context.open(ciphertext, &[kind as u8])?))?;
+        // A relay that has rotated its key tries the newest first, which is also the prepared one.
+        let versions = keys.list_versions().rev().skip(prepared.is_some().into());
+        let mut contexts = prepared.into_iter().chain(versions.flat_map(|keys| set_up_context(keys, encapsulated_key)));
+        let (plaintext, context) = contexts
+            .find_map(|mut context| Some((context.open(ciphertext, &[kind as u8]).ok()?, context)))
+            .ok_or(HpkeError::OpenError)?;
+        let request = T::decode(Bytes::from(plaintext))?;
         let mut secret = Zeroizing::new([0; 32]);
         context.export(REPLY_EXPORT_CONTEXT, &mut *secret)?;
         let mut salt = [0; SALT_BYTES];
@@ -243,6 +248,22 @@ mod tests {
             prepared.prepare_request(&keys, &crate::hash_bytes(&index.to_le_bytes()));
         }
         assert_eq!(count_prepared(), PREPARED_GENERATION_SIZE + 1);
+    }
+
+    #[test]
+    fn relay_opens_requests_to_each_of_its_keys() {
+        let [first, second, other] = [1, 2, 3].map(|seed| RelayKeys::from_seed(&[seed; 32]));
+        let (keys, rng) = (first.clone().rotate_to(second.clone()), &mut rand::rng());
+        for (target, is_own) in [(first, true), (second, true), (other, false)] {
+            let (sealed, _) = seal_request(&target.sealing_key(), RequestKind::Tree, &7u32, rng).unwrap();
+            let requests = PreparedRequests::default();
+            requests.prepare_request(&keys, &sealed);
+            // The second round finds nothing prepared.
+            for _ in 0..2 {
+                let result = requests.open_request::<u32>(&keys, RequestKind::Tree, &sealed, rng);
+                assert_eq!(result.ok().map(|(request, _)| request), is_own.then_some(7));
+            }
+        }
     }
 
     #[test]

@@ -134,11 +134,13 @@ impl TestNetwork {
     /// Signs `checkpoint` with the first replica set.
     pub fn sign_checkpoint(&self, checkpoint: &wire::Checkpoint) -> wire::SignedCheckpoint {
         let encoded = checkpoint.encode_to_vec();
-        let sign = |(signer_index, relay_id)| {
-            let signature = sign_checkpoint(self.get_keys(relay_id), &self.network.id, &encoded);
+        let sign = |relay_id| {
+            let signer = self.network.genesis.replicas().find_signer(self.get_keys(relay_id));
+            let (signer_index, keys) = signer.expect("relay_id is a replica's");
+            let signature = sign_checkpoint(keys, &self.network.id, &encoded);
             wire::ReplicaSignature { signer_index, signature }
         };
-        let signatures = (0..).zip(self.network.genesis.replicas().ids()).map(sign).collect();
+        let signatures = self.network.genesis.replicas().ids().map(sign).collect();
         wire::SignedCheckpoint { checkpoint: encoded.into(), signatures }
     }
 
@@ -148,6 +150,20 @@ impl TestNetwork {
         let public_keys = replicas.keys().iter().map(|key| key.as_bytes().to_vec().into()).collect();
         let handover = crate::sign_restore(&self.operator_keys, replicas, public_keys, restore_time);
         Arc::new(self.edit_directory(|directory| directory.handovers.push(handover)))
+    }
+
+    /// The keys of the relay at `index` after a rotation, and the directory in which they sign from `epoch` on.
+    pub fn rotate_relay_key(&self, index: usize, epoch: Epoch) -> (RelayKeys, Directory) {
+        let former = &self.relay_keys[index];
+        let keys = former.clone().rotate_to(RelayKeys::from_seed(&hash_bytes(former.expose_seed())));
+        let directory = self.edit_directory(|directory| {
+            for entry in directory.relays.iter_mut().filter(|entry| entry.public_key == former.public_key().to_wire()) {
+                let public_key = std::mem::replace(&mut entry.public_key, keys.public_key().to_wire());
+                entry.former_keys.push(wire::FormerKey { public_key, end_epoch: epoch.0 });
+                entry.sealing_key = keys.sealing_key().to_bytes().to_vec().into();
+            }
+        });
+        (keys, directory)
     }
 
     /// The root key with `index`, of which `operator_keys` is the first.

@@ -30,7 +30,7 @@ pub fn sign_vote(
     let group = roster.get_validators(&ballot.nullifier);
     let signer_index = group.get_index(keys.relay_id())? as u32;
     let incarnations: Vec<_> = group.ids().map(get_incarnation).collect();
-    let signature = keys.sign_digest(&hash_root(&hash_vote(roster, ballot, &incarnations)));
+    let signature = keys.select_for_roster(roster).sign_digest(&hash_root(&hash_vote(roster, ballot, &incarnations)));
     Some(wire::Vote { signer_index, incarnations, signature })
 }
 

@@ -212,6 +212,7 @@ fn is_routine_action(action: &Action) -> bool {
         action,
         Action::AdmitRelay(_)
             | Action::RemoveRelay(_)
+            | Action::RotateRelayKey(_)
             | Action::Declare(_)
             | Action::SetCellLayout(_)
             | Action::SetCompactCellLayout(_)

@@ -65,6 +65,13 @@ pub fn make_new_relay(seed: u8) -> (RelayKeys, wire::RelayEntry) {
     (keys, entry)
 }
 
+/// Returns `keys` after a rotation, and an entry with them.
+pub fn rotate_relay_keys(keys: &RelayKeys) -> (RelayKeys, wire::RelayEntry) {
+    let keys = keys.clone().rotate_to(RelayKeys::from_seed(&selkie_protocol::hash_bytes(keys.expose_seed())));
+    let entry = RelaySection::new(&keys, "rotated", "rotated.invalid:7400", "region-0", false).to_wire().unwrap();
+    (keys, entry)
+}
+
 /// Returns the wire form of a relay's public key.
 pub fn encode_public_key(keys: &RelayKeys) -> Bytes {
     Bytes::copy_from_slice(keys.public_key().as_bytes())

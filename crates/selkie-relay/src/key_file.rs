@@ -1,4 +1,5 @@
 //! The file that holds a relay's or the operator's private keys: a version tag and the seed in hexadecimal.
+//! Each rotation of a relay's key adds such a line.
 
 use std::fs::OpenOptions;
 use std::io::{self, Write};
@@ -6,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use data_encoding::HEXLOWER;
-use selkie_protocol::{RelayKeys, read_text_file};
+use selkie_protocol::{MAX_RELAY_KEY_COUNT, RelayKeys, read_text_file};
 use zeroize::Zeroizing;
 
 const VERSION_TAG: &str = "selkie-key-v1:";
@@ -19,6 +20,8 @@ pub enum KeyFileError {
     Read { path: PathBuf, cause: io::Error },
     #[error("cannot create {path}: {cause}")]
     Create { path: PathBuf, cause: io::Error },
+    #[error("cannot append to {path}: {cause}")]
+    Append { path: PathBuf, cause: io::Error },
     #[error("{path} is not a key file: expected {VERSION_TAG:?} and 64 hexadecimal digits")]
     Format { path: PathBuf },
 }
@@ -29,15 +32,38 @@ pub fn read_key_file(path: &Path) -> Result<RelayKeys, KeyFileError> {
         io::ErrorKind::InvalidData => KeyFileError::Format { path: path.into() },
         _ => KeyFileError::Read { path: path.into(), cause },
     })?);
-    let digits = content.as_bytes().trim_ascii().strip_prefix(VERSION_TAG.as_bytes());
-    let seed = Zeroizing::new(digits.and_then(|digits| HEXLOWER.decode(digits).ok()).unwrap_or_default());
-    seed.as_slice().try_into().map(RelayKeys::from_seed).map_err(|_| KeyFileError::Format { path: path.into() })
+    let decode_line = |line: &str| {
+        let seed = Zeroizing::new(HEXLOWER.decode(line.strip_prefix(VERSION_TAG)?.as_bytes()).ok()?);
+        seed.as_slice().try_into().ok().map(RelayKeys::from_seed)
+    };
+    let lines = content.split_ascii_whitespace().take(MAX_RELAY_KEY_COUNT + 1);
+    let versions = lines.map(decode_line).collect::<Option<Vec<_>>>().filter(|keys| keys.len() <= MAX_RELAY_KEY_COUNT);
+    versions
+        .into_iter()
+        .flatten()
+        .reduce(RelayKeys::rotate_to)
+        .ok_or_else(|| KeyFileError::Format { path: path.into() })
 }
 
-/// Stores `keys` at `path` with [`create_secret_file`].
+/// Stores the newest of `keys` at `path` with [`create_secret_file`].
 pub fn write_key_file(path: &Path, keys: &RelayKeys) -> Result<(), KeyFileError> {
-    let digits = Zeroizing::new(HEXLOWER.encode(keys.expose_seed()));
-    create_secret_file(path, &Zeroizing::new([VERSION_TAG, &digits, "\n"].concat()))
+    create_secret_file(path, &encode_line(keys))
+}
+
+/// Durably adds `keys` to the key file at `path`, which keeps its owner.
+pub fn append_key(path: &Path, keys: &RelayKeys) -> Result<(), KeyFileError> {
+    let append = || {
+        // This refuses a file that an editor has saved as UTF-16.
+        let has_line_end = Zeroizing::new(std::fs::read_to_string(path)?).ends_with('\n');
+        let mut file = OpenOptions::new().append(true).open(path)?;
+        file.write_all(Zeroizing::new([if has_line_end { "" } else { "\n" }, &encode_line(keys)].concat()).as_bytes())?;
+        file.sync_all()
+    };
+    append().map_err(|cause| KeyFileError::Append { path: path.into(), cause })
+}
+
+fn encode_line(keys: &RelayKeys) -> Zeroizing<String> {
+    Zeroizing::new([VERSION_TAG, &Zeroizing::new(HEXLOWER.encode(keys.expose_seed())), "\n"].concat())
 }
 
 /// Durably stores `content` in a new file that only its owner can read. An existing file is never overwritten.

@@ -19,7 +19,7 @@ pub use common::event::{Action, ClientAction, ClientEvent, ConnectionId, Event};
 pub use common::task::{Completion, Lane, ProofVerifier, Services, Task};
 pub use common::timers::TIMER_RESOLUTION;
 pub use config::{Config, ConfigError};
-pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_file};
+pub use key_file::{KeyFileError, append_key, create_secret_file, read_key_file, write_key_file};
 pub use network::clock::Now;
 pub use network::load_reporter::OwnLimits;
 pub use relay::{Relay, RelaySetup};

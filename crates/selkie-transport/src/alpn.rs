@@ -10,6 +10,11 @@ pub(crate) const UPGRADE_ALPN: &[u8] = b"selkie-upgrade";
 /// A phone offers its pass as a further name: this prefix, and then the pass's bytes.
 pub(crate) const PASS_PREFIX: &[u8] = b"selkie-pass/";
 
+/// Returns the further name with which a dialer asks for `key`, because a relay that has rotated its key has several.
+pub(crate) fn name_key(key: &[u8; 32]) -> Vec<u8> {
+    [b"selkie-key/", &key[..8]].concat()
+}
+
 /// Returns the pass in the first bytes of a connection, without parsing them as a ClientHello.
 pub fn find_pass(client_hello: &[u8]) -> Option<Pass> {
     let offset = client_hello.windows(PASS_PREFIX.len()).position(|window| window == PASS_PREFIX)?;

@@ -4,7 +4,10 @@ use std::{
     io,
     net::Ipv4Addr,
     ops::RangeInclusive,
-    sync::{Arc, LazyLock},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use rustls::{
@@ -24,7 +27,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::{
     PublicKey, TransportError,
-    alpn::{PASS_PREFIX, Protocol, UPGRADE_ALPN},
+    alpn::{PASS_PREFIX, Protocol, UPGRADE_ALPN, name_key},
     raw_key::{RawKeyVerifier, create_certified_key, parse_public_key},
 };
 
@@ -76,10 +79,32 @@ pub async fn connect_with_pass<S: AsyncRead + AsyncWrite + Unpin>(
 
 /// A relay's TLS identity, with which it accepts connections and dials other relays.
 pub struct Endpoint {
+    /// One for each key. A dialer gets the one that it asks for.
+    identities: Vec<Identity>,
+    /// The one with which this relay dials.
+    selected_index: AtomicUsize,
+    versions: RangeInclusive<u32>,
+}
+
+struct Identity {
     key: Arc<CertifiedKey>,
+    public_key: PublicKey,
     phone_config: Arc<ServerConfig>,
     relay_config: Arc<ServerConfig>,
-    versions: RangeInclusive<u32>,
+}
+
+impl Identity {
+    fn new(signing_seed: &[u8; 32], versions: &RangeInclusive<u32>) -> Self {
+        let key = create_certified_key(signing_seed);
+        let create_config =
+            |verifier, protocol: Protocol| create_server_config(&key, verifier, protocol.list_names(versions.clone()));
+        Self {
+            public_key: parse_public_key(&key.cert[0]).expect("the endpoint's key is an Ed25519 key"),
+            phone_config: create_config(Arc::new(NoClientAuth), Protocol::Phone),
+            relay_config: create_config(create_verifier(None), Protocol::Relay),
+            key,
+        }
+    }
 }
 
 impl Endpoint {
@@ -88,27 +113,30 @@ impl Endpoint {
         Self::with_versions(signing_seed, get_supported_versions())
     }
 
-    fn with_versions(signing_seed: &[u8; 32], versions: RangeInclusive<u32>) -> Self {
-        let key = create_certified_key(signing_seed);
-        Self {
-            phone_config: create_server_config(
-                &key,
-                Arc::new(NoClientAuth),
-                Protocol::Phone.list_names(versions.clone()),
-            ),
-            relay_config: create_server_config(
-                &key,
-                create_verifier(None),
-                Protocol::Relay.list_names(versions.clone()),
-            ),
-            key,
-            versions,
-        }
+    /// Creates the identity with all keys of a relay.
+    pub fn from_keys(keys: &selkie_protocol::RelayKeys) -> Self {
+        let versions = get_supported_versions();
+        let identities = Vec::from_iter(keys.list_versions().map(|keys| Identity::new(keys.expose_seed(), &versions)));
+        Self { selected_index: AtomicUsize::new(identities.len() - 1), identities, versions }
     }
 
-    /// The key that remotes must expect.
+    fn with_versions(signing_seed: &[u8; 32], versions: RangeInclusive<u32>) -> Self {
+        Self { identities: vec![Identity::new(signing_seed, &versions)], selected_index: AtomicUsize::new(0), versions }
+    }
+
+    /// Dials with `public_key` from now on. Returns false if the endpoint lacks it.
+    pub fn select_key(&self, public_key: &PublicKey) -> bool {
+        let index = self.identities.iter().position(|identity| identity.public_key == *public_key);
+        index.inspect(|&index| self.selected_index.store(index, Ordering::Relaxed)).is_some()
+    }
+
+    fn get_selected(&self) -> &Identity {
+        &self.identities[self.selected_index.load(Ordering::Relaxed)]
+    }
+
+    /// The key with which the endpoint dials.
     pub fn public_key(&self) -> PublicKey {
-        parse_public_key(&self.key.cert[0]).expect("the endpoint's key is an Ed25519 key")
+        self.get_selected().public_key
     }
 
     /// Authenticates the relay with `relay_key`, and this relay to it.
@@ -118,7 +146,8 @@ impl Endpoint {
         relay_key: &PublicKey,
     ) -> Result<ClientStream<S>, TransportError> {
         let mut config = create_client_config(relay_key, Protocol::Relay.list_offers(self.versions.clone()));
-        config.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.key.clone()));
+        config.client_auth_cert_resolver =
+            Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.get_selected().key.clone()));
         run_client_handshake(stream, config).await
     }
 
@@ -132,10 +161,14 @@ impl Endpoint {
         let offers = hello.alpn().into_iter().flatten().filter_map(Protocol::parse);
         let (protocol, version) =
             offers.max_by_key(|(_, version)| *version).ok_or(TransportError::UnsupportedProtocol)?;
+        let is_requested = |identity: &&Identity| {
+            hello.alpn().into_iter().flatten().any(|name| name == name_key(&identity.public_key))
+        };
+        let identity = self.identities.iter().find(is_requested).unwrap_or(self.get_selected());
         // rustls answers offers that the configuration lacks with the alert `no_application_protocol`.
         let mut config = match protocol {
-            Protocol::Phone => self.phone_config.clone(),
-            Protocol::Relay => self.relay_config.clone(),
+            Protocol::Phone => identity.phone_config.clone(),
+            Protocol::Relay => identity.relay_config.clone(),
         };
         if version < *self.versions.start() {
             Arc::make_mut(&mut config).alpn_protocols = vec![UPGRADE_ALPN.to_vec()];
@@ -198,6 +231,7 @@ fn create_client_config(relay_key: &PublicKey, protocols: Vec<Vec<u8>>) -> Clien
         .with_custom_certificate_verifier(create_verifier(Some(*relay_key)))
         .with_no_client_auth();
     config.alpn_protocols = protocols;
+    config.alpn_protocols.push(name_key(relay_key));
     config.resumption = Resumption::disabled();
     config
 }
@@ -272,7 +306,8 @@ mod tests {
     #[tokio::test]
     async fn phone_refuses_a_relay_that_selects_no_version() {
         let relay = Endpoint::new(&[1; 32]);
-        let acceptor = TlsAcceptor::from(create_server_config(&relay.key, Arc::new(NoClientAuth), Vec::new()));
+        let acceptor =
+            TlsAcceptor::from(create_server_config(&relay.get_selected().key, Arc::new(NoClientAuth), Vec::new()));
         let ((near, far), relay_key) = (duplex(PIPE_BYTES), relay.public_key());
         let (dialed, _) = tokio::join!(connect_as_phone(near, &relay_key), acceptor.accept(far));
         assert!(matches!(dialed, Err(TransportError::UnsupportedProtocol)));

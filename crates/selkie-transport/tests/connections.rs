@@ -68,6 +68,20 @@ async fn relays_authenticate_each_other() {
 }
 
 #[tokio::test]
+async fn relay_answers_under_each_of_its_keys_and_dials_with_the_selected_one() {
+    let versions = [1, 2, 3].map(|seed| selkie_protocol::RelayKeys::from_seed(&[seed; 32]));
+    let relay = Endpoint::from_keys(&versions.iter().cloned().reduce(selkie_protocol::RelayKeys::rotate_to).unwrap());
+    let peer = Endpoint::new(&[9; 32]);
+    for key in versions.map(|keys| *keys.public_key().as_bytes()) {
+        let (near, far) = duplex(PIPE_BYTES);
+        assert!(tokio::join!(connect_as_phone(near, &key), relay.accept(far)).0.is_ok());
+        assert!(relay.select_key(&key));
+        let ((near, far), peer_key) = (duplex(PIPE_BYTES), peer.public_key());
+        assert_eq!(tokio::join!(relay.connect(near, &peer_key), peer.accept(far)).1.unwrap().1, Remote::Relay(key));
+    }
+}
+
+#[tokio::test]
 async fn relay_with_another_key_is_refused() {
     let (relay, expected_key) = (Endpoint::new(&[1; 32]), Endpoint::new(&[2; 32]).public_key());
     let (near, far) = duplex(PIPE_BYTES);

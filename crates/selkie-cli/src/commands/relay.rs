@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use selkie_protocol::{Network, Parameters, RelayInfo, RelayKeys, RelaySection, parse_toml, read_text_file};
-use selkie_relay::{Config, SystemEnvironment, create_first_start_file, write_key_file};
+use selkie_relay::{Config, SystemEnvironment, append_key, create_first_start_file, read_key_file, write_key_file};
 use selkie_transport::PublicAddress;
 use serde_json::json;
 
@@ -38,7 +38,13 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Create a relay's key, its configuration, and the public entry that the operator admits
-    Init(InitArguments),
+    Init(Box<InitArguments>),
+    /// Add a new key to the relay's key file and to the entry.toml beside its configuration. Its id and data stay
+    RotateKey {
+        /// The relay's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -90,6 +96,7 @@ struct InitArguments {
 pub async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
     match arguments.command {
         Some(Command::Init(arguments)) => create_relay(&arguments, output),
+        Some(Command::RotateKey { config }) => rotate_key(&config, output),
         None => run_relay(&arguments.config.context("--config is required")?).await,
     }
 }
@@ -131,11 +138,7 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
         create_first_start_file(&key_file)?;
     }
     fs_err::write(&config_file, config.to_toml())?;
-    // The table is inline, so that a key which somebody appends belongs to the entry.
-    fs_err::write(
-        &entry_file,
-        format!("{}capacity = {}\n", toml::to_string(&entry)?, toml::Value::try_from(capacity)?),
-    )?;
+    write_entry_file(&entry_file, RelaySection { capacity: Some(capacity), ..entry })?;
     let retention = network.as_ref().map_or(Parameters::default(), |network| *network.parameters()).retention();
     let disk = DiskReport::measure(&arguments.dir, &config, retention)?;
     let next_step = match network {
@@ -152,6 +155,33 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
     );
     let json = json!({ "id": keys.relay_id().to_string(), "entry_file": entry_file, "config_file": config_file, "capacity": capacity, "disk": disk });
     Ok(output.print_result(text, json)?)
+}
+
+fn write_entry_file(path: &Path, mut entry: RelaySection) -> Result<()> {
+    // The table is inline, so that a key which somebody appends belongs to the entry.
+    let capacity = entry.capacity.take().map(toml::Value::try_from).transpose()?;
+    let capacity = capacity.map(|table| format!("capacity = {table}\n")).unwrap_or_default();
+    Ok(fs_err::write(path, toml::to_string(&entry)? + &capacity)?)
+}
+
+fn rotate_key(config_file: &Path, output: Output) -> Result<()> {
+    let (key_file, entry_file) = (Config::load(config_file)?.key_file, config_file.with_file_name(ENTRY_FILE));
+    let (keys, entry) = (read_key_file(&key_file)?, read_entry_file(&entry_file)?);
+    let is_own_entry = entry.to_wire()?.decode_first_key()? == keys.get_first_key();
+    ensure!(is_own_entry, "{} belongs to another relay than {}", entry_file.display(), key_file.display());
+    let keys = keys.rotate_to(RelayKeys::generate(&mut rand::rng()));
+    let RelaySection { public_key, sealing_key, former_keys, .. } = RelaySection::new(&keys, "", "", "", false);
+    let entry = RelaySection { public_key, sealing_key, former_keys, ..entry };
+    RelayInfo::from_wire(entry.to_wire()?)?;
+    append_key(&key_file, &keys)?;
+    write_entry_file(&entry_file, entry)?;
+    let text = format!(
+        "Relay {} has a new key. Restart it, back up {}, and then send {} to the network's operator.",
+        keys.relay_id(),
+        key_file.display(),
+        entry_file.display()
+    );
+    Ok(output.print_result(text, json!({ "id": keys.relay_id().to_string(), "entry_file": entry_file }))?)
 }
 
 fn build_config(arguments: &InitArguments) -> Result<Config> {

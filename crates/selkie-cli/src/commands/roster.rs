@@ -3,6 +3,7 @@
 mod client;
 mod clocks;
 mod gateways;
+mod relay_key;
 mod replacement;
 mod replica_count;
 mod standbys;
@@ -76,6 +77,20 @@ enum Command {
     Remove {
         /// The relay's name or id, as `selkie network status` shows it
         relay: String,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+    /// Give a relay the key that `selkie relay rotate-key` has added. It keeps its id, seats and data
+    ///
+    /// Connections need the new key at once, and votes and receipts from the end of the current lease.
+    RotateKey {
+        /// The relay's name or id
+        relay: String,
+        /// Its new entry.toml
+        entry: PathBuf,
+        /// Rotate although the relay does not answer with the new key at its admitted address
+        #[arg(long)]
+        allow_unreachable: bool,
         #[command(flatten)]
         files: OperatorFiles,
     },
@@ -217,11 +232,17 @@ async fn execute_command(command: Command) -> Result<Summary> {
             CommandSigner::load(&files)?.declare_relays(&relays, declaration).await
         }
         Command::Remove { relay, files } => CommandSigner::load(&files)?.remove_relay(&relay).await,
+        Command::RotateKey { relay, entry, allow_unreachable, files } => {
+            CommandSigner::load(&files)?.rotate_relay_key(&relay, &read_entry_file(&entry)?, allow_unreachable).await
+        }
         Command::Leave { config } => {
             let Config { network_file, key_file, listen_address, .. } = Config::load(&config)?;
             let mut signer = CommandSigner::load(&OperatorFiles { network: network_file, key: key_file })?;
             signer.client.local_relay = Some(Arc::new(describe_local_relay(&signer.keys, listen_address)));
-            signer.remove_relay(&signer.keys.relay_id().to_string()).await
+            let label = signer.keys.relay_id().to_string();
+            signer.keys =
+                signer.keys.select_for_epoch(Some(&signer.find_relay(&label).await?), Epoch(u64::MAX)).clone();
+            signer.remove_relay(&label).await
         }
         Command::AddGateway { entry, files } => {
             CommandSigner::load(&files)?.add_gateway(gateways::read_gateway_entry(&entry)?).await
@@ -260,6 +281,11 @@ impl CommandSigner {
         let mut expected = RelayInfo::from_wire(entry.to_wire()?)?;
         let (id, name, entry_capacity) = (expected.id, &expected.name, expected.capacity);
         if let Some(known) = self.client.fetch_directory().await?.get_relay(id) {
+            ensure!(
+                known.public_key == expected.public_key,
+                "relay {} has other keys than the entry: use its newest entry, with `selkie roster rotate-key` if it has a new key",
+                known.name
+            );
             declarations.check_entry(&entry, known)?;
             expected.capacity = known.capacity.or(entry_capacity);
         }
@@ -418,7 +444,8 @@ fn describe_local_relay(keys: &RelayKeys, mut address: SocketAddr) -> RelayInfo 
     }
     RelayInfo {
         id: keys.relay_id(),
-        public_key: keys.public_key(),
+        public_key: keys.get_first_key(),
+        former_keys: Vec::new(),
         sealing_key: keys.sealing_key(),
         name: address.to_string(),
         address: address.to_string(),

@@ -179,7 +179,7 @@ impl<'a> Planner<'a> {
         self.zone_ranks = layout.list_zone_regions().take(self.count_rows()).map(list_ranks).collect();
         let mut indices = Vec::from_iter(0..relays.len());
         indices.sort_by_cached_key(|&index| {
-            hash_parts("selkie seat order v1", &[&network_id.0, relays[index].public_key.as_bytes()])
+            hash_parts("selkie seat order v1", &[&network_id.0, relays[index].get_first_key().as_bytes()])
         });
         (0..).zip(indices).for_each(|(order, index)| self.candidates[index].order = order);
     }

@@ -172,13 +172,14 @@ impl Node {
         if self.detect_fork() || self.is_split() {
             return None;
         }
-        let (keys, network) = (&self.host.config.keys, &self.machine.network);
+        let (all_keys, network) = (&*self.host.config.keys, &self.machine.network);
+        let select_keys = || self.read_registry(|registry| registry.select_replica_keys(all_keys));
         match attestation {
             Attestation::Withdrawal { commitment, owner_key, outcome } => {
                 let (commitment, key) =
                     (Commitment::from_bytes(commitment).ok()?, OwnerPublicKey::from_bytes(owner_key).ok()?);
                 self.wait_for_state(|registry| registry.has_outcome(&commitment, &key, *outcome)).await?;
-                Some(keys.sign_digest(&outcome.to_statement()?.compute_digest(&network.id, owner_key)))
+                Some(select_keys().sign_digest(&outcome.to_statement()?.compute_digest(&network.id, owner_key)))
             }
             Attestation::Handover { version, public_keys } => {
                 // Each set signs a checkpoint before it hands over, so that no checkpoint publishes two handovers.
@@ -189,7 +190,7 @@ impl Node {
                         && signed_version + 1 == *version
                 })
                 .await?;
-                Some(sign_handover(keys, &network.id, *version, public_keys))
+                Some(sign_handover(select_keys(), &network.id, *version, public_keys))
             }
         }
     }

@@ -244,8 +244,8 @@ impl Signer {
         // The other replicas would not keep a signature beyond the window.
         let is_signable = height <= self.endorsed_height && height < self.next_height + HEIGHT_WINDOW;
         let committed = self.get_checkpoint(height).filter(|_| is_signable)?;
-        let signer_index = committed.directory.replicas().ids().position(|id| id == self.keys.relay_id())?;
-        Some((signer_index as u32, sign_checkpoint(&self.keys, &self.network_id, &committed.encoded)))
+        let (signer_index, keys) = committed.directory.replicas().find_signer(&self.keys)?;
+        Some((signer_index, sign_checkpoint(keys, &self.network_id, &committed.encoded)))
     }
 
     fn complete_next(&mut self) -> Option<CompleteCheckpoint> {

@@ -121,7 +121,9 @@ pub fn compute_majority_floor(mut values: Vec<u64>, majority: usize) -> Option<u
 impl Registry {
     /// Signs `observation` as the replica that has `keys` and this state.
     pub fn sign_observation(&self, keys: &RelayKeys, observation: Observation) -> SignedObservation {
-        let signature = keys.sign_digest(&self.hash_observation(&self.metadata.genesis_digest, &observation));
+        let signature = self
+            .select_replica_keys(keys)
+            .sign_digest(&self.hash_observation(&self.metadata.genesis_digest, &observation));
         SignedObservation { observation, replica_id: keys.relay_id().0, signature }
     }
 
@@ -199,8 +201,8 @@ impl Registry {
     ) -> Option<Quorum<'a>> {
         let replicas = self.directory.replicas();
         let by_id: BTreeMap<_, _> = observations.iter().map(|signed| (RelayId(signed.replica_id), signed)).collect();
-        let valid = replicas.keys().iter().filter_map(|key| {
-            by_id.get(&key.relay_id()).copied().filter(|signed| {
+        let valid = replicas.ids().zip(replicas.keys()).filter_map(|(id, key)| {
+            by_id.get(&id).copied().filter(|signed| {
                 key.has_signed(&self.hash_observation(genesis_digest, &signed.observation), &signed.signature)
             })
         });

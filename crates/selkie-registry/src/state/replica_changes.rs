@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use selkie_protocol::{Directory, PublicKey, RECOMMENDED_REPLICA_COUNT, Rejection, RelayId, check_replica_count, wire};
+use selkie_protocol::{
+    Directory, PublicKey, RECOMMENDED_REPLICA_COUNT, Rejection, RelayId, RelayKeys, check_replica_count,
+    decode_replica_keys, encode_replica_keys, wire,
+};
 
 use super::Registry;
 use super::findings::Reports;
-use super::roster::{decode_directory, to_conflict};
+use super::roster::{collect_key_ids, decode_directory, to_conflict};
 
 /// A member certificate has every handover, and relays pass on responses of up to 128 KiB. The rest is for restores.
 const MAX_HANDOVER_COUNT: u32 = 300;
@@ -21,17 +24,35 @@ impl Registry {
         self.metadata.next_replicas.as_ref()
     }
 
-    /// Returns the keys of the next handover on the way to [`Self::get_next_replicas`].
+    /// Returns those of a relay's `keys` that the replica set has, or else the newest.
+    pub fn select_replica_keys<'a>(&self, keys: &'a RelayKeys) -> &'a RelayKeys {
+        self.directory.replicas().find_signer(keys).map_or(keys, |(_, keys)| keys)
+    }
+
+    /// Returns the keys of the next handover: the one to a replica's rotated key, or else on the way to
+    /// [`Self::get_next_replicas`].
     ///
     /// Two sets of six that differ in one replica have quorums that share only one, which could then get a chain signed
     /// by each. So such a replacement first adds the successor.
     pub fn list_handover_keys(&self) -> Option<Vec<Bytes>> {
-        let (mut keys, next_keys) = (self.list_replica_keys(), self.get_next_replicas()?);
-        if keys.len() != RECOMMENDED_REPLICA_COUNT || next_keys.len() != keys.len() {
+        let mut replicas = self.list_replica_keys();
+        if replicas.iter().map(|(_, key)| key).ne(self.directory.replicas().keys()) {
+            return Some(encode_replica_keys(&replicas));
+        }
+        let next_keys = self.get_next_replicas()?;
+        if replicas.len() != RECOMMENDED_REPLICA_COUNT || next_keys.len() != replicas.len() {
             return Some(next_keys.clone());
         }
-        keys.extend(next_keys.iter().find(|key| !keys.contains(key)).cloned());
-        Some(keys)
+        replicas.extend(decode_replica_keys(next_keys).ok()?.into_iter().find(|next| !replicas.contains(next)));
+        Some(encode_replica_keys(&replicas))
+    }
+
+    /// Returns the directory in which a relay has the keys of `entry`. A replica's handover then follows by itself.
+    pub(super) fn rotate_relay_key(&self, entry: &wire::RelayEntry) -> Result<Arc<Directory>, Rejection> {
+        if self.directory.replicas().contains(entry.decode_first_key()?.relay_id()) {
+            self.check_handover_limit()?;
+        }
+        self.edit_directory().rotate_relay_key(entry.clone())
     }
 
     /// Installs the replica set of [`Self::list_handover_keys`].
@@ -48,8 +69,10 @@ impl Registry {
 
     /// Returns the relay that the pending change makes a replica, until its handover.
     pub fn find_successor(&self) -> Option<RelayId> {
-        let ids = self.get_next_replicas()?.iter().flat_map(|key| PublicKey::from_bytes(key)).map(|key| key.relay_id());
-        ids.into_iter().find(|&id| !self.directory.replicas().contains(id))
+        collect_key_ids(self.get_next_replicas()?)
+            .into_iter()
+            .map(RelayId)
+            .find(|&id| !self.directory.replicas().contains(id))
     }
 
     /// Starts or cancels a replacement by a standby, if a majority asks for the same one.
@@ -95,10 +118,7 @@ impl Registry {
     /// Returns the keys of the replica set after `replacement`.
     pub(super) fn list_next_replicas(&self, replacement: &wire::ReplaceReplica) -> Result<Vec<Bytes>, Rejection> {
         let replicas = self.directory.replicas();
-        let handover_bytes: usize = decode_directory(&self.directory).handovers.iter().map(Message::encoded_len).sum();
-        if replicas.version() >= MAX_HANDOVER_COUNT || handover_bytes >= MAX_HANDOVER_BYTES {
-            return Err(to_conflict(format!("the replica set has had its limit of {} changes", replicas.version())));
-        }
+        self.check_handover_limit()?;
         let resolve_key = |key: &Bytes| (!key.is_empty()).then(|| self.edit_directory().resolve_key(key)).transpose();
         let (old_id, new_id) = (resolve_key(&replacement.old_public_key)?, resolve_key(&replacement.new_public_key)?);
         let mut keys = self.list_replica_keys();
@@ -111,14 +131,26 @@ impl Registry {
         if let Some(new_id) = new_id.filter(|&id| replicas.contains(id)) {
             return Err(to_conflict(format!("relay {new_id} is a registry replica already")));
         }
-        keys.splice(replaced_indices, new_id.map(|_| replacement.new_public_key.clone()));
+        keys.splice(replaced_indices, new_id.zip(PublicKey::from_bytes(&replacement.new_public_key).ok()));
         if keys.len() != replicas.keys().len() {
             check_replica_count(keys.len())?;
         }
-        Ok(keys)
+        Ok(encode_replica_keys(&keys))
     }
 
-    fn list_replica_keys(&self) -> Vec<Bytes> {
-        self.directory.replicas().keys().iter().map(|key| Bytes::copy_from_slice(key.as_bytes())).collect()
+    fn check_handover_limit(&self) -> Result<(), Rejection> {
+        let replicas = self.directory.replicas();
+        let handover_bytes: usize = decode_directory(&self.directory).handovers.iter().map(Message::encoded_len).sum();
+        if replicas.version() >= MAX_HANDOVER_COUNT || handover_bytes >= MAX_HANDOVER_BYTES {
+            return Err(to_conflict(format!("the replica set has had its limit of {} changes", replicas.version())));
+        }
+        Ok(())
+    }
+
+    /// Returns the replicas with their newest keys.
+    fn list_replica_keys(&self) -> Vec<(RelayId, PublicKey)> {
+        let replicas = self.directory.replicas();
+        let find_newest = |(id, &key)| (id, self.directory.get_relay(id).map_or(key, |relay| relay.public_key));
+        replicas.ids().zip(replicas.keys()).map(find_newest).collect()
     }
 }

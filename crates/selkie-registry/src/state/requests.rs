@@ -271,6 +271,7 @@ impl Registry {
         let editor = self.edit_directory();
         let (directory, next_replicas) = match action {
             Action::AdmitRelay(entry) => (editor.admit_relay(entry.clone())?, None),
+            Action::RotateRelayKey(entry) => (self.rotate_relay_key(entry)?, None),
             Action::Declare(declaration) => (editor.declare_relay(declaration)?, None),
             Action::RemoveRelay(public_key) => (editor.remove_relay(editor.resolve_key(public_key)?)?, None),
             Action::SetCellLayout(layout) => (editor.set_cell_layout(layout.clone())?, None),

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use selkie_protocol::{Checkpoint, Directory, Epoch, PublicKey, Rejection, RelayKeys, Timestamp, sign_restore, wire};
+use selkie_protocol::{
+    Checkpoint, Directory, Epoch, Rejection, RelayInfo, RelayKeys, Timestamp, encode_replica_keys, sign_restore, wire,
+};
 use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, IdentitySecret, LEAF_COUNT, TreeNode};
 use selkie_voucher::OwnerPublicKey;
 
@@ -97,9 +99,13 @@ impl Registry {
         Ok(unknown_count)
     }
 
-    /// Gives `entry` the owner and the provider that the roster declares, because its file lacks the operator's corrections.
+    /// Gives `entry` the keys, the owner and the provider that the roster has, because its file can lack the operator's corrections.
     fn keep_declarations(&self, mut entry: wire::RelayEntry) -> Result<wire::RelayEntry, Rejection> {
-        if let Some(known) = self.directory.get_relay(PublicKey::from_bytes(&entry.public_key)?.relay_id()) {
+        if let Some(known) = self.directory.get_relay(entry.decode_first_key()?.relay_id()) {
+            if known.former_keys.iter().any(|former| entry.public_key == former.public_key.to_wire()) {
+                let wire::RelayEntry { public_key, sealing_key, former_keys, .. } = known.to_wire();
+                entry = wire::RelayEntry { public_key, sealing_key, former_keys, ..entry };
+            }
             for (label, known_label) in [(&mut entry.owner, &known.owner), (&mut entry.provider, &known.provider)] {
                 if !known_label.is_empty() {
                     label.clone_from(known_label);
@@ -132,11 +138,18 @@ impl Registry {
             tree: None,
         })]
         .into();
+        let mut replica_keys = Vec::new();
         for entry in replicas {
             let entry = self.keep_declarations(entry.clone()).map_err(to_invalid_data)?;
+            let RelayInfo { id, public_key, .. } = RelayInfo::from_wire(entry.clone()).map_err(to_invalid_data)?;
+            replica_keys.push((id, public_key));
+            // The chain can precede the rotation. The admission refuses any other difference of keys.
+            if let Ok(directory) = self.edit_directory().rotate_relay_key(entry.clone()) {
+                self.directory = directory;
+            }
             self.directory = self.edit_directory().admit_relay(entry).map_err(to_invalid_data)?;
         }
-        let public_keys = replicas.iter().map(|entry| entry.public_key.clone()).collect();
+        let public_keys = encode_replica_keys(&replica_keys);
         let handover = sign_restore(operator_keys, self.directory.replicas(), public_keys, restore_time);
         let keys = self.network.select_keys(&self.directory);
         self.directory = self.edit_directory().add_handover(handover, keys).map_err(to_invalid_data)?;

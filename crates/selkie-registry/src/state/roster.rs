@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{
-    Directory, Epoch, KeyList, MIN_RELAY_COUNT, Network, PublicKey, Rejection, RejectionCode, RelayId, RelayInfo, wire,
+    Directory, Epoch, FormerKey, KeyList, MIN_RELAY_COUNT, Network, PublicKey, Rejection, RejectionCode, RelayId,
+    RelayInfo, decode_replica_keys, wire,
 };
 
 use super::credit::set_initial_credit;
@@ -40,6 +41,8 @@ impl DirectoryEditor<'_> {
         relay.coordination_toggle_epochs.clear();
         relay.former_domains.clear();
         relay.suspensions.clear();
+        relay.former_keys.iter_mut().for_each(|former| former.end_epoch = Epoch(0));
+        self.check_keys_unused(&relay)?;
         if let Some(known) = self.directory.get_relay(relay.id) {
             let is_same_key = known.sealing_key.to_bytes() == relay.sealing_key.to_bytes();
             if known.public_key != relay.public_key || !is_same_key || known.region != relay.region {
@@ -51,6 +54,7 @@ impl DirectoryEditor<'_> {
             }
             relay.suspensions = self.list_suspensions_at_admission(known);
             relay.first_epoch = known.first_epoch;
+            relay.former_keys.clone_from(&known.former_keys);
             relay.capacity = known.capacity.or(relay.capacity);
             let leased_epochs = known.coordination_toggle_epochs.iter().filter(|&&epoch| epoch < self.lease_end_epoch);
             relay.coordination_toggle_epochs.extend(leased_epochs);
@@ -63,10 +67,40 @@ impl DirectoryEditor<'_> {
         check_size(self.replace_relay(&relay))
     }
 
+    /// Gives a relay the further keys of `entry`. Only connections and sealed requests use them before the lease ends.
+    pub fn rotate_relay_key(&self, entry: wire::RelayEntry) -> Result<Arc<Directory>, Rejection> {
+        let next = RelayInfo::from_wire(entry)?;
+        let known =
+            self.directory.get_relay(next.id).ok_or_else(|| to_conflict(format!("relay {} is unknown", next.id)))?;
+        let [known_keys, next_keys] = [known.as_ref(), &next].map(|relay| Vec::from_iter(relay.list_keys()));
+        if !next_keys.starts_with(&known_keys) || known_keys.contains(&next.public_key) {
+            return Err(to_conflict(format!("the entry's keys do not continue those of relay {}", next.id)));
+        }
+        self.check_keys_unused(&next)?;
+        let added_keys = next.former_keys[known.former_keys.len()..].iter();
+        let added_keys = added_keys.map(|former| FormerKey { end_epoch: self.lease_end_epoch, ..*former });
+        let former_keys = known.former_keys.iter().copied().chain(added_keys).collect();
+        let RelayInfo { public_key, sealing_key, .. } = next;
+        let rotated = RelayInfo { public_key, sealing_key, former_keys, ..RelayInfo::clone(known) }.to_wire();
+        check_size(self.edit_directory(|directory| {
+            let entries = directory.relays.iter_mut().filter(|entry| entry.public_key == known.public_key.to_wire());
+            entries.for_each(|entry| entry.clone_from(&rotated));
+        }))
+    }
+
+    /// A connection's key must identify one relay.
+    fn check_keys_unused(&self, relay: &RelayInfo) -> Result<(), Rejection> {
+        let shares_key = |other: &RelayInfo| other.list_keys().any(|key| relay.list_keys().any(|own| own == key));
+        match self.directory.relays().find(|other| other.id != relay.id && shares_key(other)) {
+            Some(other) => Err(to_conflict(format!("relay {} has one of the entry's keys", other.id))),
+            None => Ok(()),
+        }
+    }
+
     /// Changes the owner, provider or capacity of a relay, which may be leaving.
     pub fn declare_relay(&self, declaration: &wire::Declaration) -> Result<Arc<Directory>, Rejection> {
         let public_key = PublicKey::from_bytes(&declaration.public_key)?;
-        let known = self.directory.get_relay(public_key.relay_id()).filter(|relay| relay.public_key == public_key);
+        let known = self.directory.find_relay(&public_key);
         let known = known.ok_or_else(|| to_conflict(format!("relay {} is unknown", public_key.relay_id())))?;
         let wire::Declaration { owner, provider, capacity, .. } = declaration.clone();
         let capacity = capacity.map(|changes| known.get_declared_capacity().apply_changes(changes));
@@ -136,7 +170,8 @@ impl DirectoryEditor<'_> {
     /// Returns the id of the relay that has `public_key` and is not leaving. Ids alone are short enough to forge.
     pub fn resolve_key(&self, public_key: &[u8]) -> Result<RelayId, Rejection> {
         let public_key = PublicKey::from_bytes(public_key)?;
-        match self.get_admitted_relay(public_key.relay_id())? {
+        let relay_id = self.directory.find_relay(&public_key).map_or(public_key.relay_id(), |relay| relay.id);
+        match self.get_admitted_relay(relay_id)? {
             relay if relay.public_key == public_key => Ok(relay.id),
             relay => Err(to_conflict(format!("relay {} has another public_key", relay.id))),
         }
@@ -167,6 +202,8 @@ impl DirectoryEditor<'_> {
         self.edit_directory(|directory| {
             let relay_epochs = directory.relays.iter_mut().flat_map(|relay| {
                 let former_epochs = relay.former_domains.iter_mut().map(|former| &mut former.end_epoch);
+                let former_epochs =
+                    former_epochs.chain(relay.former_keys.iter_mut().map(|former| &mut former.end_epoch));
                 let changes = relay.coordination_toggle_epochs.iter_mut().chain(former_epochs);
                 let return_epochs = relay.suspensions.iter_mut().flat_map(|suspension| &mut suspension.end_epoch);
                 changes.chain(return_epochs).chain([&mut relay.first_epoch]).chain(&mut relay.end_epoch)
@@ -201,7 +238,9 @@ impl DirectoryEditor<'_> {
             || layout_epoch.checked_sub(1).is_some_and(|epoch| self.directory.get_cell_layout(Epoch(epoch)).is_some());
         let prune = |directory: &mut wire::Directory| {
             directory.relays.retain(|relay| obsolete_keys.iter().all(|key| relay.public_key != key.as_bytes()[..]));
-            directory.standby_ids.retain(|&id| obsolete_keys.iter().all(|key| key.relay_id().0 != id));
+            directory
+                .standby_ids
+                .retain(|&id| self.directory.get_relay(RelayId(id)).is_none_or(|relay| !is_obsolete(&relay)));
             directory.cell_layouts.retain(|layout| layout.first_epoch >= layout_epoch);
             for relay in &mut directory.relays {
                 relay.former_domains.retain(|former| !is_expired(former.end_epoch));
@@ -253,7 +292,7 @@ fn check_size(directory: Arc<Directory>) -> Result<Arc<Directory>, Rejection> {
 
 /// Returns the relay ids of a handover's `public_keys`.
 pub fn collect_key_ids(public_keys: &[Bytes]) -> BTreeSet<u32> {
-    public_keys.iter().flat_map(|key| PublicKey::from_bytes(key)).map(|key| key.relay_id().0).collect()
+    decode_replica_keys(public_keys).into_iter().flatten().map(|(id, _)| id.0).collect()
 }
 
 /// Returns the wire form of `directory`.

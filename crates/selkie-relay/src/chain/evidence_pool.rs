@@ -146,7 +146,8 @@ impl EvidencePool {
         if is_reported || blocklist.is_slashed(id) || self.count_reports(self.own_id) >= MAX_REPORT_COUNT {
             return None;
         }
-        let signature = context.keys.sign_digest(&hash_report(&context.network.id, evidence.secret()));
+        let signature =
+            context.select_keys(context.now.epoch()).sign_digest(&hash_report(&context.network.id, evidence.secret()));
         let report = wire::EvidenceReport { evidence: Some(evidence.to_wire()), origin: self.own_id.0, signature };
         self.remove_report(id);
         self.insert_report(context, blocklist, evidence.secret(), report.clone());
@@ -172,7 +173,12 @@ impl EvidencePool {
             if !self.is_new(blocklist, &evidence) {
                 continue;
             }
-            if !origin.public_key.has_signed(&hash_report(&context.network.id, evidence.secret()), &report.signature) {
+            let first_epoch = (context.now - context.network.parameters().unbonding()).epoch();
+            if !origin.has_signed_since(
+                first_epoch,
+                &hash_report(&context.network.id, evidence.secret()),
+                &report.signature,
+            ) {
                 return Err(Rejection::new(RejectionCode::BadCertificate, "the report is not signed by its origin"));
             }
             if origin.id == self.own_id {

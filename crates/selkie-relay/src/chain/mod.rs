@@ -86,6 +86,7 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
         let mut follower = Follower::load(&context.network, storage)?;
+        context.own_entry = follower.get_directory().get_relay(context.id).cloned();
         let mut blocklist = Blocklist::new(context.network.id, context.id);
         for checkpoint in follower.take_slashings() {
             for secret in &checkpoint.slashed_secrets {
@@ -237,6 +238,7 @@ impl Chain {
         context.trigger_timer(Timer::Chain);
         let restore_time = self.get_directory().replicas().revocation_time();
         update(self, context);
+        context.own_entry = self.get_directory().get_relay(context.id).cloned();
         if restore_time != self.get_directory().replicas().revocation_time() {
             self.trees.cache.clear_buckets();
             self.follower.conflicts = Conflicts::default();

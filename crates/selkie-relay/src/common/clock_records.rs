@@ -49,7 +49,7 @@ fn hash_opening(context: &Context, epoch: u64) -> Hash {
 }
 
 fn sign_opening(context: &Context, Epoch(epoch): Epoch) -> wire::EpochOpening {
-    let signature = context.keys.sign_digest(&hash_opening(context, epoch));
+    let signature = context.select_keys(Epoch(epoch)).sign_digest(&hash_opening(context, epoch));
     wire::EpochOpening { epoch, signer_id: context.id.0, signature }
 }
 
@@ -85,7 +85,7 @@ impl ClockRecords {
         if is_timely
             && epoch > self.get_cosigned_epoch(holder_id)
             && let Some(signer) = directory.get_relay(signer_id).filter(|signer| signer.is_active(epoch))
-            && signer.public_key.has_signed(&hash_opening(context, opening.epoch), &opening.signature)
+            && signer.has_signed_since(epoch, &hash_opening(context, opening.epoch), &opening.signature)
         {
             self.cosigned_epochs.retain(|&relay_id, _| directory.get_relay(relay_id).is_some());
             self.cosigned_epochs.insert(holder_id, epoch);

@@ -9,7 +9,7 @@ use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{
-    Network, PreparedRequests, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire,
+    Epoch, Network, PreparedRequests, RejectionCode, RelayId, RelayInfo, RelayKeys, SignatureChecker, Timestamp, wire,
 };
 
 use super::pauses::Pauses;
@@ -72,6 +72,8 @@ impl<T> Deref for ReadOnly<T> {
 pub(crate) struct Context {
     pub id: RelayId,
     pub keys: Arc<RelayKeys>,
+    /// In the chain's newest directory. It says which of `keys` sign.
+    pub own_entry: Option<Arc<RelayInfo>>,
     pub network: Arc<Network>,
     /// Network time, for epochs. It jumps when the clock is corrected.
     pub now: Timestamp,
@@ -107,6 +109,7 @@ impl Context {
         Self {
             id,
             keys,
+            own_entry: None,
             bulk: Bulk::new(id, network.genesis.clone()),
             network,
             now: now.wall_time,
@@ -128,6 +131,11 @@ impl Context {
             marked_ids: Vec::new(),
             lateness: Lateness::default(),
         }
+    }
+
+    /// The keys with which this relay signs in `epoch`.
+    pub fn select_keys(&self, epoch: Epoch) -> &RelayKeys {
+        self.keys.select_for_epoch(self.own_entry.as_deref(), epoch)
     }
 
     /// The uptime without pauses, for a timeout whose expiry is a verdict about a peer.

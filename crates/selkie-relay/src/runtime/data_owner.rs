@@ -16,7 +16,7 @@ const SEGMENT: SegmentId = SegmentId { kind: "owner-v1", number: 0 };
 pub(super) fn find_configured_owner(data_directory: &Path) -> Option<PublicKey> {
     let config = Config::load(&data_directory.with_file_name("relay.toml")).ok()?;
     let is_named = config.data_directory.canonicalize().ok()? == data_directory.canonicalize().ok()?;
-    Some(is_named.then(|| read_key_file(&config.key_file))?.ok()?.public_key())
+    Some(is_named.then(|| read_key_file(&config.key_file))?.ok()?.get_first_key())
 }
 
 pub(super) fn encode_owner(network_id: &NetworkId, public_key: &PublicKey) -> Vec<u8> {

@@ -130,8 +130,8 @@ impl Driver {
                     self.route_inbound_frame(relay_id, frame);
                 }
             }
-            Input::LinkOpened { relay_id, link_id, sender } => {
-                let events = self.mesh.handle_link_opened(relay_id, link_id, sender);
+            Input::LinkOpened { relay_id, public_key, link_id, sender } => {
+                let events = self.mesh.handle_link_opened(relay_id, &public_key, link_id, sender);
                 self.handle_events(events);
             }
             Input::LinkClosed { relay_id, link_id } => {

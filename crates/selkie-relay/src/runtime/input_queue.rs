@@ -43,6 +43,7 @@ pub(super) enum Input {
     ReplicaFrame(RelayId, PeerFrame),
     LinkOpened {
         relay_id: RelayId,
+        public_key: selkie_transport::PublicKey,
         link_id: u64,
         sender: FrameSender,
     },

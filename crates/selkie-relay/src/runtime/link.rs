@@ -41,7 +41,7 @@ pub(super) async fn dial_link(
         Ok(prepare_stream(stream.into())?)
     };
     match dial_relay(&relay, &file_directory, connect).await {
-        Ok(stream) => serve_link(shared, relay.id, link_id, stream).await,
+        Ok(stream) => serve_link(shared, relay.id, *public_key, link_id, stream).await,
         Err(error)
             if (error.is_version_mismatch() || error.is_lookup_failure())
                 && shared.reported_relays.lock().insert(relay.id) =>
@@ -75,7 +75,7 @@ pub(super) async fn serve_accepted_link(
     };
     let relay_id = shared.known_relays.write().record_address(&public_key, address.ip());
     match relay_id {
-        Some(relay_id) => serve_link(shared, relay_id, link_id, stream).await,
+        Some(relay_id) => serve_link(shared, relay_id, public_key, link_id, stream).await,
         None => {
             shared.metrics.failed_handshakes.inc();
             let source = shared.usage.lock().derive_source(address.ip());
@@ -85,9 +85,9 @@ pub(super) async fn serve_accepted_link(
     }
 }
 
-async fn serve_link(shared: &Shared, relay_id: RelayId, link_id: u64, stream: BoxedStream) {
+async fn serve_link(shared: &Shared, relay_id: RelayId, public_key: PublicKey, link_id: u64, stream: BoxedStream) {
     let mut connection = Connection::new(shared.environment.wrap_link(relay_id, stream), FrameLimits::PEER);
-    if let Err(error) = forward_frames(shared, relay_id, link_id, &mut connection).await {
+    if let Err(error) = forward_frames(shared, relay_id, public_key, link_id, &mut connection).await {
         debug!(relay = %relay_id, %error, "the link failed");
     }
     shared.socket_groups.get_group(link_id).senders.lock().links.remove(&link_id);
@@ -97,6 +97,7 @@ async fn serve_link(shared: &Shared, relay_id: RelayId, link_id: u64, stream: Bo
 async fn forward_frames(
     shared: &Shared,
     relay_id: RelayId,
+    public_key: PublicKey,
     link_id: u64,
     connection: &mut Connection<BoxedStream>,
 ) -> Result<(), TransportError> {
@@ -112,7 +113,7 @@ async fn forward_frames(
     }
     let (group, sender) = (shared.socket_groups.get_group(link_id), connection.sender().clone());
     group.senders.lock().links.insert(link_id, (relay_id, sender.clone()));
-    shared.input_queues.send_control(Input::LinkOpened { relay_id, link_id, sender }).await;
+    shared.input_queues.send_control(Input::LinkOpened { relay_id, public_key, link_id, sender }).await;
     while let Some(body) = connection.receive_body().await? {
         let (frame_bytes, frame) = (body.len(), PeerFrame::decode(body)?);
         shared.precompute(link_id, |precomputer| precomputer.find_peer_work(&frame));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, compute_backoff, wire};
 use selkie_transport::{FrameClass, FrameSender, abort_slowest_connections};
-use tracing::{debug, warn};
+use tracing::{debug, error, warn};
 
 use super::Shared;
 use super::dial_back::MIN_REQUEST_INTERVAL;
@@ -106,9 +106,17 @@ impl Mesh {
     }
 
     /// Takes or refuses a new link, and returns the events for the core.
-    pub(super) fn handle_link_opened(&mut self, relay_id: RelayId, link_id: u64, sender: FrameSender) -> Vec<Event> {
+    pub(super) fn handle_link_opened(
+        &mut self,
+        relay_id: RelayId,
+        public_key: &[u8; 32],
+        link_id: u64,
+        sender: FrameSender,
+    ) -> Vec<Event> {
         let link = Link { id: link_id, sender, silence: Duration::ZERO, ping_age: None };
-        let Some(peer) = self.peers.get_mut(&relay_id) else { return Vec::new() };
+        // The handshake can precede a rotation.
+        let peer = self.peers.get_mut(&relay_id).filter(|peer| peer.info.public_key.as_bytes() == public_key);
+        let Some(peer) = peer else { return Vec::new() };
         if self.shared.relay_id < relay_id {
             let is_duplicate = peer.link.as_ref().is_some_and(|link| link.silence < DUPLICATE_WINDOW);
             if is_duplicate || link.sender.send_frame_as(FrameClass::Control, &HELLO).is_err() {
@@ -179,6 +187,14 @@ impl Mesh {
             return Vec::new();
         }
         self.shared.known_relays.write().follow_directory(directory, &self.file_directory);
+        if let Some(own_entry) = directory.get_relay(self.shared.relay_id)
+            && !self.shared.endpoint.select_key(own_entry.public_key.as_bytes())
+        {
+            error!(
+                "the directory has a key for this relay that key_file lacks; restart after `selkie relay rotate-key`"
+            );
+        }
+        let mut events = Vec::new();
         for info in directory.relays().filter(|info| info.id != self.shared.relay_id) {
             // The lower id dials first, which avoids most duplicates when both relays learn of each other at once.
             let first_dial_time = if self.shared.relay_id < info.id { uptime } else { uptime + MIN_REDIAL_DELAY };
@@ -189,10 +205,14 @@ impl Mesh {
                 dial_count: 0,
                 next_dial_back_time: uptime,
             };
-            self.peers.entry(info.id).or_insert_with(create_peer).info = info.clone();
+            let peer = self.peers.entry(info.id).or_insert_with(create_peer);
+            // The other end can be a thief of the former key.
+            let is_rotated = std::mem::replace(&mut peer.info, info.clone()).public_key != info.public_key;
+            events.extend(peer.link.take_if(|_| is_rotated).map(|_| Event::LinkDown(info.id)));
         }
         let removed = self.peers.extract_if(.., |&relay_id, _| directory.get_relay(relay_id).is_none());
-        removed.filter(|(_, peer)| peer.link.is_some()).map(|(relay_id, _)| Event::LinkDown(relay_id)).collect()
+        events.extend(removed.filter(|(_, peer)| peer.link.is_some()).map(|(relay_id, _)| Event::LinkDown(relay_id)));
+        events
     }
 }
 
@@ -226,7 +246,7 @@ mod tests {
         };
         mesh.maintain_links(directory, Duration::ZERO);
         let connection = Connection::new(tokio::io::duplex(1024).0, FrameLimits::PEER);
-        mesh.handle_link_opened(peer_id, 0, connection.sender().clone());
+        mesh.handle_link_opened(peer_id, network.relay_keys[1].public_key().as_bytes(), 0, connection.sender().clone());
         let [ping, pong] =
             [Body::Ping, Body::Pong].map(|wrap| wire::PeerFrame { body: Some(wrap(Default::default())) });
 
@@ -235,6 +255,23 @@ mod tests {
             mesh.record_frame(peer_id, 0, answer);
             assert_eq!(count_links_after_timeout(&mut mesh), expected_count);
         }
+    }
+
+    #[tokio::test]
+    async fn rotation_closes_and_refuses_the_links_of_the_former_key() {
+        let network = TestNetwork::new(5);
+        let (former, mut mesh) =
+            (&network.relay_keys[1], create_mesh(&network, network.relay_keys[0].relay_id()).await);
+        let (keys, rotated) = network.rotate_relay_key(1, Epoch(9));
+        let open_link = |mesh: &mut Mesh, keys: &selkie_protocol::RelayKeys| {
+            let sender = Connection::new(tokio::io::duplex(1024).0, FrameLimits::PEER);
+            mesh.handle_link_opened(former.relay_id(), keys.public_key().as_bytes(), 0, sender.sender().clone());
+            mesh.count_links()
+        };
+        mesh.maintain_links(&network.directory, Duration::ZERO);
+        assert_eq!([&keys, former].map(|keys| open_link(&mut mesh, keys)), [0, 1]);
+        mesh.maintain_links(&Arc::new(rotated), Duration::ZERO);
+        assert_eq!([former, &keys].map(|keys| open_link(&mut mesh, keys)), [0, 1]);
     }
 
     #[tokio::test]

@@ -103,7 +103,7 @@ async fn run_event_loop(
     let to_storage_error = |cause| RunError::Storage { path: config.data_directory.clone(), cause };
     let storage = open_storage(&config, &*environment).map_err(to_storage_error)?;
     let find_owner = || data_owner::find_configured_owner(&config.data_directory);
-    if !data_owner::claim_storage(&storage, &setup.network.id, &setup.keys.public_key(), find_owner)
+    if !data_owner::claim_storage(&storage, &setup.network.id, &setup.keys.get_first_key(), find_owner)
         .map_err(to_storage_error)?
     {
         return Err(RunError::ForeignData(config.data_directory));
@@ -140,7 +140,7 @@ async fn run_event_loop(
         relay.mark_first_start();
     }
     let is_replica = network.genesis.replicas().contains(shared.relay_id);
-    let owner = data_owner::encode_owner(&network.id, &keys.public_key());
+    let owner = data_owner::encode_owner(&network.id, &keys.get_first_key());
     let registry = RegistryHost::start(&shared, replica_network, keys, storage.clone(), &config, is_first_start)
         .map_err(RunError::Thread)?;
     start_listeners(&shared, listeners);

@@ -96,7 +96,7 @@ impl Shared {
         Self {
             relay_id: keys.relay_id(),
             useful_core_count: config.get_capacity().cores.clamp(1.0, MAX_USEFUL_CORES),
-            endpoint: Endpoint::new(keys.expose_seed()),
+            endpoint: Endpoint::from_keys(keys),
             send_limiter: Arc::new(SendLimiter::new(config, environment.get_link_rate())),
             capacity,
             environment,

@@ -169,6 +169,7 @@ fn make_next_network(network: &Network, restored: &Restored) -> Result<Network> 
         owner: relay.owner.clone(),
         provider: relay.provider.clone(),
         public_key: HEXLOWER.encode(relay.public_key.as_bytes()),
+        former_keys: relay.former_keys.iter().map(|former| HEXLOWER.encode(former.public_key.as_bytes())).collect(),
         sealing_key: HEXLOWER.encode(&relay.sealing_key.to_bytes()),
         // The first replicas are part of the network's id.
         is_replica: false,

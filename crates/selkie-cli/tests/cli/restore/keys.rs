@@ -80,3 +80,43 @@ async fn successor_recovers_the_network_from_a_thiefs_restore_with_a_backup_from
     workspace.run(PUBLISH).await;
     workspace.run("--home alice withdraw").await;
 }
+
+#[tokio::test]
+async fn replica_and_relay_rotate_their_keys_while_another_relay_is_offline() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::create_stopped(&mut ports, &["f", "g"]).await;
+    deployment.start_relays(&["a", "b", "c", "d", "e", "f"]);
+    let delegate = "--network net/network.toml --key net/delegate.key";
+    let is_running = |relay: &Value| {
+        let phase = relay["replica"].as_str().unwrap_or_default();
+        relay["state"] == "ready" && (relay["name"].as_str() > Some("e") || ["leader", "running"].contains(&phase))
+    };
+    wait_for_relays(&deployment.workspace, 7, |relay| relay["name"] == "g" || is_running(relay)).await;
+    let workspace = &deployment.workspace;
+    for name in ["a", "f"] {
+        workspace.run(&format!("relay rotate-key --config {name}/relay.toml")).await;
+    }
+    workspace
+        .expect_failure(&format!("roster rotate-key f f/entry.toml {delegate}"), 5, "does not answer with the new key")
+        .await;
+    for (command, expected) in [
+        ("rotate-key g f/entry.toml", "the entry belongs to relay"),
+        ("admit f/entry.toml", "roster rotate-key"),
+        ("rotate-key a a/entry.toml --allow-unreachable", "needs the root key"),
+    ] {
+        workspace.expect_failure(&format!("roster {command} {delegate}"), 1, expected).await;
+    }
+    deployment.stop_relays(&["a", "f"]).await;
+    deployment.start_relays(&["f"]);
+    deployment.wait_until_listening("f").await;
+    deployment.workspace.run(&format!("roster rotate-key f f/entry.toml {delegate}")).await;
+    deployment.workspace.run(&format!("roster rotate-key a a/entry.toml --allow-unreachable {ROOT}")).await;
+
+    // The status shows a replica's last heartbeat for 2 s, also across its restart.
+    wait_for_relays(&deployment.workspace, 7, |relay| relay["name"] != "a" || relay["replica"] == "unreachable").await;
+    // Neither knows of its peer's new key, nor a of its own.
+    deployment.start_relays(&["a", "g"]);
+    wait_for_relays(&deployment.workspace, 7, is_running).await;
+    deployment.stop_relays(&["b", "c"]).await;
+    deployment.workspace.run("roster leave --config f/relay.toml").await;
+}

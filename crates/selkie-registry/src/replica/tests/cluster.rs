@@ -208,6 +208,11 @@ impl Cluster {
         self.with_relay(index, |relay| relay.keys.clone())
     }
 
+    /// Sets the keys with which the relay starts next.
+    pub fn set_keys(&self, index: usize, keys: RelayKeys) {
+        self.with_relay(index, |relay| relay.keys = keys);
+    }
+
     pub fn get_replica(&self, index: usize) -> Option<Arc<Replica>> {
         self.with_relay(index, |relay| relay.replica.clone())
     }

@@ -7,7 +7,7 @@ use crate::request::sign_encoded_command;
 use crate::sign_command;
 use crate::testing::{
     NEXT_ISSUER_KEY, TestMember, UNKNOWN_FIELD, add_delegate, encode_public_key, make_key_change, make_new_relay,
-    make_request, rotate_issuer_key,
+    make_request, rotate_issuer_key, rotate_relay_keys,
 };
 
 impl Fixture {
@@ -138,5 +138,74 @@ fn members_keep_their_stake_and_only_a_revocation_voids_the_former_keys_vouchers
         let result = fixture.apply_request(&holder.make_registration(&network));
         assert_eq!(result.err(), revokes.then_some(RejectionCode::BadVoucher));
         fixture.expect_outcome(&member.make_withdrawal(&network), Outcome::Leaving);
+    }
+}
+
+#[test]
+fn rotated_relay_keeps_its_seats_and_leased_rosters_and_its_former_key_loses_all_rights() {
+    let mut fixture = Fixture::new(9);
+    let (root, former) = (fixture.keys.operator_keys.clone(), fixture.keys.relay_keys[8].clone());
+    let (before, epoch) = (fixture.registry.get_directory().clone(), fixture.registry.get_lease_end_epoch());
+    // The volunteer has added two keys.
+    let (keys, entry) = rotate_relay_keys(&rotate_relay_keys(&former).0);
+    let foreign_key = encode_public_key(&fixture.keys.relay_keys[7]);
+    for (signer, entry, code) in [
+        (&former, entry.clone(), RejectionCode::Unauthorized),
+        (&root, wire::RelayEntry { public_key: foreign_key, ..entry.clone() }, RejectionCode::Conflict),
+        (&root, rotate_relay_keys(&make_new_relay(1).0).1, RejectionCode::Conflict),
+    ] {
+        assert_eq!(fixture.run_command_as(signer, Action::RotateRelayKey(entry)), Err(code));
+    }
+    fixture.run_command_as(&root, Action::RotateRelayKey(entry.clone())).unwrap();
+    fixture.reload_snapshot();
+
+    let directory = fixture.registry.get_directory().clone();
+    assert_eq!(
+        directory.get_roster(epoch.previous()).unwrap().hash(),
+        before.get_roster(epoch.previous()).unwrap().hash()
+    );
+    assert_eq!(
+        directory.get_roster(epoch).unwrap().get_relay(former.relay_id()).unwrap().public_key,
+        keys.public_key()
+    );
+    let list_seats = |directory| crate::state::decode_directory(directory).seat_revisions;
+    assert_eq!(list_seats(&directory.plan_seats(epoch)), list_seats(&before));
+
+    let former_entry = before.get_relay(former.relay_id()).unwrap().to_wire();
+    let disguised_entry = wire::RelayEntry { former_keys: Vec::new(), ..entry };
+    for (signer, action) in [
+        (&former, Action::RemoveRelay(encode_public_key(&former))),
+        (&root, Action::AdmitRelay(former_entry)),
+        (&root, Action::AdmitRelay(disguised_entry)),
+        (&root, Action::RotateRelayKey(rotate_relay_keys(&former).1)),
+    ] {
+        assert_eq!(fixture.run_command_as(signer, action), Err(RejectionCode::Conflict));
+    }
+    fixture.run_command_as(&keys, Action::RemoveRelay(encode_public_key(&keys))).unwrap();
+}
+
+#[test]
+fn restore_takes_a_replicas_newest_key_from_the_chain_or_from_its_entry() {
+    for is_in_chain in [false, true] {
+        let mut fixture = Fixture::new(9);
+        let (root, backup) = (fixture.keys.operator_keys.clone(), fixture.registry.clone());
+        let genesis = fixture.network.genesis.clone();
+        let mut replicas = Vec::from_iter(genesis.replicas().ids().map(|id| genesis.get_relay(id).unwrap().to_wire()));
+        let (keys, entry) = rotate_relay_keys(&fixture.keys.relay_keys[0]);
+        if is_in_chain {
+            fixture.run_command_as(&root, Action::RotateRelayKey(entry)).unwrap();
+        } else {
+            replicas[0] = entry;
+        }
+        fixture.create_checkpoint_after(std::time::Duration::from_secs(1));
+        let chain = fixture.describe_chain();
+        fixture.registry = backup;
+        fixture.registry.continue_chain(&chain, &root, &replicas, fixture.now, wire::RestoreKind::Conditional).unwrap();
+        let directory = fixture.create_checkpoint_after(std::time::Duration::from_secs(1)).directory.clone();
+        assert_eq!(directory.replicas().find_signer(&keys).unwrap().1.public_key(), keys.public_key());
+        let relay = directory.get_relay(keys.relay_id()).unwrap();
+        assert_eq!(relay.get_signing_key(chain.head.lease_end_epoch.previous()), keys.get_first_key());
+        assert_eq!(relay.get_signing_key(fixture.registry.get_lease_end_epoch()), keys.public_key());
+        assert!(fixture.registry.list_handover_keys().is_none());
     }
 }

@@ -12,7 +12,7 @@ mod tests;
 use std::time::Duration;
 
 use selkie_protocol::wire::reply;
-use selkie_protocol::{Epoch, PartName, Rejection, RejectionCode, RelayId, RequestKind, Timestamp, wire};
+use selkie_protocol::{Epoch, Part, PartName, Rejection, RejectionCode, RelayId, RequestKind, Timestamp, wire};
 use selkie_storage::{Storage, StorageError};
 
 use self::archive::{Archive, reject_disk_error};
@@ -163,7 +163,7 @@ impl Role for ShardStore {
         }
         let (writes, reads) = (self.take_writes(context, chain), self.take_reads(context));
         let (keys, checker, now) = (context.keys.clone(), context.checker.clone(), context.now);
-        let retention = context.network.parameters().shard_retention();
+        let (retention, own_entry) = (context.network.parameters().shard_retention(), context.own_entry.clone());
         context.spawn(Lane::Shards, move |services| {
             let storage = &services.storage;
             if needs_maintenance {
@@ -171,7 +171,8 @@ impl Role for ShardStore {
             }
             let ShardDisk { archive, quota } = &mut *disk;
             let (parts, stored_count) = write_shards(storage, archive, quota, &checker, keys.relay_id(), writes);
-            let receipts = parts.into_iter().map(|part| Ok(reply::Body::ShardReceipt(part?.sign_receipt(&keys))));
+            let sign_receipt = |part: Part| part.sign_receipt(keys.select_for_epoch(own_entry.as_deref(), part.epoch));
+            let receipts = parts.into_iter().map(|part| Ok(reply::Body::ShardReceipt(sign_receipt(part?))));
             let results = receipts.chain(reads.iter().map(|read| disk.read_shard(storage, read))).collect();
             Completion { disk, results, stored_count }
         });

@@ -14,6 +14,14 @@ const SEGMENT: SegmentId = SegmentId { kind: "incarnations-v2", number: 0 };
 /// The same records, from a release before 0.4.0. It stays until the epochs that such a release can have served are closed.
 const EARLIER_SEGMENT: SegmentId = SegmentId { kind: "incarnations-v1", number: 0 };
 
+/// A number has the index of the key that signs it above this many bits. A rotation therefore outranks whatever a thief
+/// of an earlier key has claimed.
+const START_COUNT_BITS: u32 = 28;
+
+fn get_key_index(number: u64) -> usize {
+    (number >> START_COUNT_BITS).try_into().unwrap_or(usize::MAX)
+}
+
 fn select_segment(storage: &Storage) -> SegmentId {
     if storage.get_length(SEGMENT) > 0 { SEGMENT } else { EARLIER_SEGMENT }
 }
@@ -92,13 +100,16 @@ impl Incarnations {
     }
 
     fn claim_number(&mut self, context: &mut Context, number: u64) {
+        let published_index = context.own_entry.as_ref().map_or(0, |entry| entry.former_keys.len());
+        let number = number.max((published_index as u64) << START_COUNT_BITS);
         let mut claim = wire::Incarnation {
             relay_id: context.id.0,
             number,
             boot_nonce: context.rng.next_u64(),
             ..Default::default()
         };
-        claim.signature = context.keys.sign_digest(&hash_claim(&context.network.id, &claim));
+        let keys = context.keys.list_versions().nth(get_key_index(number)).unwrap_or(&context.keys);
+        claim.signature = keys.sign_digest(&hash_claim(&context.network.id, &claim));
         self.claims.insert(context.id, claim);
         self.is_dirty = true;
     }
@@ -131,7 +142,9 @@ impl Incarnations {
         });
         let is_signed = || {
             let digest = hash_claim(&context.network.id, claim);
-            directory.get_relay(relay_id).is_some_and(|relay| relay.public_key.has_signed(&digest, &claim.signature))
+            let key =
+                directory.get_relay(relay_id).and_then(|relay| relay.list_keys().nth(get_key_index(claim.number)));
+            key.is_some_and(|key| key.has_signed(&digest, &claim.signature))
         };
         if !is_newer || !is_signed() {
             return ClaimOutcome::NumberKept;
@@ -145,5 +158,45 @@ impl Incarnations {
         self.claims.insert(relay_id, wire::Incarnation { signature: claim.signature.to_vec().into(), ..*claim });
         self.is_dirty = true;
         ClaimOutcome::NumberKept
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use selkie_protocol::testing::TestNetwork;
+    use selkie_protocol::{Epoch, RelayKeys, Timestamp};
+    use selkie_storage::MemoryDisk;
+
+    use super::*;
+    use crate::Now;
+
+    #[test]
+    fn start_under_a_rotated_key_outranks_every_claim_of_the_former_keys_thief() {
+        let test = TestNetwork::new(5);
+        let (keys, directory) = test.rotate_relay_key(0, Epoch(9));
+        let start_relay = |keys: &RelayKeys| {
+            let now = Now { uptime: Duration::ZERO, wall_time: Timestamp(0) };
+            let mut context = Context::new(test.network.clone(), Arc::new(keys.clone()), [0; 32], now);
+            context.own_entry = directory.get_relay(context.id).cloned();
+            let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
+            (Incarnations::load(&mut context, &storage).unwrap(), context)
+        };
+        let (relay_id, (mut peer, mut context)) = (keys.relay_id(), start_relay(&test.relay_keys[1]));
+        for (number, expected) in [
+            (u64::MAX, 0),
+            (1 << START_COUNT_BITS, 0),
+            (9, 9),
+            ((1 << START_COUNT_BITS) - 1, (1 << START_COUNT_BITS) - 1),
+        ] {
+            let mut claim = wire::Incarnation { relay_id: relay_id.0, number, ..Default::default() };
+            claim.signature = test.relay_keys[0].sign_digest(&hash_claim(&test.network.id, &claim));
+            peer.merge_claim(&mut context, &directory, &claim);
+            assert_eq!(peer.get_number(relay_id), expected);
+        }
+        let (own, _) = start_relay(&keys);
+        peer.merge_claim(&mut context, &directory, own.get_claim(relay_id).unwrap());
+        assert_eq!(peer.get_claim(relay_id).map(|claim| claim.number), Some(1 << START_COUNT_BITS));
     }
 }

@@ -162,8 +162,12 @@ impl ProgressMarks {
             // The copy frees the receive buffer that the signature points into.
             self.marks.insert(peer, wire::ProgressMark { signature: mark.signature.to_vec().into(), ..mark });
         } else {
-            let is_signed =
-                |context: &Context| context.keys.public_key().has_signed(&hash_mark(context, &mark), &mark.signature);
+            let is_signed = |context: &Context| {
+                context
+                    .keys
+                    .list_versions()
+                    .any(|keys| keys.public_key().has_signed(&hash_mark(context, &mark), &mark.signature))
+            };
             rollbacks.compare_mark(context, lifecycle, &mark, is_signed);
         }
     }

@@ -195,7 +195,8 @@ impl Rollbacks {
             boot_nonces: starts.iter().map(|start| start.boot_nonce).collect(),
             ..Default::default()
         };
-        notice.signature = context.keys.sign_digest(&hash_notice(&context.network.id, &notice));
+        notice.signature =
+            context.select_keys(Epoch(last_epoch)).sign_digest(&hash_notice(&context.network.id, &notice));
         self.publish_notice(context, notice);
     }
 
@@ -226,7 +227,11 @@ impl Rollbacks {
     pub fn handle_notice(&mut self, context: &mut Context, chain: &Chain, notice: RollbackNotice) {
         if self.is_new_notice(&notice)
             && let Some(relay) = chain.get_directory().get_relay(RelayId(notice.relay_id))
-            && relay.public_key.has_signed(&hash_notice(&context.network.id, &notice), &notice.signature)
+            && relay.has_signed_since(
+                Epoch(notice.last_epoch),
+                &hash_notice(&context.network.id, &notice),
+                &notice.signature,
+            )
         {
             let RollbackNotice { first_epoch, last_epoch, .. } = notice;
             tracing::warn!(relay = %relay.id, first_epoch, last_epoch, "a store has detected its rollback late");

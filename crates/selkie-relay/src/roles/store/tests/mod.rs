@@ -18,6 +18,7 @@ mod reads;
 mod registrations;
 mod repair;
 mod restored_rosters;
+mod rotated_keys;
 mod slow_links;
 mod tokens;
 mod witness;

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, write_result};
-use selkie_protocol::{Hash, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, STORE_GROUP_SIZE, WRITE_QUORUM};
+use selkie_protocol::{
+    Epoch, Hash, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, STORE_GROUP_SIZE, WRITE_QUORUM,
+};
 use smallvec::SmallVec;
 
 use crate::common::context::Context;
@@ -17,6 +19,7 @@ const MAX_COLLECTIONS: usize = 16_384;
 
 struct Collection {
     id: MessageId,
+    epoch: Epoch,
     coordinators: SmallVec<[RelayId; 2]>,
     /// The group index and id of the stores that have not answered.
     awaited_stores: SmallVec<[(u32, RelayId); STORE_GROUP_SIZE]>,
@@ -50,12 +53,12 @@ impl Receipts {
     pub fn start_collection(
         &mut self,
         context: &mut Context,
-        (statement, id): (Hash, MessageId),
+        (statement, id, epoch): (Hash, MessageId, Epoch),
         coordinator: RelayId,
         stores: &[(u32, RelayId)],
     ) {
         let (coordinators, awaited_stores, receipts, deadline) = Default::default();
-        let empty = Collection { id, coordinators, awaited_stores, receipts, deadline };
+        let empty = Collection { id, epoch, coordinators, awaited_stores, receipts, deadline };
         let collection = self.0.entry(statement).or_insert(empty);
         if !collection.coordinators.contains(&coordinator) {
             collection.coordinators.push(coordinator);
@@ -76,8 +79,14 @@ impl Receipts {
     }
 
     pub fn handle_batch(&mut self, context: &mut Context, store: &RelayInfo, batch: &wire::SignedBatch) {
-        if batch.statements.as_chunks().0.iter().any(|statement: &Hash| self.0.contains_key(statement)) {
-            for (statement, signature) in batch.list_signed_statements(&store.public_key) {
+        let find_key = |collections: &HashMap<Hash, Collection>, statement: &Hash| {
+            collections.get(statement).map(|collection| store.get_signing_key(collection.epoch))
+        };
+        let Some(key) = batch.statements.as_chunks().0.iter().find_map(|statement| find_key(&self.0, statement)) else {
+            return;
+        };
+        for (statement, signature) in batch.list_signed_statements(&key) {
+            if find_key(&self.0, &statement) == Some(key) {
                 self.handle_answer(context, store.id, &statement, Some(signature));
             }
         }

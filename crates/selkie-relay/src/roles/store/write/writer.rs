@@ -190,7 +190,8 @@ impl Writer {
             _ => {}
         }
         self.group_commit.finish_write(context, failure.is_none());
-        let (mut stored, mut durable) = (Vec::with_capacity(self.syncing.len()), BTreeMap::<RelayId, Vec<Hash>>::new());
+        let (mut stored, mut durable) =
+            (Vec::with_capacity(self.syncing.len()), BTreeMap::<(RelayId, Epoch), Vec<Hash>>::new());
         for Write { receipt, epoch, prefix, id, first_copy } in std::mem::take(&mut self.syncing) {
             if let Some((_, notice)) = first_copy {
                 if let Some(location) = locations.get_mut(&epoch).and_then(Iterator::next) {
@@ -203,13 +204,13 @@ impl Writer {
             }
             let Some((entry_store, statement)) = receipt else { continue };
             if self.is_durable(epoch, id) {
-                durable.entry(entry_store).or_default().push(statement);
+                durable.entry((entry_store, epoch)).or_default().push(statement);
             } else {
                 send_refusal(context, (entry_store, statement), reject_failed_disk());
             }
         }
-        for (entry_store, statements) in durable {
-            for batch in sign_batches(&context.keys, &statements) {
+        for ((entry_store, epoch), statements) in durable {
+            for batch in sign_batches(context.select_keys(epoch), &statements) {
                 send_to_store(context, entry_store, store_message::Body::Receipts(batch));
             }
         }

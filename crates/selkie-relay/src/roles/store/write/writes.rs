@@ -109,7 +109,12 @@ impl Store {
                 context.defer(store, body, REPLICATION_DEFERRAL);
             }
         }
-        self.receipts.start_collection(context, (statement, message.envelope().id()), coordinator, &stores);
+        self.receipts.start_collection(
+            context,
+            (statement, message.envelope().id(), message.envelope().epoch()),
+            coordinator,
+            &stores,
+        );
         self.write_for_receipt(context, roster, &message, notice, (own_id, statement));
         Ok(())
     }
