@@ -31,6 +31,8 @@ struct Confirmation {
     time: Instant,
     /// Since when it has confirmed without a silence.
     start_time: Instant,
+    /// When the relay's removal was undone, or the present while it is removed. It is `None` for any other relay.
+    readmission_time: Option<Instant>,
 }
 
 /// The last confirmation of each relay in the directory. It is not replicated: relays send theirs to every replica.
@@ -52,7 +54,9 @@ impl Confirmations {
     pub fn track_relays(&mut self, directory: &Directory, now: Instant, epoch: Epoch) {
         self.relays.retain(|&relay_id, _| directory.get_relay(relay_id).is_some());
         for relay in directory.relays() {
-            self.relays.entry(relay.id).or_insert(Confirmation { height: 0, time: now, start_time: now });
+            let first = Confirmation { height: 0, time: now, start_time: now, readmission_time: None };
+            let confirmation = self.relays.entry(relay.id).or_insert(first);
+            confirmation.readmission_time = relay.end_epoch.map(|_| now).or(confirmation.readmission_time);
         }
         self.track_outage(directory, now);
         self.partition_start_time =
@@ -77,7 +81,7 @@ impl Confirmations {
     pub fn record_height(&mut self, relay_id: RelayId, height: u64, now: Instant) {
         if let Some(confirmation) = self.relays.get_mut(&relay_id) {
             let start_time = if now - confirmation.time < SILENCE_TIMEOUT { confirmation.start_time } else { now };
-            *confirmation = Confirmation { height, time: now, start_time };
+            *confirmation = Confirmation { height, time: now, start_time, ..*confirmation };
         }
     }
 
@@ -115,7 +119,7 @@ impl Confirmations {
             true => evidence_retention.max(MIN_PARTITION_TIMEOUT),
             false => SUSPENSION_TIMEOUT,
         };
-        let is_silent = |relay: &RelayInfo| self.get_silence(relay.id, now) >= min_timeout;
+        let is_silent = |relay: &RelayInfo| self.get_silence(relay, now) >= min_timeout;
         let get_handover_epoch = |relay: &RelayInfo| relay.get_open_suspension()?.handover_epoch.map(Epoch);
         // The promises allow for two lost stores of a group, and not for a third.
         let is_absent_custodian = |relay: &RelayInfo| {
@@ -136,7 +140,7 @@ impl Confirmations {
         let is_lost = |relay: &RelayInfo| {
             is_silent(relay)
                 && get_handover_epoch(relay).is_none()
-                && (self.get_silence(relay.id, now) >= HANDOVER_TIMEOUT || leaves_too_few_copies(relay))
+                && (self.get_silence(relay, now) >= HANDOVER_TIMEOUT || leaves_too_few_copies(relay))
         };
         let has_returned = |relay: &RelayInfo| {
             !relay.is_staying()
@@ -164,17 +168,21 @@ impl Confirmations {
         self.relays.get(&relay_id).filter(is_current).map(|last| last.time - last.start_time)
     }
 
-    /// Returns for how long this replica could have heard the relay, and has not.
-    fn get_silence(&self, relay_id: RelayId, now: Instant) -> Duration {
-        let get_silence = |last: &Confirmation| now - last.time.max(self.outage_end_time.unwrap_or(last.time));
-        self.relays.get(&relay_id).map(get_silence).unwrap_or_default()
+    /// Returns for how long this replica could have heard the relay, and has not. A readmitted relay starts anew.
+    fn get_silence(&self, relay: &RelayInfo, now: Instant) -> Duration {
+        let get_silence = |last: &Confirmation| {
+            let readmission_time = last.readmission_time.filter(|_| relay.end_epoch.is_none());
+            now - self.outage_end_time.into_iter().chain(readmission_time).fold(last.time, Instant::max)
+        };
+        self.relays.get(&relay.id).map(get_silence).unwrap_or_default()
     }
 
     /// One provider does not count while it is within its limit of seats: alone, it can neither accept nor certify anything.
     fn is_partitioned(&self, directory: &Directory, now: Instant, epoch: Epoch) -> bool {
-        let staying_ids = directory.relays().filter(|relay| relay.is_staying()).map(|relay| relay.id);
-        let silent_ids = Vec::from_iter(staying_ids.clone().filter(|&id| self.get_silence(id, now) >= SILENCE_TIMEOUT));
-        let max_count = staying_ids.count() / PARTITION_DIVISOR;
+        let staying = directory.relays().filter(|relay| relay.is_staying());
+        let silent = staying.clone().filter(|relay| self.get_silence(relay, now) >= SILENCE_TIMEOUT);
+        let (silent_ids, max_count) =
+            (Vec::from_iter(silent.map(|relay| relay.id)), staying.count() / PARTITION_DIVISOR);
         let count_excused =
             || directory.get_roster(epoch)?.count_largest_limited_domain(DomainKind::Provider, &silent_ids);
         silent_ids.len() > max_count
@@ -246,6 +254,20 @@ mod tests {
             let counts = [absences.silent_ids.len(), absences.lost_ids.len()];
             assert_eq!(counts, expected_counts, "silent_positions {silent_positions:?}, delay {delay:?}");
         }
+    }
+
+    #[test]
+    fn relay_that_is_readmitted_after_a_long_stop_has_five_minutes_to_start() {
+        let (network, mut confirmations, start_time) = (TestNetwork::new(20), Confirmations::default(), Instant::now());
+        let removed = network.edit_directory(|directory| directory.relays[19].end_epoch = Some(0));
+        let mut count_silent_relays = |directory: &Directory, delay| {
+            network.list_relay_ids().take(19).for_each(|id| confirmations.record_height(id, 9, start_time + delay));
+            confirmations.track_relays(directory, start_time + delay, Epoch(0));
+            list_absences(&confirmations, directory, start_time + delay).silent_ids.len()
+        };
+        let mut minutes = (0..).map(|minute| minute * EPOCH_DURATION);
+        assert!(minutes.by_ref().take(120).all(|delay| count_silent_relays(&removed, delay) == 0));
+        assert_eq!(minutes.position(|delay| count_silent_relays(&network.directory, delay) == 1), Some(4));
     }
 
     #[test]
