@@ -70,14 +70,17 @@ impl wire::Capacity {
         }
     }
 
-    /// Replaces each field that is not zero in `changes`.
+    /// Replaces each field that is not zero in `changes`. A `monthly_traffic_gb` of `u32::MAX` lifts that limit.
     pub fn apply_changes(self, changes: Self) -> Self {
         let select = |old, new| if new == 0 { old } else { new };
         Self {
             millicores: select(self.millicores, changes.millicores),
             bandwidth_kbit_s: select(self.bandwidth_kbit_s, changes.bandwidth_kbit_s),
             disk_mb: select(self.disk_mb, changes.disk_mb),
-            monthly_traffic_gb: select(self.monthly_traffic_gb, changes.monthly_traffic_gb),
+            monthly_traffic_gb: match changes.monthly_traffic_gb {
+                u32::MAX => 0,
+                traffic_gb => select(self.monthly_traffic_gb, traffic_gb),
+            },
         }
     }
 

@@ -42,8 +42,8 @@ pub struct LoadReports {
     marks: BTreeMap<RelayId, Mark>,
     /// When the last [`SETTLING_PERIOD`] ends.
     settled_time: Duration,
-    /// Each relay's own limit in the directory, and when this replica has seen it change.
-    own_limits: BTreeMap<RelayId, (wire::Capacity, Option<Duration>)>,
+    /// Each relay's declaration and own limit in the directory, and when this replica has seen the relay change that limit.
+    own_limits: BTreeMap<RelayId, ([wire::Capacity; 2], Option<Duration>)>,
 }
 
 impl LoadReports {
@@ -124,14 +124,17 @@ impl LoadReports {
     fn list_own_limits(&mut self, now: Duration, directory: &Directory) -> Vec<wire::OwnLimit> {
         self.own_limits.retain(|&relay_id, _| directory.get_relay(relay_id).is_some());
         for relay in directory.relays() {
-            let (limit, change_time) = self.own_limits.entry(relay.id).or_insert((relay.get_own_limit(), None));
-            if std::mem::replace(limit, relay.get_own_limit()) != *limit {
-                *change_time = Some(now);
+            let current = [relay.get_declared_capacity(), relay.get_own_limit()];
+            let (known, change_time) = self.own_limits.entry(relay.id).or_insert((current, None));
+            // The directory has the limit only up to the declaration, so a new one makes the relay report it again.
+            if *known != current {
+                *change_time = (known[0] == current[0]).then_some(now);
+                *known = current;
             }
         }
         let changes = self.reports.iter().filter_map(|(relay_id, (_, report))| {
             let mut limit = directory.get_relay(*relay_id)?.clamp_own_limit(report.own_limit?);
-            let (current, change_time) = self.own_limits[relay_id];
+            let ([_, current], change_time) = self.own_limits[relay_id];
             let has_waited = |interval| change_time.is_none_or(|time| now >= time + interval);
             if !has_waited(RAISING_INTERVAL) {
                 limit = limit.combine_resources(current, u32::min);
@@ -247,5 +250,24 @@ mod tests {
             halving_count
         });
         assert_eq!(halving_counts, [0, 0, 0, 1]);
+    }
+
+    #[test]
+    fn raised_declaration_lifts_the_own_limit_that_the_former_one_has_cut_at_once() {
+        let mut fixture = Fixture::new();
+        let configured = wire::Capacity { millicores: 500, disk_mb: 2000, ..wire::Capacity::DEFAULT };
+        let report = wire::LoadReport { own_limit: Some(configured), ..Default::default() };
+        fixture.reports.record_report(fixture.now, fixture.test.roster(), fixture.ids[0], report);
+        for (declared_mb, limit_mb, expected) in [(2000, 2000, None), (2, 2, None), (2000, 2, Some(configured))] {
+            let directory = fixture.test.edit_directory(|directory| {
+                let own_limit = Some(wire::Capacity { disk_mb: limit_mb, ..configured });
+                directory.relays[0].capacity = Some(wire::Capacity { disk_mb: declared_mb, ..wire::Capacity::DEFAULT });
+                directory.relays[0].credit = Some(wire::Credit { own_limit, ..Default::default() });
+            });
+            assert_eq!(
+                fixture.reports.list_own_limits(fixture.now, &directory).pop().and_then(|it| it.capacity),
+                expected
+            );
+        }
     }
 }

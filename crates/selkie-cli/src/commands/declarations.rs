@@ -53,9 +53,9 @@ pub struct CapacityChanges {
     /// The disk space that it may use
     #[arg(long, value_name = "MB")]
     disk_mb: Option<NonZeroU32>,
-    /// The most that it may send in any 31 days
+    /// The most that it may send in any 31 days, or 0 for no limit
     #[arg(long, value_name = "GB")]
-    monthly_traffic_gb: Option<NonZeroU32>,
+    monthly_traffic_gb: Option<u32>,
 }
 
 impl CapacityChanges {
@@ -63,14 +63,14 @@ impl CapacityChanges {
     pub fn to_wire(&self) -> Result<Option<wire::Capacity>> {
         let to_millicores =
             |cores| CapacitySection { cores, ..CapacitySection::from_wire(wire::Capacity::DEFAULT) }.to_wire();
-        let [bandwidth_mbit_s, disk_mb, monthly_traffic_gb] =
-            [self.bandwidth_mbit_s, self.disk_mb, self.monthly_traffic_gb]
-                .map(|amount| amount.map_or(0, NonZeroU32::get));
+        let [bandwidth_mbit_s, disk_mb] =
+            [self.bandwidth_mbit_s, self.disk_mb].map(|amount| amount.map_or(0, NonZeroU32::get));
         let changes = wire::Capacity {
             millicores: self.cores.map(to_millicores).transpose()?.map_or(0, |capacity| capacity.millicores),
-            bandwidth_kbit_s: bandwidth_mbit_s.saturating_mul(1000),
+            bandwidth_kbit_s: (bandwidth_mbit_s.checked_mul(1000))
+                .with_context(|| format!("--bandwidth-mbit-s {bandwidth_mbit_s} exceeds {}", u32::MAX / 1000))?,
             disk_mb,
-            monthly_traffic_gb,
+            monthly_traffic_gb: self.monthly_traffic_gb.map_or(0, |limit| if limit == 0 { u32::MAX } else { limit }),
         };
         Ok(Some(changes).filter(|&changes| changes != wire::Capacity::default()))
     }
