@@ -117,6 +117,8 @@ fn main() -> ExitCode {
         Command::Relay(_) | Command::Gateway(_) | Command::Issuer(_) => "warn,selkie=info,openraft=off",
         // Log lines would overwrite the screen.
         Command::Chat(_) => "off",
+        // A restore replays the registry's log, whose warnings are about the past.
+        Command::Network(network::Command::Restore(_)) => "warn,selkie_registry::state=off",
         _ => "warn",
     });
     match run_to_completion(cli) {

@@ -106,6 +106,12 @@ impl Storage {
         self.shared.used_bytes.load(Relaxed)
     }
 
+    /// Returns whether the directory has fewer bytes than this process has written and found there.
+    pub fn has_lost_files(&self) -> bool {
+        let count_bytes = |files: Vec<(String, u64)>| files.iter().map(|(_, length)| length).sum();
+        self.shared.disk.list_files().map_or(0, count_bytes) < self.get_used_bytes()
+    }
+
     /// Returns the total length that the segments can reach: the budget, or less if the file system lacks the space.
     pub fn measure_capacity(&self) -> Result<u64, StorageError> {
         let free_bytes = self.shared.disk.get_free_bytes().map_err(StorageError::FreeSpace)?;

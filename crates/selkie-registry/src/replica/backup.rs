@@ -19,7 +19,7 @@ use crate::run_blocking;
 
 /// Relays keep the changes of 23 minutes for a restore, at 50 changes per second.
 const BACKUP_INTERVAL: Duration = Duration::from_secs(30);
-/// The whole copy is checked and its log rewritten at least this often, which repairs damaged and deleted files.
+/// The whole copy is checked and its log rewritten at least this often, which repairs damaged files.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Opens the backup's directory, and creates it if necessary. It may block.
@@ -68,8 +68,12 @@ impl Node {
         snapshot: Descriptor,
         now: Instant,
     ) -> io::Result<Backup> {
-        let is_continued =
-            |backup: &Backup| backup.snapshot == snapshot && now < backup.verification_time + VERIFICATION_INTERVAL;
+        // An append to a deleted file would succeed.
+        let is_continued = |backup: &Backup| {
+            backup.snapshot == snapshot
+                && now < backup.verification_time + VERIFICATION_INTERVAL
+                && !backup.storage.has_lost_files()
+        };
         let mut backup = match previous.filter(is_continued) {
             Some(backup) => backup,
             None => {

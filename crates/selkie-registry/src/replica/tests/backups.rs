@@ -63,3 +63,14 @@ async fn backup_recovers_from_a_full_disk_and_from_damage_without_stopping_the_r
     sleep(2 * BACKUP_DELAY).await;
     assert_eq!(count_backed_up_members(&cluster, index), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn deleted_backup_is_written_again_in_the_next_round() {
+    let cluster = Cluster::start().await;
+    cluster.register_member(&TestMember::new(1)).await;
+    sleep(2 * BACKUP_DELAY).await;
+    let disk = cluster.get_backup_disk(0);
+    disk.list_files().unwrap().iter().for_each(|(name, _)| disk.remove(name).unwrap());
+    sleep(BACKUP_DELAY).await;
+    assert_eq!(count_backed_up_members(&cluster, 0), 1);
+}
