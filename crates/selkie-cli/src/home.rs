@@ -4,12 +4,23 @@ use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use selkie_client::Client;
+use selkie_client::{Client, HomeOptions, Socks5Proxy};
 
 use crate::output::print_notice;
 use crate::signals::SignalGuard;
 
 const DEFAULT_DIRECTORY_NAME: &str = ".selkie";
+
+/// The options of the commands that create a home.
+#[derive(clap::Args)]
+pub struct SetupArguments {
+    /// The network file, from the network's operator or from `selkie devnet`
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Send this and every later connection of the home through a SOCKS5 proxy: socks5://[USER:PASSWORD@]HOST:PORT
+    #[arg(long, value_name = "URL")]
+    proxy: Option<Socks5Proxy>,
+}
 
 pub struct Home {
     /// The directory of `--home`, or the default one if the user has a home directory.
@@ -29,22 +40,22 @@ impl Home {
 
     /// Opens a home that `register` or `identity import` has created.
     pub fn open_client(&self) -> Result<Client> {
-        self.open_guarded(Client::open)
+        self.open_guarded(HomeOptions::default())
     }
 
     /// Like [`Self::open_client`], but the client does not go online.
     pub fn open_suspended_client(&self, may_prove: bool) -> Result<Client> {
-        self.open_guarded(|directory| Client::open_suspended(directory, may_prove))
+        self.open_guarded(HomeOptions { is_suspended: true, may_prove, ..Default::default() })
     }
 
-    /// Opens the home, after creating it for `network_file` if necessary.
-    pub fn create_client(&self, network_file: &Path) -> Result<Client> {
-        self.open_guarded(|directory| Client::create(directory, network_file))
+    /// Opens the home, after creating it if necessary.
+    pub fn create_client(&self, SetupArguments { network, proxy }: SetupArguments) -> Result<Client> {
+        self.open_guarded(HomeOptions { network_file: Some(network), proxy, ..Default::default() })
     }
 
-    fn open_guarded(&self, open: impl FnOnce(&Path) -> selkie_client::Result<Client>) -> Result<Client> {
+    fn open_guarded(&self, options: HomeOptions) -> Result<Client> {
         let directory = self.get_directory()?;
-        let client = self.install_signal_guard()?.open_client(|| open(directory))?;
+        let client = self.install_signal_guard()?.open_client(|| Client::open_home(directory, &options))?;
         if let Some(report) = client.get_rebuild_report()? {
             print_notice(format_args!(
                 "The home's database was damaged ({}), and was rebuilt from its keys and channels. Queued messages, the \

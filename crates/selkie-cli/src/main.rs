@@ -23,7 +23,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
     attachment, ceremony, channel, chat, contact, demo, devnet, gateway, history, identity, issuer, keys, listen,
-    member, message, network, push, relay, roster, verify,
+    member, message, network, push, relay, roster, settings, verify,
 };
 use crate::home::Home;
 use crate::output::Output;
@@ -71,6 +71,10 @@ enum Command {
     Download(attachment::DownloadArguments),
     /// Chat on a channel or with a contact in the terminal
     Chat(chat::Arguments),
+    /// Erase one message from this home
+    Delete(history::DeleteArguments),
+    /// Show or change the proxy and how long the history is kept
+    Settings(settings::Arguments),
     /// Be woken through a push service, and mute chats
     #[command(subcommand)]
     Push(push::Command),
@@ -185,6 +189,8 @@ async fn run_command(cli: Cli) -> Result<()> {
             terminal::wait_until_foreground();
             chat::run_chat(arguments, home).await
         }
+        Command::Delete(arguments) => history::delete_message(arguments, home, output),
+        Command::Settings(arguments) => settings::update_settings(arguments, home, output),
         Command::Push(command) => push::run_command(command, home, output).await,
         Command::Status => member::print_status(home, output).await,
         Command::Withdraw(arguments) => member::withdraw_member(arguments, home, output).await,

@@ -56,6 +56,9 @@ pub enum Error {
     /// The prover refused its input.
     #[error("proof: {0}")]
     Witness(Arc<WitnessError>),
+    /// The text is no [`Socks5Proxy`](crate::Socks5Proxy).
+    #[error("the proxy is not socks5://[USER:PASSWORD@]HOST:PORT: {0}")]
+    InvalidProxy(String),
     /// An invite or identity code is invalid.
     #[error(transparent)]
     Code(#[from] CodeError),

@@ -48,6 +48,7 @@ mod rollback_counts;
 mod rotation;
 mod send_options;
 mod session;
+mod socks;
 mod store;
 mod timing;
 mod tree;
@@ -61,7 +62,7 @@ pub use self::attachment::{
     Attachment, Download, DownloadId, DownloadState, MAX_ATTACHMENT_BYTES, MAX_PREVIEW_BYTES, MAX_TRANSFERS,
     OutgoingFile, SourceFile, Upload, UploadState,
 };
-pub use self::client::{ClaimedMessage, Client};
+pub use self::client::{ClaimedMessage, Client, HomeOptions};
 pub use self::code::CodeError;
 pub use self::contact::{
     Contact, ContactRequest, ContactState, EstablishedContact, MAX_CONTACT_REQUESTS, MAX_CONTACTS, MAX_REQUEST_BYTES,
@@ -83,6 +84,7 @@ pub use self::reader_key::ReaderKey;
 pub use self::rotation::MAX_ROTATIONS;
 pub use self::send_options::{MAX_REPLACEMENT_KEY_BYTES, Priority, SendOptions, StopReason};
 pub use self::session::{Replies, Session};
+pub use self::socks::Socks5Proxy;
 pub use self::store::{HISTORY_RETENTION, MAX_CHANNEL_NAME_BYTES, MAX_CHANNELS, MAX_PENDING_MESSAGES, Store};
 pub use self::tree::MemberPath;
 pub use self::types::{

@@ -40,20 +40,27 @@ class Client private constructor(
         suspend fun create(
             home: String,
             networkFile: String,
-        ): Client =
-            PendingClient().use { call ->
-                call.openHome(home, networkFile)
-                Client(call.getClient())
-            }
+            options: HomeOptions = HomeOptions(),
+        ): Client = runOpening { it.openHome(home, networkFile, isSuspended = false, mayProve = true, options) }
+
+        /** Opens a [home] that [create] has set up. */
+        @Throws(SelkieException::class)
+        suspend fun open(
+            home: String,
+            options: HomeOptions = HomeOptions(),
+        ): Client = runOpening { it.openHome(home, null, isSuspended = false, mayProve = true, options) }
 
         /** Opens an existing [home] for [handlePush], without going online. Without [mayProve] it never loads the proving key. */
         @Throws(SelkieException::class)
         suspend fun openOffline(
             home: String,
             mayProve: Boolean,
-        ): Client =
+            options: HomeOptions = HomeOptions(),
+        ): Client = runOpening { it.openHome(home, null, isSuspended = true, mayProve, options) }
+
+        private suspend fun runOpening(openHome: suspend (PendingClient) -> Unit): Client =
             PendingClient().use { call ->
-                call.openSuspendedHome(home, mayProve)
+                openHome(call)
                 Client(call.getClient())
             }
     }

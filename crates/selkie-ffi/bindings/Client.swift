@@ -3,16 +3,23 @@ import SelkieFFI
 extension Client {
     /// Opens the directory `home`, and first installs `networkFile` in it. A corrected file of the same network replaces
     /// the old one.
-    public static func create(home: String, networkFile: String) async throws -> Client {
+    public static func create(home: String, networkFile: String, options: HomeOptions = HomeOptions()) async throws -> Client {
         let call = PendingClient()
-        try await call.openHome(home: home, networkFile: networkFile)
+        try await call.openHome(home: home, networkFile: networkFile, isSuspended: false, mayProve: true, options: options)
+        return call.getClient()
+    }
+
+    /// Opens a `home` that `create` has set up.
+    public static func open(home: String, options: HomeOptions = HomeOptions()) async throws -> Client {
+        let call = PendingClient()
+        try await call.openHome(home: home, networkFile: nil, isSuspended: false, mayProve: true, options: options)
         return call.getClient()
     }
 
     /// Opens an existing `home` for `handlePush`, without going online. Without `mayProve` it fits a notification extension.
-    public static func openOffline(home: String, mayProve: Bool) async throws -> Client {
+    public static func openOffline(home: String, mayProve: Bool, options: HomeOptions = HomeOptions()) async throws -> Client {
         let call = PendingClient()
-        try await call.openSuspendedHome(home: home, mayProve: mayProve)
+        try await call.openHome(home: home, networkFile: nil, isSuspended: true, mayProve: mayProve, options: options)
         return call.getClient()
     }
 }

@@ -12,21 +12,26 @@ from typing import Any, cast
 
 import selkie_ffi
 from selkie_ffi import *
-from selkie_ffi import Message, NativeClient, PendingClient
+from selkie_ffi import HomeOptions, Message, NativeClient, PendingClient
 
 
 class Client(NativeClient):
     """One identity with its channels, outbox and received messages. The methods that are not async use only the local database."""
 
     @classmethod
-    async def create(cls, home: str, network_file: str) -> "Client":
+    async def create(cls, home: str, network_file: str, options: HomeOptions | None = None) -> "Client":
         """Open the directory `home`, and first install `network_file` in it, or a corrected file of the same network."""
-        return await cls._open(lambda call: call.open_home(home, network_file))
+        return await cls._open(lambda call: call.open_home(home, network_file, False, True, options or HomeOptions()))
 
     @classmethod
-    async def open_offline(cls, home: str, may_prove: bool) -> "Client":
+    async def open(cls, home: str, options: HomeOptions | None = None) -> "Client":
+        """Open a `home` that `create` has set up."""
+        return await cls._open(lambda call: call.open_home(home, None, False, True, options or HomeOptions()))
+
+    @classmethod
+    async def open_offline(cls, home: str, may_prove: bool, options: HomeOptions | None = None) -> "Client":
         """Open an existing `home` for `handle_push`, without going online. Without `may_prove` it fits a notification extension."""
-        return await cls._open(lambda call: call.open_suspended_home(home, may_prove))
+        return await cls._open(lambda call: call.open_home(home, None, True, may_prove, options or HomeOptions()))
 
     @classmethod
     async def _open(cls, open_home: Callable[[PendingClient], Awaitable[None]]) -> "Client":

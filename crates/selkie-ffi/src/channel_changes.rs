@@ -1,8 +1,8 @@
 //! Replacing a channel's secret, and leaving a channel without erasing it.
 
-use selkie_client::Invite;
 use selkie_protocol::Epoch;
 
+use crate::invites::parse_secret;
 use crate::{Client, Result};
 
 #[uniffi::export]
@@ -21,8 +21,7 @@ impl Client {
     /// Like `apply_rotation`, for a `secret` of 32 bytes that the members have derived, and that applies from `first_epoch`,
     /// in minutes since 1970.
     pub fn apply_derived_rotation(&self, name: String, secret: Vec<u8>, first_epoch: u64) -> Result<()> {
-        let secret = secret.try_into().map_err(|_| selkie_client::CodeError::Malformed)?;
-        Ok(self.0.apply_rotation(&name, &Invite::from_bytes(secret).with_first_epoch(Epoch(first_epoch)))?)
+        Ok(self.0.apply_rotation(&name, &parse_secret(secret)?.with_first_epoch(Epoch(first_epoch)))?)
     }
 
     /// Leaves a channel on all devices, and keeps its history. `join_channel` under the same name returns to it.

@@ -108,4 +108,19 @@ impl Client {
     pub fn ignore_contact_request(&self, id: String) -> Result<()> {
         Ok(self.0.ignore_contact_request(&id)?)
     }
+
+    /// Returns whether this home knows of another device of the member, and so sends it copies of its direct texts.
+    pub fn has_other_devices(&self) -> Result<bool> {
+        Ok(self.0.has_other_devices()?)
+    }
+
+    /// Returns whether a change of the contacts or inboxes has yet to leave this home, also if it has to wait for a later epoch.
+    pub fn has_unsent_changes(&self) -> Result<bool> {
+        Ok(self.0.has_unsent_changes()?)
+    }
+
+    /// Returns whether silent messages can leave in this epoch, such as an acceptance or the copies for other devices.
+    pub fn has_due_updates(&self) -> Result<bool> {
+        Ok(self.0.has_due_updates()?)
+    }
 }

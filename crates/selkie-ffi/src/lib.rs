@@ -4,32 +4,37 @@
 //! The wrappers in `bindings/` add what needs the foreign language: `create`, `receive`, and cancellation in Swift.
 
 mod attachments;
+mod changes;
 mod channel_changes;
 mod contacts;
 mod continuation_queue;
 mod error;
+mod invites;
 mod message_claim;
 mod outbox;
 mod pending_client;
 mod pending_receive;
 mod push;
+mod settings;
 mod types;
 
 use std::time::SystemTime;
 
 pub use attachments::{Attachment, Download, DownloadState, OutgoingFile, Upload, UploadState, parse_attachment};
+pub use changes::ChangeWatcher;
 pub use contacts::{Contact, ContactRequest, ContactState};
 pub use error::SelkieError;
 pub use message_claim::MessageClaim;
 pub use outbox::{SendOptions, SilentItem};
-pub use pending_client::PendingClient;
+pub use pending_client::{HomeOptions, PendingClient};
 pub use pending_receive::PendingReceive;
 pub use push::{PushEndpoint, PushResult, PushState, PushStatus};
 pub use selkie_client::DeviceLink;
 use selkie_protocol::Timestamp;
 use tokio::task::JoinSet;
 pub use types::{
-    CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, RebuildReport, SendState, Status,
+    CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, RebuildReport, SendState,
+    Status,
 };
 
 uniffi::setup_scaffolding!("selkie");
@@ -141,6 +146,11 @@ impl Client {
         Ok(self.0.list_channels()?)
     }
 
+    /// Fails unless a channel or contact has this `name`.
+    pub fn check_chat(&self, name: String) -> Result<()> {
+        Ok(self.0.check_chat(&name)?)
+    }
+
     /// Returns the invite code of a joined channel.
     pub fn get_invite(&self, name: String) -> Result<String> {
         Ok(self.0.get_invite(&name)?.to_code())
@@ -194,6 +204,28 @@ impl Client {
         Ok(self.0.mark_read(&message.try_into()?)?)
     }
 
+    /// Puts a message that was read back, so that `receive` returns it again.
+    pub fn mark_unread(&self, message: Message) -> Result<()> {
+        Ok(self.0.mark_unread(&message.try_into()?)?)
+    }
+
+    /// Marks `entries` of the history of `channel` as read, for an app that displays the history.
+    pub fn mark_entries_read(&self, channel: String, entries: Vec<HistoryEntry>) -> Result<()> {
+        let entries = entries.into_iter().map(TryInto::try_into).collect::<Result<Vec<_>>>()?;
+        Ok(self.0.mark_entries_read(&channel, &entries)?)
+    }
+
+    /// Erases the message `id` of `channel` from this home's files, and returns whether it was there. It is not delivered again.
+    /// Other subscribers and devices keep it. A pending message is stopped, and so is a download of its file. A saved file stays.
+    pub fn delete_message(&self, channel: String, id: Vec<u8>) -> Result<bool> {
+        Ok(self.0.delete_message(&channel, types::parse_id(&id)?)?)
+    }
+
+    /// Returns the oldest retained epoch that is not yet read completely in some channel, or nothing without a channel.
+    pub fn find_first_incomplete_epoch(&self) -> Result<Option<u64>> {
+        Ok(self.0.find_first_incomplete_epoch()?.map(|epoch| epoch.0))
+    }
+
     /// Returns the last `limit` sent and received messages of `channel`, oldest first.
     pub fn list_history(&self, channel: String, limit: u32) -> Result<Vec<HistoryEntry>> {
         Ok(self.0.list_history(&channel, limit as usize)?.into_iter().map(Into::into).collect())
@@ -231,6 +263,16 @@ impl Client {
         Ok(self.0.get_status()?.into())
     }
 
+    /// Returns what is left of the current epoch's quota.
+    pub fn get_quota(&self) -> Result<Quota> {
+        Ok(self.0.get_quota()?.into())
+    }
+
+    /// Waits until a relay has admitted the phone.
+    pub async fn wait_until_connected(&self) -> Result<()> {
+        self.run_in_background(async move |client| client.wait_until_connected().await).await
+    }
+
     /// Returns the placement rules that the network cannot meet. Returns nothing until the phone has seen a checkpoint.
     pub fn list_shortfalls(&self) -> Option<Vec<types::Shortfall>> {
         Some(self.0.list_shortfalls()?.into_iter().map(Into::into).collect())
@@ -260,9 +302,11 @@ impl Client {
     }
 
     /// Waits until each queued message is settled or needs the quota of a later epoch. A background task calls it before
-    /// `go_offline`. It keeps waiting while the phone is offline.
-    pub async fn wait_until_flushed(&self) -> Result<()> {
-        self.run_in_background(async move |client| client.wait_until_flushed(None).await).await
+    /// `go_offline`. It keeps waiting while the phone is offline. With `end_id`, it waits only for the messages before that one.
+    #[uniffi::method(default(end_id = None))]
+    pub async fn wait_until_flushed(&self, end_id: Option<Vec<u8>>) -> Result<()> {
+        let end_id = end_id.as_deref().map(types::parse_id).transpose()?;
+        self.run_in_background(async move |client| client.wait_until_flushed(end_id).await).await
     }
 
     /// Returns when a sleeping device should wake and call `handle_alarm`, or nothing if the client needs no alarm.

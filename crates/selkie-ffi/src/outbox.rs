@@ -99,6 +99,27 @@ impl Client {
         Ok(self.0.get_send_state(parse_id(&id)?)?.into())
     }
 
+    /// Returns whether a message is pending because the network is overloaded.
+    pub fn is_deferred(&self, id: Vec<u8>) -> Result<bool> {
+        Ok(self.0.is_deferred(parse_id(&id)?)?)
+    }
+
+    /// Counts the pending messages that were queued before `end_id`, or all of them.
+    pub fn count_pending(&self, end_id: Option<Vec<u8>>) -> Result<u64> {
+        Ok(self.0.count_pending(end_id.as_deref().map(parse_id).transpose()?)?)
+    }
+
+    /// Returns the number of unconfirmed messages that are sent once this home is active again.
+    pub fn count_held_messages(&self) -> Result<u64> {
+        Ok(self.0.count_held_messages()?)
+    }
+
+    /// Waits until no message that was queued before `id` is pending.
+    pub async fn wait_for_earlier_messages(&self, id: Vec<u8>) -> Result<()> {
+        let id = parse_id(&id)?;
+        self.run_in_background(async move |client| client.wait_for_earlier_messages(id).await).await
+    }
+
     /// Returns why a message or silent item was stopped, if it was.
     pub fn get_stop_reason(&self, id: Vec<u8>) -> Result<Option<StopReason>> {
         Ok(self.0.get_stop_reason(parse_id(&id)?)?)

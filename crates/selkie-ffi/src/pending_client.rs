@@ -1,14 +1,24 @@
-//! The Rust part of `create`.
+//! The Rust part of `create`, `open` and `open_offline`.
 //!
 //! uniffi frees a cancelled call without dropping the object that it has returned, which would leave a client running.
 //! So the asynchronous call returns nothing, and an object that the wrapper owns holds the client until then.
 
-use std::path::Path;
 use std::sync::OnceLock;
 
 use tokio::task::spawn_blocking;
 
 use crate::{Client, Result};
+
+/// The options of `create`, `open` and `open_offline`.
+#[derive(uniffi::Record)]
+pub struct HomeOptions {
+    /// Goes to `set_proxy` before the first connection. Without it, the home's stored proxy stays.
+    #[uniffi(default = None)]
+    pub proxy: Option<String>,
+    /// If false, a text is erased as soon as it is read or accepted.
+    #[uniffi(default = true)]
+    pub keeps_history: bool,
+}
 
 /// One call of `create`. Applications do not use it.
 #[derive(Default, uniffi::Object)]
@@ -22,16 +32,23 @@ impl PendingClient {
         Self::default()
     }
 
-    /// Opens the directory `home`, and first installs `network_file` in it.
-    pub async fn open_home(&self, home: String, network_file: String) -> Result<()> {
-        let task = spawn_blocking(move || selkie_client::Client::create(Path::new(&home), Path::new(&network_file)));
-        _ = self.0.set(task.await.expect("the client does not panic")?);
-        Ok(())
-    }
-
-    /// Opens the existing directory `home` without going online.
-    pub async fn open_suspended_home(&self, home: String, may_prove: bool) -> Result<()> {
-        let task = spawn_blocking(move || selkie_client::Client::open_suspended(Path::new(&home), may_prove));
+    /// Opens the directory `home`, and first installs any `network_file` in it.
+    pub async fn open_home(
+        &self,
+        home: String,
+        network_file: Option<String>,
+        is_suspended: bool,
+        may_prove: bool,
+        options: HomeOptions,
+    ) -> Result<()> {
+        let options = selkie_client::HomeOptions {
+            network_file: network_file.map(Into::into),
+            proxy: options.proxy.map(|url| url.parse()).transpose()?,
+            is_suspended,
+            may_prove,
+            keeps_history: options.keeps_history,
+        };
+        let task = spawn_blocking(move || selkie_client::Client::open_home(home.as_ref(), &options));
         _ = self.0.set(task.await.expect("the client does not panic")?);
         Ok(())
     }

@@ -234,6 +234,44 @@ impl From<client::HistoryEntry> for HistoryEntry {
     }
 }
 
+impl TryFrom<HistoryEntry> for client::HistoryEntry {
+    type Error = SelkieError;
+
+    /// No method that takes an entry reads more than its id and payload.
+    fn try_from(entry: HistoryEntry) -> Result<Self> {
+        Ok(Self {
+            id: parse_id(&entry.id)?,
+            payload: entry.payload,
+            time: entry.time.into(),
+            send_state: None,
+            is_deferred: entry.is_deferred,
+            cursor: entry.cursor.unwrap_or(HistoryCursor { time_ms: 0, sequence: 0 }),
+            sort_key: Default::default(),
+            is_backdated: entry.is_backdated,
+            stop_reason: entry.stop_reason,
+        })
+    }
+}
+
+/// What is left of one epoch's messages.
+#[derive(uniffi::Record)]
+pub struct Quota {
+    /// The current minute since 1970, by the network's time.
+    pub epoch: u64,
+    /// Messages per epoch, for all of the member's devices together.
+    pub limit: u16,
+    /// An upper bound, because the member's other devices can have used ids too.
+    pub remaining: u16,
+    /// The time until the next epoch.
+    pub resets_in: Duration,
+}
+
+impl From<client::Quota> for Quota {
+    fn from(client::Quota { epoch, limit, remaining, resets_in }: client::Quota) -> Self {
+        Self { epoch: epoch.0, limit, remaining, resets_in }
+    }
+}
+
 /// The member's state, as this phone last saw it.
 #[derive(uniffi::Enum)]
 pub enum Membership {
@@ -291,6 +329,15 @@ pub struct Status {
     /// The same for the minutes of the unknown periods, dismissed ones included.
     #[uniffi(default = 0)]
     pub unknown_epoch_count: u64,
+    /// The same for the finished minutes that the phone has yet to read.
+    #[uniffi(default = 0)]
+    pub missing_epoch_count: u64,
+    /// Whether the phone gets the new messages of every channel as they are sent.
+    #[uniffi(default = false)]
+    pub is_subscribed: bool,
+    /// Joined channels.
+    #[uniffi(default = 0)]
+    pub channel_count: u64,
 }
 
 impl From<client::Status> for Status {
@@ -305,6 +352,9 @@ impl From<client::Status> for Status {
             expired_epoch_count: status.expired_epoch_count,
             lost_epoch_count: status.lost_epoch_count,
             unknown_epoch_count: status.unknown_epoch_count,
+            missing_epoch_count: status.missing_epoch_count,
+            is_subscribed: status.is_subscribed,
+            channel_count: status.channel_count,
         }
     }
 }

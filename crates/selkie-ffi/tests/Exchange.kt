@@ -21,6 +21,7 @@ import selkie.SelkieException
 import selkie.SendOptions
 import selkie.SendState
 import selkie.StopReason
+import selkie.deriveInvite
 import selkie.parseAttachment
 import java.io.File
 import java.time.Duration
@@ -157,6 +158,15 @@ fun main(arguments: Array<String>) =
         }
         sender.blockContact("bob")
         check(sender.listContacts().single().state == ContactState.BLOCKED)
+
+        val invite = deriveInvite(ByteArray(32) { id[it % 16] })
+        sender.joinChannel("derived", invite)
+        sender.watchChanges().use { changes ->
+            val derivedId = receiver.sendTo(invite, ByteArray(1))
+            while (sender.listHistory("derived", 1u).isEmpty()) changes.waitForChange()
+            check(sender.deleteMessage("derived", derivedId))
+        }
+        receiver.waitUntilFlushed()
 
         receiver.setMuted("friends", true)
         Client.openOffline("$directory/receiver", mayProve = false).use { extension ->

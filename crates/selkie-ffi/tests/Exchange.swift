@@ -48,6 +48,13 @@ struct HandlerError: Error {}
         let states = try sender.listContacts().map(\.state)
         precondition(states == [.blocked])
 
+        let invite = try deriveInvite(secret: id + id), changes = sender.watchChanges()
+        try sender.joinChannel(name: "derived", inviteCode: invite)
+        let derivedId = try receiver.sendTo(inviteCode: invite, payload: payload)
+        while try sender.listHistory(channel: "derived", limit: 1).isEmpty { try await changes.waitForChange() }
+        let wasDeleted = try sender.deleteMessage(channel: "derived", id: derivedId)
+        precondition(wasDeleted)
+
         let deadline = try await receiver.handleAlarm()
         precondition(deadline != nil, "a connected client needs an alarm")
     }
@@ -77,6 +84,8 @@ struct HandlerError: Error {}
             Task { try await receiver.receive(channel: "friends") { _ in fatalError("no message is unread") } },
             Task { _ = try await receiver.peek(channel: nil) },
             Task { _ = try await receiver.waitUntilCaughtUp() },
+            Task { try await receiver.waitUntilConnected() },
+            Task { while true { try await receiver.watchChanges().waitForChange() } },
         ]
         try await Task.sleep(for: .milliseconds(200))
         for call in calls {

@@ -5,12 +5,16 @@ import contextlib
 import fcntl
 import gc
 import glob
+import inspect
 import itertools
 import os
+import socket
 import sys
+import textwrap
 import time
-from collections.abc import Callable
-from datetime import timedelta
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from pathlib import Path
 from typing import cast
 
@@ -19,6 +23,7 @@ from selkie import (
     ContactState,
     DeviceLink,
     DownloadState,
+    HomeOptions,
     Membership,
     Message,
     OutgoingFile,
@@ -29,6 +34,8 @@ from selkie import (
     SendOptions,
     SendState,
     StopReason,
+    derive_invite,
+    extract_invite_secret,
     parse_attachment,
 )
 
@@ -341,6 +348,53 @@ async def check_outbox(directory: str, network_file: str) -> None:
     assert (bob.list_archived_channels(), len(bob.list_history("team", 9))) == (["team"], 1)
 
 
+async def check_derived_channel(sender: Client, receiver: Client) -> None:
+    """Run the recipe of docs/client.md, and then delete its message."""
+    secret = os.urandom(32)
+    invite = derive_invite(secret, datetime.now(UTC))  # 32 bytes that both sides know
+    receiver.join_channel("derived", invite)
+    changes = receiver.watch_changes()
+    sender.send_to(invite, b"hello")  # without joining
+    while not (entries := receiver.list_history("derived", 50)):
+        await changes.wait_for_change()
+    receiver.mark_entries_read("derived", entries)
+
+    recipe = inspect.getsource(check_derived_channel).split("urandom(32)\n")[1].split("\n\n")[0]
+    assert textwrap.dedent(recipe) in (Path(__file__).parents[3] / "docs/client.md").read_text()
+    assert extract_invite_secret(receiver.get_invite("derived")) == secret
+    assert receiver.delete_message("derived", entries[0].id) and receiver.list_history("derived", 50) == []
+    receiver.set_history_retention(timedelta(days=7))
+    assert receiver.get_history_retention() == timedelta(days=7)
+    expect_invalid(lambda: derive_invite(bytes(31)), "")
+
+
+async def check_cancelled_waits(client: Client, home: str) -> None:
+    """Give the home a proxy that refuses connections, and cancel each call that then waits."""
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        proxy = f"socks5://127.0.0.1:{unused_socket.getsockname()[1]}"
+        await Client.open(home, HomeOptions(proxy=proxy))
+        while "SOCKS5 proxy" not in (client.get_dial_error() or ""):
+            await asyncio.sleep(0.05)
+        [_, message_id] = [client.send("friends", b"") for _ in range(2)]
+        waits: list[Awaitable[object]] = [
+            client.wait_until_connected(),
+            client.wait_until_resumed(),
+            client.wait_until_caught_up(),
+            client.wait_until_flushed(),
+            client.wait_until_answered(message_id),
+            client.wait_until_settled(message_id),
+            client.wait_for_earlier_messages(message_id),
+            client.peek_silent_items(None, 1),
+            client.refresh_membership(),
+        ]
+        results = await asyncio.gather(*(asyncio.wait_for(wait, 1) for wait in waits), return_exceptions=True)
+    assert all(isinstance(result, TimeoutError) for result in results), results
+    assert (client.get_proxy(), client.count_pending(message_id)) == (proxy, 1)
+    client.set_proxy(None)
+    await client.wait_until_connected()
+
+
 async def exchange_messages(network_file: str, directory: str) -> None:
     """Deliver one message live and one to a phone that was offline."""
     sender = await Client.create(f"{directory}/sender", network_file)
@@ -382,7 +436,9 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_attachment(sender, receiver, Path(directory))
     await check_outbox(directory, network_file)
     await check_contacts(sender, receiver)
+    await check_derived_channel(receiver, sender)
     await check_push(sender, receiver, f"{directory}/receiver")
+    await check_cancelled_waits(sender, f"{directory}/sender")
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")
     wide_view = cast(bytes, memoryview(bytearray(65540)).cast("I"))

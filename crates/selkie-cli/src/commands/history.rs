@@ -1,9 +1,11 @@
-//! `selkie history`, which does not use the network.
+//! `selkie history` and `delete`, which do not use the network.
 
-use anyhow::Result;
-use selkie_client::{HistoryEntry, SendState};
+use anyhow::{Result, ensure};
+use selkie_client::{HistoryEntry, MessageUid, SendState};
+use serde_json::json;
 
 use super::listen::describe_payload;
+use super::message::parse_id;
 use crate::home::Home;
 use crate::output::{Output, format_time};
 
@@ -36,4 +38,18 @@ fn describe_state(entry: &HistoryEntry) -> &'static str {
         (Some(SendState::Rejected { .. }), _) => "rejected",
         (Some(SendState::Unconfirmed), _) => "unconfirmed",
     }
+}
+
+#[derive(clap::Args)]
+pub struct DeleteArguments {
+    /// The channel or contact
+    name: String,
+    /// The message's id, as `send` and `history` print it
+    #[arg(value_parser = parse_id)]
+    id: MessageUid,
+}
+
+pub fn delete_message(DeleteArguments { name, id }: DeleteArguments, home: &Home, output: Output) -> Result<()> {
+    ensure!(home.open_suspended_client(false)?.delete_message(&name, id)?, "{name:?} has no message with the id {id}");
+    Ok(output.print_result("deleted", json!({ "id": id.to_string() }))?)
 }

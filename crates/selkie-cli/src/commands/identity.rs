@@ -9,7 +9,7 @@ use selkie_client::{Client, DeviceLink, Error};
 use serde_json::json;
 
 use super::member::{count_queued_messages, warn_of_queued_messages};
-use crate::home::Home;
+use crate::home::{Home, SetupArguments};
 use crate::output::{Output, print_notice};
 use crate::terminal::{TerminalGuard, wait_until_foreground};
 
@@ -23,9 +23,8 @@ pub enum Command {
     },
     /// Read such a code from standard input, and make this home another device of the member
     Import {
-        /// The network file of the network that the identity belongs to
-        #[arg(long, value_name = "FILE")]
-        network: PathBuf,
+        #[command(flatten)]
+        setup: SetupArguments,
         /// The file from `identity export --file`. Standard input then has its key
         #[arg(long, value_name = "FILE")]
         file: Option<PathBuf>,
@@ -52,7 +51,7 @@ pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> 
             fs_err::write(path, file)?;
             output.print_result(&key, json!({ "key": key }))?;
         }
-        Command::Import { network, file } => {
+        Command::Import { setup, file } => {
             let file = file.map(fs_err::read).transpose()?;
             wait_until_foreground();
             home.install_signal_guard()?;
@@ -61,7 +60,7 @@ pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> 
                 Some(file) => DeviceLink { key: code, file }.to_code()?,
                 None => code,
             };
-            let client = home.create_client(&network)?;
+            let client = home.create_client(setup)?;
             let previous_channels = client.list_channels()?;
             client.import_identity(&code)?;
             let channels = client.list_channels()?;

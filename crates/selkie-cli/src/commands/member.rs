@@ -1,13 +1,12 @@
 //! `selkie register`, `status`, `withdraw` and `refund`: the life cycle of a membership.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use selkie_client::{Client, Error, Membership, Status};
 use serde_json::json;
 
-use crate::home::Home;
+use crate::home::{Home, SetupArguments};
 use crate::output::{Output, escape_controls, format_time, print_notice, start_spinner};
 
 /// After this long, `status` reports what the home last saw.
@@ -16,9 +15,8 @@ const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct RegisterArguments {
-    /// The network file, from the network's operator or from `selkie devnet`
-    #[arg(long, value_name = "FILE")]
-    network: PathBuf,
+    #[command(flatten)]
+    setup: SetupArguments,
     /// The invitation code or other credential that the network's issuer requires
     #[arg(long, env = "SELKIE_CREDENTIAL", hide_env_values = true)]
     credential: Option<String>,
@@ -32,7 +30,7 @@ pub struct WithdrawArguments {
 }
 
 pub async fn register_member(arguments: RegisterArguments, home: &Home, output: Output) -> Result<()> {
-    let client = home.create_client(&arguments.network)?;
+    let client = home.create_client(arguments.setup)?;
     let spinner = start_spinner("Registering");
     client.register(arguments.credential.as_deref()).await?;
     drop(spinner);

@@ -70,7 +70,7 @@ pub struct CancelArguments {
     id: MessageUid,
 }
 
-fn parse_id(text: &str) -> Result<MessageUid, &'static str> {
+pub fn parse_id(text: &str) -> Result<MessageUid, &'static str> {
     let bytes = data_encoding::HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes()).unwrap_or_default();
     bytes.try_into().map(MessageUid).map_err(|_| "expected 32 hexadecimal digits")
 }

@@ -25,6 +25,7 @@ mod outbox;
 pub mod push;
 pub mod relay;
 pub mod roster;
+pub mod settings;
 #[cfg(test)]
 mod test_home;
 pub mod verify;

@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use selkie_client::{Attachment, Client, DownloadState, Environment, OutgoingFile};
 
 use crate::harness::{Workspace, finish, get_stdout, poll_until, reserve_machine};
+use crate::recipes::check_recipe;
 use crate::slow_dialer::SlowDialer;
 
 async fn run_recipe([alice, bob]: &[Client; 2], photo: &Path, directory: &Path) -> selkie_client::Result<PathBuf> {
@@ -42,12 +43,7 @@ fn list_names(directory: &Path) -> Vec<String> {
 
 #[tokio::test]
 async fn recipe_runs_and_hostile_names_stay_in_the_download_directory() {
-    let (_, body) = include_str!("attachments.rs").split_once("Result<PathBuf> {\n").unwrap();
-    let recipe = String::from_iter(
-        body.lines().map(str::trim).take_while(|&line| line != "Ok(path)").flat_map(|line| [line, "\n"]),
-    );
-    assert!(include_str!("../../../../docs/client.md").contains(&format!("```rust\n{recipe}```")));
-
+    check_recipe(include_str!("attachments.rs"), "run_recipe");
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let (devnet, names) = (workspace.start_devnet().await, ["alice", "bob"]);
     workspace.register_members(&names).await;

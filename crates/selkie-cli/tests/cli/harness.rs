@@ -56,6 +56,10 @@ impl Process {
         serde_json::from_str(&self.read_line().await).unwrap()
     }
 
+    pub fn get_id(&self) -> u32 {
+        self.child.id().unwrap()
+    }
+
     /// Sends `signal`, and expects exit status 0.
     pub async fn stop(mut self, signal: Signal) {
         kill_process(Pid::from_raw(self.child.id().unwrap() as i32).unwrap(), signal).unwrap();
@@ -149,6 +153,14 @@ impl Workspace {
         for entry in std::fs::read_dir(self.join(source)).unwrap().map(Result::unwrap) {
             std::fs::copy(entry.path(), self.join(target).join(entry.file_name())).unwrap();
         }
+    }
+
+    /// Returns whether any file in `directory` contains `text`.
+    pub fn has_text(&self, directory: &str, text: &str) -> bool {
+        let paths = std::fs::read_dir(self.join(directory)).unwrap().map(|entry| entry.unwrap().path());
+        paths
+            .filter_map(|path| std::fs::read(path).ok())
+            .any(|content| String::from_utf8_lossy(&content).contains(text))
     }
 
     /// Returns the path of the working database of `home`.

@@ -118,6 +118,9 @@ impl Driver {
             self.next_acquire_time = Instant::now() + REQUEST_INTERVAL;
         }
         self.update_role(state, now);
+        if request.is_some() && state.role == Role::Owner {
+            _ = state.reload_proxy(now);
+        }
         if let (Some(Request::Ping), Some(ownership), Role::Owner) = (request, &shared.ownership, state.role) {
             ownership.answer_ping();
             // A request can be lost, and a displaced owner sends none for its last step.

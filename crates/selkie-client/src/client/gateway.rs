@@ -254,7 +254,7 @@ impl Client {
         request: gateway_request::Body,
     ) -> Result<gateway_response::Body> {
         let exchange = async {
-            let stream = self.environment().dialer.dial_gateway(&gateway.address).await?;
+            let stream = self.reload_environment().dialer.dial_gateway(&gateway.address).await?;
             let mut connection =
                 Connection::new(connect_as_phone(stream, gateway.public_key.as_bytes()).await?, FrameLimits::PHONE);
             connection.sender().send_frame(&secret.build_request(request))?;

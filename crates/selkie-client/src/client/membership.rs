@@ -223,7 +223,7 @@ impl Client {
     }
 
     async fn connect_to_issuer<'a>(&self, issuer: &'a IssuerClient) -> Result<IssuerConnection<'a, BoxedStream>> {
-        Ok(issuer.connect(|address| self.environment().dialer.dial_issuer(&address)).await?)
+        Ok(issuer.connect(|address| self.reload_environment().dialer.dial_issuer(&address)).await?)
     }
 
     /// Repeats `request` until it succeeds or fails for good.

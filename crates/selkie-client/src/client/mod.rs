@@ -8,10 +8,12 @@ mod driver;
 mod gateway;
 mod membership;
 mod network_file;
+mod opening;
 mod outbox;
 mod push;
 mod received;
 mod retry;
+mod settings;
 mod sleep;
 
 use std::ops::{Deref, DerefMut};
@@ -23,16 +25,15 @@ use selkie_protocol::{Epoch, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
-use self::driver::Driver;
-use self::network_file::{NETWORK_FILE, NetworkFileWatcher, install_network};
+use self::network_file::NetworkFileWatcher;
+pub use self::opening::HomeOptions;
 pub use self::received::ClaimedMessage;
-use crate::home::Home;
 use crate::home::claims::Claims;
 use crate::home::ownership::{Ownership, REQUEST_INTERVAL, Request};
 use crate::send_options::TEXT_ID_COUNT;
 use crate::{
     CatchUpResult, ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, RebuildReport, Result,
-    SendState, Status, Store,
+    SendState, Socks5Proxy, Status, Store,
 };
 
 /// A phone: one identity, its channels, and a background task that sends and receives for them.
@@ -83,6 +84,8 @@ struct State {
     is_driver_stopped: bool,
     /// `None` if the application has supplied the environment.
     network_file: Option<NetworkFileWatcher>,
+    /// The one that this process's connections go through.
+    proxy: Option<Socks5Proxy>,
 }
 
 impl State {
@@ -96,14 +99,30 @@ impl State {
         self.core.reload(now);
     }
 
-    /// Returns the environment with the home's current network file. Call it before each dial.
+    /// Returns the environment with the home's current network file and proxy. Call it before each dial.
     fn reload_environment(&mut self, now: Timestamp) -> Environment {
         let previous = self.core.environment().network.clone();
         let changed = self.network_file.as_mut().and_then(NetworkFileWatcher::poll_change);
         if let Some(network) = changed.filter(|network| network.id == previous.id) {
             self.core.replace_network_file(now, &previous, Arc::new(network));
         }
-        self.core.environment().clone()
+        // A failing store stops the core, which reports it.
+        _ = self.reload_proxy(now);
+        let mut environment = self.core.environment().clone();
+        if let Some(proxy) = &self.proxy {
+            environment.dialer = Arc::new(proxy.clone());
+        }
+        environment
+    }
+
+    /// Closes the connections if any process has changed the home's proxy.
+    fn reload_proxy(&mut self, now: Timestamp) -> Result<()> {
+        let proxy = self.core.store().load_proxy()?;
+        if proxy != self.proxy {
+            self.proxy = proxy;
+            self.core.handle_network_change(now);
+        }
+        Ok(())
     }
 }
 
@@ -142,7 +161,7 @@ impl Drop for StateGuard<'_> {
 
 impl Shared {
     fn new(environment: Environment, store: Store, ownership: Option<Ownership>, claims: Claims) -> Result<Arc<Self>> {
-        let now = environment.clock.get_time();
+        let (now, proxy) = (environment.clock.get_time(), store.load_proxy()?);
         let mut core = ClientCore::new(store, environment.clone(), rand::rng().random(), now)?;
         core.suspend(now);
         let state = Mutex::new(State {
@@ -154,6 +173,7 @@ impl Shared {
             dial_error: None,
             is_driver_stopped: false,
             network_file: None,
+            proxy,
         });
         Ok(Arc::new(Self {
             environment,
@@ -191,82 +211,8 @@ impl Shared {
 }
 
 impl Client {
-    /// Sets up `home` for the network that `network_file` describes, and opens it. Repeating the call is harmless.
-    ///
-    /// A corrected file of the same network replaces the old one, also for the clients that have `home` open.
-    pub fn create(home: &Path, network_file: &Path) -> Result<Self> {
-        let previous = install_network(home, network_file)?;
-        let client = Self::open(home)?;
-        if let Some(previous) = previous {
-            let network = client.environment().network.clone();
-            client.update_state(|state, now| state.core.replace_network_file(now, &previous, network));
-        }
-        Ok(client)
-    }
-
-    /// Opens a home directory that [`Self::create`] has set up.
-    ///
-    /// # Panics
-    ///
-    /// Outside a tokio runtime, as do the other constructors.
-    pub fn open(home: &Path) -> Result<Self> {
-        Self::open_home(home, Role::Follower, true)
-    }
-
-    fn open_home(home: &Path, role: Role, may_prove: bool) -> Result<Self> {
-        let network_file = home.join(NETWORK_FILE);
-        if !network_file.exists() {
-            return Err(Error::NoHome(home.into()));
-        }
-        let network_file = std::path::absolute(network_file).map_err(|error| Error::from_io(home, error))?;
-        let watcher = NetworkFileWatcher::new(network_file.clone());
-        let client =
-            Self::open_in_role(Some(home), Environment { may_prove, ..Environment::load(&network_file)? }, role)?;
-        client.shared.lock_state().network_file = Some(watcher);
-        Ok(client)
-    }
-
-    /// Opens a client that keeps its state in `home`, or in memory, and takes everything else from `environment`.
-    pub fn open_with(home: Option<&Path>, environment: Environment) -> Result<Self> {
-        Self::open_in_role(home, environment, Role::Follower)
-    }
-
-    fn open_in_role(home: Option<&Path>, environment: Environment, role: Role) -> Result<Self> {
-        let network_id = &environment.network.id;
-        let store = match home {
-            Some(home) => Store::open(home, network_id)?,
-            None => Store::open_in_memory(network_id)?,
-        };
-        let directory = store.home().cloned();
-        let ownership = directory.as_ref().map(Ownership::open).transpose()?;
-        let shared = Shared::new(environment, store, ownership, Claims::open(directory)?)?;
-        shared.lock_state().role = role;
-        let mut driver = JoinSet::new();
-        driver.spawn(Self::keep_handles_sent(shared.clone()));
-        driver.spawn(Driver::run(shared.clone()));
-        Ok(Self { _driver: Some(Arc::new(DriverGuard { shared: shared.clone(), _task: driver })), shared })
-    }
-
-    /// Like [`Self::export_identity`], for a `home` that cannot be written, and so cannot be opened. It reads the whole
-    /// database into memory. Also returns the number of pending and held messages, which the code does not include.
-    pub fn export_read_only_home(home: &Path) -> Result<(String, u64)> {
-        let environment = Environment::load(&home.join(NETWORK_FILE))?;
-        let store = Store::load_snapshot(home, &environment.network.id)?;
-        // The copy has no driver, because it must never send.
-        let client = Self { shared: Shared::new(environment, store, None, Claims::open(None)?)?, _driver: None };
-        Ok((client.export_identity()?, client.count_pending(None)? + client.count_held_messages()?))
-    }
-
-    /// Returns whether `home` has a database on a read-only file system, or one without write permission.
-    pub fn is_home_read_only(home: &Path) -> bool {
-        let path = Home::open(home).and_then(|home| home.find_content()).ok().flatten();
-        path.is_some_and(|path| {
-            path.metadata().is_ok_and(|metadata| metadata.permissions().readonly())
-                || rustix::fs::access(&path, rustix::fs::Access::WRITE_OK).is_err()
-        })
-    }
-
-    /// The network file as of the opening and the injected parts, for example to open a [`Session`](crate::Session).
+    /// The network file as of the opening and the injected parts, for example to open a [`Session`](crate::Session). Its
+    /// dialer does not follow [`Self::set_proxy`].
     pub fn environment(&self) -> &Environment {
         &self.shared.environment
     }

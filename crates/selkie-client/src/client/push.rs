@@ -1,6 +1,5 @@
 //! Handling a push, and what the app sets for each chat.
 
-use std::path::Path;
 use std::time::Duration;
 
 use selkie_protocol::push::{Push, PushAddress, WakeList};
@@ -8,7 +7,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{Client, Role, State};
 use crate::home::ownership::Request;
-use crate::{ClientCore, Environment, Error, PushResult, PushState, PushStatus, Result, Store, WakeupState};
+use crate::{ClientCore, Error, PushResult, PushState, PushStatus, Result, Store, WakeupState};
 
 /// iOS gives a notification extension 30 s.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(25);
@@ -30,17 +29,6 @@ impl Drop for WakeupGuard<'_> {
 }
 
 impl Client {
-    /// Like [`Self::open`], for a process that handles a push: the client starts [suspended](Self::suspend). See
-    /// [`Environment::may_prove`].
-    pub fn open_suspended(home: &Path, may_prove: bool) -> Result<Self> {
-        Self::open_home(home, Role::Suspended, may_prove)
-    }
-
-    /// Like [`Self::open_with`], but the client starts [suspended](Self::suspend).
-    pub fn open_suspended_with(home: Option<&Path>, environment: Environment) -> Result<Self> {
-        Self::open_in_role(home, environment, Role::Suspended)
-    }
-
     /// Takes the `payload` of a push, reads the texts that it announces, and returns those to show. It ends within 25 s.
     ///
     /// It works on a suspended client, which stays suspended, and beside any other process of the home. A test push completes

@@ -8,7 +8,7 @@ use selkie_protocol::Epoch;
 use super::{Client, Role, State};
 use crate::home::claims::{Claim, ClaimKey, RELEASE_POLL_INTERVAL};
 use crate::store::Expiry;
-use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, Result};
+use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, MessageUid, Result};
 
 /// An unread message that [`Client::claim_message`] and [`Client::receive`] skip, in all processes, while this value lives.
 pub struct ClaimedMessage {
@@ -115,6 +115,12 @@ impl Client {
     /// Puts a message that [`Self::receive`] returned back, so that the next call returns it again.
     pub fn mark_unread(&self, message: &Message) -> Result<()> {
         self.update_store(|store| store.mark_unread(message))
+    }
+
+    /// Erases the message `id` of `channel` from this home's files, and returns whether it was there. It is not delivered again.
+    /// Other subscribers and devices keep it. A pending message is stopped, and so is a download of its file. A saved file stays.
+    pub fn delete_message(&self, channel: &str, id: MessageUid) -> Result<bool> {
+        self.update_store(|store| store.delete_message(channel, id))
     }
 
     /// Returns the last `limit` sent and received messages of `channel`, oldest first.

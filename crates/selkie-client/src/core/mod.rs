@@ -47,7 +47,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use selkie_protocol::{ADMISSION_LIMIT, Directory, Network, Rejection, RelayInfo, Timestamp, wire};
+use selkie_protocol::{ADMISSION_LIMIT, Directory, Epoch, Network, Rejection, RelayInfo, Timestamp, wire};
 use selkie_rln::Witness;
 
 pub use self::activity::ActivityMode;
@@ -166,6 +166,8 @@ pub struct ClientCore {
     failure: Option<(Error, Timestamp)>,
     prune_time: Timestamp,
     has_checked_retention: bool,
+    /// The epoch of the checkpoint at which the home's own history retention was last applied.
+    history_epoch: Option<Epoch>,
 }
 
 impl ClientCore {
@@ -217,6 +219,7 @@ impl ClientCore {
             failure: None,
             prune_time: now + FIRST_PRUNE_DELAY,
             has_checked_retention: false,
+            history_epoch: None,
         })
     }
 
@@ -509,6 +512,12 @@ impl ClientCore {
         {
             self.prune_time = self.context.now + PRUNE_INTERVAL;
             store.prune(view.checkpoint.time, retention)?;
+        }
+        let epoch = view.checkpoint.time.epoch();
+        if self.history_epoch.replace(epoch) != Some(epoch) {
+            let has_deleted =
+                store.expire_history(&self.context.environment.network, view.checkpoint.time, self.context.now)?;
+            self.context.revision += u64::from(has_deleted);
         }
         Ok(())
     }

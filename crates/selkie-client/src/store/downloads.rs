@@ -115,6 +115,22 @@ impl Store {
         self.execute("DELETE FROM downloads WHERE id = ?", [id.0]).map(drop)
     }
 
+    /// Forgets the pending and saved downloads of the message with `payload`.
+    pub(super) fn delete_downloads_of(&self, payload: &[u8]) -> Result<()> {
+        let Some(attachment) = Attachment::from_payload(payload) else { return Ok(()) };
+        let sql = "SELECT id, digest, ifnull(partial_path, path) FROM downloads";
+        for (id, digest, path) in
+            self.query_rows(sql, [], |row| Ok((row.get(0)?, row.get::<_, Hash>(1)?, read_path(row, 2)?)))?
+        {
+            if let Some(directory) = path.as_deref().and_then(Path::parent)
+                && identify_download(&attachment, directory)?.1 == digest
+            {
+                self.delete_download(DownloadId(id))?;
+            }
+        }
+        Ok(())
+    }
+
     fn remove_partial_file(&self, id: DownloadId) -> Result<()> {
         let path =
             self.query_optional("SELECT partial_path FROM downloads WHERE id = ?", [id.0], |row| read_path(row, 0))?;

@@ -12,6 +12,7 @@ mod channels;
 mod clock;
 mod contacts;
 mod database;
+mod deletion;
 mod device;
 mod downloads;
 mod expiry;
@@ -26,6 +27,7 @@ mod read_marks;
 mod rebuild_report;
 mod received;
 mod send_times;
+mod settings;
 mod stops;
 #[cfg(test)]
 mod tests;
@@ -50,6 +52,7 @@ pub(crate) use member::Member;
 pub(crate) use outbox::{ChatKey, Outgoing, PendingEntry};
 pub(crate) use push::{ExportedPushChat, PushDevice, PushTest, Target, WakePlan};
 pub(crate) use received::Delivery;
+pub(crate) use settings::UNLIMITED_RETENTION;
 pub(crate) use uploads::PendingUpload;
 pub use {
     channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, outbox::MAX_PENDING_MESSAGES, pruning::HISTORY_RETENTION,

@@ -7,7 +7,7 @@ use crate::attachment::descriptor::find_signed_prefix;
 use crate::order::HINT_MASK;
 use crate::{HistoryEntry, Message, MessageUid, Result, SortKey, Stamp};
 
-const DIGEST_BYTES: usize = 16;
+pub(super) const DIGEST_BYTES: usize = 16;
 /// What [`read_message`] reads, from `received` and `channels`.
 pub(super) const MESSAGE_COLUMNS: &str =
     "uid, name, epoch, payload, is_own, sequence, time_ms, tiebreak, is_time_disputed";

@@ -19,7 +19,7 @@ impl FromSql for StopReason {
 }
 
 impl StopReason {
-    /// Only an expiry stops something that has left.
+    /// Only an expiry or a deletion stops something that has left.
     fn account_for_share(self, has_left: bool) -> Self {
         if has_left { Self::ExpiredInFlight } else { self }
     }
@@ -34,6 +34,11 @@ impl Store {
             self.stop_uploads("uid = ? AND NOT has_left", [uid.0], StopReason::Cancelled, "it was cancelled")?;
             Ok(self.get_stop_reason(uid)?.is_some_and(|reason| reason != StopReason::ExpiredInFlight))
         })
+    }
+
+    /// Stops the message `sequence` if it is pending, even after a share has left.
+    pub(super) fn stop_message(&self, sequence: i64) -> Result<()> {
+        self.stop_messages("sequence = ?", [sequence], StopReason::Cancelled)
     }
 
     pub(crate) fn get_stop_reason(&self, uid: MessageUid) -> Result<Option<StopReason>> {

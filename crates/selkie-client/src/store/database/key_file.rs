@@ -12,7 +12,7 @@ use crate::home::{Home, KEY_FILE};
 
 /// Each table of which the file has every row, and the columns of those rows. The others get their defaults.
 const KEY_TABLES: [(&str, &str); 8] = [
-    ("device", "network_id, has_other_devices"),
+    ("device", "network_id, has_other_devices, history_retention_ms, proxy_url"),
     ("member", "*"),
     ("credentials", "*"),
     (

@@ -92,14 +92,18 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
         error => error,
     })?;
     // A release before 0.4.0 that runs on this home creates an empty database under the backup's name.
-    if key_path.exists()
-        && let Some(secret) = read_secret(&open_file(&key_path, "mode=ro")?)?
+    let keys = key_path.exists().then(|| open_file(&key_path, "mode=ro")).transpose()?;
+    if let Some(secret) = keys.as_ref().map(read_secret).transpose()?.flatten()
         && read_secret(&backup)? != Some(secret)
     {
         return Err(refuse("it lacks the identity that this home holds".into()));
     }
+    let read_proxy = |keys: Connection| keys.query_row("SELECT proxy_url FROM device", [], |row| row.get(0));
+    let proxy_url: Option<String> = keys.map(read_proxy).transpose()?.flatten();
     let new_path = replace_database(home, Some(&backup), |connection| {
         migrate_schema(connection)?;
+        // An older backup must not make the home connect directly.
+        connection.execute("UPDATE device SET proxy_url = ifnull(?, proxy_url)", [proxy_url])?;
         // The gateway and the chats can have later handles than the backup, so both are told these again.
         let sql = "UPDATE push_device SET has_unsent_handles = TRUE; DELETE FROM push_records WHERE origin = 'device'";
         connection.execute_batch(sql)?;

@@ -6,10 +6,12 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use selkie_protocol::EPOCH_DURATION;
+use selkie_protocol::testing::TestNetwork;
 use tempfile::{TempDir, tempdir};
 
 use super::*;
-use crate::{Invite, MessageUid};
+use crate::{HistoryEntry, Invite, MessageUid};
 
 const CHANNEL_COUNT: usize = 6;
 const MESSAGE_COUNT: usize = 6000;
@@ -107,4 +109,33 @@ fn pruning_erases_the_texts_and_frees_their_space() {
     home.check_texts(CHANNEL_COUNT);
     let pruned_bytes = read_files(home.directory.path()).len();
     assert!(pruned_bytes < full_bytes / 5, "the files had {full_bytes} bytes, and have {pruned_bytes}");
+}
+
+#[test]
+fn deleting_erases_each_message_and_its_echo() {
+    let home = FilledHome::create(true);
+    for index in 0..2 {
+        let name = index.to_string();
+        let entries = home.store.list_history(&name, None, usize::MAX).unwrap();
+        let delete_twice = |entry: &HistoryEntry| [(); 2].map(|()| home.store.delete_message(&name, entry.id).unwrap());
+        assert!(
+            home.store
+                .run_transaction(|| Ok(entries.iter().all(|entry| delete_twice(entry) == [true, false])))
+                .unwrap()
+        );
+        home.check_texts(index + 1);
+    }
+}
+
+#[test]
+fn short_retention_erases_only_what_was_read() {
+    let (home, network) = (FilledHome::create(true), TestNetwork::new(5).network);
+    let expire_history = |time| home.store.expire_history(&network, time, time).unwrap();
+    (0..2).for_each(|index| home.read_channel(index, true));
+    assert!(!expire_history(TIME + HISTORY_RETENTION), "the default needs no expiry");
+    home.store.save_history_retention(10 * EPOCH_DURATION).unwrap();
+    assert!(!expire_history(TIME + 9 * EPOCH_DURATION));
+    assert!(expire_history(TIME + 12 * EPOCH_DURATION));
+    let is_unread = |index: &usize| !index.is_multiple_of(3) && home.channel_indexes[*index] >= 2;
+    assert_eq!(home.find_numbers("#text", 5), (0..MESSAGE_COUNT).filter(is_unread).collect());
 }

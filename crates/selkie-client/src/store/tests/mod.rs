@@ -1,3 +1,4 @@
+mod deletion;
 mod erasure;
 mod received;
 #[cfg(target_os = "linux")]

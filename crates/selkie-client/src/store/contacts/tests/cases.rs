@@ -444,3 +444,19 @@ fn measure_contact_counts() {
         println!("export {} bytes", store.export_contacts(&NETWORK, TIME).unwrap().encoded_len());
     }
 }
+
+#[test]
+fn deleted_direct_text_is_neither_kept_nor_copied_to_another_device() {
+    let mut phones = Phones::new(1);
+    let (alice, bob) = (phones.add_member(), phones.add_member());
+    phones.connect((alice, "alice"), (bob, "bob"));
+    phones.add_device(alice);
+    let uid = phones.send(alice, "bob", "private text");
+    let store = &phones.stores[alice];
+    store.accept_message(uid, phones.time.epoch(), true).unwrap();
+    let sql = "SELECT count(*) FROM (SELECT payload FROM outbox UNION ALL SELECT content FROM outbox_items)
+               WHERE instr(payload, CAST('private text' AS BLOB))";
+    assert_eq!(store.query_value::<u64>(sql, []).unwrap(), 2);
+    assert!(store.delete_message("bob", uid).unwrap());
+    assert_eq!(store.query_value::<u64>(sql, []).unwrap(), 0);
+}

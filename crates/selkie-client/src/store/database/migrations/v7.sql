@@ -403,3 +403,9 @@ CREATE TABLE downloads (
     descriptor BLOB
 ) STRICT;
 CREATE INDEX pending_downloads ON downloads (id) WHERE state = 'pending';
+
+-- Settings.
+
+-- NULL for the default.
+ALTER TABLE device ADD COLUMN history_retention_ms INTEGER;
+ALTER TABLE device ADD COLUMN proxy_url TEXT;
