@@ -1,5 +1,7 @@
 //! Sent messages, from the call to `send` until they are settled.
 
+use std::time::Duration;
+
 use rusqlite::Row;
 use rusqlite::types::{FromSql, FromSqlResult, ValueRef};
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
@@ -20,6 +22,9 @@ pub const MAX_PENDING_MESSAGES: usize = 4096;
 
 /// Beyond these, the member's other devices do not recognize a message as their own. Each costs a hash of every received text.
 const MAX_ROTATIONS_WHILE_QUEUED: usize = 3;
+
+/// A text with an id that is still pending after this long is held up.
+const MAX_PREDECESSOR_AGE: Duration = Duration::from_secs(2);
 
 /// A prefix of a chat's secret, which tells the outbox's chats apart.
 pub(crate) type ChatKey = [u8; 8];
@@ -101,10 +106,7 @@ impl Store {
             if text.is_some() && self.query_value::<usize>(sql, [is_waiting])? >= MAX_PENDING_MESSAGES {
                 return Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", limit: MAX_PENDING_MESSAGES });
             }
-            let sql = "SELECT iif(is_pending AND priority >= ?, sequence, NULL) FROM outbox
-                       WHERE channel_secret = ? AND silent_length IS NULL AND ? ORDER BY time_ms DESC, tiebreak DESC LIMIT 1";
-            let parameters = (priority as i8, secret, text.is_some());
-            let previous_sequence: Option<i64> = self.query_optional(sql, parameters, |row| row.get(0))?.flatten();
+            let previous_sequence = text.map_or(Ok(None), |_| self.find_predecessor(invite, priority, time))?;
             let (payload, (time, is_time_unknown)) = (text.unwrap_or_default(), self.choose_send_time(invite, time)?);
             let tiebreak = SortKey::new(time, &compute_digest(&uid, payload)).tiebreak;
             let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, tiebreak, is_time_unknown, is_waiting, payload, length,
@@ -122,6 +124,16 @@ invite.first_epoch().map(|epoch| epoch.0),
             let content = text.map(|payload| Content::from_text(uid, payload)).unwrap_or_default();
             self.attach_items(self.query_value("SELECT last_insert_rowid()", [])?, invite, content)
         })
+    }
+
+    /// Returns the chat's last text if a new one can overtake it by chance. Receivers would wait in vain for one that relays
+    /// are holding up, or that has a lower priority.
+    fn find_predecessor(&self, chat: &Invite, priority: Priority, time: Timestamp) -> Result<Option<i64>> {
+        let sql = "SELECT iif(is_pending AND priority >= ? AND NOT is_deferred AND NOT has_receipt AND (epoch IS NULL OR time_ms >= ?),
+                   sequence, NULL) FROM outbox
+                   WHERE channel_secret = ? AND silent_length IS NULL ORDER BY time_ms DESC, tiebreak DESC LIMIT 1";
+        let parameters = (priority as i8, (time - MAX_PREDECESSOR_AGE).0, chat.expose_secret());
+        Ok(self.query_optional(sql, parameters, |row| row.get(0))?.flatten())
     }
 
     /// Returns the pending messages that wait for no contact's address, oldest first.

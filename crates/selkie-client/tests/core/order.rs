@@ -182,3 +182,14 @@ fn replay_with_another_time_is_marked_and_moves_no_text_of_a_closed_epoch() {
     });
     assert_eq!(entries[0], entries[1]);
 }
+
+#[test]
+fn text_does_not_wait_for_a_predecessor_that_relays_are_refusing() {
+    let mut world = World::connect(9, 7);
+    world.relays.default_verdict = Verdict::AcceptTexts;
+    world.send(&"x".repeat(2000));
+    world.run_for(SECOND);
+    world.send("small");
+    world.run_for(SECOND);
+    assert_eq!(receive_texts(&world), ["small"]);
+}
