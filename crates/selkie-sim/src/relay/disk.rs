@@ -14,7 +14,7 @@ use super::trace::SharedTrace;
 pub(super) struct FillableDisk {
     pub disk: Arc<dyn Disk>,
     pub size_bytes: u64,
-    /// Whether the files had that size at the last measurement, which the relay makes every 10 s.
+    /// Whether the files had that size at the last measurement, which the relay makes at least every 10 s.
     pub is_exhausted: AtomicBool,
     pub conditions: SharedConditions,
     pub trace: SharedTrace,
@@ -29,6 +29,10 @@ impl Disk for FillableDisk {
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
+        // A store asks for each batch, and listing the files would count toward its CPU time.
+        if self.size_bytes == u64::MAX {
+            return Ok(u64::MAX);
+        }
         let free_bytes = self.size_bytes.saturating_sub(self.list_files()?.iter().map(|(_, length)| length).sum());
         self.is_exhausted.store(free_bytes == 0, Ordering::Relaxed);
         Ok(free_bytes)
