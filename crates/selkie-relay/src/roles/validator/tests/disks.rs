@@ -84,7 +84,7 @@ fn stores_limit_a_coordinator_that_ignores_their_pressure_also_after_a_restart()
         let expected = if index < 3 { Ok(()) } else { Err(RejectionCode::StorageFull) };
         assert_eq!(cluster.write_message(&message, &stores), [expected; 7], "message {index}");
     }
-    cluster.store_messages(350, &stores);
+    cluster.store_messages(425, &stores);
     restart_relays(&mut cluster);
     let [large, text] = [(0, LARGE_PAYLOAD), (1, b"text")].map(|(id, text)| make_message(&cluster, EPOCH, id, text));
     assert_eq!((publish(&mut cluster, &large, 0), count_records(&cluster)), (Err(RejectionCode::StorageFull), 0));
