@@ -4,6 +4,7 @@ mod admission;
 mod cover;
 mod dialing;
 mod frames;
+mod liveness;
 mod marks;
 mod minority;
 mod outage;
@@ -42,12 +43,6 @@ use crate::Result;
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// A proxy that answers probes, but refuses this many requests in a row, is replaced.
 const MAX_UNSEALED_REFUSALS: u32 = 32;
-/// An active phone probes a silent proxy that carries its subscriptions after this long.
-const ACTIVE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
-/// The same during a conversation, when the radio is on anyway and the next message is likely.
-const CONVERSATION_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// A conversation lasts this long after the last sent or received message.
-const CONVERSATION_TIMEOUT: Duration = Duration::from_secs(4);
 /// Proxies close a connection after 15 minutes of silence.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -295,16 +290,13 @@ impl Connections {
         self.request_view(context);
         self.request_alerted_views(context);
         self.proxies.iter_mut().for_each(|proxy| proxy.poll_readiness(context, self.view.directory()));
-        let is_conversing = context.now < context.last_activity_time + CONVERSATION_TIMEOUT && !context.is_overloaded();
-        let probe_interval = if is_conversing { CONVERSATION_PROBE_INTERVAL } else { ACTIVE_PROBE_INTERVAL };
         let overdue = self.proxies.iter().filter(|proxy| proxy.is_overdue(context.now));
         let silence_start = overdue.filter_map(Proxy::get_silence_start).max().unwrap_or_default();
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {
-            let is_watched = !context.is_idle() && proxy.has_subscription();
             if proxy.flush_time < silence_start
                 || proxy.owes_echo()
                 || context.is_due(proxy.flush_time + KEEPALIVE_INTERVAL)
-                || (is_watched && context.is_due(proxy.last_frame_time + probe_interval))
+                || proxy.is_liveness_probe_due(context)
             {
                 proxy.send_probe(context, None);
             }

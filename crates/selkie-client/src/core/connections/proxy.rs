@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Directory, RelayId, RelayInfo, RequestKind, Timestamp};
+use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, RequestKind, Timestamp};
 
 use super::admission::Admission;
 use super::tickets::SentTicket;
@@ -56,6 +56,8 @@ pub struct Proxy {
     pub transfers: Transfers,
     /// The open requests that it has been asked to forward.
     pub forwards: BTreeMap<RequestId, RequestKind>,
+    /// The epochs whose deliveries it carries.
+    pub delivery_epochs: Vec<Epoch>,
     /// Whether closing the connection would lose a message id.
     pub has_placeholder: bool,
     /// Whether its relay is about to exit. The connection then lasts only until its placeholders have moved.
@@ -123,6 +125,7 @@ impl Proxy {
             lookup_time: Timestamp(0),
             transfers: Transfers::default(),
             forwards: BTreeMap::new(),
+            delivery_epochs: Vec::new(),
             has_placeholder: false,
             is_stopping: false,
             busy_period: context.busy_period,

@@ -113,6 +113,8 @@ impl Subscriber {
                 self.requested_relays.extend(subscription.list_relays());
             }
         }
+        let fanout_requests = self.subscriptions.iter().filter_map(Subscription::get_fanout_request);
+        requests.connections.set_fanout_requests(fanout_requests);
         if let Some(plan_time) = self.get_plan_time() {
             requests.connections.set_alarm(context, plan_time + ALARM_DELAY);
         }

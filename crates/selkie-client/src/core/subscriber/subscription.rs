@@ -162,6 +162,10 @@ impl Subscription {
         self.is_alone && self.fanout.is_unsent()
     }
 
+    pub fn get_fanout_request(&self) -> Option<(RequestId, Epoch)> {
+        Some((self.fanout.id?, self.epoch))
+    }
+
     pub fn list_request_ids(&self) -> impl Iterator<Item = RequestId> + use<> {
         self.fanout.id.into_iter().chain(self.witness.id)
     }
