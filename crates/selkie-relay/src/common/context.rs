@@ -22,6 +22,9 @@ use crate::{Action, ClientAction, Completion, Lane, Now, Services};
 
 /// One item in this many is checked although something else vouches for it, which exposes a relay that lies.
 const SPOT_CHECK_INTERVAL: u32 = 32;
+/// A deferred attestation joins one among this many frames before it.
+const MAX_MERGE_DISTANCE: usize = 16;
+const MAX_MERGED_DIGEST_BYTES: usize = 1024;
 
 /// Totals since the relay started. They hold nothing about a single member, phone or channel.
 #[derive(Clone, Debug, Default)]
@@ -101,6 +104,23 @@ pub(crate) struct Context {
     /// The marks of the newest checkpoint.
     pub marked_ids: Vec<RelayId>,
     lateness: Lateness,
+}
+
+/// Appends the digests of `body` to those of `earlier`, and returns whether both are a store's attestations with room.
+fn merge_attestations(earlier: &mut Body, body: &Body) -> bool {
+    use wire::store_message::Body::Attestation;
+    let (
+        Body::Store(wire::StoreMessage { body: Some(Attestation(earlier)) }),
+        Body::Store(wire::StoreMessage { body: Some(Attestation(added)) }),
+    ) = (earlier, body)
+    else {
+        return false;
+    };
+    if earlier.digests.len() >= MAX_MERGED_DIGEST_BYTES {
+        return false;
+    }
+    earlier.digests = [&earlier.digests[..], &added.digests].concat().into();
+    true
 }
 
 impl Context {
@@ -186,7 +206,9 @@ impl Context {
     /// Sends a frame in the packet of the next one to the same relay, or after `max_delay`.
     pub fn defer(&mut self, relay_id: RelayId, body: Body, max_delay: Duration) {
         let (frames, deadline) = self.deferred.entry(relay_id).or_insert((Vec::new(), Duration::MAX));
-        frames.push(body);
+        if !frames.iter_mut().rev().take(MAX_MERGE_DISTANCE).any(|earlier| merge_attestations(earlier, &body)) {
+            frames.push(body);
+        }
         *deadline = (self.uptime + max_delay).min(*deadline);
         self.set_timer(Timer::DeferredFrames, self.uptime + max_delay);
     }
