@@ -93,6 +93,7 @@ impl World<'_> {
                     proof: Some(proof.to_wire()),
                     attester: Some(attester),
                     attestation_recipients: relay_ids.clone(),
+                    is_early: false,
                 };
                 self.send_frame(liar, voter, wrap_validation(Validation::VoteRequest(request)));
             }

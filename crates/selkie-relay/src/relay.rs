@@ -604,6 +604,7 @@ impl Relay {
     fn route_role_events(&mut self) {
         for event in self.validator.take_events() {
             match event {
+                ValidatorEvent::ProofQueued(queued) => self.coordinator.handle_queued_proof(&mut self.context, queued),
                 ValidatorEvent::ProofVerified(valid) => self.coordinator.handle_valid_proof(&mut self.context, valid),
                 ValidatorEvent::Offense(evidence) => self.chain.report_evidence(&mut self.context, evidence),
             }

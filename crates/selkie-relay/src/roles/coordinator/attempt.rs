@@ -17,8 +17,8 @@ use crate::roles::shared::stores::{ATTEMPT_TIMEOUT, compute_attempt_timeout, rej
 
 #[allow(clippy::large_enum_variant)]
 pub enum Phase {
-    /// This relay's validator has the proof. Nothing leaves the relay before its verdict.
-    Verifying,
+    /// This relay's validator has the proof. Before its verdict, only validators that verify it too can have been asked.
+    Verifying(Option<Box<Voting>>),
     /// The votes or all stores are out of reach. The refusal waits until the share is on disk, where it can still expose
     /// an offender.
     Refusing,
@@ -69,7 +69,7 @@ impl Attempt {
             responders: Vec::new(),
             has_uncounted_share: false,
             rate_share,
-            phase: Phase::Verifying,
+            phase: Phase::Verifying(None),
             settled_voters: Vec::new(),
             start_time: context.uptime,
             roster,
@@ -78,7 +78,7 @@ impl Attempt {
     }
 
     pub fn is_verifying(&self) -> bool {
-        matches!(self.phase, Phase::Verifying)
+        matches!(self.phase, Phase::Verifying(_))
     }
 
     pub fn count_bytes(&self) -> usize {
@@ -117,7 +117,20 @@ impl Attempt {
         hedge_time.map_or(self.deadline, |time| time.min(self.deadline))
     }
 
-    /// Starts the vote. `proof` may be that of an earlier attempt for the same message.
+    pub fn start_early_vote(
+        &mut self,
+        context: &mut Context,
+        proof: MembershipProof,
+        has_own_vote: bool,
+        hedge_slack: Duration,
+    ) {
+        if let Phase::Verifying(early_voting @ None) = &mut self.phase {
+            *early_voting = Voting::new(context, &self.roster, self.ballot, proof, has_own_vote).map(Box::new);
+            early_voting.iter_mut().for_each(|voting| _ = voting.ask_voters(context, hedge_slack));
+        }
+    }
+
+    /// Starts or continues the vote. `proof` may be that of an earlier attempt for the same message.
     pub fn handle_proof_verified(
         &mut self,
         context: &mut Context,
@@ -125,11 +138,15 @@ impl Attempt {
         has_own_vote: bool,
         bias: LoadBias,
     ) {
-        if self.is_verifying() {
-            let voting = Voting::new(context, &self.roster, self.ballot, proof, has_own_vote);
+        if let Phase::Verifying(early_voting) = &mut self.phase {
+            let create_voting = || Voting::new(context, &self.roster, self.ballot, proof.clone(), has_own_vote);
+            let voting = early_voting.take().or_else(|| create_voting().map(Box::new));
             let stores = self.get_tag().map(|tag| order_stores(context, &self.roster, tag.prefix(), bias));
             self.phase = match voting.filter(|_| !stores.as_ref().is_some_and(Vec::is_empty)) {
-                Some(voting) => Phase::Voting { voting: voting.into(), stores: stores.unwrap_or_default() },
+                Some(mut voting) => {
+                    voting.confirm_proof(context, proof);
+                    Phase::Voting { voting, stores: stores.unwrap_or_default() }
+                }
                 None => Phase::Refusing,
             };
         }
@@ -144,7 +161,8 @@ impl Attempt {
     ) -> Option<Duration> {
         let rejection = match (&mut self.phase, answer) {
             (Phase::Voting { voting, .. }, answer) => return voting.handle_answer(context, voter, answer),
-            (Phase::Verifying, Err(rejection)) if voter == context.id => rejection,
+            (Phase::Verifying(_), Err(rejection)) if voter == context.id => rejection,
+            (Phase::Verifying(Some(voting)), answer) => return voting.handle_answer(context, voter, answer),
             (Phase::Refusing, _) if voter == context.id => {
                 Rejection::new(RejectionCode::NoQuorum, "too few validators or stores are reachable")
             }
@@ -217,7 +235,7 @@ impl Attempt {
         let write_slack = hedge_slack + self.envelope.as_ref().map_or(Duration::ZERO, Envelope::estimate_transfer_time);
         if let Phase::Voting { voting, .. } = &self.phase
             && let Some(certificate) = voting.votes.build_certificate()
-            && let Phase::Voting { voting, mut stores } = std::mem::replace(&mut self.phase, Phase::Verifying)
+            && let Phase::Voting { voting, mut stores } = std::mem::replace(&mut self.phase, Phase::Refusing)
         {
             voting.record_late_validators(context, hedge_slack);
             self.phase = match &self.envelope {
@@ -232,7 +250,7 @@ impl Attempt {
         }
         let is_overdue = context.uptime >= self.deadline;
         let outcome = match &mut self.phase {
-            Phase::Verifying | Phase::Refusing => None,
+            Phase::Verifying(_) | Phase::Refusing => None,
             Phase::Voting { voting, .. } if is_overdue => Some(Err(voting.describe_failure())),
             Phase::Voting { voting, .. } => voting.ask_voters(context, hedge_slack).err().map(Err),
             Phase::Writing { writing, .. } => writing.advance(context, write_slack),

@@ -36,7 +36,7 @@ use crate::common::timers::Timer;
 use crate::network::flow::MIN_LARGE_BYTES;
 use crate::roles::Role;
 use crate::roles::shared::forwarding::Priority;
-use crate::roles::shared::vote_request::{ValidProof, VoteRequest};
+use crate::roles::shared::vote_request::{OwnProof, VoteRequest};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
 /// A request that has waited this long is refused unopened, except in a [burst](Priority::get_burst_limits).
@@ -126,7 +126,12 @@ impl Coordinator {
             match plan_attempt(context, chain, &self.busy_tags, publish, priority) {
                 Ok((mut attempt, proof)) => {
                     attempt.has_uncounted_share = is_new_share(&attempt.ballot);
-                    let request = VoteRequest::new(context, attempt.ballot, proof);
+                    // Under load, requests that leave with the verdicts of a batch share their packets.
+                    let is_early = attempt.has_uncounted_share
+                        && priority == Priority::First
+                        && !context.is_busy
+                        && !context.peers.are_links_slow();
+                    let request = VoteRequest::new(context, attempt.ballot, proof, is_early);
                     vote_requests.extend(self.start_attempt(context, attempt, responder).then_some(request));
                 }
                 Err(rejection) => responder.refuse(context, rejection),
@@ -177,7 +182,15 @@ impl Coordinator {
         true
     }
 
-    pub fn handle_valid_proof(&mut self, context: &mut Context, valid: ValidProof) {
+    /// Asks the validators that verify the proof anyway, so that their batches overlap with this relay's.
+    pub fn handle_queued_proof(&mut self, context: &mut Context, queued: OwnProof) {
+        let hedge_slack = self.windows.get_hedge_slack();
+        self.update_attempt(context, queued.ballot.compute_message_id(), |context, attempt| {
+            attempt.start_early_vote(context, queued.proof, queued.will_vote, hedge_slack)
+        });
+    }
+
+    pub fn handle_valid_proof(&mut self, context: &mut Context, valid: OwnProof) {
         let message_id = valid.ballot.compute_message_id();
         let Some(attempt) = self.attempts.get_mut(&message_id) else { return };
         let bias = LoadBias::new(&self.windows, attempt.priority);

@@ -1,4 +1,7 @@
 //! Collects the votes of one certificate.
+//!
+//! The attester and distant voters verify the proof themselves, so they can be asked while this relay still does. For the
+//! others, the request is one of the two claims that the proof is valid, and waits for the verdict.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +37,10 @@ enum VoterState {
 pub struct Voting {
     pub votes: VoteSet,
     proof: MembershipProof,
+    /// Whether this relay has found `proof` valid.
+    is_verified: bool,
+    /// The voters that rely on the attester, and get their requests with the verdict.
+    postponed_ids: Vec<RelayId>,
     /// The validators that seemed able to vote, nearest first.
     voters: Vec<(RelayId, VoterState)>,
     /// The validator that verifies the proof for those that were asked with it at the start.
@@ -58,7 +65,7 @@ fn list_voters(context: &Context, roster: &Roster, group: Group) -> impl Iterato
 }
 
 impl Voting {
-    /// Plans the vote on a verified `proof`, or returns `None` if too few validators can vote. `has_own_vote` says whether
+    /// Plans the vote on `proof`, or returns `None` if too few validators can vote. `has_own_vote` says whether
     /// this relay's validator is about to.
     pub fn new(
         context: &Context,
@@ -72,7 +79,31 @@ impl Voting {
         let others = list_voters(context, roster, votes.get_group()).map(|id| (id, VoterState::Unasked));
         let voters: Vec<_> = own_vote.into_iter().chain(others).collect();
         let (has_quorum, vote_delays) = (voters.len() >= votes.get_group().vote_quorum(), SmallVec::new());
-        has_quorum.then_some(Self { votes, proof, voters, attester: None, vote_delays, hedge_time: None })
+        has_quorum.then_some(Self {
+            votes,
+            proof,
+            is_verified: false,
+            postponed_ids: Vec::new(),
+            voters,
+            attester: None,
+            vote_delays,
+            hedge_time: None,
+        })
+    }
+
+    /// Takes the `proof` that this relay has verified, and sends the requests that have waited for that.
+    pub fn confirm_proof(&mut self, context: &mut Context, proof: MembershipProof) {
+        (self.proof, self.is_verified) = (proof, true);
+        let (postponed_ids, mut delay) = (std::mem::take(&mut self.postponed_ids), Duration::ZERO);
+        for (voter, state) in &mut self.voters {
+            if let VoterState::Asked { time } = state
+                && (*voter == context.id || postponed_ids.contains(voter))
+            {
+                delay = context.uptime - std::mem::replace(time, context.uptime);
+            }
+        }
+        self.hedge_time = self.hedge_time.map(|time| time + delay);
+        self.send_requests(context, &postponed_ids, self.attester, &[]);
     }
 
     pub fn list_asked_voters(&self) -> Vec<RelayId> {
@@ -165,22 +196,40 @@ impl Voting {
             hedge_slack <= FIXED_ATTESTER_MAX_SLACK && context.peers.get_round_trip(voter) >= min_round_trip
         };
         let (asked_count, distant) = (asked.len(), Vec::from_iter(asked.extract_if(asked.len().min(1).., is_distant)));
-        self.send_requests(context, &asked, !is_hedge_due);
-        self.send_requests(context, &distant, false);
+        match &asked[..] {
+            [attester, others @ ..] if !is_hedge_due => {
+                self.send_requests(context, &[*attester], None, others);
+                match self.is_verified {
+                    true => self.send_requests(context, others, Some(*attester), &[]),
+                    false => self.postponed_ids.extend(others),
+                }
+            }
+            voters => self.send_requests(context, voters, None, &[]),
+        }
+        self.send_requests(context, &distant, None, &[]);
         if pending_count + asked_count >= needed_count { Ok(()) } else { Err(self.describe_failure()) }
     }
 
-    /// With `has_attester`, the first of `voters` verifies the proof for the others.
-    fn send_requests(&self, context: &mut Context, voters: &[RelayId], has_attester: bool) {
-        let Some((&nearest, others)) = voters.split_first() else { return };
-        let (ballot, proof) = (Some(self.votes.ballot().to_wire()), Some(self.proof.to_wire()));
-        let request = wire::VoteRequest { ballot, proof, ..Default::default() };
-        let attestation_recipients = others.iter().filter(|_| has_attester).map(|voter| voter.0).collect();
-        let to_nearest = wire::VoteRequest { attestation_recipients, ..request.clone() };
-        send_validation(context, nearest, Validation::VoteRequest(to_nearest));
-        let to_others = wire::VoteRequest { attester: has_attester.then_some(nearest.0), ..request };
-        for &voter in others {
-            send_validation(context, voter, Validation::VoteRequest(to_others.clone()));
+    /// Without an `attester`, each of `voters` verifies the proof, and tells `recipients`.
+    fn send_requests(
+        &self,
+        context: &mut Context,
+        voters: &[RelayId],
+        attester: Option<RelayId>,
+        recipients: &[RelayId],
+    ) {
+        if voters.is_empty() {
+            return;
+        }
+        let request = wire::VoteRequest {
+            ballot: Some(self.votes.ballot().to_wire()),
+            proof: Some(self.proof.to_wire()),
+            attester: attester.map(|id| id.0),
+            attestation_recipients: recipients.iter().map(|id| id.0).collect(),
+            is_early: !self.is_verified,
+        };
+        for &voter in voters {
+            send_validation(context, voter, Validation::VoteRequest(request.clone()));
         }
     }
 

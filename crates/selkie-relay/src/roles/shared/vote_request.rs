@@ -24,14 +24,16 @@ pub struct VoteRequest {
     pub attester: Option<RelayId>,
     /// The validators that wait for this one's attestation.
     pub attestation_recipients: Vec<RelayId>,
+    /// The coordinator asks, or would like to ask, other validators before its own verdict.
+    pub is_early: bool,
     pub arrival_time: Duration,
 }
 
 impl VoteRequest {
     /// A request of this relay's coordinator.
-    pub fn new(context: &Context, ballot: Ballot, proof: MembershipProof) -> Self {
+    pub fn new(context: &Context, ballot: Ballot, proof: MembershipProof, is_early: bool) -> Self {
         let (coordinator, proof, arrival_time) = (context.id, Box::new(proof), context.uptime);
-        Self { coordinator, ballot, proof, attester: None, attestation_recipients: Vec::new(), arrival_time }
+        Self { coordinator, ballot, proof, attester: None, attestation_recipients: Vec::new(), is_early, arrival_time }
     }
 
     pub fn from_wire(context: &Context, coordinator: RelayId, request: wire::VoteRequest) -> Result<Self, Rejection> {
@@ -40,8 +42,9 @@ impl VoteRequest {
             coordinator,
             ballot: Ballot::from_wire(request.ballot.as_ref())?,
             proof: MembershipProof::from_wire(request.proof.as_ref())?.into(),
-            attester: request.attester.map(RelayId),
+            attester: request.attester.filter(|_| !request.is_early).map(RelayId),
             attestation_recipients: recipients.map(RelayId).collect(),
+            is_early: request.is_early,
             arrival_time: context.uptime,
         })
     }
@@ -105,8 +108,8 @@ pub fn send_validation(context: &mut Context, relay_id: RelayId, body: Validatio
     context.send(relay_id, Body::Validation(wire::ValidationMessage { body: Some(body) }));
 }
 
-/// A proof from this relay's coordinator that is valid, and whose share exposes no offense.
-pub struct ValidProof {
+/// A proof from this relay's coordinator, on which other validators can be asked to vote.
+pub struct OwnProof {
     pub ballot: Ballot,
     pub proof: MembershipProof,
     /// Whether this relay's vote is likely to follow, and not its refusal.

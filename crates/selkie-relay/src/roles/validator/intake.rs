@@ -25,6 +25,8 @@ const MIN_PARALLEL_BATCH_PROOFS: usize = 48;
 /// A phone can learn a checkpoint before this relay does, so a request with an unknown root waits this long for it.
 const MAX_ROOT_DELAY: Duration = Duration::from_secs(1);
 const MAX_HELD_REQUESTS: usize = 1024;
+/// An invalid proof that leaves early costs other relays a verification too. That happens once in this period at most.
+const DISTRUST_PERIOD: Duration = Duration::from_secs(10);
 
 /// A request whose proof this relay or two other validators have verified.
 pub struct VerifiedRequest(VoteRequest);
@@ -83,6 +85,8 @@ pub struct Intake {
     pacer: Pacer,
     /// Whether the last batch had an invalid proof. A flood of those gets no batches beyond the slots.
     has_forged_proofs: bool,
+    /// Until this uptime, no proof of this relay's coordinator leaves before its verdict.
+    distrust_end_time: Duration,
 }
 
 impl Intake {
@@ -98,6 +102,7 @@ impl Intake {
             running_batches: 0,
             pacer: Pacer::new(PROOF_SLOT),
             has_forged_proofs: false,
+            distrust_end_time: Duration::ZERO,
         }
     }
 
@@ -106,14 +111,19 @@ impl Intake {
         MAX_BATCH_PROOFS.saturating_sub(self.queue.len())
     }
 
-    pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) {
+    /// Returns whether `request` is one of this relay's coordinator that may leave while it waits for its batch.
+    pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) -> bool {
         match request.check(context, chain) {
             Ok(()) => match self.match_attestation(context, request) {
                 Decision::Check(request) => {
-                    if !self.has_forged_proofs && request.is_distant(context, chain) {
+                    let leaves_early = request.coordinator == context.id
+                        && request.is_early
+                        && context.uptime >= self.distrust_end_time;
+                    if !self.has_forged_proofs && !leaves_early && request.is_distant(context, chain) {
                         self.pacer.expedite_batch();
                     }
-                    queue_request(context, chain, &mut self.queue, request)
+                    queue_request(context, chain, &mut self.queue, request);
+                    return leaves_early;
                 }
                 Decision::Accept(request) => self.attested.push(request),
                 Decision::Wait => {}
@@ -123,6 +133,7 @@ impl Intake {
             }
             Err(rejection) => request.refuse(context, rejection),
         }
+        false
     }
 
     fn match_attestation(&mut self, context: &mut Context, request: VoteRequest) -> Decision<VoteRequest> {
@@ -185,7 +196,11 @@ impl Intake {
             if is_valid {
                 verified.push(VerifiedRequest(request));
             } else {
-                context.record_lie(request.coordinator);
+                if request.coordinator == context.id {
+                    self.distrust_end_time = context.uptime + DISTRUST_PERIOD;
+                } else if !request.is_early {
+                    context.record_lie(request.coordinator);
+                }
                 request.refuse(context, Rejection::new(RejectionCode::BadProof, "the proof does not verify"));
             }
         }

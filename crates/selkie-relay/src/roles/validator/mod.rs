@@ -39,7 +39,7 @@ use crate::chain::Chain;
 use crate::common::context::Context;
 use crate::common::timers::Timer;
 use crate::roles::Role;
-use crate::roles::shared::vote_request::{ValidProof, VoteRequest};
+use crate::roles::shared::vote_request::{OwnProof, VoteRequest};
 
 pub(crate) enum Completion {
     Loaded(Timestamp, Result<StoredState, StorageError>),
@@ -62,7 +62,10 @@ pub(crate) enum Completion {
 /// What the validator tells the relay's other roles.
 #[allow(clippy::large_enum_variant)]
 pub(crate) enum ValidatorEvent {
-    ProofVerified(ValidProof),
+    /// The proof has passed the cheap checks, and forgeries are rare.
+    ProofQueued(OwnProof),
+    /// The proof is valid, and its share exposes no offense.
+    ProofVerified(OwnProof),
     Offense(Evidence),
 }
 
@@ -179,10 +182,19 @@ impl Validator {
 
     /// Verifies a proof. This relay's own coordinator gets a [`ValidatorEvent::ProofVerified`] even if no vote can follow.
     pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) {
-        match self.check_request(context, chain, &request) {
-            Ok(()) => self.intake.submit(context, chain, request),
-            Err(rejection) => request.refuse(context, rejection),
+        if let Err(rejection) = self.check_request(context, chain, &request) {
+            return request.refuse(context, rejection);
         }
+        let own_proof =
+            (request.coordinator == context.id && request.is_early).then(|| self.describe_proof(chain, &request));
+        if self.intake.submit(context, chain, request) {
+            self.events.extend(own_proof.map(ValidatorEvent::ProofQueued));
+        }
+    }
+
+    fn describe_proof(&self, chain: &Chain, request: &VoteRequest) -> OwnProof {
+        let will_vote = self.check_ready(chain, request.ballot.epoch, &request.ballot.nullifier).is_ok();
+        OwnProof { ballot: request.ballot, proof: (*request.proof).clone(), will_vote }
     }
 
     fn check_request(&self, context: &Context, chain: &Chain, request: &VoteRequest) -> Result<(), Rejection> {
@@ -276,9 +288,7 @@ impl Validator {
             return request.refuse(context, rejection);
         }
         if request.coordinator == context.id {
-            let (ballot, proof) = (request.ballot, (*request.proof).clone());
-            let will_vote = self.check_ready(chain, ballot.epoch, &ballot.nullifier).is_ok();
-            self.events.push(ValidatorEvent::ProofVerified(ValidProof { ballot, proof, will_vote }));
+            self.events.push(ValidatorEvent::ProofVerified(self.describe_proof(chain, &request)));
         }
         match self.open_records.as_mut().filter(|open_records| !open_records.is_disk_failing()) {
             Some(open_records) => {

@@ -80,6 +80,41 @@ fn one_lying_validator_gets_no_vote_for_an_invalid_proof() {
     assert_eq!((vote_count.get(), count_records(&cluster)), (0, 0));
 }
 
+/// The coordinator is honest, and the attester lies.
+#[test]
+fn early_request_is_no_claim_that_its_proof_is_valid() {
+    let mut cluster = Cluster::start();
+    let forged = invalidate_proof(make_message(&cluster, EPOCH, 0, b"forged"));
+    let [coordinator, attester, ref voters @ ..] = list_validators(&cluster, &forged)[..] else { unreachable!() };
+    let Validation::VoteRequest(request) = make_request(&forged, attester) else { unreachable!() };
+    let report_count = count_frames(&mut cluster, |body| matches!(body, Body::FailureReport(_)));
+    for &voter in voters {
+        send_validation(&mut cluster, attester, voter, make_attestation(&forged));
+        let request = wire::VoteRequest { is_early: true, ..request.clone() };
+        send_validation(&mut cluster, coordinator, voter, Validation::VoteRequest(request));
+    }
+    cluster.run_for(PUBLISH_TIME);
+    assert_eq!((count_records(&cluster), report_count.get()), (0, 0));
+}
+
+#[test]
+fn proofs_leave_before_their_verdict_except_after_a_forged_one() {
+    let mut cluster = Cluster::start();
+    let validators = list_validators(&cluster, &make_message(&cluster, EPOCH, 0, b"text"));
+    let messages = (0..).map(|message_id| make_message(&cluster, EPOCH, message_id, b"text"));
+    let messages = Vec::from_iter(messages.filter(|message| list_validators(&cluster, message) == validators).take(5));
+    let early_count = count_frames(
+        &mut cluster,
+        |body| matches!(body, Body::Validation(wire::ValidationMessage { body: Some(Validation::VoteRequest(request)) }) if request.is_early),
+    );
+    let steps = [(true, 0, 1), (false, 0, 1), (false, 0, 0), (true, 0, 0), (true, 10, 1)];
+    for (message, (is_valid, delay_s, expected_count)) in messages.into_iter().zip(steps) {
+        cluster.run_for(Duration::from_secs(delay_s));
+        let result = publish(&mut cluster, &if is_valid { message } else { invalidate_proof(message) }, 0);
+        assert_eq!((result.is_ok(), early_count.take()), (is_valid, expected_count));
+    }
+}
+
 #[test]
 fn an_attestation_covers_the_share() {
     let mut cluster = Cluster::start();
