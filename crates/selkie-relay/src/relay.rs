@@ -2,6 +2,7 @@
 
 mod bulk_frames;
 mod completions;
+mod flush_scope;
 mod large_frames;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use selkie_protocol::{
 };
 use selkie_storage::{Storage, StorageError};
 
+use self::flush_scope::FlushScope;
 use crate::chain::{Chain, Probe};
 use crate::common::clock_records::ClockRecords;
 use crate::common::context::Context;
@@ -58,6 +60,7 @@ pub struct Relay {
     clock_records: ClockRecords,
     local_time: Now,
     read_pacer: ReadPacer,
+    flush_scope: FlushScope,
     load_reporter: LoadReporter,
     /// As of the last flush.
     conditions: Conditions,
@@ -109,6 +112,7 @@ impl Relay {
             clock_records,
             local_time: now,
             read_pacer: ReadPacer::default(),
+            flush_scope: FlushScope::default(),
             load_reporter: LoadReporter::default(),
             conditions: Conditions::default(),
             proxy: Proxy::new(setup.max_member_connections, status.clone()),
@@ -288,6 +292,7 @@ impl Relay {
     /// Handles one event.
     pub fn handle_event(&mut self, now: Now, event: Event) {
         self.set_time(now);
+        self.flush_scope.add_event(&event);
         match event {
             Event::LinkUp(peer) => {
                 self.context.peers.get_writable().handle_link_up(peer, now.uptime);
@@ -320,27 +325,25 @@ impl Relay {
     pub fn flush(&mut self, now: Now) {
         self.set_time(now);
         self.run_expired_timers();
+        let mut is_full = false;
         loop {
-            self.context.timers.activate(Timer::Flush);
+            self.context.timers.active = Timer::Flush;
             while let Some(body) = self.context.loopback.pop_front() {
                 self.handle_frame(self.context.id, body);
             }
             self.route_role_events();
-            self.chain.flush(&mut self.context);
-            let spare_capacity = self.validator.get_spare_capacity();
-            let is_new_share = |ballot: &_| self.validator.count_shares(ballot) == 0;
-            for request in self.coordinator.start_attempts(&mut self.context, &self.chain, spare_capacity, is_new_share)
-            {
-                self.validator.submit(&mut self.context, &self.chain, request);
-            }
-            self.for_each_role(|role, context, chain| role.flush(context, chain));
+            let scope = self.flush_scope.take_scope(&mut self.context);
+            is_full |= scope.is_full;
+            self.flush_roles(&scope);
             self.route_role_events();
             self.flush_large_frames();
             if self.context.loopback.is_empty() {
                 break;
             }
         }
-        self.update_heartbeat();
+        if is_full {
+            self.update_heartbeat();
+        }
         for (peer, sequence) in self.context.peers.get_writable().take_due_pings() {
             self.context.send(peer, Body::Ping(self.make_heartbeat(sequence)));
         }
@@ -349,6 +352,30 @@ impl Relay {
         }
         self.context.set_timer(Timer::Peers, self.context.peers.poll_timeout());
         self.flush_bulk_frames();
+    }
+
+    fn flush_roles(&mut self, scope: &FlushScope) {
+        let (context, chain) = (&mut self.context, &mut self.chain);
+        if scope.is_full {
+            chain.flush(context);
+        }
+        if scope.has_cell {
+            let spare_capacity = self.validator.get_spare_capacity();
+            let is_new_share = |ballot: &_| self.validator.count_shares(ballot) == 0;
+            for request in self.coordinator.start_attempts(context, chain, spare_capacity, is_new_share) {
+                self.validator.submit(context, chain, request);
+            }
+        }
+        let roles: [(bool, &mut dyn Role); 7] = [
+            (scope.has_proxy, &mut self.proxy),
+            (scope.has_cell, &mut self.coordinator),
+            (scope.has_cell, &mut self.validator),
+            (scope.has_store, &mut self.store),
+            (scope.has_fanout, &mut self.fanout),
+            (scope.is_full, &mut self.second_hop),
+            (scope.is_full, &mut self.shard_store),
+        ];
+        roles.into_iter().filter(|(is_in_scope, _)| *is_in_scope).for_each(|(_, role)| role.flush(context, chain));
     }
 
     fn set_time(&mut self, now: Now) {
@@ -520,6 +547,7 @@ impl Relay {
     }
 
     fn handle_frame(&mut self, peer: RelayId, mut body: Body) {
+        self.flush_scope.add_frame(&body);
         let (context, chain) = (&mut self.context, &mut self.chain);
         if let Body::Ping(heartbeat) | Body::Pong(heartbeat) = &mut body
             && let Some(opening) = heartbeat.opening.take()

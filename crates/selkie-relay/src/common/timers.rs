@@ -53,6 +53,10 @@ impl Timers {
         self.deadlines[timer as usize] = deadline.min(self.deadlines[timer as usize]);
     }
 
+    pub fn get_deadline(&self, timer: Timer) -> Duration {
+        self.deadlines[timer as usize]
+    }
+
     pub fn expire_all(&mut self) {
         self.deadlines.fill(Duration::ZERO);
     }

@@ -21,7 +21,7 @@ pub(crate) trait Role {
     /// the chain's height, the reachable peers or the second of network time changes, which covers the epochs' boundaries.
     fn handle_timeout(&mut self, context: &mut Context, chain: &Chain);
 
-    /// Starts batches for the work that the last events have queued.
+    /// Starts batches for the work that the last events have queued. It can run up to 10 ms after another role's event.
     fn flush(&mut self, _context: &mut Context, _chain: &Chain) {}
 
     /// A new link to `peer` is up. The peer may have restarted, and frames sent before may be lost.
