@@ -17,7 +17,8 @@ use crate::store::{MISSING_HASH, PendingDownload};
 use crate::{Error, NetworkView, Result};
 
 /// The parts that all downloads together fetch at once, apart from one for each. A part takes up to 512 KiB.
-const MAX_FETCHES: usize = 6;
+/// With fewer, the delays before second hops limit a large download.
+const MAX_FETCHES: usize = 24;
 
 struct ActiveDownload {
     stored: PendingDownload,

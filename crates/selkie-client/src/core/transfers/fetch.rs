@@ -80,7 +80,6 @@ struct StoreRead {
     store_id: RelayId,
     state: StoreState,
     failure_count: u32,
-    second_hop_time: Timestamp,
 }
 
 pub struct Fetch {
@@ -89,6 +88,8 @@ pub struct Fetch {
     /// In random order.
     reads: Vec<StoreRead>,
     shards: BTreeMap<usize, Bytes>,
+    /// From when its reads may take a second hop.
+    second_hop_time: Timestamp,
 }
 
 impl Fetch {
@@ -105,11 +106,11 @@ impl Fetch {
                     .get_relay(store_id)
                     .map_or(StoreState::Lacking, |_| StoreState::Waiting { retry_time: context.now }),
                 failure_count: 0,
-                second_hop_time: context.now + context.draw_duration(SECOND_HOP_DELAYS),
-            }
+                }
         }));
         reads.shuffle(&mut context.rng);
-        Self { part_index, part: *part, reads, shards: BTreeMap::new() }
+        let second_hop_time = context.now + context.draw_duration(SECOND_HOP_DELAYS);
+        Self { part_index, part: *part, reads, shards: BTreeMap::new(), second_hop_time }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -158,7 +159,7 @@ impl Fetch {
                 continue;
             };
             let needs_second_hop = needs_second_hop(link, shared, store.id);
-            if !shared.has_room(link) || (needs_second_hop && !context.is_due(read.second_hop_time)) {
+            if !shared.has_room(link) || (needs_second_hop && !context.is_due(self.second_hop_time)) {
                 continue;
             }
             let rank_hop = |relay_id| {
