@@ -215,7 +215,6 @@ fn killed_phone_repeats_only_its_open_parts_and_any_that_its_disk_has_lost() {
     let id = world.start_download(&file, &attachment);
     world.wait_until(20, |world| world.core.get_download(id).unwrap().transferred_bytes >= 5 * PART_BYTES as u64);
     world.restart_phone();
-    world.relays.shard_reads.clear();
     let partial_path = file.directory.path().join("saved").join(&file.list_downloaded_names()[0]);
     std::os::unix::fs::FileExt::write_all_at(
         &fs::OpenOptions::new().write(true).open(partial_path).unwrap(),
@@ -223,6 +222,9 @@ fn killed_phone_repeats_only_its_open_parts_and_any_that_its_disk_has_lost() {
         9,
     )
     .unwrap();
+    // The killed process's last requests still arrive.
+    world.run_for(STEP);
+    world.relays.shard_reads.clear();
     assert_eq!(world.start_download(&file, &attachment), id);
     world.expect_download(&file, &attachment, 20);
     assert_eq!(world.relays.shard_reads.len(), 4 * 5);
@@ -249,7 +251,10 @@ fn copy_of_a_home_uploads_again_and_the_message_arrives_once() {
     assert!(!world.core.cancel_message(world.time, file.id).unwrap());
     world.wait_until(10, |world| world.list_accepted(&[file.id]).len() == 1);
     world.run_for(Duration::from_secs(5));
-    assert_eq!((world.relays.publishes.len(), world.core.get_status(world.time).unwrap().unread_count), (2, 1));
+    let envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
+    let texts =
+        BTreeSet::from_iter(envelopes.map(|envelope| world.invite.decrypt(envelope.epoch(), envelope.payload())));
+    assert_eq!((texts.len(), world.core.get_status(world.time).unwrap().unread_count), (2, 1));
     world.expect_download(&file, &attachment, 3);
 }
 

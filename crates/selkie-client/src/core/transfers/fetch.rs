@@ -106,7 +106,7 @@ impl Fetch {
                     .get_relay(store_id)
                     .map_or(StoreState::Lacking, |_| StoreState::Waiting { retry_time: context.now }),
                 failure_count: 0,
-                }
+            }
         }));
         reads.shuffle(&mut context.rng);
         let second_hop_time = context.now + context.draw_duration(SECOND_HOP_DELAYS);
