@@ -14,6 +14,7 @@ use selkie_sim::mutator::Mutator;
 
 use crate::cluster::{Cluster, TICK_INTERVAL, get_relay_id, run_bounded};
 use crate::damage::damage_record;
+use crate::decoders::shards::build_write;
 use crate::fixture::{FIRST_EPOCH, MEMBERS, TEST, create_rng};
 
 /// The relay whose frames are edited.
@@ -129,6 +130,13 @@ impl Script<'_> {
                     false => wire::Read::for_channels([(epoch, Tag::from(TAG).prefix())]),
                 };
                 self.send_request(target, RequestKind::Read, &read)?;
+            }
+            4 if self.mutator.input.arbitrary()? => {
+                let write = build_write(epoch, target);
+                let read = wire::ShardRead { epoch: epoch.0, name: write.part.clone().unwrap().name };
+                self.send_request(target, RequestKind::ShardWrite, &write)?;
+                run_bounded(self, TICK_INTERVAL);
+                self.send_request(target, RequestKind::ShardRead, &read)?;
             }
             4 => self.send_request(target, RequestKind::Tree, &wire::GetTree::default())?,
             5 if self.mutator.input.arbitrary()? => {

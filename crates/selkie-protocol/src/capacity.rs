@@ -91,6 +91,11 @@ impl wire::Capacity {
         Self { bandwidth_kbit_s: self.bandwidth_kbit_s.min(limit), monthly_traffic_gb: 0, ..self }
     }
 
+    /// The bandwidth in bytes per second, after the traffic limit.
+    pub fn compute_byte_rate(self) -> f64 {
+        f64::from(self.fold_traffic_limit().bandwidth_kbit_s.max(1)) * 125.0
+    }
+
     /// The cores, bandwidth and disk, in the units of their fields.
     pub fn list_resources(&self) -> [u32; 3] {
         [self.millicores, self.bandwidth_kbit_s, self.disk_mb]

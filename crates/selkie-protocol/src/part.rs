@@ -30,6 +30,18 @@ pub const MAX_LOST_SHARDS: usize = 3;
 /// The block size of the erasure code.
 const SHARD_UNIT_BYTES: usize = 64;
 const SHARD_RETENTION: Duration = Duration::from_secs(3 * 86_400);
+/// All uploads together take at most this share of a proxy's bandwidth. More would queue ahead of its texts.
+const MAX_UPLOAD_SHARE: f64 = 0.4;
+/// One takes at most 10 Mbit/s, because a proxy can have less than it declares. A member's ids allow 2.2 on average.
+const MAX_UPLOAD_BYTES_PER_SECOND: f64 = 1_250_000.0;
+
+impl RelayInfo {
+    /// The bytes per second at which each of `uploader_count` connections may send shards to this proxy.
+    pub fn compute_upload_rate(&self, uploader_count: usize) -> u32 {
+        let total_rate = MAX_UPLOAD_SHARE * self.get_credited_capacity().compute_byte_rate();
+        (total_rate / uploader_count as f64).min(MAX_UPLOAD_BYTES_PER_SECOND) as u32
+    }
+}
 
 impl Parameters {
     /// How long stores keep a shard after its epoch: three days, or the messages' retention if that is shorter.

@@ -5,6 +5,7 @@ mod command_line;
 mod contacts;
 mod issuer;
 mod push;
+pub(crate) mod shards;
 mod simulator;
 mod tls;
 
@@ -106,6 +107,8 @@ define_decoders! {
     "push-plaintext": push::advance_cursor, push::build_push().encode();
     "push-endpoint": push::encrypt_for_endpoint, push::SECRET.build_web_push_endpoint("u".into()).encode_to_vec();
     "gateway-entry": push::decode_gateway_entry, push::build_gateway_entry();
+    "shard-write": shards::verify_write, shards::build_write(FIRST_EPOCH, 0).encode_to_vec();
+    "shard-log": shards::scan_log, shards::build_record();
     "segment-name": |input| decode_text(input, list_segment), SEGMENT.to_string();
 }
 

@@ -1,5 +1,6 @@
 //! How long messages take while relays fail. `--nocapture` prints the result of each seed.
 
+mod attachments;
 mod bottlenecks;
 mod network;
 mod reservations;

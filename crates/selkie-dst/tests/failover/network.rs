@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use selkie_client::{ClientCore, Environment, Identity, Invite, MessageUid, SharedCache, Store};
+use selkie_client::{
+    Attachment, ClientCore, DownloadId, Environment, Identity, Invite, MessageUid, SharedCache, Store,
+};
 use selkie_dst::RandomStreams;
 use selkie_harness::{
     Harness, HashProver, HashVerifier, Model, Node, Packet, Phone, PhoneEvent, Registry, Route, create_setup,
@@ -103,7 +106,11 @@ pub struct Network {
     phone_cache: Arc<SharedCache>,
     /// Holds the phones' databases, unless they are in memory.
     home_directory: Option<TempDir>,
-    invites: Vec<Invite>,
+    pub invites: Vec<Invite>,
+    /// Each phone fetches every file that it receives into this.
+    pub download_directory: PathBuf,
+    /// Each with its phone.
+    pub downloads: Vec<(usize, DownloadId)>,
     messages: BTreeMap<MessageUid, SentMessage>,
     trace: Option<Trace>,
 }
@@ -190,7 +197,14 @@ impl Model for Network {
     fn receive_packet(&mut self, route: Route, packet: Packet) {
         let Node::Phone(phone) = route.receiver else { return };
         self.phones[phone].receive_packet(&mut self.harness, route.number, packet);
-        for message in self.phones[phone].take_messages() {
+        for message in Vec::from_iter(self.phones[phone].take_messages()) {
+            if let Some(attachment) = Attachment::from_payload(&message.payload) {
+                let directory = self.download_directory.join(format!("phone-{phone}"));
+                let id =
+                    self.update_phone(phone, |core, now| core.start_download(now, &attachment, &directory).unwrap());
+                self.downloads.push((phone, id));
+                continue;
+            }
             let sent = self.messages.get_mut(&message.id).unwrap();
             assert!(sent.deliveries.iter().all(|&(other, _)| other != phone), "phone {phone} gets a message twice");
             sent.deliveries.push((phone, self.harness.now() - sent.send_time));
@@ -299,6 +313,8 @@ impl Network {
             phone_cache: Arc::default(),
             trace: Trace::from_environment(),
             home_directory,
+            download_directory: PathBuf::new(),
+            downloads: Vec::new(),
             messages: BTreeMap::new(),
         };
         (0..relay_count).for_each(|relay| network.start_relay(relay));

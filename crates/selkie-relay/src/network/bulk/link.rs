@@ -72,15 +72,19 @@ impl Link {
     }
 
     /// In one round trip, the window at most doubles or halves. It grows only while half of it is in use.
-    pub fn handle_acknowledgement(&mut self, uptime: Duration, sequence: u64, round_trip: Duration) {
+    /// Returns whether the acknowledgement is late, unless it is for no fragment.
+    pub fn handle_acknowledgement(&mut self, uptime: Duration, sequence: u64, round_trip: Duration) -> Option<bool> {
+        let mut is_late = None;
         let max_bytes = self.window_bytes.max(2 * self.flight_bytes).min(MAX_WINDOW_BYTES);
         while let Some((_, byte_count, send_time)) = self.flights.pop_front_if(|flight| flight.0 <= sequence) {
             self.flight_bytes -= byte_count;
             let ratio = (round_trip + TARGET_DELAY).div_duration_f64(uptime - send_time);
+            is_late = Some(ratio < 1.0);
             self.is_starting &= ratio >= 1.0;
             let growth = if self.is_starting { 1.0 } else { (ratio - 1.0).clamp(-0.5, 1.0) };
             let window_bytes = self.window_bytes as f64 + growth * byte_count as f64;
             self.window_bytes = (window_bytes as usize).clamp(MIN_WINDOW_BYTES, max_bytes);
         }
+        is_late
     }
 }

@@ -36,6 +36,9 @@ const MAX_QUEUED_BYTES: usize = 48 << 20;
 const MAX_PLANNED_DELAY: Duration = Duration::from_secs(20);
 /// The request of an older frame has timed out.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(60);
+/// The relay is congested while the last acknowledgements of this many peers are late, for at most this long.
+const MIN_LATE_PEERS: usize = 3;
+const CONGESTION_PERIOD: Duration = Duration::from_secs(1);
 
 /// Where a shard goes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +78,8 @@ pub(crate) struct Bulk {
     queued_bytes: usize,
     last_served: Option<Destination>,
     links: BTreeMap<RelayId, Link>,
+    /// The peers whose last acknowledgement was late, and when it came.
+    late_times: BTreeMap<RelayId, Duration>,
     bytes_per_second: f64,
     budget: TokenBucket,
     /// Whether frames draw on `budget`. They do not while it is full and no shard waits, which saves measuring them.
@@ -85,10 +90,6 @@ pub(crate) struct Bulk {
 
 fn create_bucket(bytes_per_second: f64) -> TokenBucket {
     TokenBucket::new(Rate { per_second: bytes_per_second, burst: bytes_per_second * BURST_DURATION.as_secs_f64() })
-}
-
-fn to_bytes_per_second(capacity: wire::Capacity) -> f64 {
-    f64::from(capacity.fold_traffic_limit().bandwidth_kbit_s) * 125.0
 }
 
 /// With the headers of TLS, TCP and IP.
@@ -105,6 +106,7 @@ impl Bulk {
             queued_bytes: 0,
             last_served: None,
             links: BTreeMap::new(),
+            late_times: BTreeMap::new(),
             bytes_per_second: 0.0,
             budget: create_bucket(1.0),
             is_metering: false,
@@ -118,7 +120,7 @@ impl Bulk {
     /// Follows the relays' bandwidths, and drops the frames that nobody waits for any more.
     pub fn handle_timeout(&mut self, uptime: Duration, directory: &Arc<Directory>, own_limits: OwnLimits) {
         (self.directory, self.lacks_spare_bytes) = (directory.clone(), own_limits.lacks_spare_bytes);
-        let configured = own_limits.capacity.map_or(f64::MAX, to_bytes_per_second);
+        let configured = own_limits.capacity.map_or(f64::MAX, wire::Capacity::compute_byte_rate);
         let bytes_per_second = MAX_UTILIZATION * self.get_bandwidth(self.own_id).min(configured);
         if std::mem::replace(&mut self.bytes_per_second, bytes_per_second) != bytes_per_second {
             self.budget = create_bucket(bytes_per_second);
@@ -130,7 +132,7 @@ impl Bulk {
 
     /// In bytes per second.
     fn get_bandwidth(&self, relay_id: RelayId) -> f64 {
-        to_bytes_per_second(self.directory.get_relay(relay_id).map_or(wire::Capacity::DEFAULT, |it| it.get_own_limit()))
+        self.directory.get_relay(relay_id).map_or(wire::Capacity::DEFAULT, |it| it.get_own_limit()).compute_byte_rate()
     }
 
     fn get_link_rate(&self, peer: RelayId) -> f64 {
@@ -267,7 +269,16 @@ impl Bulk {
 
     /// `round_trip` is that of the pings to `peer`.
     pub fn handle_acknowledgement(&mut self, uptime: Duration, peer: RelayId, sequence: u64, round_trip: Duration) {
-        self.links.entry(peer).and_modify(|link| link.handle_acknowledgement(uptime, sequence, round_trip));
+        let link = self.links.get_mut(&peer);
+        if let Some(is_late) = link.and_then(|link| link.handle_acknowledgement(uptime, sequence, round_trip)) {
+            self.late_times.retain(|&other, time| other != peer && uptime < *time + CONGESTION_PERIOD);
+            self.late_times.extend(is_late.then_some((peer, uptime)));
+        }
+    }
+
+    /// Whether frames queue on the relay's own link, in either direction. That may be slower than declared.
+    pub fn is_congested(&self, uptime: Duration) -> bool {
+        self.late_times.values().filter(|&&time| uptime < time + CONGESTION_PERIOD).count() >= MIN_LATE_PEERS
     }
 
     /// Returns the frame that `fragment` completes, if any.

@@ -141,6 +141,12 @@ impl Proxy {
             purpose: Purpose::from_admit(admit),
         };
         self.check_eligibility(chain, &claim)?;
+        if claim.purpose == Purpose::Transfer && context.bulk.is_congested(context.uptime) {
+            return Err(Rejection::new(
+                RejectionCode::Overloaded,
+                "the relay's link has no room for further transfers",
+            ));
+        }
         if self.members.get(&nullifier).is_some_and(|member| member.admit_hash == claim.admit_hash) {
             return self.admit_member(context, &claim);
         }

@@ -117,6 +117,13 @@ impl Proxy {
     ) -> Result<(), Rejection> {
         let (kind, release_time) = (forward.kind(), Timestamp(forward.release_time_ms));
         self.check_open_requests(id, kind)?;
+        if kind == RequestKind::ShardWrite
+            && let Some(proxy) = chain.get_directory().get_relay(context.id)
+            && let Some(rate) =
+                self.uploaders.record_shard(context.uptime, id, proxy, context.bulk.is_congested(context.uptime))
+        {
+            self.send_frame(context, id, 0, proxy_frame::Body::UploadRate(rate));
+        }
         let is_held = kind == RequestKind::Subscribe && release_time > context.now;
         let path = get_path(context, &forward);
         // A second hop can reach a store that the proxy cannot.

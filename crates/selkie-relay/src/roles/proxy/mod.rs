@@ -14,6 +14,7 @@ mod statistics;
 #[cfg(test)]
 mod tests;
 mod tickets;
+mod uploaders;
 mod view;
 mod watch;
 
@@ -61,6 +62,7 @@ pub(crate) struct Proxy {
     streams: BTreeMap<(RelayId, u64), Stream>,
     held_requests: HeldRequests,
     hop_timeouts: HopTimeouts,
+    uploaders: uploaders::Uploaders,
     quorum_alerts: view::QuorumAlerts,
     mark_alerts: marks::MarkAlerts,
     status: Status,

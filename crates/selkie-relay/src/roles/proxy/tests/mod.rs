@@ -75,6 +75,10 @@ impl Model for Harness {
     fn intercept_action(&mut self, _: usize, action: Action) -> Option<Action> {
         let (id, output) = match action {
             Action::Client(ClientAction::Close(id)) => (id, Output::Closed),
+            Action::Client(ClientAction::Send(
+                _,
+                wire::ProxyFrame { body: Some(proxy_frame::Body::UploadRate(_)), .. },
+            )) => return None,
             Action::Client(ClientAction::Send(id, frame)) => (id, describe_frame(frame)),
             action => return Some(action),
         };
@@ -257,7 +261,10 @@ fn describe_frame(frame: wire::ProxyFrame) -> Output {
         proxy_frame::Body::Keepalive(_) => Output::Keepalive,
         proxy_frame::Body::Alert(_) => Output::Alert,
         proxy_frame::Body::Delayed(_) => Output::Delayed,
-        proxy_frame::Body::Statistics(_) | proxy_frame::Body::Echo(_) | proxy_frame::Body::Stopping(_) => {
+        proxy_frame::Body::UploadRate(_)
+        | proxy_frame::Body::Statistics(_)
+        | proxy_frame::Body::Echo(_)
+        | proxy_frame::Body::Stopping(_) => {
             unreachable!("no test causes this frame")
         }
     }

@@ -5,6 +5,7 @@ mod disks;
 mod entry_store;
 mod forwarding;
 mod lying_peer;
+mod parts;
 mod reservation_floods;
 mod reservations;
 mod restart;
