@@ -1,5 +1,7 @@
 //! The plaintext of simulated messages: a [`MessageKey`], then filler that depends on the key and the length.
 
+use selkie_client::Attachment;
+
 use crate::history::MessageKey;
 
 const KEY_BYTES: usize = 8;
@@ -14,8 +16,11 @@ pub fn encode_payload(key: MessageKey, size: usize) -> Vec<u8> {
     payload
 }
 
-/// Returns the key in `payload`, or [`MessageKey::UNKNOWN`] if the payload was altered or truncated.
+/// Returns the key in `payload`, or [`MessageKey::UNKNOWN`] if the payload was altered or truncated. A file has it as its
+/// thumbnail.
 pub fn decode_payload(payload: &[u8]) -> MessageKey {
+    let attachment = Attachment::from_payload(payload);
+    let payload = attachment.as_ref().map_or(payload, |attachment| &attachment.thumbnail);
     let key = payload.first_chunk().map(|prefix| MessageKey(u64::from_le_bytes(*prefix)));
     key.filter(|key| encode_payload(*key, payload.len()) == payload).unwrap_or(MessageKey::UNKNOWN)
 }

@@ -25,6 +25,7 @@ pub enum Category {
     ForwardedPublish,
     DirectRead,
     OtherRequest,
+    Shard,
     /// Any other frames.
     Sampled,
     OwnLog,

@@ -9,7 +9,7 @@ pub const TAG_FIELD: &str = "Envelope.tag";
 
 /// Fields that follow from the epoch, the placement or the signer's batch. Unrelated messages share their few values by
 /// chance, so the statistical test judges them instead.
-const SKIPPED_FIELDS: [&str; 9] = [
+const SKIPPED_FIELDS: [&str; 10] = [
     "Ballot.epoch",
     "Envelope.epoch",
     "Write.entry_store",
@@ -19,6 +19,7 @@ const SKIPPED_FIELDS: [&str; 9] = [
     "CastVote.vote",
     "CertifiedEnvelope.certificate",
     "VoteRefusal.refusal",
+    "ShardWrite.certificate",
 ];
 
 /// Returns the name and bytes of each scalar in `encoded`, a `message_name`. Integers are little-endian, and have four

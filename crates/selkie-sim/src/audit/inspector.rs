@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use prost::Message;
 use selkie_client::Invite;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
-use selkie_protocol::{Ballot, Epoch, InboxSignature, RelayId, RelayKeys, RequestKind, Tag, open_request};
+use selkie_protocol::{Ballot, Epoch, InboxSignature, PartName, RelayId, RelayKeys, RequestKind, Tag, open_request};
 
 use super::capture::{Content, Entry, SealedPrefix, get_nullifier};
 use super::fields::list_fields;
@@ -13,7 +13,7 @@ use super::push::{MIN_SCATTERING_RELAYS, TokenScanner, inspect_gateway};
 use super::sample::{Arrival, Evidence, Mention, MessageSlot, Sample, Trace};
 use super::scanner::{Hit, Scanner};
 use super::subjects::{Subjects, TagIndex, get_prefix, index_tags};
-use crate::history::{ChannelIndex, MemberIndex, RelayIndex, TimeMs};
+use crate::history::{ChannelIndex, MemberIndex, RelayIndex, TimeMs, get_part_id};
 
 /// A long field is compared in pieces this far apart: one for each coordinate of a proof.
 const PIECE_STRIDE: usize = 48;
@@ -249,7 +249,8 @@ impl Inspection<'_> {
                 let publish: wire::Publish = open_plaintext(keys, &request)?;
                 let plaintext = publish.encode_to_vec();
                 publish.reservation.iter().for_each(|reservation| self.inspect_reservation(reservation));
-                if let Some(slot) = publish.envelope.and_then(|envelope| subjects.find_slot(&envelope.nullifier)) {
+                let nullifier = publish.envelope.map(|it| it.nullifier).or(publish.part.map(|it| it.nullifier));
+                if let Some(slot) = nullifier.and_then(|nullifier| subjects.find_slot(&nullifier)) {
                     self.record_fields(slot, "Publish", &plaintext);
                     let origin_id = self.inspector.publish_proxies.get(request.sealed.first_chunk()?).copied();
                     let mentions = &mut self.get_trace(slot).mentions;
@@ -283,12 +284,31 @@ impl Inspection<'_> {
             RequestKind::Tree => open_plaintext::<wire::GetTree>(keys, &request)?.encode_to_vec(),
             RequestKind::Registry => open_plaintext::<wire::RegistryRequest>(keys, &request)?.encode_to_vec(),
             RequestKind::Pass => open_plaintext::<wire::PassRequest>(keys, &request)?.encode_to_vec(),
-            RequestKind::ShardWrite => open_plaintext::<wire::ShardWrite>(keys, &request)?.encode_to_vec(),
-            RequestKind::ShardRead => open_plaintext::<wire::ShardRead>(keys, &request)?.encode_to_vec(),
+            RequestKind::ShardWrite => {
+                let write: wire::ShardWrite = open_plaintext(keys, &request)?;
+                let (plaintext, proxy) = (write.encode_to_vec(), subjects.find_relay(proxy_id)?);
+                self.record_shard_proxy(&write.part?.name, proxy);
+                if let Some(slot) = subjects.find_slot(&write.nullifier) {
+                    self.record_fields(slot, "ShardWrite", &plaintext);
+                    self.get_trace(slot).mentions.insert(Mention::TransferProxy(proxy));
+                }
+                plaintext
+            }
+            RequestKind::ShardRead => {
+                let read: wire::ShardRead = open_plaintext(keys, &request)?;
+                if self.inspector.direct_reads.contains(request.sealed.first_chunk()?) {
+                    self.record_shard_proxy(&read.name, subjects.find_relay(proxy_id)?);
+                }
+                read.encode_to_vec()
+            }
             RequestKind::Unspecified => return None,
         };
         self.inspect_data(Evidence::Frame, "a request that it decrypted", &[bytes, &plaintext].concat());
         Some(())
+    }
+
+    fn record_shard_proxy(&mut self, name: &[u8], proxy: RelayIndex) {
+        self.sample.shard_proxies.extend(PartName::from_bytes(name).map(|name| (get_part_id(&name), proxy)));
     }
 
     /// A reservation must not identify its message, and its fields are judged like those of the message.
@@ -339,6 +359,8 @@ impl Inspection<'_> {
         for (name, value) in list_fields(message_name, encoded) {
             let hits = self.inspector.binary_scanner.find_hits(&value);
             let pieces = value.chunks(PIECE_STRIDE).take(MAX_PIECES).filter_map(get_prefix).map(u64::from_le_bytes);
+            // Zeros pad the tree of every part.
+            let pieces = Vec::from_iter(pieces.filter(|&piece| piece != 0 || name != "Shard.path"));
             let trace = self.get_trace(slot);
             trace.mentions.extend(list_mentions(&hits));
             trace.values.entry(name).or_default().extend(pieces);

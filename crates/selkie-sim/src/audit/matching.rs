@@ -71,7 +71,7 @@ impl Feature {
     }
 }
 
-const FEATURES: [Feature; 13] = [
+const FEATURES: [Feature; 14] = [
     Feature::new(
         "root",
         Unit::Member,
@@ -95,6 +95,7 @@ const FEATURES: [Feature; 13] = [
     },
     Feature { extract_known: list_proxies, ..Feature::new("coordinator_avoidance", Unit::Message, list_coordinator) },
     Feature::new("coordinator", Unit::Message, list_coordinator),
+    Feature::new("transfer_proxy", Unit::Member, |message| list_mentioned(message, Mention::TransferProxy)),
     Feature::new("slot", Unit::Message, |message| vec![message.slot.message_id.into()]),
     Feature::new("first_slot", Unit::Member, |message| vec![message.slot.message_id.into()]),
     Feature::new("named_relays", Unit::Message, |message| list_mentioned(message, Mention::Relay)),

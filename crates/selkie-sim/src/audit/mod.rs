@@ -14,6 +14,7 @@
 //! - Sealed requests, opened with the relay's key, and their proxies: each relay's first 32,767 publishes and reservations, 2,047 fanout
 //!   or witness requests, 511 reads and 511 registry requests (`Locate` among them), and then a sample. The proxy of a publish is
 //!   known only if its second hop runs on the coordinator's machine.
+//! - The writes and reads of shards that a store gets, up to 16 MiB.
 //! - A sample of each log statement at level `trace`, those of dependencies included.
 //! - The last page of metrics, and the first 4 MiB of each file in the data directory, up to 64 MiB.
 //!
@@ -27,16 +28,18 @@
 //! - `private_inbox_reads`: a store gets a read of an inbox from the reader's proxy, or together with other tags.
 //! - `private_gateway`: a file of the gateway holds any of those values but a handle, or its log holds any.
 //! - `scattered_tokens`: among 20 relays or more, stores mostly pass a message's tokens to one forwarder, or to each other.
+//! - `separate_shard_proxies`: among 20 relays or more, the proxy of a shard's write or direct read stores a shard of that part.
+//! - `separate_shard_pools`: without faults and with enough relays, one stores parts of a file from two epochs.
 //! - `no_sender_beside`: a member's leaf index or address is beside most of its messages, and not beside as many of the
 //!   others of that time and size: in a frame, in a file as the nearest message on one side within 512 bytes, or in the
 //!   coordinator's log within 250 ms. Addresses are tested only on loopback.
-//! - `no_shared_value`: any field of one member's messages and reservations, read by reflection, has eight bytes in common in two
+//! - `no_shared_value`: any field of one member's messages, reservations and shards, read by reflection, has eight bytes in common in two
 //!   epochs.
 //! - `no_personal_root`: a member keeps a root into another epoch, and no other member uses it then.
 //! - `unmatchable`: one feature matches messages across epochs better than size class and time do.
 //!
 //! The features are the root, tag, stores, entry store, attesters, signers, the signers' and the coordinator's overlap
-//! with the member's proxies, coordinator, `message_id`, the first `message_id`, relay ids beside the message, and the clock offset. A
+//! with the member's proxies, coordinator, transfer proxy, `message_id`, the first `message_id`, relay ids beside the message, and the clock offset. A
 //! feature fails if chance gives its result with a probability below 10⁻¹⁰, such as 607 right of 1,000. A weaker bias
 //! passes. Partitions and the 75 s after them are left out, and so are a phone's roots for 75 s after it returns.
 //!
@@ -55,6 +58,7 @@ mod residual;
 mod sample;
 mod scanner;
 mod sender_mentions;
+mod shards;
 mod significance;
 mod subjects;
 mod tap;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::{ChannelIndex, MemberIndex, RelayIndex, TimeMs};
+use crate::history::{ChannelIndex, MemberIndex, PartId, RelayIndex, TimeMs};
 use crate::world::RegionIndex;
 
 /// A sample keeps this many findings of each kind of evidence.
@@ -32,6 +32,8 @@ pub enum Mention {
     Attester(RelayIndex),
     /// The link on which the coordinator got the message, unless that is the proxy's.
     SecondHop(RelayIndex),
+    /// The link on which a store got a shard of the part.
+    TransferProxy(RelayIndex),
 }
 
 impl Mention {
@@ -43,6 +45,7 @@ impl Mention {
         | Self::Proxy(index)
         | Self::EntryStore(index)
         | Self::Attester(index)
+        | Self::TransferProxy(index)
         | Self::SecondHop(index)) = self;
         index
     }
@@ -115,6 +118,8 @@ pub struct Sample {
     pub(super) fanouts: BTreeMap<(u64, ChannelIndex), BTreeSet<(RelayIndex, RegionIndex)>>,
     /// For each captured catch-up request, the followed tags in it.
     pub(super) reads: Vec<BTreeSet<(ChannelIndex, u64)>>,
+    /// The parts of the captured writes and direct reads of shards, each with its proxy.
+    pub(super) shard_proxies: BTreeSet<(PartId, RelayIndex)>,
 }
 
 impl Sample {
@@ -136,6 +141,7 @@ impl Sample {
             other.values.into_iter().for_each(|(field, values)| trace.values.entry(field).or_default().extend(values));
         }
         other.fanouts.into_iter().for_each(|(key, fanouts)| self.fanouts.entry(key).or_default().extend(fanouts));
+        self.shard_proxies.extend(other.shard_proxies);
         self.reads.extend(other.reads);
         self
     }

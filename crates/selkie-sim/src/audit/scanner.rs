@@ -56,6 +56,7 @@ impl Hit {
                 | Mention::Proxy(relay)
                 | Mention::EntryStore(relay)
                 | Mention::Attester(relay)
+                | Mention::TransferProxy(relay)
                 | Mention::SecondHop(relay),
             ) => format!("the id of relay {relay}"),
         }

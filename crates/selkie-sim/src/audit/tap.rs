@@ -66,6 +66,7 @@ impl Source {
             Self::OwnStatement(_) => Category::OwnLog,
             Self::DependencyStatement(_) => Category::DependencyLog,
             Self::Request(RequestKind::Publish) => Category::Publish,
+            Self::Request(RequestKind::ShardWrite | RequestKind::ShardRead) => Category::Shard,
             Self::Request(_) => Category::OtherRequest,
             _ => Category::Sampled,
         }
@@ -77,7 +78,7 @@ impl Source {
             Self::OwnStatement(_) => 4096,
             // Only a decryption would show which are the followed members', and it would distort the relay's CPU time.
             Self::Request(RequestKind::Publish) => 16384,
-            Self::Request(RequestKind::Subscribe) => 1024,
+            Self::Request(RequestKind::Subscribe | RequestKind::ShardWrite | RequestKind::ShardRead) => 1024,
             Self::Request(RequestKind::Read | RequestKind::Registry) => 256,
             Self::DependencyStatement(_) => 4,
             _ => 16,
@@ -88,7 +89,8 @@ impl Source {
 /// Identifies a read on its way to a second hop if `is_to_hop`, and else to its store.
 fn find_read(frame: &wire::PeerFrame, is_to_hop: bool) -> Option<SealedPrefix> {
     let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return None };
-    let is_match = request.kind() == RequestKind::Read && request.next_relay_id.is_some() == is_to_hop;
+    let is_match = matches!(request.kind(), RequestKind::Read | RequestKind::ShardRead)
+        && request.next_relay_id.is_some() == is_to_hop;
     request.sealed.first_chunk().copied().filter(|_| is_match)
 }
 
@@ -114,6 +116,8 @@ struct State {
 enum Link {
     To(RelayId),
     From(RelayId),
+    /// The fragments of shards interleave with the others.
+    BulkFrom(RelayId),
 }
 
 impl State {
@@ -133,7 +137,13 @@ impl State {
 
     /// Returns `frame`, or for a fragment the frame that it completes.
     fn reassemble_frame<'a>(&mut self, link: Link, frame: &'a wire::PeerFrame) -> Option<Cow<'a, wire::PeerFrame>> {
-        let Some(peer_frame::Body::Fragment(fragment)) = &frame.body else { return Some(Cow::Borrowed(frame)) };
+        let (link, fragment) = match (link, &frame.body) {
+            (link, Some(peer_frame::Body::Fragment(fragment))) => (link, fragment),
+            (Link::From(sender), Some(peer_frame::Body::BulkFragment(fragment))) => (Link::BulkFrom(sender), fragment),
+            // Its receiver captures the request, and a reply is sealed to the phone.
+            (_, Some(peer_frame::Body::BulkFragment(_))) => return None,
+            _ => return Some(Cow::Borrowed(frame)),
+        };
         self.reassembler.add_fragment(link, fragment).ok()?.map(Cow::Owned)
     }
 
@@ -222,7 +232,7 @@ impl Tap {
         }
         if request.next_relay_id.is_none() && state.draw_sample(Source::Request(request.kind())) {
             let content = Content::Request { proxy_id: sender.0, request: request.encode_to_vec() };
-            state.append_content(Category::Sampled, content);
+            state.append_content(Source::Request(request.kind()).get_category(), content);
         }
     }
 

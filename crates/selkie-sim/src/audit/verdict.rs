@@ -9,6 +9,7 @@ use super::fields::ROOT_FIELD;
 use super::matching::{MatchingResult, Observation, match_messages};
 use super::sample::{Evidence, Sample, Search};
 use super::sender_mentions::find_sender_mentions;
+use super::shards::judge_shards;
 use super::{ProxyLinks, ResidualLeaks};
 use crate::history::{Event, History, MemberIndex, TimeMs};
 use crate::workload::FaultAction;
@@ -82,7 +83,7 @@ pub fn judge_samples(history: &History) -> Option<(Vec<Event>, PrivacyFigures)> 
             writers.get(&channel).is_some_and(Option::is_some)
         }),
     };
-    Some((searches.map(build_check).into(), figures))
+    Some((searches.into_iter().chain(judge_shards(&sample, history)).map(build_check).collect(), figures))
 }
 
 /// Leaves out the time of partitions, in which each side has its own root and signers and so shows a sender's side.

@@ -9,7 +9,7 @@ use crate::link::Node;
 
 const MIN_REPLICA_COUNT: u32 = 3;
 /// A retry may have to wait for the next epoch's quota, but no longer.
-const RESOLUTION_LIMIT_MS: TimeMs = 90_000;
+pub(super) const RESOLUTION_LIMIT_MS: TimeMs = 90_000;
 
 pub(super) fn check_deliveries(context: &Context, verdict: &mut Verdict) {
     let replica_counts = count_replicas(context);

@@ -10,7 +10,7 @@
 //!   fault is in force.
 //! - `checkpoint_unique` (P1): two signed checkpoints have one height.
 //! - `rate_cap` (P2): more than 20 messages of one member and epoch are delivered over all subscribers, or two in one
-//!   slot, also during a partition.
+//!   slot, also during a partition. Each part of a delivered attachment counts as a message.
 //! - `offender_blocked` (P3): a relay blocks an offender neither by checkpoint nor by evidence within 30 s of the
 //!   offense or the heal.
 //! - `offender_slashed` (P3): no checkpoint slashes the offender in that time.
@@ -23,6 +23,10 @@
 //! - `rejected_not_delivered` (P4): a message is delivered after a final rejection.
 //! - `send_resolved` (P4): an honest send is pending at the end, after 90 s without a fault. If the run
 //!   ends sooner with a pending send, the check is `not tested`.
+//! - `attachment_stored`: a part of a delivered, unexpired attachment has too few shards to decode it on the disks of the
+//!   relays that never lied.
+//! - `attachment_fetched`: an online subscriber does not get the file that was sent, on delivery or again after the last
+//!   fault. A download may stay pending for 90 s after its start and after the last fault.
 //! - `honest_not_slashed`: a member that reused no slot is slashed.
 //! - `removed_cannot_send`: a message is accepted or delivered that was sent after its member was reported removed, or
 //!   while every running relay blocked it.
@@ -45,6 +49,7 @@
 //! - `lie` forges no `slashed`, `nullifier_used` or `no_quorum` refusal, because the checks identify offenders by
 //!   those.
 
+mod attachments;
 mod deadline;
 mod delivery;
 mod outages;
@@ -62,7 +67,7 @@ use outages::Outages;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{self, PrivacyFigures};
-use crate::history::{Event, History, RelayIndex, RelayUsage, TimeMs, Topology};
+use crate::history::{AttachmentRecord, Event, History, MessageKey, RelayIndex, RelayUsage, TimeMs, Topology};
 
 /// A check lists this many violations in full, and counts the rest.
 const MAX_LISTED_VIOLATIONS: usize = 20;
@@ -192,6 +197,7 @@ pub fn check_history(topology: &Topology, history: &mut History) -> Verdict {
     rate_cap::check_rate_cap(&context, &mut verdict);
     removal::check_removals(&context, &mut verdict);
     delivery::check_deliveries(&context, &mut verdict);
+    attachments::check_attachments(&context, &mut verdict);
     soak::check_soak(&context, &mut verdict);
     validity::check_validity(&context, &mut verdict);
     verdict.checks.push(check_relay_exits(&context));
@@ -207,6 +213,7 @@ struct Context<'a> {
     topology: &'a Topology,
     history: &'a History,
     outages: Outages,
+    attachments: BTreeMap<MessageKey, AttachmentRecord<'a>>,
     /// For each relay, the heights whose roots it accepted and when, in order of time.
     accepted_roots: BTreeMap<RelayIndex, Vec<(TimeMs, u64)>>,
 }
@@ -220,7 +227,13 @@ impl<'a> Context<'a> {
             }
         }
         accepted_roots.values_mut().for_each(|roots| roots.sort_unstable());
-        Self { topology, history, outages: Outages::new(topology, history), accepted_roots }
+        Self {
+            topology,
+            history,
+            outages: Outages::new(topology, history),
+            attachments: history.collect_attachments(),
+            accepted_roots,
+        }
     }
 
     /// Returns when `relay` first accepted the root at `height` or a later one.

@@ -1,4 +1,5 @@
 //! P2: no member gets more than 20 messages of one epoch delivered, counted over all its devices and all subscribers.
+//! Each part of an attachment counts as one.
 //!
 //! The network keeps the cap during partitions too, so the check makes no exception for them.
 
@@ -13,7 +14,9 @@ pub(super) fn check_rate_cap(context: &Context, verdict: &mut Verdict) {
     for send in history.sends.iter().filter(|send| send.origin != Origin::Invalid) {
         let runs = history.get_deliveries(send.key).chunk_by(|left, right| left.epoch == right.epoch);
         let member = context.topology.device_pairs.get_member(send.member);
-        delivered.extend(runs.map(|run| (member, run[0].epoch, send.origin, send.key)));
+        delivered.extend(runs.map(|run| (member, run[0].epoch, send.origin, send.key, None)));
+        let parts = context.attachments.get(&send.key).into_iter().flat_map(|attachment| attachment.parts);
+        delivered.extend(parts.map(|part| (member, part.epoch, send.origin, send.key, Some(part.id))));
     }
     delivered.sort_unstable();
     delivered.dedup();

@@ -1,4 +1,4 @@
-//! Reads which messages and checkpoints are in the data directories of stopped relays.
+//! Reads which messages, shards and checkpoints are in the data directories of stopped relays.
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
@@ -6,7 +6,7 @@ use selkie_protocol::Checkpoint;
 use selkie_storage::Storage;
 
 use super::identifier::Identifier;
-use crate::history::{DiskContents, RelayIndex};
+use crate::history::{DiskContents, Event, RelayIndex, get_part_id};
 use crate::testbed::Testbed;
 
 /// Decrypts every stored message of `relays`, so that only an intact copy counts. Also calls `visit_checkpoint` with each
@@ -31,4 +31,20 @@ pub fn scan_disks(
         anyhow::Ok(DiskContents { relay, keys })
     };
     relays.into_par_iter().map(|relay| scan_disk(relay).with_context(|| format!("cannot scan relay {relay}"))).collect()
+}
+
+/// Returns an [`Event::ShardsFound`] for each of `relays`, if the workload has attachments.
+pub fn scan_shards(testbed: &Testbed, relays: &[RelayIndex]) -> Result<Vec<Event>> {
+    let scan_disk = |&relay: &RelayIndex| {
+        let (directory, mut part_ids) = (testbed.layout.get_relay(relay as usize).data_directory, Vec::new());
+        if directory.exists() {
+            selkie_relay::scan_stored_shards(&Storage::open(&directory)?, |_, name, _| {
+                part_ids.push(get_part_id(&name))
+            })?;
+        }
+        part_ids.sort_unstable();
+        part_ids.dedup();
+        Ok(Event::ShardsFound { relay, part_ids })
+    };
+    relays.par_iter().filter(|_| !testbed.plan.workload.traffic.attachments.is_empty()).map(scan_disk).collect()
 }

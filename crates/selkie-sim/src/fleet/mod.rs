@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-pub use disks::scan_disks;
+pub use disks::{scan_disks, scan_shards};
 use futures_util::future::try_join_all;
 pub use host::Host;
 use selkie_devnet::RelayProcess;

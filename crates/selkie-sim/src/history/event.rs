@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{MemberIndex, MessageKey, RelayIndex, TimeMs};
+use super::{AttachmentEvent, MemberIndex, MessageKey, PartId, RelayIndex, TimeMs};
 use crate::audit::Sample;
 use crate::workload::FaultAction;
 
@@ -75,6 +75,10 @@ pub enum Event {
     WakeUpMeasured { byte_count: u32 },
     /// The shares of its class's limits that a relay used in the 10 s before `time_ms`.
     UtilizationSampled { relay: RelayIndex, time_ms: TimeMs, cores: f64, link: f64, disk: f64 },
+    /// Something happened to the file that a message carries.
+    Attachment { key: MessageKey, event: AttachmentEvent },
+    /// The parts of which a relay's disk has an intact shard at the end of a run with attachments.
+    ShardsFound { relay: RelayIndex, part_ids: Vec<PartId> },
 }
 
 /// What an attack did. Floods count here instead of recording each message.

@@ -252,7 +252,13 @@ mod tests {
 
     #[test]
     fn predicted_and_unpredicted_entries_survive_a_file() {
-        let plan_message = |time_ms, sender| PlannedMessage { time_ms, channel: 0, sender: Some(sender), size: 9 };
+        let plan_message = |time_ms, sender| PlannedMessage {
+            time_ms,
+            channel: 0,
+            sender: Some(sender),
+            size: 9,
+            is_attachment: false,
+        };
         let schedule = [plan_message(10, 1), plan_message(20, 3), plan_message(30, 2), plan_message(40, 1)];
         let prediction = Prediction { schedule: &schedule, subscribers: &[vec![1, 2, 3]] };
         let header =

@@ -1,5 +1,6 @@
 //! The record of a run: what clients sent and saw, which faults were injected, and what is on disk at the end.
 
+mod attachment;
 mod event;
 mod external_partition;
 mod file;
@@ -7,6 +8,7 @@ mod recorder;
 
 use std::ops::Range;
 
+pub use attachment::{AttachmentEvent, AttachmentRecord, Fetch, PartId, PartRecord, get_part_id};
 pub use event::{AttackTotals, Event, GeneratorTotals, RelayUsage};
 pub use external_partition::ExternalPartition;
 pub use file::{HistoryFile, HistoryHeader, Prediction};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use selkie_client::{Client, MessageUid};
+use selkie_client::{Client, MessageUid, OutgoingFile};
 use selkie_protocol::Timestamp;
 
 use crate::history::{ChannelIndex, MemberIndex};
@@ -97,5 +97,18 @@ pub(super) fn send_message(
     match testbed.plan.topology.is_contact_chat(chat) {
         true => client.send(&chat.to_string(), payload),
         false => client.send_to(&testbed.keys.derive_invite(chat), payload),
+    }
+}
+
+/// Like [`send_message`], for a file.
+pub(super) fn send_file(
+    testbed: &Testbed,
+    client: &Client,
+    chat: ChannelIndex,
+    file: &OutgoingFile,
+) -> selkie_client::Result<MessageUid> {
+    match testbed.plan.topology.is_contact_chat(chat) {
+        true => client.send_file(&chat.to_string(), file),
+        false => client.send_file_to(&testbed.keys.derive_invite(chat), file),
     }
 }

@@ -25,6 +25,7 @@ pub(super) async fn join_network(run: Arc<Run>, member: MemberIndex, time_ms: Ti
     let message = HonestMessage {
         key: MessageKey::new(KeySpace::Member(member), 0),
         member,
+        is_attachment: false,
         channel: testbed.plan.channels.draw_channel(&mut derive_rng(workload.seed, "first message", member.into())),
         size: workload.traffic.payload_bytes[0].0,
         scheduled_ms: run.clock.get_time_ms(),

@@ -1,5 +1,6 @@
 //! Honest members, on the real client library: subscribers and their traffic, suspended phones, new members, and withdrawing ones.
 
+mod attachments;
 mod chats;
 mod joiner;
 mod raw;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+pub use attachments::Attachments;
 pub use raw::{RawMember, RawMessage, build_registration, describe_error};
 use selkie_client::{Client, Error, Message, MessageUid, SendState};
 pub use sleepers::Sleepers;
@@ -23,6 +25,8 @@ use crate::run::Run;
 
 /// How long a simulated app waits before it repeats a call that failed.
 pub const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Files are fetched again this long after the last planned event, which is before the drain first examines the history.
+const REPEAT_DELAY_MS: TimeMs = 2_000;
 
 /// Starts everything that this machine's honest phones do.
 pub fn start_phones(run: &Arc<Run>) -> Result<()> {
@@ -30,6 +34,7 @@ pub fn start_phones(run: &Arc<Run>) -> Result<()> {
     subscribers::start_subscribers(run);
     sleepers::start_sleepers(run);
     run.spawn_task(traffic::send_schedule(run.clone()));
+    run.spawn_task(attachments::repeat_fetches(run.clone(), run.get_plan().get_last_event_ms() + REPEAT_DELAY_MS));
     for &(member, time_ms) in members.withdrawals.iter().filter(|(member, _)| shard.has_phone(*member)) {
         run.spawn_task(withdrawer::withdraw_and_keep_sending(run.clone(), member, time_ms));
     }
@@ -45,7 +50,9 @@ pub fn start_phones(run: &Arc<Run>) -> Result<()> {
 /// Records that the app of `member` has `message`.
 fn record_delivery(run: &Run, member: MemberIndex, message: &Message) {
     let (time_ms, epoch) = (run.clock.get_time_ms(), message.epoch.0 as u32);
-    run.recorder.record_delivery(Delivery { key: decode_payload(&message.payload), member, time_ms, epoch });
+    let key = decode_payload(&message.payload);
+    attachments::record_parts(run, key, message);
+    run.recorder.record_delivery(Delivery { key, member, time_ms, epoch });
 }
 
 /// Repeats `attempt` until it succeeds.
@@ -64,17 +71,23 @@ struct HonestMessage {
     member: MemberIndex,
     channel: ChannelIndex,
     size: u32,
+    is_attachment: bool,
     scheduled_ms: TimeMs,
 }
 
 impl HonestMessage {
     /// Hands the message to `client`, and records it and its outcome.
     async fn send(self, run: &Run, client: &Client) -> Result<()> {
-        let Self { key, member, channel, size, scheduled_ms } = self;
+        let Self { key, member, channel, size, is_attachment, scheduled_ms } = self;
         let send =
             SentMessage { key, member, channel, origin: Origin::Honest, scheduled_ms, outcome: Outcome::Unresolved };
         let handle = run.recorder.record_send(send);
-        let reason = match chats::send_message(&run.testbed, client, channel, &encode_payload(key, size as usize)) {
+        let file = is_attachment.then(|| attachments::create_file(run, key, member, size)).transpose()?;
+        let result = match &file {
+            Some((file, _)) => chats::send_file(&run.testbed, client, channel, file),
+            None => chats::send_message(&run.testbed, client, channel, &encode_payload(key, size as usize)),
+        };
+        let reason = match result {
             Ok(id) => match wait_for_outcome(run, client, key, id).await? {
                 SendState::Rejected { code, .. } => Some(code.name()),
                 SendState::Unconfirmed => anyhow::bail!("the member was removed while its message was unanswered"),

@@ -116,7 +116,9 @@ async fn record_tree_data(run: Arc<Run>) -> Result<()> {
 async fn receive_messages(run: Arc<Run>, member: MemberIndex) -> Result<()> {
     let client = &run.subscribers.phones[&member].client;
     loop {
-        super::record_delivery(&run, member, &client.receive(None).await?);
+        let message = client.receive(None).await?;
+        super::attachments::start_fetch(&run, member, &message);
+        super::record_delivery(&run, member, &message);
     }
 }
 

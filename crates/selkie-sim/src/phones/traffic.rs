@@ -59,7 +59,7 @@ pub(super) async fn send_schedule(run: Arc<Run>) -> Result<()> {
 
 async fn send_scheduled(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex) -> Result<()> {
     let run = tally.0.clone();
-    let PlannedMessage { time_ms: scheduled_ms, channel, size, .. } = run.schedule[index as usize];
+    let PlannedMessage { time_ms: scheduled_ms, channel, size, is_attachment, .. } = run.schedule[index as usize];
     let typing_duration = Duration::from_millis((scheduled_ms - run.clock.get_time_ms()).max(0) as u64);
     let has_later_quota = |phone: &Phone, quota: Quota| {
         quota.remaining > phone.typing_count.load(Ordering::Relaxed) || quota.resets_in < typing_duration
@@ -81,8 +81,14 @@ async fn send_scheduled(tally: Arc<Tally>, index: u32, planned_sender: MemberInd
     let lag_ms = (run.clock.get_time_ms() - scheduled_ms).max(0) as u32;
     tally.edit_totals(|totals| *totals.lag_counts.entry(lag_ms).or_default() += 1);
     drop(tally);
-    let message =
-        HonestMessage { key: MessageKey::new(KeySpace::Schedule, index), member, channel, size, scheduled_ms };
+    let message = HonestMessage {
+        key: MessageKey::new(KeySpace::Schedule, index),
+        member,
+        channel,
+        size,
+        is_attachment,
+        scheduled_ms,
+    };
     message.send(&run, &run.subscribers.phones[&member].client).await
 }
 

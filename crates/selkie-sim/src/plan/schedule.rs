@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt};
+use selkie_protocol::MAX_PART_BYTES;
 
 use super::{Plan, derive_rng, draw_arrivals};
-use crate::history::{ChannelIndex, DevicePairs, MemberIndex, TimeMs};
+use crate::history::{ChannelIndex, DevicePairs, MemberIndex, TimeMs, convert_seconds};
 
 const EPOCH_MS: TimeMs = 60_000;
 const MESSAGES_PER_EPOCH: u8 = 20;
@@ -20,7 +21,9 @@ pub struct PlannedMessage {
     pub channel: ChannelIndex,
     /// `None` if no phone has quota left, so that the message is not offered.
     pub sender: Option<MemberIndex>,
+    /// Of the text or the file.
     pub size: u32,
+    pub is_attachment: bool,
 }
 
 impl Plan {
@@ -32,6 +35,7 @@ impl Plan {
             WeightedIndex::new(traffic.payload_bytes.iter().map(|(_, share)| *share)).expect("a share is positive");
         let mut message_rng = derive_rng(workload.seed, "messages", 0);
         let mut sender_rng = derive_rng(workload.seed, "senders", 0);
+        let mut attachment_rng = derive_rng(workload.seed, "attachments", 0);
         let mut senders = SenderPool::new(self, start_unix_ms as TimeMs % EPOCH_MS);
         let mut schedule = Vec::new();
         for (index, phase) in traffic.phases.iter().enumerate() {
@@ -39,13 +43,24 @@ impl Plan {
             let arrival_rng = derive_rng(workload.seed, "arrivals", index as u64);
             for time_ms in draw_arrivals(arrival_rng, phase.messages_per_s, phase.at_s..end_s) {
                 let channel = self.chats.draw_channel(&mut message_rng);
-                let size = traffic.payload_bytes[message_rng.sample(&sizes)].0;
+                let text_size = traffic.payload_bytes[message_rng.sample(&sizes)].0;
+                let file_size = draw_file_size(&traffic.attachments, &mut attachment_rng);
+                let id_count = 1 + file_size.map_or(0, |size| size.div_ceil(MAX_PART_BYTES as u32)) as u8;
                 let (subscribers, is_private) = (self.list_online_subscribers(channel), self.is_private(channel));
-                let sender = senders.take_sender(time_ms, subscribers, is_private, &mut sender_rng);
-                schedule.push(PlannedMessage { time_ms, channel, sender, size });
+                let sender = senders.take_sender(time_ms, subscribers, is_private, id_count, &mut sender_rng);
+                let (size, is_attachment) = (file_size.unwrap_or(text_size), file_size.is_some());
+                schedule.push(PlannedMessage { time_ms, channel, sender, size, is_attachment });
             }
         }
         schedule
+    }
+
+    /// Returns when the last phone returns and the last fault is undone, or the measured time ends if that is later.
+    pub fn get_last_event_ms(&self) -> TimeMs {
+        let fault_ends =
+            self.workload.faults.iter().filter_map(|fault| Some(convert_seconds(fault.at_s + fault.for_s?)));
+        let returns = self.members.absences.iter().map(|absence| self.get_return_ms(absence));
+        fault_ends.chain(returns).fold(self.get_duration_ms(), TimeMs::max)
     }
 
     /// Returns whether only its subscribers send the scheduled messages of `channel`. Others could not wake its phones.
@@ -82,6 +97,15 @@ impl Plan {
     }
 }
 
+/// Returns `None` for a text.
+fn draw_file_size(attachments: &[(u32, f64)], rng: &mut impl Rng) -> Option<u32> {
+    let mut rest: f64 = rng.random();
+    attachments.iter().find_map(|&(size, share)| {
+        rest -= share;
+        (rest < 0.0).then_some(size)
+    })
+}
+
 /// Tracks which phones are online and have quota left.
 struct SenderPool {
     epoch_offset_ms: TimeMs,
@@ -109,19 +133,20 @@ impl SenderPool {
         Self { epoch_offset_ms, epoch: -1, device_pairs, used_counts, absence_counts, changes, candidates: Vec::new() }
     }
 
-    /// Spends the quota of one of `subscribers`, or else of any phone unless the chat `is_private`.
+    /// Spends `id_count` ids of one of `subscribers`, or else of any phone unless the chat `is_private`.
     fn take_sender(
         &mut self,
         time_ms: TimeMs,
         subscribers: &[MemberIndex],
         is_private: bool,
+        id_count: u8,
         rng: &mut impl Rng,
     ) -> Option<MemberIndex> {
         self.advance_time(time_ms);
         let (before, after) = subscribers.split_at(rng.random_range(0..subscribers.len().max(1) as u32) as usize);
         let subscriber = after.iter().chain(before).copied().find(|member| self.is_available(*member));
         let sender = if is_private { subscriber } else { subscriber.or_else(|| self.draw_candidate(rng)) }?;
-        self.used_counts[self.device_pairs.get_member(sender) as usize] += 1;
+        self.used_counts[self.device_pairs.get_member(sender) as usize] += id_count;
         Some(sender)
     }
 

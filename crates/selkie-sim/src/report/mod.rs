@@ -4,6 +4,7 @@
 //! For a prepared message, proving counts only beyond the 2 s since `prepare`. Percentiles are exact.
 
 mod absences;
+mod attachments;
 mod cut_off;
 mod generators;
 mod html;
@@ -20,6 +21,7 @@ mod wake_ups;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
+pub use attachments::AttachmentFigures;
 pub use cut_off::CutOffDeliveries;
 pub use generators::{Generator, GeneratorFigures};
 pub use html::render_html;
@@ -67,6 +69,8 @@ pub struct Report {
     pub return_bytes: Percentiles,
     #[serde(flatten)]
     pub wake_ups: WakeUpFigures,
+    #[serde(flatten)]
+    pub attachments: AttachmentFigures,
     /// The tree answers that a subscriber received in an epoch, if any, without its first download during the setup.
     #[serde(default)]
     pub tree_bytes_per_epoch: Percentiles,
@@ -150,6 +154,7 @@ impl Report {
                 _ => None,
             }),
             wake_ups: WakeUpFigures::new(history, topology),
+            attachments: AttachmentFigures::new(history, topology),
             tree_bytes_per_epoch: measure_tree_data(history),
             faults: collect_faults(history),
             privacy: verdict.privacy,

@@ -68,6 +68,9 @@ impl fmt::Display for Report {
         for (name, percentiles) in self.list_latencies() {
             writeln!(formatter, "{name:<24}{percentiles}")?;
         }
+        for (size, percentiles) in &self.attachments.attachment_ms {
+            writeln!(formatter, "{:<24}{percentiles}", format!("file of {size} B"))?;
+        }
         write!(formatter, "{}", traffic.generators)?;
         if traffic.delivery_ms.count > 0 {
             let (second, p99) = (traffic.worst_second, traffic.worst_second_p99_ms);

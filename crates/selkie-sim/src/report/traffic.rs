@@ -187,7 +187,10 @@ impl TrafficFigures {
         let (absences, deferrals) = (Absences::new(history), collect_deferrals(history));
         let (mut figures, mut tallies) = (Self::default(), Tallies::new(workload));
         let (mut unprepared, mut generators) = (Tally::default(), GeneratorTally::new(history));
-        for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
+        let attachments = history.collect_attachments();
+        for send in
+            history.sends.iter().filter(|send| send.origin == Origin::Honest && !attachments.contains_key(&send.key))
+        {
             let deliveries = history.get_deliveries(send.key);
             figures.deliveries += deliveries.len() as u64;
             let live = deliveries.iter().filter(|delivery| {

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::RunClock;
 use crate::fleet::Fleet;
 use crate::history::{Event, Recorder, TimeMs};
-use crate::phones::{Sleepers, Subscribers};
+use crate::phones::{Attachments, Sleepers, Subscribers};
 use crate::plan::{Plan, PlannedMessage};
 use crate::probes::Observations;
 use crate::testbed::Testbed;
@@ -24,6 +24,7 @@ pub struct Run {
     pub fleet: Fleet,
     pub subscribers: Subscribers,
     pub sleepers: Sleepers,
+    pub attachments: Attachments,
     pub schedule: Vec<PlannedMessage>,
     pub observations: Observations,
     pub(super) errors: mpsc::Sender<Error>,

@@ -7,20 +7,12 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::{Run, RunOptions};
-use crate::history::{History, MAX_TRANSIT_MS, TimeMs, convert_seconds};
-use crate::plan::Plan;
+use crate::history::{History, MAX_TRANSIT_MS, TimeMs};
 use crate::{check, phones};
 
 /// The history is first examined this long after the last planned event, so that late duplicates are in it.
 const MIN_DRAIN_MS: TimeMs = 3_000;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-
-/// Returns when the last phone returns and the last fault is undone, or the measured time ends if that is later.
-fn get_last_event_ms(plan: &Plan) -> TimeMs {
-    let fault_ends = plan.workload.faults.iter().filter_map(|fault| Some(convert_seconds(fault.at_s + fault.for_s?)));
-    let returns = plan.members.absences.iter().map(|absence| plan.get_return_ms(absence));
-    fault_ends.chain(returns).fold(plan.get_duration_ms(), TimeMs::max)
-}
 
 /// Waits for the end of the drain, and returns the history up to then.
 pub(super) async fn drain_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
@@ -35,7 +27,7 @@ pub(super) async fn drain_run(run: &Arc<Run>, options: &RunOptions) -> Result<Hi
 }
 
 async fn wait_until_drained(run: &Arc<Run>, options: &RunOptions) -> Result<()> {
-    let last_event_ms = get_last_event_ms(run.get_plan());
+    let last_event_ms = run.get_plan().get_last_event_ms();
     let end_ms = last_event_ms + options.drain.as_millis() as TimeMs;
     if options.split.is_some() {
         // No machine can tell alone that nothing is due, and all must stop together.

@@ -59,6 +59,7 @@ async fn set_up_and_drive(testbed: Arc<Testbed>, options: &RunOptions) -> Result
         schedule: testbed.plan.build_schedule(start_time.0),
         clock: RunClock::new(start_time),
         recorder: Recorder::default(),
+        attachments: Default::default(),
         cancellation: Default::default(),
         min_end_ms: 0.into(),
         testbed,
@@ -106,14 +107,15 @@ async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
     let (scanned_run, relays) = (run.clone(), list_remaining_disks(run, &history));
     eprintln!("reading {} disks", relays.len());
     // Probes see only a relay's newest checkpoint, so they miss one that is published together with the next.
-    let (sender, unseen_checkpoints) = std::sync::mpsc::channel();
+    let (sender, scanned_events) = std::sync::mpsc::channel();
     let scan_disks = move || {
+        _ = sender.send(fleet::scan_shards(&scanned_run.testbed, &relays)?);
         fleet::scan_disks(&scanned_run.testbed, relays, |checkpoint| {
-            _ = sender.send(probes::observe_checkpoint(&scanned_run, checkpoint));
+            _ = sender.send(Vec::from_iter(probes::observe_checkpoint(&scanned_run, checkpoint)));
         })
     };
     history.disks = tokio::task::spawn_blocking(scan_disks).await??;
-    history.events.extend(unseen_checkpoints.into_iter().flatten());
+    history.events.extend(scanned_events.into_iter().flatten());
     history.events.push(Event::AuditSample(Box::new(audit.collect_sample(metrics).await?)));
     Ok(history)
 }

@@ -147,6 +147,8 @@ pub struct MemberSpec {
 pub struct TrafficSpec {
     /// Pairs of a size from 8 to 65,536 and its share of the messages. By default every message has 200 bytes.
     pub payload_bytes: Vec<(u32, f64)>,
+    /// Pairs of a file's size and its share of the messages, beside which the texts share the rest.
+    pub attachments: Vec<(u32, f64)>,
     /// The phones that run the real prover. The others use the setup trapdoor, whose proofs cost relays the same.
     pub real_provers: u32,
     /// The share of the messages whose app calls `prepare` 2 s before it sends. The default is 1.
@@ -160,6 +162,7 @@ impl Default for TrafficSpec {
     fn default() -> Self {
         Self {
             payload_bytes: vec![(200, 1.0)],
+            attachments: Vec::new(),
             real_provers: 0,
             prepared_share: 1.0,
             phases: Vec::new(),

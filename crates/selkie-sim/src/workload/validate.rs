@@ -123,6 +123,15 @@ impl Workload {
             check_range("a share in traffic.payload_bytes", share, SHARES)?;
         }
         ensure!(traffic.payload_bytes.iter().any(|entry| entry.1 > 0.0), "traffic.payload_bytes has no positive share");
+        for &(size, share) in &traffic.attachments {
+            check_range("a size in traffic.attachments", size, 8..=selkie_client::MAX_ATTACHMENT_BYTES as u32)?;
+            check_range("a share in traffic.attachments", share, SHARES)?;
+        }
+        check_range(
+            "the sum of the shares in traffic.attachments",
+            traffic.attachments.iter().map(|entry| entry.1).sum(),
+            SHARES,
+        )?;
         check_range("traffic.prepared_share", traffic.prepared_share, SHARES)?;
         let mut previous_at_s = 0.0;
         for (index, phase) in traffic.phases.iter().enumerate() {

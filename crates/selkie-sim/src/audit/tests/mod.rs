@@ -5,6 +5,7 @@ mod model;
 mod printing;
 mod push;
 mod requests;
+mod shards;
 mod tap;
 
 use std::collections::BTreeMap;

@@ -1,5 +1,6 @@
 //! Each test plants one fault in a history that keeps every promise, and expects exactly the checks that cover it.
 
+mod attachments;
 mod deadlines;
 mod messages;
 

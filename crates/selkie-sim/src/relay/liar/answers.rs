@@ -6,9 +6,15 @@ use selkie_protocol::wire::{self, fanout_message, reply, store_message, store_re
 use selkie_protocol::{InboxSignature, RelayKeys, RequestKind, TagPrefix, open_request};
 
 use super::proxy::forge_refusal;
+use super::shards::ShardLiar;
 
 /// Answers half of the messages without asking a validator or a store, and every read with an empty listing.
-pub(super) fn forge_stream_reply(keys: &RelayKeys, open: &wire::StreamOpen, rng: &mut impl CryptoRng) -> Option<Body> {
+pub(super) fn forge_stream_reply(
+    keys: &RelayKeys,
+    open: &wire::StreamOpen,
+    shard_liar: &mut ShardLiar,
+    rng: &mut impl CryptoRng,
+) -> Option<Body> {
     let (body, mut sealer) = match open.kind() {
         RequestKind::Publish if rng.random() => {
             let (_, sealer) = open_request::<wire::Publish>(keys, open.kind(), &open.sealed, rng).ok()?;
@@ -20,7 +26,7 @@ pub(super) fn forge_stream_reply(keys: &RelayKeys, open: &wire::StreamOpen, rng:
             let complete = claim_completeness(read.decode_queries(keys.relay_id()).ok()?.len());
             (reply::Body::Listing(wire::Listing { complete, ..Default::default() }), sealer)
         }
-        _ => return None,
+        _ => shard_liar.forge_reply(keys, open, rng)?,
     };
     let reply = wire::SealedReply { ciphertext: sealer.seal_reply(body), is_last: true, ..Default::default() };
     Some(Body::StreamReply(wire::StreamReply {

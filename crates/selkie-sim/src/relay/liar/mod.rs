@@ -1,9 +1,10 @@
 //! The `lie` fault. The relay votes for everything, hides its records from a merge, signs receipts without storing,
-//! pushes uncertified messages, lists nothing, forges verdicts as a coordinator, and falsifies frames as a proxy.
+//! pushes uncertified messages, lists nothing, alters shards, forges verdicts as a coordinator, and falsifies frames as a proxy.
 //! Those scripted lies need valid signatures or knowledge of a role. The `tamperer` module has the general ones.
 
 mod answers;
 mod proxy;
+mod shards;
 mod tamperer;
 
 use std::collections::{BTreeMap, HashMap};
@@ -20,6 +21,7 @@ use selkie_protocol::{
     sign_vote,
 };
 use selkie_relay::{Action, ClientAction, Event};
+use shards::ShardLiar;
 pub use tamperer::TamperSettings;
 use tamperer::Tamperer;
 
@@ -44,6 +46,7 @@ pub struct Liar {
     fanouts: BTreeMap<Epoch, HashMap<TagPrefix, Vec<RelayId>>>,
     rng: ChaCha8Rng,
     has_scripted_lies: bool,
+    shard_liar: ShardLiar,
     tamperer: Tamperer,
 }
 
@@ -57,7 +60,16 @@ impl Liar {
     pub fn new(network: Arc<Network>, keys: Arc<RelayKeys>, settings: TamperSettings) -> Self {
         let (directory, rng) = (network.genesis.clone(), ChaCha8Rng::seed_from_u64(keys.relay_id().0.into()));
         let tamperer = Tamperer::new(keys.clone(), settings);
-        Self { network, keys, directory, fanouts: BTreeMap::new(), rng, has_scripted_lies: false, tamperer }
+        Self {
+            network,
+            keys,
+            directory,
+            fanouts: BTreeMap::new(),
+            rng,
+            has_scripted_lies: false,
+            shard_liar: ShardLiar::new(),
+            tamperer,
+        }
     }
 
     /// Tells the liar whether its relay leads the registry.
@@ -87,6 +99,7 @@ impl Liar {
         actions: &mut Vec<Action>,
     ) -> Option<Event> {
         self.advance_time(uptime, mode, actions);
+        let event = self.shard_liar.reassemble_event(event, actions)?;
         let mut event = self.answer_event(event, actions)?;
         self.tamperer.intercept_event(&mut event, actions);
         Some(event)
@@ -131,9 +144,10 @@ impl Liar {
                 body: Some(validation_message::Body::VoteRequest(request)),
             }) => self.forge_vote(sender, request),
             Body::Write(write) => self.forge_receipt(sender, write),
-            Body::StreamOpen(open) => {
-                Some(vec![(sender, answers::forge_stream_reply(&self.keys, open, &mut self.rng)?)])
-            }
+            Body::StreamOpen(open) => Some(vec![(
+                sender,
+                answers::forge_stream_reply(&self.keys, open, &mut self.shard_liar, &mut self.rng)?,
+            )]),
             Body::Store(message) => Some(vec![(sender, answers::forge_listing(message.body.as_ref()?)?)]),
             _ => None,
         }
