@@ -93,9 +93,9 @@ fn measure_load(seed: u64, links: Links, load_factor: usize) -> (u128, usize, us
     (compute_p99(&network.take_latencies().concat()), mbit_s, extra_s)
 }
 
-/// `ATTACHMENT_SEEDS` sets the number of seeds, each of which takes 10 s.
+/// `FILE_LOAD_SEEDS` sets the number of seeds, each of which takes 10 s.
 fn check_p99(links: Links, load_factors: &[usize]) {
-    let seeds = std::env::var("ATTACHMENT_SEEDS").map_or(1, |count| count.parse::<u64>().unwrap());
+    let seeds = std::env::var("FILE_LOAD_SEEDS").map_or(1, |count| count.parse::<u64>().unwrap());
     let measure_seed =
         |seed| load_factors.par_iter().map(|&factor| measure_load(seed, links, factor)).collect::<Vec<_>>();
     let results: Vec<_> = (1..=seeds).into_par_iter().map(measure_seed).collect();

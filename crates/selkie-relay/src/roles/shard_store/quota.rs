@@ -8,9 +8,9 @@ use std::time::Duration;
 use selkie_protocol::{EPOCH_DURATION, Epoch, MAX_PART_BYTES, PartLayout, Rejection, RejectionCode, Timestamp};
 use selkie_storage::{Storage, StorageError};
 
-/// Shards and all other files together stay below this share of the disk. The messages' own bucket is empty at it. However
-/// fast messages then grow, shards expire in time for the total to stay under 97%.
-const MAX_TOTAL_SHARE: f64 = 0.7;
+/// Shards and all other files together stay below this share of the disk. However fast messages then grow, shards expire in
+/// time for the total to stay under 15/16, at which the store would refuse them.
+const MAX_TOTAL_SHARE: f64 = 0.6;
 /// The share of the spare bytes that the bucket holds. Its drain rate fills the rest in one retention.
 const BURST_SHARE: f64 = 0.2;
 /// The largest part is refused from this pressure on, and the smallest almost from 1.
@@ -117,15 +117,18 @@ mod tests {
             (0..8).flat_map(|tenths| [1, 80, 200].map(|step| (f64::from(tenths) / 10.0, step)))
         {
             let (max_share, _) = run_flood(message_share, surge_step);
-            assert!(max_share < 0.97, "{max_share} from a message_share of {message_share}, surge_step {surge_step}");
+            assert!(
+                max_share < 15.0 / 16.0,
+                "{max_share} from a message_share of {message_share}, surge_step {surge_step}"
+            );
         }
     }
 
     #[test]
     fn flood_gets_the_spare_disk_and_loses_its_large_parts_first() {
         let (max_share, [small_count, large_count]) = run_flood(0.2, u64::MAX);
-        assert!((0.6..=0.7).contains(&max_share), "{max_share}");
+        assert!((0.5..=0.6).contains(&max_share), "{max_share}");
         assert!(small_count == 48_000 && (5000..24_000).contains(&large_count), "{small_count}, {large_count}");
-        assert_eq!(run_flood(0.7, u64::MAX).1, [0, 0]);
+        assert_eq!(run_flood(0.6, u64::MAX).1, [0, 0]);
     }
 }

@@ -187,7 +187,7 @@ fn damaged_index_is_rebuilt_and_only_the_damaged_shard_is_missing() {
 fn full_disk_refuses_large_parts_then_small_ones_and_no_text_even_after_a_restart() {
     let mut cluster = start_cluster(Vec::new());
     let store_id = cluster.list_relays()[0];
-    cluster.disk_budget_bytes = 5_000_000;
+    cluster.disk_budget_bytes = 6_000_000;
     restart_relay(&mut cluster, store_id);
     let fill_disk = |cluster: &mut Cluster, part_bytes| {
         let mut results = (0..200).map(|_| store_part(cluster, part_bytes));
