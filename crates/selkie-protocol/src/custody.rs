@@ -2,13 +2,17 @@
 //!
 //! A *departure* is a removal, or the handover in a long suspension. A relay that returns does not get those messages back.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::hash::take_prefix;
-use crate::{Directory, Epoch, Group, Hash, RelayInfo, Roster, TagPrefix, hash_parts};
+use crate::{Directory, Epoch, Group, Hash, RelayId, RelayInfo, Roster, TagPrefix, hash_parts};
 
 /// A successor is the best among this many seats. Each group has what variety the roster allows, so more add little.
 const MAX_EXAMINED_SEATS: usize = 128;
+/// The successors of a group repeat after this many epochs. More would spread a repair further, but make any two relays
+/// custodians of the same messages. `journal/successor-sets.md` has the figures.
+const SUCCESSOR_PERIOD: u64 = 16;
 
 /// A relay that keeps the messages of a group in one epoch, has kept them, or will.
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +66,7 @@ impl Directory {
     ///
     /// Departures apply in order of `end_epoch`, then of group index. A successor comes from the first roster without
     /// the departed relay, so later joins move no data. The draw depends on the epoch and group, so one departure
-    /// spreads its repair over all relays.
+    /// spreads its repair over many relays.
     pub fn get_group_custodians<'a>(
         &'a self,
         epoch: Epoch,
@@ -70,6 +74,31 @@ impl Directory {
         current_epoch: Epoch,
     ) -> Vec<&'a Arc<RelayInfo>> {
         self.apply_departures(epoch, group, current_epoch, |_| {}).into_iter().map(|holder| holder.relay).collect()
+    }
+
+    /// Each set of relays that, as of `current_epoch`, holds the messages of a group in some epoch from `first_epoch` on.
+    pub fn list_custodian_sets(&self, first_epoch: Epoch, current_epoch: Epoch) -> BTreeSet<Vec<RelayId>> {
+        let changes = self.list_roster_changes().filter(|&epoch| first_epoch < epoch && epoch <= current_epoch);
+        let bounds = Vec::from_iter([first_epoch].into_iter().chain(changes).chain([current_epoch.next()]));
+        let (mut sets, mut visited) = (BTreeSet::new(), BTreeMap::new());
+        for [start, end] in bounds.array_windows().copied() {
+            for group in self.get_roster(start).into_iter().flat_map(|roster| roster.list_store_groups()) {
+                let describe_member =
+                    |holder: &Holder| (holder.relay.id, holder.end_epoch.filter(|&it| it <= current_epoch));
+                let members = Vec::from_iter(list_members(start, group).iter().map(describe_member));
+                let has_successors = members.iter().any(|(_, end_epoch)| end_epoch.is_some());
+                // Most groups outlast many rosters, and then have the same successors in each.
+                let visited_phases = visited.entry((group.id(), members)).or_insert([false; SUCCESSOR_PERIOD as usize]);
+                for epoch in (start.0..end.0).take(if has_successors { SUCCESSOR_PERIOD as usize } else { 1 }) {
+                    let phase = if has_successors { epoch % SUCCESSOR_PERIOD } else { 0 };
+                    if !std::mem::replace(&mut visited_phases[phase as usize], true) {
+                        let custodians = self.get_group_custodians(Epoch(epoch), group, current_epoch);
+                        sets.insert(custodians.iter().map(|relay| relay.id).collect());
+                    }
+                }
+            }
+        }
+        sets
     }
 
     /// The past, present and future custodians of `group`: its members, then the successor of each published departure.
@@ -113,9 +142,11 @@ impl Directory {
             let Some((end_epoch, index)) = departures.min().filter(|&(end_epoch, _)| end_epoch <= current_epoch) else {
                 return custodians;
             };
-            let seed = [epoch.0, group.id().into(), custodians[index].relay.id.0.into()].map(u64::to_le_bytes);
+            let roster = self.get_roster(end_epoch);
+            let phase = if roster.is_some_and(|it| it.has_seat_table()) { epoch.0 % SUCCESSOR_PERIOD } else { epoch.0 };
+            let seed = [phase, group.id().into(), custodians[index].relay.id.0.into()].map(u64::to_le_bytes);
             let draw = u64::from_le_bytes(take_prefix(&hash_parts("selkie successor v1", &[seed.as_flattened()])));
-            match self.get_roster(end_epoch).and_then(|roster| draw_successor(roster, &custodians, draw)) {
+            match roster.and_then(|roster| draw_successor(roster, &custodians, draw)) {
                 Some(successor) => {
                     custodians[index] = Holder::new(custodians[index].seat_index, successor, end_epoch);
                     visit(custodians[index]);
@@ -128,11 +159,9 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
-
     use super::*;
     use crate::testing::TestNetwork;
-    use crate::{RelayId, wire};
+    use crate::wire;
 
     /// Relay `index` is active from `first_epoch` until `end_epoch`, for each `(index, first_epoch, end_epoch)`.
     fn make_directory(relay_count: usize, changes: &[(usize, u64, Option<u64>)]) -> Directory {
@@ -160,6 +189,21 @@ mod tests {
                 assert!(previous.difference(&custodians).all(|id| !is_active(id)));
                 previous = custodians;
             }
+        }
+    }
+
+    #[test]
+    fn custodian_sets_are_those_of_all_epochs() {
+        let directory = make_directory(30, &[(0, 0, Some(40)), (1, 0, Some(45)), (2, 0, Some(90)), (3, 20, None)]);
+        for (first_epoch, current_epoch) in [(0, 39), (0, 100), (30, 50), (44, 100)] {
+            let mut expected = BTreeSet::new();
+            for epoch in (first_epoch..=current_epoch).map(Epoch) {
+                for group in directory.get_roster(epoch).unwrap().list_store_groups() {
+                    let custodians = directory.get_group_custodians(epoch, group, Epoch(current_epoch));
+                    expected.insert(Vec::from_iter(custodians.iter().map(|relay| relay.id)));
+                }
+            }
+            assert_eq!(directory.list_custodian_sets(Epoch(first_epoch), Epoch(current_epoch)), expected);
         }
     }
 

@@ -1,10 +1,12 @@
 //! What the relays last confirmed, and when: the basis for ending withdrawals and for suspending silent relays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Directory, DomainKind, EPOCH_DURATION, Epoch, RelayId, RelayInfo, Timestamp};
+use parking_lot::Mutex;
+use selkie_protocol::{Directory, DomainKind, EPOCH_DURATION, Epoch, Hash, RelayId, RelayInfo, Timestamp};
 use tokio::time::Instant;
 
 use super::calls::MAX_LAG_HEIGHT;
@@ -47,7 +49,13 @@ pub struct Confirmations {
     connected_time: Option<Instant>,
     /// When its last outage ended, or the present during one. Silence counts only from then, as after a restart.
     outage_end_time: Option<Instant>,
+    /// The last result of [`Self::get_custodian_sets`], with what it depends on.
+    custodian_sets: Mutex<(CustodyKey, Arc<CustodianSets>)>,
 }
+
+type CustodianSets = BTreeSet<Vec<RelayId>>;
+/// A directory's hash, its last departure, and its last roster changes before the retention's start and end.
+type CustodyKey = (Hash, [Option<Epoch>; 3]);
 
 impl Confirmations {
     /// Tracks exactly the relays of `directory`. A new one counts as heard from `now`.
@@ -127,15 +135,14 @@ impl Confirmations {
         };
         let first_retained_epoch = (epoch.start_time() - retention).epoch();
         let leaves_too_few_copies = |relay: &RelayInfo| {
-            let last_epoch =
-                relay.get_open_suspension().map_or(epoch, |it| epoch.min(Epoch(it.first_epoch).previous()));
             let is_other_absent = |other: &RelayInfo| other.id != relay.id && is_absent_custodian(other);
-            let changes = directory.list_roster_changes().filter(|&it| first_retained_epoch < it && it <= last_epoch);
-            let rosters = changes.chain([first_retained_epoch]).filter_map(|it| directory.get_roster(it));
-            let mut groups = rosters.flat_map(|roster| roster.list_store_groups_of(relay.id));
+            let has_other_absent = |ids: &Vec<RelayId>| {
+                ids.iter().filter_map(|&id| directory.get_relay(id)).any(|other| is_other_absent(other))
+            };
             // The first test saves building the past rosters.
             directory.relays().any(|other| is_other_absent(other))
-                && groups.any(|group| group.members().any(|other| is_other_absent(other)))
+                && (self.get_custodian_sets(directory, first_retained_epoch, epoch).iter())
+                    .any(|ids| ids.contains(&relay.id) && has_other_absent(ids))
         };
         let is_lost = |relay: &RelayInfo| {
             is_silent(relay)
@@ -156,6 +163,18 @@ impl Confirmations {
             lost_ids: list_ids(&is_lost),
             returned_ids: list_ids(&has_returned),
         }
+    }
+
+    /// [`Directory::list_custodian_sets`], which takes too long for each heartbeat.
+    fn get_custodian_sets(&self, directory: &Directory, first_epoch: Epoch, epoch: Epoch) -> Arc<CustodianSets> {
+        let find_change = |last_epoch| directory.list_roster_changes().take_while(|&it| it <= last_epoch).last();
+        let key =
+            (*directory.hash(), [directory.find_last_departure(epoch), find_change(first_epoch), find_change(epoch)]);
+        let mut cached = self.custodian_sets.lock();
+        if cached.0 != key {
+            *cached = (key, Arc::new(directory.list_custodian_sets(first_epoch, epoch)));
+        }
+        cached.1.clone()
     }
 
     /// Returns for how long the relay has confirmed, if it does and its chain is near `signed_height`.
@@ -306,8 +325,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a silent store and a silent successor")]
-    fn known_issue_silent_successor_starts_no_early_handover() {
+    fn silent_store_and_silent_successor_are_lost_at_once() {
         let directory = TestNetwork::new(60).edit_directory(|directory| directory.relays[10].end_epoch = Some(5));
         let rosters = [4, 5].map(|epoch| directory.get_roster(Epoch(epoch)).unwrap());
         let find_pair = |group| {

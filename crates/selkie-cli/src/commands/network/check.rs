@@ -70,11 +70,7 @@ pub(super) fn list_stoppable_relays<'a>(
     let get_limit =
         |(group, quorum): (Group, usize)| (Vec::from_iter(group.ids()), MAX_MISSING_COUNT.min(group.size() - quorum));
     let mut limits = Vec::from_iter(input.list_rosters().flat_map(|(_, roster)| list_groups(roster)).map(get_limit));
-    limits.extend(input.list_past_groups().into_iter().map(|(ids, successor_count)| {
-        // Each epoch draws other successors, so any relay of the round can be one. Still, one more member may go down.
-        let missing_count = ids.iter().filter(|id| missing_ids.contains(id)).count();
-        (ids, MAX_MISSING_COUNT.saturating_sub(successor_count).max(missing_count + 1).min(MAX_MISSING_COUNT))
-    }));
+    limits.extend(input.list_custodian_sets().into_iter().map(|ids| (ids, MAX_MISSING_COUNT)));
     limits.push((input.relays.iter().filter(|relay| relay.replica.is_some()).map(|relay| relay.id).collect(), 1));
     let active_ids = Vec::from_iter(input.relays.iter().filter(|relay| !relay.is_inactive).map(|relay| relay.id));
     let max_total_count = (active_ids.len() / MAX_MISSING_DIVISOR).max(MAX_MISSING_COUNT);
@@ -161,23 +157,9 @@ impl CheckInput<'_> {
         (!has_leader).then(|| "the registry has no leader".into())
     }
 
-    /// Lists the groups of stores of the retained rosters before the current one. Each has the members that still hold its
-    /// messages, and the number of those that have a successor.
-    fn list_past_groups(&self) -> BTreeSet<(Vec<RelayId>, usize)> {
-        let retained_epochs = self.first_retained_epoch..=self.epoch;
-        let changes = self.directory.list_roster_changes().filter(|epoch| retained_epochs.contains(epoch));
-        let mut first_epochs = BTreeSet::from_iter(changes.chain([self.first_retained_epoch]));
-        first_epochs.pop_last();
-        let mut groups = BTreeSet::new();
-        for epoch in first_epochs {
-            for group in self.directory.get_roster(epoch).into_iter().flat_map(|roster| roster.list_store_groups()) {
-                let custodians = self.directory.get_group_custodians(epoch, group, self.epoch);
-                let ids = Vec::from_iter(custodians.iter().map(|relay| relay.id).filter(|&id| group.contains(id)));
-                let successor_count = group.size() - ids.len();
-                groups.insert((ids, successor_count));
-            }
-        }
-        groups
+    /// Lists each set of relays that holds the messages of one group in a retained epoch.
+    fn list_custodian_sets(&self) -> BTreeSet<Vec<RelayId>> {
+        self.directory.list_custodian_sets(self.first_retained_epoch, self.epoch)
     }
 
     /// Lists the current roster and each published one, with its first epoch.
@@ -231,8 +213,7 @@ impl<'a> Check<'a> {
         }
         let mut crowded_ids = BTreeSet::<RelayId>::new();
         let groups = self.input.list_rosters().flat_map(|(_, roster)| list_groups(roster));
-        let past_groups = self.input.list_past_groups().into_iter().map(|(member_ids, _)| member_ids);
-        for member_ids in groups.map(|(group, _)| Vec::from_iter(group.ids())).chain(past_groups) {
+        for member_ids in groups.map(|(group, _)| Vec::from_iter(group.ids())).chain(self.input.list_custodian_sets()) {
             let ids = Vec::from_iter(absent_relays.iter().map(|relay| relay.id).filter(|id| member_ids.contains(id)));
             crowded_ids.extend(ids.iter().filter(|_| ids.len() >= MAX_MISSING_COUNT));
         }
@@ -511,8 +492,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "custodians of one group")]
-    fn known_issue_round_stops_three_custodians_after_several_departures() {
+    fn round_stops_at_most_two_custodians_after_several_departures() {
         let mut fixture = Fixture::new(60);
         fixture.remove_relays(15);
         let stopped_count = fixture.count_stopped_custodians();
