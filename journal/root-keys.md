@@ -49,7 +49,7 @@ the root key signs a delegate with `controls_registry`, so that it never has to 
 ## Limits
 
 - On a network of 0.3.0, whoever publishes a successor first wins. Nothing can tell the operator from a thief there.
-- A phone that has seen no commitment, and then follows a thief's own rotation, keeps that chain's revocation time in its home. It needs a new home.
+- A phone that has seen no commitment, and then follows a thief's own rotation, needs the operator's network file.
 - A relay knows a rotation from its chain or its network file. A wiped one with an old file follows whoever it meets first, until it meets the real chain.
 
 **Tests:** `key_list::tests`, `state::tests::keys`, `replica::tests::keys`, `relays_that_have_seen_a_rotation_refuse_the_former_root_key_and_win_back_one_that_was_offline`,

@@ -170,13 +170,26 @@ pub struct ClientCore {
     history_epoch: Option<Epoch>,
 }
 
+/// Removes what the home has stored of the chain with `directory`, which the file of `network` overrides.
+fn forget_chain(store: &Store, network: &Network, directory: &Directory) -> Result<()> {
+    if directory.keys().roots().conflicts_with(network.keys.roots()) {
+        store.forget_restore_times()?;
+    }
+    store.remove_cached(CacheKey::View)
+}
+
 impl ClientCore {
     /// Creates a phone that goes online as soon as it has an identity and something to do.
     pub fn new(store: Store, environment: Environment, seed: [u8; 32], now: Timestamp) -> Result<Self> {
         let genesis = &environment.network.genesis;
-        let cached_view =
-            store.load_cached(CacheKey::View)?.and_then(|view| NetworkView::verify(&environment, &view, genesis).ok());
-        let directory = cached_view.map_or_else(|| genesis.clone(), |view| view.directory);
+        let cached_view = store.load_cached::<wire::View>(CacheKey::View)?;
+        let verified_view = cached_view.as_ref().and_then(|view| NetworkView::verify(&environment, view, genesis).ok());
+        if let Some(view) = cached_view.filter(|_| verified_view.is_none())
+            && let Ok(directory) = Directory::decode(&environment.network, view.directory)
+        {
+            forget_chain(&store, &environment.network, &directory)?;
+        }
+        let directory = verified_view.map_or_else(|| genesis.clone(), |view| view.directory);
         let context = Context {
             clock_offset: store.load_clock_offset()?,
             environment,
@@ -366,8 +379,8 @@ impl ClientCore {
         {
             self.go_offline();
             self.registry_calls.restart(&mut self.context);
-            self.directory = network.genesis.clone();
-            if let Err(error) = self.context.store.remove_cached(CacheKey::View) {
+            let directory = std::mem::replace(&mut self.directory, network.genesis.clone());
+            if let Err(error) = forget_chain(&self.context.store, &network, &directory) {
                 self.handle_failure(error);
             }
         }

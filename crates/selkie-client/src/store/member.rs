@@ -148,6 +148,13 @@ impl Store {
         })
     }
 
+    /// Forgets the restore times of a chain that a thief of the root key has signed, which can exceed every valid one.
+    pub(crate) fn forget_restore_times(&self) -> Result<()> {
+        let sql =
+            "UPDATE member SET included_height = included_height * 0, restore_time_ms = 0, refund_restore_time_ms = 0";
+        self.execute(sql, []).map(drop)
+    }
+
     /// Returns the restore time of the last chain that has reported the member as refunded.
     pub(crate) fn load_refund_restore_time(&self) -> Result<Timestamp> {
         self.query_value("SELECT refund_restore_time_ms FROM member", []).map(Timestamp)

@@ -64,3 +64,26 @@ fn phone_that_was_offline_follows_a_rotation_and_then_refuses_the_former_root_ke
     world.run_for(Duration::from_secs(30));
     assert!(world.list_accepted(&[id]).is_empty());
 }
+
+#[test]
+fn network_file_wins_back_a_phone_that_has_followed_a_thiefs_own_rotations() {
+    let mut world = World::connect(9, 1);
+    let test = &world.relays.test;
+    let [first, second, third] = [7, 8, 9].map(|index| test.derive_root_keys(index));
+    let stolen = test.network.keys.commit_successor(&test.operator_keys, first.public_key()).unwrap();
+    let stolen = stolen.rotate_root(&first, second.public_key(), None).unwrap();
+    let stolen = stolen.rotate_root(&second, third.public_key(), None).unwrap();
+    let [stolen, valid] = [stolen, test.commit_successor()];
+    let network = std::sync::Arc::new(test.network.replace_keys(Some(&valid)).unwrap());
+    for (keys, network) in [(stolen, test.network.clone()), (valid, network)] {
+        world.core.suspend(world.time);
+        let directory = world.relays.test.edit_directory(|directory| directory.keys = Some(keys.to_wire()));
+        (world.relays.chain.restored_directory, world.environment.network) = (Some(directory.into()), network);
+        world.run_for(3 * EPOCH_DURATION);
+        world.restart_phone();
+        expect_acceptance(&mut world);
+    }
+    let call_id = world.core.start_refresh(world.time);
+    world.run_for(Duration::from_secs(10));
+    assert!(matches!(world.core.take_call_result(call_id), Some(Ok(selkie_client::Membership::Active))));
+}

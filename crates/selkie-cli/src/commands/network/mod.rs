@@ -18,7 +18,7 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Create the network file, the operator's key and the issuer's key
+    /// Create the network file, the root key with its successor and a delegate, and the issuer's key
     Create(create::Arguments),
     /// Rebuild the registry from a backup, after the loss of three or more replicas' disks or keys
     Restore(restore::Arguments),
