@@ -1,7 +1,14 @@
 #!/usr/bin/env bash
 # Installs what the bindings' and the gateway's tests and the linters need into target/tools. Needs micromamba, and Debian's JNA.
+# With the argument `phones`, it installs the compilers of build-phone-targets.sh into target/phone-tools instead.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+
+if [[ ${1:-} == phones ]]; then
+    [[ -x target/phone-tools/bin/pip ]] || micromamba create --yes --quiet --prefix "$PWD/target/phone-tools" --channel conda-forge \
+        rust=1.95.0 rust-src=1.95.0 python=3.12 pip
+    exec target/phone-tools/bin/pip install --quiet --root-user-action ignore ziglang==0.17.1
+fi
 
 [[ -f /usr/share/java/jna.jar ]] || { apt-get update -qq && apt-get install -y -qq libjna-java; }
 [[ -x target/tools/bin/ntfy ]] || micromamba create --yes --quiet --prefix "$PWD/target/tools" --channel conda-forge \

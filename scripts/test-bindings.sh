@@ -27,9 +27,9 @@ PYTHONPATH=target/bindings/python timeout 180 python crates/selkie-ffi/tests/exc
 timeout 180 java --enable-native-access=ALL-UNNAMED -classpath "$classpath:$scratch/exchange.jar" \
     -Djna.library.path=target/bindings/kotlin ExchangeKt "$network_file" "$scratch/kotlin"
 wait "$mls_id"
-if command -v swiftc >/dev/null; then
-    timeout 300 scripts/test-swift.sh "$network_file" "$scratch/swift"
+if command -v swiftc >/dev/null || [[ -d target/swift ]]; then
+    timeout 300 scripts/test-swift.sh "$network_file"
     echo "bindings: 3 passed, 0 failed"
 else
-    echo "bindings: 2 passed, 0 failed; Swift is not tested, because swiftc is missing"
+    echo "bindings: 2 passed, 0 failed; Swift is not tested, because swiftc is missing (see install-swift.sh)"
 fi

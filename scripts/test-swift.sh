@@ -1,16 +1,25 @@
 #!/usr/bin/env bash
-# Usage: test-swift.sh NETWORK_FILE SCRATCH_DIRECTORY
-# Compiles target/bindings/swift in Swift 6 mode, and sends and receives on a running network.
+# Usage: test-swift.sh NETWORK_FILE
+# Compiles target/bindings/swift in Swift 6 mode, and sends and receives on a running network. Without swiftc in PATH, it
+# runs in the chroot of install-swift.sh.
 set -euo pipefail
 network_file=$(realpath "$1")
-mkdir -p "$2"
-scratch=$(realpath "$2")
 cd "$(dirname "$0")/.."
 
-bindings=$PWD/target/bindings/swift
-test_source=$PWD/crates/selkie-ffi/tests/Exchange.swift
-options=(-swift-version 6 -parse-as-library -Xcc "-fmodule-map-file=$bindings/SelkieFFI.modulemap")
-cd "$scratch"
-swiftc "${options[@]}" -module-name Selkie -emit-module -emit-library -static "$bindings"/*.swift
-swiftc "${options[@]}" -I . -L . -L "$bindings" -lSelkie -lselkie_ffi -Xlinker -rpath -Xlinker "$bindings" "$test_source" -o exchange
-./exchange "$network_file" "$scratch"
+root='' runner=(env)
+if ! command -v swiftc >/dev/null; then
+    root=$(realpath target/swift)
+    runner=(unshare --mount-proc="$root/proc" chroot "$root" env --unset=TMPDIR)
+fi
+scratch=$(mktemp -d "$root/tmp/selkie-swift.XXXXXX")
+trap 'rm -r "$scratch"' EXIT
+cp target/bindings/swift/* crates/selkie-ffi/tests/Exchange.swift "$(dirname "$network_file")/proving.key" "$scratch"
+cp "$network_file" "$scratch/network.toml"
+
+"${runner[@]}" bash -eus "${scratch#"$root"}" <<'COMMANDS'
+cd "$1"
+options=(-swift-version 6 -parse-as-library -Xcc "-fmodule-map-file=$PWD/SelkieFFI.modulemap")
+swiftc "${options[@]}" -module-name Selkie -emit-module -emit-library -static Selkie.swift Client.swift
+swiftc "${options[@]}" -I . -L . -lSelkie -lselkie_ffi -Xlinker -rpath -Xlinker "$PWD" Exchange.swift -o exchange
+./exchange network.toml "$PWD"
+COMMANDS
