@@ -4,7 +4,8 @@ use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use selkie_client::{Client, HomeOptions, Socks5Proxy};
+use data_encoding::HEXLOWER_PERMISSIVE;
+use selkie_client::{Client, HomeKey, HomeOptions, Socks5Proxy};
 
 use crate::output::print_notice;
 use crate::signals::SignalGuard;
@@ -25,17 +26,28 @@ pub struct SetupArguments {
 pub struct Home {
     /// The directory of `--home`, or the default one if the user has a home directory.
     directory: Option<PathBuf>,
+    key_file: Option<PathBuf>,
     signal_guard: OnceCell<SignalGuard>,
 }
 
 impl Home {
-    pub fn new(directory: Option<PathBuf>) -> Self {
+    pub fn new(directory: Option<PathBuf>, key_file: Option<PathBuf>) -> Self {
         let directory = directory.or_else(|| Some(std::env::home_dir()?.join(DEFAULT_DIRECTORY_NAME)));
-        Self { directory, signal_guard: OnceCell::new() }
+        Self { directory, key_file, signal_guard: OnceCell::new() }
     }
 
     pub fn get_directory(&self) -> Result<&Path> {
         self.directory.as_deref().context("HOME is not set: pass --home DIR")
+    }
+
+    /// Reads the file of `--home-key`.
+    pub fn load_key(&self) -> Result<Option<HomeKey>> {
+        let Some(path) = &self.key_file else { return Ok(None) };
+        let content = fs_err::read(path)?;
+        let decode_hex = |text: String| HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes()).ok();
+        let bytes = selkie_protocol::decode_text(&content).ok().and_then(decode_hex).unwrap_or(content);
+        let key = HomeKey::try_from(&bytes[..]).ok();
+        key.with_context(|| format!("{} must have 32 bytes or 64 hexadecimal digits", path.display())).map(Some)
     }
 
     /// Opens a home that `register` or `identity import` has created.
@@ -54,7 +66,7 @@ impl Home {
     }
 
     fn open_guarded(&self, options: HomeOptions) -> Result<Client> {
-        let directory = self.get_directory()?;
+        let (directory, options) = (self.get_directory()?, HomeOptions { key: self.load_key()?, ..options });
         let client = self.install_signal_guard()?.open_client(|| Client::open_home(directory, &options))?;
         if let Some(report) = client.get_rebuild_report()? {
             print_notice(format_args!(

@@ -38,6 +38,9 @@ struct Cli {
     /// The directory with this member's identity, channels and messages [default: ~/.selkie]
     #[arg(long, global = true, env = "SELKIE_HOME", value_name = "DIR", help_heading = "Global options")]
     home: Option<PathBuf>,
+    /// A file with 32 random bytes or 64 hexadecimal digits, which encrypt the home and its backups from now on
+    #[arg(long, global = true, env = "SELKIE_HOME_KEY_FILE", value_name = "FILE", help_heading = "Global options")]
+    home_key: Option<PathBuf>,
     /// Print each result as one line of JSON
     #[arg(long, global = true, help_heading = "Global options")]
     json: bool,
@@ -86,7 +89,7 @@ enum Command {
     Refund,
     /// Write the keys, channels and messages to FILE. To restore it, copy it into a home as client.sqlite
     Backup {
-        /// The file to write, outside any home. It holds the member's secret, unencrypted
+        /// The file to write, outside any home. It holds the member's secret, which only --home-key encrypts
         file: PathBuf,
     },
     /// Add another device of this member, by an export and an import
@@ -173,7 +176,7 @@ fn run_to_completion(cli: Cli) -> Result<()> {
 }
 
 async fn run_command(cli: Cli) -> Result<()> {
-    let (home, output) = (&Home::new(cli.home), Output { is_json: cli.json });
+    let (home, output) = (&Home::new(cli.home, cli.home_key), Output { is_json: cli.json });
     match cli.command {
         Command::Demo => demo::run_demo().await,
         Command::Devnet(arguments) => devnet::run_devnet(arguments).await,

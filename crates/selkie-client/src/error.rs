@@ -32,6 +32,15 @@ pub enum Error {
     /// database of a home from before 0.4.0.
     #[error("cannot import {}: {detail}", path.display())]
     BackupRefused { path: PathBuf, detail: String },
+    /// The home needs [`HomeOptions::key`](crate::HomeOptions::key). It stays intact.
+    #[error("the home is encrypted, and no key was given")]
+    MissingHomeKey,
+    /// The home stays intact.
+    #[error("the home is encrypted with another key")]
+    WrongHomeKey,
+    /// The bytes are no [`HomeKey`](crate::HomeKey).
+    #[error("the home's key has {length} bytes, expected 32")]
+    InvalidHomeKey { length: usize },
     /// A file of the home directory is inaccessible.
     #[error("cannot access {}: {cause}", path.display())]
     File { path: PathBuf, cause: Arc<io::Error> },

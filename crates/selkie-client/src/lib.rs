@@ -74,7 +74,7 @@ pub use self::core::{
 pub use self::device_link::DeviceLink;
 pub use self::environment::{Clock, DialFuture, Dialer, Environment, SharedCache, SystemClock, TcpDialer};
 pub use self::error::{Error, Result};
-pub use self::home::{find_database, set_lock_wait_hook};
+pub use self::home::{HomeKey, find_database, set_lock_wait_hook};
 pub use self::identity::Identity;
 pub use self::invite::{Invite, MessageUid};
 pub use self::order::{SortKey, Stamp};

@@ -24,6 +24,9 @@ pub enum SelkieError {
     /// The network uses a protocol version that this release lacks. Ask the user to update the app.
     #[error(transparent)]
     UpgradeRequired(Error),
+    /// The home is encrypted, and the key is missing or another one. The home stays intact.
+    #[error(transparent)]
+    WrongKey(Error),
 }
 
 impl From<Error> for SelkieError {
@@ -32,6 +35,7 @@ impl From<Error> for SelkieError {
             Error::QuotaExhausted { .. } => Self::QuotaExhausted(error),
             _ if error.is_retryable() => Self::Unavailable(error),
             Error::UpgradeRequired(_) => Self::UpgradeRequired(error),
+            Error::MissingHomeKey | Error::WrongHomeKey => Self::WrongKey(error),
             Error::Membership(_) => Self::Membership(error),
             Error::NoHome(_)
             | Error::HomeReplaced

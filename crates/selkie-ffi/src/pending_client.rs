@@ -12,6 +12,10 @@ use crate::{Client, Result};
 /// The options of `create`, `open` and `open_offline`.
 #[derive(uniffi::Record)]
 pub struct HomeOptions {
+    /// 32 random bytes that encrypt the home and its backups. The first opening with them converts a plain home, and every
+    /// later one needs them.
+    #[uniffi(default = None)]
+    pub key: Option<Vec<u8>>,
     /// Goes to `set_proxy` before the first connection. Without it, the home's stored proxy stays.
     #[uniffi(default = None)]
     pub proxy: Option<String>,
@@ -43,6 +47,7 @@ impl PendingClient {
     ) -> Result<()> {
         let options = selkie_client::HomeOptions {
             network_file: network_file.map(Into::into),
+            key: options.key.as_deref().map(TryInto::try_into).transpose()?,
             proxy: options.proxy.map(|url| url.parse()).transpose()?,
             is_suspended,
             may_prove,

@@ -13,6 +13,7 @@ import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeoutOrNull
 import selkie.Client
 import selkie.ContactState
+import selkie.HomeOptions
 import selkie.Membership
 import selkie.Message
 import selkie.OutgoingFile
@@ -127,7 +128,7 @@ suspend fun checkOutbox(
 fun main(arguments: Array<String>) =
     runBlocking {
         val (networkFile, directory) = arguments
-        val sender = Client.create("$directory/sender", networkFile)
+        val sender = Client.create("$directory/sender", networkFile, HomeOptions(key = ByteArray(32) { 7 }))
         val receiver = Client.create("$directory/receiver", networkFile)
         sender.register(null)
         receiver.register(null)

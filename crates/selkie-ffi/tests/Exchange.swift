@@ -7,7 +7,8 @@ struct HandlerError: Error {}
 @main @MainActor struct Exchange {
     static func main() async throws {
         let networkFile = CommandLine.arguments[1], directory = CommandLine.arguments[2]
-        let sender = try await Client.create(home: "\(directory)/sender", networkFile: networkFile)
+        let options = HomeOptions(key: Data(repeating: 7, count: 32))
+        let sender = try await Client.create(home: "\(directory)/sender", networkFile: networkFile, options: options)
         let receiver = try await Client.create(home: "\(directory)/receiver", networkFile: networkFile)
         try await sender.register(credential: nil)
         try await receiver.register(credential: nil)

@@ -395,10 +395,21 @@ async def check_cancelled_waits(client: Client, home: str) -> None:
     await client.wait_until_connected()
 
 
+async def check_encrypted_home(home: str, network_file: str) -> None:
+    """Convert a plain home, and expect it to open only with its key."""
+    (await Client.create(home, network_file)).create_channel("private name")
+    options = HomeOptions(key=os.urandom(32))
+    assert (await Client.open(home, options)).list_channels() == ["private name"]
+    results = await asyncio.gather(Client.open(home), Client.open(home, HomeOptions(key=bytes(32))), return_exceptions=True)
+    assert all(isinstance(result, SelkieError.WrongKey) for result in results), results  # type: ignore[attr-defined]
+    assert (await Client.open_offline(home, False, options)).list_channels() == ["private name"]
+
+
 async def exchange_messages(network_file: str, directory: str) -> None:
     """Deliver one message live and one to a phone that was offline."""
     sender = await Client.create(f"{directory}/sender", network_file)
     receiver = await Client.create(f"{directory}/receiver", network_file)
+    await check_encrypted_home(f"{directory}/encrypted", network_file)
     await asyncio.gather(sender.register(None), receiver.register(None))
     assert isinstance(sender.get_status().membership, Membership.ACTIVE)
     receiver.join_channel("friends", f" {sender.create_channel('friends')}\n")

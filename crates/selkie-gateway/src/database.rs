@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use rusqlite::Connection;
+use selkie_sqlcipher as _;
 
 const FORMAT_VERSION: u32 = 1;
 

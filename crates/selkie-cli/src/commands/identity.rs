@@ -36,11 +36,11 @@ pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> 
         Command::Export { file } => {
             let directory = home.get_directory()?;
             let (code, queued_count) = if Client::is_home_read_only(directory) {
-                Client::export_read_only_home(directory)?
+                Client::export_read_only_home_with(directory, home.load_key()?.as_ref())?
             } else {
                 match export_writable_home(home) {
                     Err(error) if error.downcast_ref().is_some_and(|error| has_readable_keys(directory, error)) => {
-                        Client::export_read_only_home(directory).map_err(|_| error)?
+                        Client::export_read_only_home_with(directory, home.load_key()?.as_ref()).map_err(|_| error)?
                     }
                     result => result?,
                 }

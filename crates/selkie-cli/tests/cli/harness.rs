@@ -86,7 +86,8 @@ impl Workspace {
             .current_dir(self.0.path())
             .env("HOME", self.0.path())
             .env("TMPDIR", self.0.path())
-            .env_remove("SELKIE_HOME");
+            .env_remove("SELKIE_HOME")
+            .env_remove("SELKIE_HOME_KEY_FILE");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         command
     }

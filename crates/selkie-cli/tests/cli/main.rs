@@ -6,6 +6,7 @@ mod ceremony;
 mod commands;
 mod contacts;
 mod devices;
+mod encryption;
 mod first_start;
 mod forks;
 mod gateway;

@@ -429,7 +429,8 @@ impl Client {
     }
 
     /// Writes the keys, channels and messages to the file `path`, which must be outside any home. All processes may have
-    /// the home open, and their writes wait. It replaces an existing file only once the copy is complete.
+    /// the home open, and their writes wait. It replaces an existing file only once the copy is complete. The file has the
+    /// home's [key](HomeOptions::key), if any.
     ///
     /// To restore the backup, copy it into a home as `client.sqlite`. The next opening imports and deletes that file.
     pub fn write_backup(&self, path: &Path) -> Result<()> {

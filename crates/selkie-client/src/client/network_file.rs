@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use selkie_protocol::{Network, NetworkError};
 
-use crate::home::Home;
+use crate::home::{Home, HomeKey};
 use crate::proof::read_proving_key;
 use crate::{Error, Result, Store};
 
@@ -15,7 +15,7 @@ const PROVING_KEY_FILE: &str = "proving.key";
 
 /// Copies a network file and its proving key into `home`, unless it may hold a stake in another network. Returns the file
 /// of the same network that it has replaced.
-pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Network>> {
+pub fn install_network(home: &Path, network_file: &Path, key: Option<&HomeKey>) -> Result<Option<Network>> {
     let mut network = Network::load(network_file)?;
     let installed_file = home.join(NETWORK_FILE);
     let previous = match installed_file.exists().then(|| Network::load(&installed_file)) {
@@ -23,7 +23,7 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Networ
         result => result.transpose()?,
     };
     // A restored database has no network file beside it, or a wrong one.
-    let stored_id = Store::read_network_id(home)?;
+    let stored_id = Store::read_network_id(home, key)?;
     // Without a database, the file can be an operator's original.
     if stored_id.is_none() && previous.as_ref().is_some_and(|previous| previous.id != network.id) {
         return Err(Error::WrongNetwork);
@@ -31,7 +31,7 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Networ
     let key_file = network_file.with_file_name("").join(&network.file.proof.proving_key_file);
     let proving_key = read_proving_key(&key_file, &network.proving_key_hash)?;
     if let Some(stored_id) = stored_id.filter(|&stored_id| stored_id != network.id) {
-        Store::open(home, &stored_id)?.change_network(&network.id)?;
+        Store::open_with_key(home, &stored_id, key)?.change_network(&network.id)?;
     }
     // An application may pass its bundled file at every start, which must not bring revoked keys back.
     let get_time = |network: &Network| network.get_revocation_time(&network.genesis);
@@ -100,7 +100,7 @@ mod tests {
     fn network_file_from_before_a_restore_replaces_no_later_one() {
         let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         for (restore_time_ms, expected) in [(Some(5), 5), (None, 5), (Some(6), 6)] {
-            install_network(home.path(), &write_network(source.path(), restore_time_ms)).unwrap();
+            install_network(home.path(), &write_network(source.path(), restore_time_ms), None).unwrap();
             assert_eq!(Network::load(&home.path().join(NETWORK_FILE)).unwrap().file.restore_time_ms, Some(expected));
         }
     }
@@ -117,7 +117,7 @@ mod tests {
             [(&committed, &committed), (&stolen, &committed), (&rotated, &rotated), (&committed, &rotated)]
         {
             std::fs::write(&path, network.replace_keys(Some(keys)).unwrap().to_toml()).unwrap();
-            install_network(home.path(), &path).unwrap();
+            install_network(home.path(), &path, None).unwrap();
             assert_eq!(*Network::load(&home.path().join(NETWORK_FILE)).unwrap().keys, *expected);
         }
     }
@@ -126,7 +126,7 @@ mod tests {
     fn invalid_network_file_in_the_home_is_replaced() {
         let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         std::fs::write(home.path().join(NETWORK_FILE), "typo").unwrap();
-        install_network(home.path(), &write_network(source.path(), None)).unwrap();
+        install_network(home.path(), &write_network(source.path(), None), None).unwrap();
         assert!(Network::load(&home.path().join(NETWORK_FILE)).is_ok());
     }
 

@@ -11,13 +11,15 @@ use super::{Client, DriverGuard, Role, Shared};
 use crate::home::Home;
 use crate::home::claims::Claims;
 use crate::home::ownership::Ownership;
-use crate::{Environment, Error, Result, Socks5Proxy, Store};
+use crate::{Environment, Error, HomeKey, Result, Socks5Proxy, Store};
 
 /// The options of [`Client::open_home`].
 #[derive(Clone, Debug)]
 pub struct HomeOptions {
     /// Sets the home up for this file's network first, as [`Client::create`] does.
     pub network_file: Option<PathBuf>,
+    /// Encrypts the home and its backups. The first opening with it converts a plain home, and every later one needs it.
+    pub key: Option<HomeKey>,
     /// Goes to [`Client::set_proxy`] before the first connection. With `None`, the home's stored proxy stays.
     pub proxy: Option<Socks5Proxy>,
     /// Whether the client starts [suspended](Client::suspend).
@@ -30,7 +32,7 @@ pub struct HomeOptions {
 
 impl Default for HomeOptions {
     fn default() -> Self {
-        Self { network_file: None, proxy: None, is_suspended: false, may_prove: true, keeps_history: true }
+        Self { network_file: None, key: None, proxy: None, is_suspended: false, may_prove: true, keeps_history: true }
     }
 }
 
@@ -59,7 +61,9 @@ impl Client {
 
     /// Like [`Self::create`], [`Self::open`] and [`Self::open_suspended`], with all `options`.
     pub fn open_home(home: &Path, options: &HomeOptions) -> Result<Self> {
-        let previous_network = options.network_file.as_ref().map(|file| install_network(home, file)).transpose()?;
+        let key = options.key.as_ref();
+        let previous_network =
+            options.network_file.as_ref().map(|file| install_network(home, file, key)).transpose()?;
         let network_file = home.join(NETWORK_FILE);
         if !network_file.exists() {
             return Err(Error::NoHome(home.into()));
@@ -69,7 +73,7 @@ impl Client {
         let &HomeOptions { may_prove, keeps_history, .. } = options;
         let environment = Environment { may_prove, keeps_history, ..Environment::load(&network_file)? };
         let network = environment.network.clone();
-        let client = Self::open_without_driver(Some(home), environment)?;
+        let client = Self::open_without_driver(Some(home), environment, key)?;
         client.update_state(|state, now| {
             state.network_file = Some(watcher);
             if let Some(previous) = previous_network.flatten() {
@@ -82,18 +86,18 @@ impl Client {
 
     /// Opens a client that keeps its state in `home`, or in memory, and takes everything else from `environment`.
     pub fn open_with(home: Option<&Path>, environment: Environment) -> Result<Self> {
-        Ok(Self::open_without_driver(home, environment)?.start_driver(Role::Follower))
+        Ok(Self::open_without_driver(home, environment, None)?.start_driver(Role::Follower))
     }
 
     /// Like [`Self::open_with`], but the client starts [suspended](Self::suspend).
     pub fn open_suspended_with(home: Option<&Path>, environment: Environment) -> Result<Self> {
-        Ok(Self::open_without_driver(home, environment)?.start_driver(Role::Suspended))
+        Ok(Self::open_without_driver(home, environment, None)?.start_driver(Role::Suspended))
     }
 
-    fn open_without_driver(home: Option<&Path>, environment: Environment) -> Result<Self> {
+    fn open_without_driver(home: Option<&Path>, environment: Environment, key: Option<&HomeKey>) -> Result<Self> {
         let network_id = &environment.network.id;
         let store = match home {
-            Some(home) => Store::open(home, network_id)?,
+            Some(home) => Store::open_with_key(home, network_id, key)?,
             None => Store::open_in_memory(network_id)?,
         };
         let directory = store.home().cloned();
@@ -113,8 +117,13 @@ impl Client {
     /// Like [`Self::export_identity`], for a `home` that cannot be written, and so cannot be opened. It reads the whole
     /// database into memory. Also returns the number of pending and held messages, which the code does not include.
     pub fn export_read_only_home(home: &Path) -> Result<(String, u64)> {
+        Self::export_read_only_home_with(home, None)
+    }
+
+    /// Like [`Self::export_read_only_home`]. An encrypted home yields only its keys and chats, without read marks or the count.
+    pub fn export_read_only_home_with(home: &Path, key: Option<&HomeKey>) -> Result<(String, u64)> {
         let environment = Environment::load(&home.join(NETWORK_FILE))?;
-        let store = Store::load_snapshot(home, &environment.network.id)?;
+        let store = Store::load_snapshot(home, &environment.network.id, key)?;
         // The copy has no driver, because it must never send.
         let client = Self { shared: Shared::new(environment, store, None, Claims::open(None)?)?, _driver: None };
         Ok((client.export_identity()?, client.count_pending(None)? + client.count_held_messages()?))

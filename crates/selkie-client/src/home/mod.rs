@@ -9,6 +9,7 @@
 //! | `owner.lock`, `claim-KEY.lock` | See [`ownership`] and [`claims`]. |
 
 pub(crate) mod claims;
+mod key;
 mod lock;
 pub(crate) mod ownership;
 
@@ -17,6 +18,8 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+pub use self::key::HomeKey;
+pub(crate) use self::key::is_sealed;
 pub use self::lock::set_lock_wait_hook;
 pub(crate) use self::lock::{defer_lock_wait_hook, wait_for_lock};
 use crate::{Error, Result};
@@ -40,6 +43,7 @@ pub fn find_database(home: &Path) -> Result<Option<PathBuf>> {
 pub(crate) struct Home {
     /// Canonical, so that it depends neither on the working directory nor on the caller's spelling.
     directory: PathBuf,
+    key: Option<HomeKey>,
 }
 
 impl Home {
@@ -52,7 +56,15 @@ impl Home {
 
     pub fn open(directory: &Path) -> Result<Self> {
         let canonical = Path::new(".").join(directory).canonicalize();
-        Ok(Self { directory: canonical.map_err(|error| Error::from_io(directory, error))? })
+        Ok(Self { directory: canonical.map_err(|error| Error::from_io(directory, error))?, key: None })
+    }
+
+    pub fn with_key(self, key: Option<&HomeKey>) -> Self {
+        Self { key: key.cloned(), ..self }
+    }
+
+    pub fn key(&self) -> Option<&HomeKey> {
+        self.key.as_ref()
     }
 
     pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {

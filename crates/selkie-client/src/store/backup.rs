@@ -12,8 +12,9 @@ use selkie_protocol::NetworkId;
 use super::Store;
 use super::database::Database;
 use super::database::connection::{copy_database, open_file};
+use super::database::key_file::open_key_file;
 use super::database::schema::migrate_schema;
-use crate::home::{BACKUP_FILE, Home, KEY_FILE};
+use crate::home::{BACKUP_FILE, Home, HomeKey, KEY_FILE};
 use crate::{Error, Result};
 
 /// Ends the name of [`Home::get_staging_path`].
@@ -41,12 +42,17 @@ impl Store {
     }
 
     /// Copies the content of `home` into memory, and migrates only the copy. It needs no write access.
-    pub(crate) fn load_snapshot(home: &Path, network_id: &NetworkId) -> Result<Self> {
-        let path = Home::open(home)?.find_content()?.ok_or_else(|| Error::NoHome(home.into()))?;
-        let connection = copy_into_memory(&path).or_else(|error| {
-            // Only a writer can roll back the journal of a killed process.
+    pub(crate) fn load_snapshot(directory: &Path, network_id: &NetworkId, key: Option<&HomeKey>) -> Result<Self> {
+        let home = Home::open(directory)?.with_key(key);
+        let path = home.find_content()?.ok_or_else(|| Error::NoHome(directory.into()))?;
+        let connection = open_snapshot_source(&path).and_then(|source| copy_into_memory(&source)).or_else(|error| {
+            // Only a writer can roll back the journal of a killed process, and SQLCipher copies no encrypted pages into memory.
+            let keys = match open_key_file(&home) {
+                Err(error @ (Error::MissingHomeKey | Error::WrongHomeKey)) => return Err(error),
+                result => result.ok().and_then(|keys| copy_into_memory(&keys).ok()),
+            };
             tracing::warn!(%error, "cannot read the database, so only the keys and channels are available");
-            copy_into_memory(&path.with_file_name(KEY_FILE)).map_err(|_| error)
+            keys.ok_or(Error::from(error))
         })?;
         migrate_schema(&connection)?;
         let store = Self::new(Database::from_memory(connection, network_id), network_id);
@@ -54,7 +60,7 @@ impl Store {
     }
 }
 
-fn copy_into_memory(path: &Path) -> rusqlite::Result<Connection> {
+fn open_snapshot_source(path: &Path) -> rusqlite::Result<Connection> {
     // The database of a release before 0.4.0 has a write-ahead log, for which SQLite would create files.
     let has_log = path.with_file_name("client.sqlite-wal").metadata().is_ok_and(|metadata| metadata.len() > 0);
     let uri_query = match (path.ends_with(BACKUP_FILE), has_log) {
@@ -62,12 +68,16 @@ fn copy_into_memory(path: &Path) -> rusqlite::Result<Connection> {
         (true, false) => "mode=ro&immutable=true",
         (true, true) => "mode=ro&vfs=unix-none",
     };
-    let source = open_file(path, uri_query)?;
+    let source = open_file(path, uri_query, None)?;
     source.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // In this mode SQLite builds the log's index in memory.
     source.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
     source.query_row("PRAGMA user_version", [], |_| Ok(()))?;
+    Ok(source)
+}
+
+fn copy_into_memory(source: &Connection) -> rusqlite::Result<Connection> {
     let mut connection = Connection::open_in_memory()?;
-    Backup::new(&source, &mut connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
+    Backup::new(source, &mut connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
     Ok(connection)
 }

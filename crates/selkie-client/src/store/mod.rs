@@ -59,7 +59,7 @@ pub use {
 };
 
 use self::database::{Database, restore, schema};
-use crate::home::Home;
+use crate::home::{Home, HomeKey};
 use crate::{Error, Result};
 
 /// SQLite keeps the former content of each page that one statement changes in memory.
@@ -81,7 +81,12 @@ impl Store {
     /// Opens the database of the directory `home`, and creates both if they are missing. It first imports a backup
     /// named `client.sqlite`, and rebuilds a damaged database.
     pub fn open(home: &Path, network_id: &NetworkId) -> Result<Self> {
-        Ok(Self::new(Database::open(Home::create(home)?, network_id)?, network_id))
+        Self::open_with_key(home, network_id, None)
+    }
+
+    /// Like [`Self::open`]. With a `key`, it first encrypts a plain home.
+    pub fn open_with_key(home: &Path, network_id: &NetworkId, key: Option<&HomeKey>) -> Result<Self> {
+        Ok(Self::new(Database::open(Home::create(home)?.with_key(key), network_id)?, network_id))
     }
 
     /// Creates a database that lasts as long as this value.
@@ -90,8 +95,8 @@ impl Store {
     }
 
     /// Returns the network of the database of `home`, or `None` if it has none.
-    pub(crate) fn read_network_id(home: &Path) -> Result<Option<NetworkId>> {
-        let home = home.exists().then(|| Home::open(home)).transpose()?;
+    pub(crate) fn read_network_id(home: &Path, key: Option<&HomeKey>) -> Result<Option<NetworkId>> {
+        let home = home.exists().then(|| Home::open(home)).transpose()?.map(|home| home.with_key(key));
         match home {
             Some(home) if home.find_content()?.is_some() => {
                 schema::read_network_id(&restore::open_database(&home, None)?.1).map(Some)

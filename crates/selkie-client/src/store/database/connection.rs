@@ -4,23 +4,26 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, ErrorCode, OpenFlags, Result, Transaction, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Result, Transaction, TransactionBehavior, ffi};
+use selkie_sqlcipher as _;
 
-use crate::home::{defer_lock_wait_hook, wait_for_lock};
+use crate::home::{HomeKey, defer_lock_wait_hook, wait_for_lock};
 
 const STATEMENT_CACHE_CAPACITY: usize = 96;
 
 /// Opens the existing file at `path` with the parameters of `uri_query`, without reading it.
-pub fn open_file(path: &Path, uri_query: &str) -> Result<Connection> {
+pub fn open_file(path: &Path, uri_query: &str, key: Option<&HomeKey>) -> Result<Connection> {
     let escaped_path: String = path.as_os_str().as_bytes().iter().map(|byte| format!("%{byte:02X}")).collect();
     let flags = OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE;
-    configure_connection(Connection::open_with_flags(format!("file:{escaped_path}?{uri_query}"), flags)?)
+    let connection = Connection::open_with_flags(format!("file:{escaped_path}?{uri_query}"), flags)?;
+    key.map(|key| connection.pragma_update(None, "key", &*key.to_sqlcipher_key())).transpose()?;
+    configure_connection(connection)
 }
 
 /// Opens a working database. With a rollback journal, the file alone is complete between commits, an idle connection
 /// holds no lock, and no other file keeps what was deleted.
-pub fn open_working_file(path: &Path) -> Result<Connection> {
-    let connection = open_file(path, "")?;
+pub fn open_working_file(path: &Path, key: Option<&HomeKey>) -> Result<Connection> {
+    let connection = open_file(path, "", key)?;
     connection.execute_batch("PRAGMA fullfsync = ON; PRAGMA synchronous = FULL; PRAGMA journal_mode = TRUNCATE")?;
     Ok(connection)
 }
@@ -54,7 +57,33 @@ pub fn is_corruption(error: &rusqlite::Error) -> bool {
     matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
 }
 
-/// Writes the rows of the database into the empty file `path`, and none of its free space.
+pub fn create_corruption_error(detail: &str) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(detail.into()))
+}
+
+/// Fails if `connection` has ever read a page that fails authentication. SQLCipher returns zeros for it, which can pass for
+/// the end of a long value.
+pub fn check_authentication(connection: &Connection) -> Result<()> {
+    let query_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, String>(0)).optional();
+    // A plain database has the same status, and no provider.
+    if query_pragma("cipher_status")?.as_deref() == Some("0") && query_pragma("cipher_provider")?.is_some() {
+        return Err(create_corruption_error("a page fails authentication"));
+    }
+    Ok(())
+}
+
+/// Writes the rows of the database into the empty file `path`, and none of its free space. The copy has the same key.
 pub fn copy_database(connection: &Connection, path: &Path) -> Result<()> {
     connection.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_bytes()]).map(drop)
+}
+
+/// Like [`copy_database`], for a copy that has `key` whether or not the original has one.
+pub fn export_database(connection: &Connection, path: &Path, key: &HomeKey) -> Result<()> {
+    connection
+        .execute("ATTACH CAST(? AS TEXT) AS copy KEY ?", (path.as_os_str().as_bytes(), &*key.to_sqlcipher_key()))?;
+    let version: u32 = connection.query_row("PRAGMA main.user_version", [], |row| row.get(0))?;
+    connection.execute_batch(&format!(
+        "PRAGMA copy.journal_mode = OFF; PRAGMA copy.auto_vacuum = FULL;
+         BEGIN; SELECT sqlcipher_export('copy'); PRAGMA copy.user_version = {version}; COMMIT; DETACH copy"
+    ))
 }

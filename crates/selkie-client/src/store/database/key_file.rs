@@ -1,14 +1,18 @@
 //! The file that keeps the stake, the channels and the contacts when the working database is damaged or missing from a copy.
 //!
-//! It is a database with the same schema and only those rows, so the same migrations apply to it.
+//! It is a database with the same schema and only those rows, so the same migrations apply to it. In an encrypted home it is
+//! sealed, and so tells a wrong key from a damaged working database.
+
+use std::fs;
 
 use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB, params_from_iter};
+use zeroize::Zeroizing;
 
-use super::connection::open_in_memory;
+use super::connection::{check_authentication, create_corruption_error, open_file, open_in_memory};
 use super::schema::SCHEMA_VERSION;
-use crate::Result;
-use crate::home::{Home, KEY_FILE};
+use crate::home::{Home, KEY_FILE, is_sealed};
+use crate::{Error, Result};
 
 /// Each table of which the file has every row, and the columns of those rows. The others get their defaults.
 const KEY_TABLES: [(&str, &str); 8] = [
@@ -63,5 +67,37 @@ pub fn save_keys(connection: &Connection, home: &Home) -> Result<()> {
         }
     }
     transaction.commit()?;
-    home.replace_file(KEY_FILE, &keys.serialize(MAIN_DB)?)
+    check_authentication(connection)?;
+    write_key_file(home, &keys.serialize(MAIN_DB)?)
+}
+
+fn write_key_file(home: &Home, content: &[u8]) -> Result<()> {
+    home.replace_file(KEY_FILE, home.key().map(|key| key.seal_file(content)).as_deref().unwrap_or(content))
+}
+
+fn read_key_file(home: &Home) -> Result<Zeroizing<Vec<u8>>> {
+    let path = home.join(KEY_FILE);
+    fs::read(&path).map(Zeroizing::new).map_err(|error| Error::from_io(&path, error))
+}
+
+/// Seals the plain key file of a home that has a key. Call it under the working database's write lock.
+pub fn seal_key_file(home: &Home) -> Result<()> {
+    if home.key().is_none() || !home.join(KEY_FILE).exists() {
+        return Ok(());
+    }
+    let file = read_key_file(home)?;
+    if is_sealed(&file) { Ok(()) } else { write_key_file(home, &file) }
+}
+
+/// Opens the key file for reading. It fails if the home needs another key.
+pub fn open_key_file(home: &Home) -> Result<Connection> {
+    let file = read_key_file(home)?;
+    if !is_sealed(&file) {
+        return Ok(open_file(&home.join(KEY_FILE), "mode=ro", None)?);
+    }
+    let content = home.key().ok_or(Error::MissingHomeKey)?.unseal_file(&file)?;
+    let content = content.ok_or_else(|| create_corruption_error("the key file fails authentication"))?;
+    let mut connection = open_in_memory()?;
+    connection.deserialize_read_exact(MAIN_DB, &content[..], content.len(), false)?;
+    Ok(connection)
 }

@@ -1,7 +1,7 @@
 //! The connection to the working database, which can be closed between calls.
 
 pub mod connection;
-mod key_file;
+pub mod key_file;
 pub mod restore;
 pub mod schema;
 
@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use rusqlite::Connection;
 use selkie_protocol::NetworkId;
 
-use self::connection::{is_corruption, run_transaction};
+use self::connection::{check_authentication, is_corruption, run_transaction};
 use self::key_file::{save_changed_keys, save_keys, watch_keys};
 use self::restore::open_database;
 use self::schema::{migrate_schema, read_network_id};
@@ -87,7 +87,9 @@ impl Database {
             // The journal of a copy that has replaced the home has the same path.
             self.check_path()?;
         }
-        body(connection).map_err(|error| match (error, &self.home) {
+        let result = body(connection);
+        let authentication = self.home().and_then(Home::key).map_or(Ok(()), |_| check_authentication(connection));
+        authentication.map_err(Error::from).and(result).map_err(|error| match (error, &self.home) {
             (Error::Database(cause), Some(home)) if is_corruption(&cause) => {
                 home.request_verification();
                 Error::HomeDamaged(cause)
@@ -155,7 +157,9 @@ fn open_file(home: &Home, network_id: &NetworkId, is_first_opening: bool) -> Res
         let (path, connection) = open_database(home, is_first_opening.then_some(network_id))?;
         let inode = path.metadata().map_err(|error| Error::from_io(&path, error))?.ino();
         migrate_schema(&connection)?;
-        if read_network_id(&connection)? != *network_id {
+        let stored_id = read_network_id(&connection)?;
+        home.key().map(|_| check_authentication(&connection)).transpose()?;
+        if stored_id != *network_id {
             return Err(Error::WrongNetwork);
         }
         if is_first_opening {

@@ -1,4 +1,5 @@
-//! Gives a home an intact working database: the present one, an imported backup, one rebuilt from the key file, or a new one.
+//! Gives a home an intact working database: the present one, an imported backup, one rebuilt from the key file, an encrypted
+//! copy of a plain one, or a new one.
 //!
 //! A database is never overwritten. Its successor is built in a staging file and gets a new name, so it meets neither
 //! the journal nor the connections of the former one.
@@ -11,9 +12,12 @@ use rusqlite::{Connection, ErrorCode, OptionalExtension};
 use selkie_protocol::NetworkId;
 use zeroize::Zeroizing;
 
-use super::connection::{copy_database, is_corruption, open_file, open_working_file};
+use super::connection::{
+    check_authentication, copy_database, export_database, is_corruption, open_file, open_working_file,
+};
+use super::key_file::{open_key_file, seal_key_file};
 use super::schema::{create_schema, migrate_schema, read_version};
-use crate::home::{Home, KEY_FILE, restrict_permissions};
+use crate::home::{Home, HomeKey, KEY_FILE, restrict_permissions};
 use crate::{Error, Result};
 
 const STAGING_NAME: &str = "database";
@@ -33,7 +37,7 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
         && !home.get_staging_path(STAGING_NAME).exists()
     {
         home.prepare_files(&path);
-        match open_working_file(&path).and_then(|connection| Ok((read_version(&connection)?, connection))) {
+        match open_working_file(&path, home.key()).and_then(|connection| Ok((read_version(&connection)?, connection))) {
             Ok((FIRST_WORKING_VERSION.., connection)) => return Ok((path, connection)),
             Err(error) if !is_corruption(&error) && path.exists() => return Err(error.into()),
             _ => {}
@@ -45,22 +49,7 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
     let path = if let Some(backup_path) = home.find_backup() {
         import_backup(home, &backup_path)?
     } else if let Some(path) = home.find_database()? {
-        home.prepare_files(&path);
-        match find_defect(&path, open_working_file)? {
-            Some(defect) => rebuild_database(home, &defect)?,
-            None => match read_version(&open_working_file(&path)?)? {
-                FIRST_WORKING_VERSION.. => {
-                    // A home on a full disk must still open. It is then linked once it reads an update of another device.
-                    if home.is_copied(&path)
-                        && let Err(error) = open_working_file(&path)?.execute_batch(RECORD_COPY)
-                    {
-                        tracing::warn!(%error, "cannot record that the home is a copy");
-                    }
-                    path
-                }
-                version => rebuild_database(home, &format!("its version {version} is below {FIRST_WORKING_VERSION}"))?,
-            },
-        }
+        check_database(home, path)?
     } else if home.join(KEY_FILE).exists() {
         rebuild_database(home, "the file was missing")?
     } else {
@@ -69,21 +58,52 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
     };
     home.prepare_files(&path);
     home.mark_verified(&path);
-    open_working_file(&path).map(|connection| (path, connection)).map_err(Error::from)
+    open_working_file(&path, home.key()).map(|connection| (path, connection)).map_err(Error::from)
+}
+
+/// Returns `path` if that database can stay the working one, and otherwise the path of its successor.
+fn check_database(home: &Home, path: PathBuf) -> Result<PathBuf> {
+    home.prepare_files(&path);
+    let key = select_key(home, &path)?;
+    if let Some(defect) = find_defect(&path, || Ok(open_working_file(&path, key)?))? {
+        return rebuild_database(home, &defect);
+    }
+    let connection = open_working_file(&path, key)?;
+    let version = read_version(&connection)?;
+    if version < FIRST_WORKING_VERSION {
+        return rebuild_database(home, &format!("its version {version} is below {FIRST_WORKING_VERSION}"));
+    }
+    // A home on a full disk must still open. It is then linked once it reads an update of another device.
+    if home.is_copied(&path)
+        && let Err(error) = connection.execute_batch(RECORD_COPY)
+    {
+        tracing::warn!(%error, "cannot record that the home is a copy");
+    }
+    if key.is_none() && home.key().is_some() { replace_database(home, Some(&connection), |_| Ok(())) } else { Ok(path) }
+}
+
+/// Returns the home's key, unless the database at `path` is plain.
+fn select_key<'a>(home: &'a Home, path: &Path) -> Result<Option<&'a HomeKey>> {
+    let Some(key) = home.key() else { return Ok(None) };
+    match read_version(&open_file(path, "", None)?) {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::NotADatabase) => Ok(Some(key)),
+        Err(error) if !is_corruption(&error) => Err(error.into()),
+        _ => Ok(None),
+    }
 }
 
 fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
-    let key_path = home.join(KEY_FILE);
-    let advice = if key_path.exists() {
+    let keys = home.join(KEY_FILE).exists().then(|| open_key_file(home)).transpose()?;
+    let advice = if keys.is_some() {
         "remove the file to open the home without it"
     } else {
         "keep the file, because the home has no other copy of the keys"
     };
     let refuse = |cause: String| Error::BackupRefused { path: path.into(), detail: format!("{cause}; {advice}") };
     restrict_permissions(path);
-    let result = find_defect(path, open_backup).and_then(|defect| match defect {
-        Some(defect) => Err(refuse(format!("it is damaged or incomplete ({defect})"))),
-        None => Ok(open_backup(path)?),
+    let result = find_defect(path, || open_backup(home, path)).and_then(|defect| match defect {
+        Some(defect) => Err(refuse(format!("it is damaged or incomplete ({defect}), or it needs another key"))),
+        None => open_backup(home, path),
     });
     let backup = result.map_err(|error| match error {
         Error::Database(cause) if cause.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {
@@ -92,7 +112,6 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
         error => error,
     })?;
     // A release before 0.4.0 that runs on this home creates an empty database under the backup's name.
-    let keys = key_path.exists().then(|| open_file(&key_path, "mode=ro")).transpose()?;
     if let Some(secret) = keys.as_ref().map(read_secret).transpose()?.flatten()
         && read_secret(&backup)? != Some(secret)
     {
@@ -113,8 +132,8 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
 }
 
 /// Opens a backup, excludes all other programs from it, and moves the write-ahead log of an earlier release into it.
-fn open_backup(path: &Path) -> rusqlite::Result<Connection> {
-    let connection = open_file(path, "")?;
+fn open_backup(home: &Home, path: &Path) -> Result<Connection> {
+    let connection = open_file(path, "", select_key(home, path)?)?;
     connection.busy_timeout(std::time::Duration::from_secs(1))?;
     connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA wal_checkpoint(TRUNCATE)")?;
     Ok(connection)
@@ -126,13 +145,15 @@ fn read_secret(connection: &Connection) -> Result<Option<Zeroizing<Vec<u8>>>> {
 
 /// Replaces the working database, which has `defect`, with the content of the key file.
 fn rebuild_database(home: &Home, defect: &str) -> Result<PathBuf> {
-    let (key_path, open_keys) = (home.join(KEY_FILE), |path: &Path| open_file(path, "mode=ro"));
-    if !key_path.exists() || find_defect(&key_path, open_keys)?.is_some() {
-        let detail = format!("it is missing or damaged, and so is the database ({defect}); restore a backup");
+    let key_path = home.join(KEY_FILE);
+    if !key_path.exists() || find_defect(&key_path, || open_key_file(home))?.is_some() {
+        let detail = format!(
+            "it is missing or damaged, and so is the database ({defect}); restore a backup, unless it needs another key"
+        );
         return Err(Error::from_io(&key_path, io::Error::other(detail)));
     }
     tracing::warn!(defect, "rebuilding the home's database from its key file");
-    replace_database(home, Some(&open_keys(&key_path)?), |connection| {
+    replace_database(home, Some(&open_key_file(home)?), |connection| {
         migrate_schema(connection)?;
         // The lost database can have used any root so far, also if this clock is a minute slow.
         let sql = "UPDATE device SET rebuild_time_ms = unixepoch() * 1000, rebuild_cause = ?,
@@ -149,41 +170,49 @@ fn replace_database(
 ) -> Result<PathBuf> {
     // With `auto_vacuum`, each commit returns the pages that it has freed to the file system.
     const FILE_FORMAT: &str = "PRAGMA page_size = 4096; PRAGMA auto_vacuum = FULL";
+    // A transaction on the former database could otherwise be missing from its copy, or still write the key file.
+    let _write_locks =
+        home.list_databases()?.iter().map(|path| lock_for_writing(home, path)).collect::<Result<Vec<_>>>()?;
     let staging_file = home.create_staging_file(STAGING_NAME)?;
-    if let Some(source) = source {
-        source.execute_batch(FILE_FORMAT)?;
-        copy_database(source, staging_file.path())?;
+    match (source, home.key()) {
+        (Some(source), Some(key)) => export_database(source, staging_file.path(), key)?,
+        (Some(source), None) => {
+            source.execute_batch(FILE_FORMAT).and_then(|()| copy_database(source, staging_file.path()))?
+        }
+        (None, _) => {}
     }
-    let connection = open_file(staging_file.path(), "")?;
+    let connection = open_file(staging_file.path(), "", home.key())?;
     connection.execute_batch(&format!("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; {FILE_FORMAT}"))?;
     finish(&connection)?;
     drop(connection);
-    // A transaction that has begun on the former database could otherwise still write the key file.
-    let _write_locks = home.list_databases()?.iter().map(|path| lock_for_writing(path)).collect::<Result<Vec<_>>>()?;
+    // Beside a plain key file, a wrong key would make the encrypted database look damaged, and have it rebuilt.
+    seal_key_file(home)?;
     home.install_database(staging_file.path())
 }
 
 /// Returns `None` for a file that is too damaged to be written.
-fn lock_for_writing(path: &Path) -> Result<Option<Connection>> {
-    match open_working_file(path)
-        .and_then(|connection| connection.execute_batch("BEGIN IMMEDIATE").map(|()| connection))
-    {
+fn lock_for_writing(home: &Home, path: &Path) -> Result<Option<Connection>> {
+    let result = open_working_file(path, select_key(home, path)?);
+    match result.and_then(|connection| connection.execute_batch("BEGIN IMMEDIATE").map(|()| connection)) {
         Err(error) if is_corruption(&error) => Ok(None),
         result => Ok(Some(result?)),
     }
 }
 
 /// Describes what is wrong with the content of the database at `path`. It fails if the file cannot be read.
-fn find_defect(path: &Path, open: impl Fn(&Path) -> rusqlite::Result<Connection>) -> Result<Option<String>> {
+fn find_defect(path: &Path, open: impl Fn() -> Result<Connection>) -> Result<Option<String>> {
     let run_check = || {
-        let result = open(path).and_then(|connection| match read_version(&connection)? {
+        let result = open().and_then(|connection| match read_version(&connection)? {
             0 => Ok("it has no tables".into()),
-            _ => connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0)),
+            _ => {
+                let report = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0));
+                Ok(check_authentication(&connection).and(report)?)
+            }
         });
         match result {
             Ok(report) => Ok(report.lines().last().filter(|&line| line != "ok").map(String::from)),
-            Err(error) if is_corruption(&error) => Ok(Some(error.to_string())),
-            Err(error) => Err(Error::from(error)),
+            Err(Error::Database(cause)) if is_corruption(&cause) => Ok(Some(cause.to_string())),
+            Err(error) => Err(error),
         }
     };
     let Some(defect) = run_check()? else { return Ok(None) };

@@ -1,4 +1,5 @@
 mod deletion;
+mod encryption;
 mod erasure;
 mod received;
 #[cfg(target_os = "linux")]

@@ -101,7 +101,7 @@ fn missing_empty_or_overwritten_database_is_rebuilt_and_reported_until_dismissed
         [fs::remove_file, |path| fs::write(path, ""), |path| fs::write(path, [7; 3 * PAGE_BYTES]), lower_version];
     for damage_file in damage_functions {
         let (home, store) = create_home();
-        let original = Store::load_snapshot(home.path(), &NETWORK_ID).unwrap();
+        let original = Store::load_snapshot(home.path(), &NETWORK_ID, None).unwrap();
         drop(store);
         damage_file(get_database_path(&home)).unwrap();
         drop(open_store(&home).unwrap());
@@ -274,7 +274,7 @@ fn snapshot_is_consistent_while_a_suspended_client_writes() {
         }
     });
     while !writer.is_finished() {
-        let snapshot = Store::load_snapshot(home.path(), &NETWORK_ID).unwrap();
+        let snapshot = Store::load_snapshot(home.path(), &NETWORK_ID, None).unwrap();
         let sql = "SELECT clock_offset_ms - mirrored_ms FROM device, mirror";
         assert_eq!(snapshot.query_value::<i64>(sql, []).unwrap(), 0);
     }
@@ -327,7 +327,7 @@ fn copy_released_home() -> (TempDir, NetworkId) {
 fn killed_home_of_release_0_3_0_opens_whole_and_without_its_deleted_text() {
     let (home, network_id) = copy_released_home();
     let has_deleted_text = || String::from_utf8_lossy(&read_files(home.path())).contains("pruned text");
-    let snapshot = Store::load_snapshot(home.path(), &network_id).unwrap();
+    let snapshot = Store::load_snapshot(home.path(), &network_id, None).unwrap();
     assert!(has_deleted_text() && home.path().read_dir().unwrap().count() == 2);
     for store in [snapshot, Store::open(home.path(), &network_id).unwrap()] {
         store.load_registered_member().unwrap();
