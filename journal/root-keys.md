@@ -41,6 +41,9 @@ sequence number would have stayed valid after its delegate's revocation. A comma
 The relays then hold the thief's chain, and a snapshot leaves nothing of the earlier one. Keeping replaced chains fails, because the thief can restore
 again. `network restore --without-chain` continues the backup's last checkpoint instead. Former replicas stop updating their backups once they are behind.
 
+**A bug that only the whole procedure found.** A relay checked each stored record against its file's root keys. But a stored chain can begin before the restore
+that the rotation names, so a relay with the new file dropped its chain, and `network restore` could not read one. The keys now apply from that restore on.
+
 ## What a delegate may do
 
 It changes neither replicas nor standbys, not even their addresses, because it could otherwise cut off the registry that has to revoke it. For those commands

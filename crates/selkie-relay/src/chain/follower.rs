@@ -115,8 +115,8 @@ impl Follower {
     fn merge_records(&mut self, network: &Network, records: Vec<wire::ChainMessage>) -> Option<ChainState> {
         let (had_no_chain, previous) = (self.has_had_no_chain(), self.chain_state.take());
         self.has_only_restore = false;
-        let mut bodies = convert_past_deltas(records.into_iter().filter_map(|record| record.body)).into_iter();
-        if let Err(error) = bodies.try_for_each(|body| self.apply_record(network, &body)) {
+        let bodies = convert_past_deltas(records.into_iter().filter_map(|record| record.body));
+        if let Err(error) = self.replay_records(network, bodies) {
             tracing::warn!(%error, height = self.get_height(), "the stored chain is invalid above this height");
             self.writer.request_rewrite();
         }
@@ -146,6 +146,19 @@ impl Follower {
             chain_state.prepend_deltas(&Vec::from_iter(earlier.list_deltas_before(gap_height).cloned()));
         }
         Some(earlier)
+    }
+
+    /// Applies stored records, up to a restore that the network file's root keys revoke. The first records can precede the
+    /// restore that those keys name, so the keys apply once the chain has reached it. A chain that never does is dropped.
+    fn replay_records(&mut self, network: &Network, bodies: impl IntoIterator<Item = Body>) -> Result<(), Rejection> {
+        let without_keys = network.file.keys.as_ref().and_then(|_| network.replace_keys(None).ok());
+        let check_roots =
+            |chain_state: &ChainState| chain_state.directory().replicas().check_under_roots(network.keys.roots());
+        let result = bodies.into_iter().try_for_each(|body| {
+            let has_reached_keys = self.chain_state().is_some_and(|chain_state| check_roots(chain_state).is_ok());
+            self.apply_record(without_keys.as_ref().filter(|_| !has_reached_keys).unwrap_or(network), &body)
+        });
+        self.chain_state().map_or(Ok(()), check_roots).inspect_err(|_| self.chain_state = None).and(result)
     }
 
     pub fn finish_backup_read(&mut self, context: &mut Context, results: Vec<BackupRecords<wire::ChainMessage>>) {

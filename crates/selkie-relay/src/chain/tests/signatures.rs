@@ -283,3 +283,51 @@ fn relays_that_have_seen_a_rotation_refuse_the_former_root_key_and_win_back_one_
     });
     assert!(cluster.nodes.iter().all(|node| node.chain.follower.conflicts.find_height(&node.context).is_none()));
 }
+
+#[test]
+fn later_network_file_keeps_a_stored_chain_only_up_to_the_restore_that_its_rotation_names() {
+    let mut cluster = Cluster::start(9);
+    let (test, mut hash) =
+        (cluster.network.clone(), cluster.nodes[0].chain.follower.chain_state().unwrap().checkpoint().hash);
+    let (mut directory, mut restore_hashes) = (test.directory.clone(), vec![None]);
+    cluster.filter = Box::new(|_, _, _| None);
+    // Relay 0 follows two restores as updates.
+    for version in 1..=2 {
+        let public_keys = test.relay_keys[..5].iter().map(|keys| keys.public_key().to_wire()).collect();
+        let mut next = wire::Directory::decode(directory.encoded().clone()).unwrap();
+        next.handovers.push(sign_restore(
+            &test.operator_keys,
+            directory.replicas(),
+            public_keys,
+            cluster.get_time() + version * SECOND,
+        ));
+        directory = test.plan_directory(&next).into();
+        restore_hashes.push(directory.replicas().restore_hash());
+        let signed = test.sign_checkpoint(&wire::Checkpoint {
+            height: u64::from(version) + 1,
+            previous_hash: hash.to_vec().into(),
+            directory_hash: directory.hash().to_vec().into(),
+            delta_hash: hash_bytes(&[]).to_vec().into(),
+            replica_set_version: version,
+            ..wire::Checkpoint::decode(cluster.registry.make_snapshot().checkpoint.unwrap().checkpoint).unwrap()
+        });
+        hash = hash_bytes(&signed.checkpoint);
+        let update = wire::ChainUpdate {
+            checkpoint: Some(signed),
+            directory: directory.encoded().clone(),
+            ..Default::default()
+        };
+        cluster.deliver_chain_message(0, 0, chain_message::Body::Update(update));
+    }
+    cluster.run_for(SECOND);
+    for (restore_hash, expected_height) in restore_hashes.into_iter().chain([Some([7; 32])]).zip([1, 2, 3, 0]) {
+        let keys = test.commit_successor().rotate_root(
+            &test.derive_root_keys(1),
+            test.derive_root_keys(2).public_key(),
+            restore_hash,
+        );
+        let network = test.network.replace_keys(Some(&keys.unwrap())).unwrap();
+        let storage = selkie_storage::Storage::new(std::sync::Arc::new(MemoryDisk::clone(&cluster.disks[0]))).unwrap();
+        assert_eq!(crate::chain::follower::Follower::load(&network, &storage).unwrap().get_height(), expected_height);
+    }
+}
