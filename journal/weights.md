@@ -48,7 +48,8 @@ flapping one is marked at its second failure. With marks and weights compiled ou
 | Fullest truthful link, without headers | 14% | 18% | 23% | 31% |
 | The overstated link | 13% | 18% | **86%** | 68% |
 
-A link at 86% answers on time, so nothing corrects it. The second seed has 473 ms at a ninth of the load; its 698 ms is not traced.
+A link at 86% answers on time, so nothing corrects it. With fewer bytes per message it has since measured 72% to 81% at neighboring commits. A relay that declares
+50 Mbit/s for 5 simply gets the share of 50, so only a measurement of its link would keep it under 80%, and none was built. The second seed has 473 ms at a ninth of the load; its 698 ms is not traced.
 
 On real processes, the privacy audit (`privacy.toml`, one run each) kept all its checks with Tor's classes. It singled out 0.66% of the channels against
 0.70% with equal relays, and 1.18% against 0.81% of the 67 with a single writer. Guesses by regions and by fanouts were right in 53% and 50% either way.

@@ -108,7 +108,7 @@ fn check_tor_classes(load_divisor: u32) {
     println!("{results:?}");
     assert!(results.iter().all(|&([percent, _], p99)| percent < 80 && p99 <= 700), "{results:?}");
     // An overstated link misses the goal of 80%, which is a known issue.
-    assert!(results.iter().all(|&([_, overstated_percent], _)| overstated_percent < 95), "{results:?}");
+    assert!(results.iter().all(|&([_, overstated_percent], _)| overstated_percent < 85), "{results:?}");
 }
 
 #[test]
