@@ -102,7 +102,9 @@ impl Store {
     /// Adds the waiting items of `invite` that fit into `content` to the outbox's message `sequence`.
     pub(super) fn attach_items(&self, sequence: i64, invite: &Invite, mut content: Content) -> Result<()> {
         let sql = format!(
-            "{SELECT_ITEMS} WHERE channel_secret = ? AND message_sequence IS NULL ORDER BY priority DESC, due_time_ms, sequence LIMIT {MAX_ITEMS}"
+            "{SELECT_ITEMS} WHERE channel_secret = ? AND message_sequence IS NULL
+             ORDER BY kind != {}, priority DESC, due_time_ms, sequence LIMIT {MAX_ITEMS}",
+            URGENT_UPDATE_KIND.0
         );
         // A push record names a device, so it would show a group who has written the text.
         let group_sql = "SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ? AND kind = 'channel')";

@@ -337,6 +337,20 @@ fn block_does_not_wait_for_the_next_epoch_of_the_devices_channel() {
 }
 
 #[test]
+fn block_overtakes_the_copies_that_wait_and_releases_none() {
+    let (mut phones, [alice, ..]) = create_triangle();
+    phones.add_device(alice);
+    for _ in 0..6 {
+        phones.send(alice, "carol", &"x".repeat(MAX_PAYLOAD_BYTES - 64));
+    }
+    phones.flush(alice);
+    let message_count = phones.messages.len();
+    phones.stores[alice].end_contact("bob", Standing::Blocked).unwrap();
+    phones.flush(alice);
+    assert_eq!((phones.messages.len() - message_count, phones.stores[alice].has_unsent_changes().unwrap()), (1, false));
+}
+
+#[test]
 fn block_that_a_withdrawal_has_stopped_reaches_the_other_device_after_the_refund() {
     let (mut phones, [alice, ..]) = create_triangle();
     let laptop = phones.add_device(alice);
