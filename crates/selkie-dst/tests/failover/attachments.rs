@@ -107,13 +107,11 @@ fn check_p99(links: Links, load_factors: &[usize]) {
 }
 
 #[test]
-fn files_raise_the_p99_of_texts_by_at_most_a_tenth() {
-    check_p99(Links::Equal(20), &[0, 1]);
-    check_p99(Links::Unequal, &[0, 1]);
+fn files_raise_the_p99_of_texts_by_at_most_a_tenth_on_slow_links() {
+    check_p99(Links::Equal(20), &[0, 1, 4]);
 }
 
 #[test]
-#[should_panic(expected = "the p99 rises by over a tenth")]
-fn known_issue_flood_of_files_raises_the_p99_on_slow_links_by_at_most_a_tenth() {
-    check_p99(Links::Equal(20), &[0, 4]);
+fn files_raise_the_p99_of_texts_by_at_most_a_tenth_on_unequal_links() {
+    check_p99(Links::Unequal, &[0, 1, 4]);
 }

@@ -93,6 +93,7 @@ impl Connections {
                 self.refusals.clear_cause();
                 self.is_spread_stale = true;
             }
+            proxy_frame::Body::UploadRate(rate) => proxy.pacer.set_rate(rate),
             proxy_frame::Body::Stopping(_) => proxy.is_stopping = true,
             proxy_frame::Body::Echo(echo) => proxy.handle_echo(&echo),
             proxy_frame::Body::Alert(_) => {

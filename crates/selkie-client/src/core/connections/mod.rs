@@ -8,6 +8,7 @@ mod liveness;
 mod marks;
 mod minority;
 mod outage;
+mod pacer;
 mod proxy;
 mod refusals;
 mod rotation;
@@ -277,6 +278,7 @@ impl Connections {
 
     /// Probes, gives up on and replaces connections. It runs last in a pass, after the requests that it watches.
     pub fn advance(&mut self, context: &mut Context) -> Result<()> {
+        self.proxies.iter_mut().for_each(|proxy| proxy.pacer.send_due_frames(context, proxy.connection_id));
         // After a wake only one proxy was asked for the time.
         if self.proxies.iter().all(|proxy| proxy.clock_offset.is_none())
             && self.proxies.iter().any(|proxy| proxy.view.is_some() && proxy.is_overdue(context.now))

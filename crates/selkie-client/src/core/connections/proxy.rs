@@ -10,6 +10,7 @@ use selkie_protocol::wire::{self, client_frame};
 use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, RequestKind, Timestamp};
 
 use super::admission::Admission;
+use super::pacer::Pacer;
 use super::tickets::SentTicket;
 use super::transfers::Transfers;
 use crate::NetworkView;
@@ -54,6 +55,7 @@ pub struct Proxy {
     /// When the dial last waited for a name server, which counts neither toward that timeout nor as a round trip.
     pub lookup_time: Timestamp,
     pub transfers: Transfers,
+    pub pacer: Pacer,
     /// The open requests that it has been asked to forward.
     pub forwards: BTreeMap<RequestId, RequestKind>,
     /// The epochs whose deliveries it carries.
@@ -113,6 +115,7 @@ impl Proxy {
         let connection_id = ConnectionId(context.allocate_id());
         context.actions.push_back(Action::Connect(connection_id, relay.clone()));
         Self {
+            pacer: Pacer::new(&relay),
             connection_id,
             relay,
             was_marked: false,
@@ -158,7 +161,8 @@ impl Proxy {
     pub fn send_frame(&mut self, context: &mut Context, request_id: RequestId, body: client_frame::Body) {
         let frame = wire::ClientFrame { request_id: request_id.0, body: Some(body) };
         self.unanswered_bytes += frame.encoded_len() as u64;
-        context.actions.push_back(Action::Send(self.connection_id, frame));
+        self.pacer.push_frame(context.now, frame);
+        self.pacer.send_due_frames(context, self.connection_id);
     }
 
     /// Sends a `GetView` if `held_directory` is given, and otherwise a `Keepalive`. One probe is open at a time.

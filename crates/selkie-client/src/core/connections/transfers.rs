@@ -175,9 +175,10 @@ impl Connections {
     }
 
     /// Whether the shards under way leave room for another.
-    pub fn has_shard_window(&self) -> bool {
+    pub fn has_shard_window(&self, context: &mut Context) -> bool {
         let window_bytes = self.scale_read_window(|round_trip| round_trip + SHARD_WINDOW_TIME);
         self.proxies.iter().map(Proxy::count_upload_bytes).sum::<usize>() <= window_bytes.unwrap_or(UPLOAD_WINDOW_BYTES)
+            && self.proxies.iter().all(|proxy| context.is_due(proxy.pacer.idle_time))
     }
 
     pub fn is_uploading(&self) -> bool {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::wire::{ProxyFrame, proxy_frame, reply};
+use selkie_protocol::wire::reply;
 use selkie_protocol::{
     Epoch, MAX_OPEN_SHARD_REQUESTS, MIN_SEPARATING_ROSTER, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind,
     Timestamp,
@@ -39,8 +39,6 @@ const MAX_UNANSWERED_REQUESTS: u32 = 10;
 pub const AVOIDANCE_PERIOD: Duration = Duration::from_secs(120);
 /// The shards under way on a link in each direction.
 pub const MAX_OPEN_BYTES: usize = 3 << 20;
-/// A proxy can lower the upload rate to this fraction of its first. With less it could stall without being replaced.
-const MIN_RATE_DIVISOR: u32 = 8;
 
 /// How a request for a shard has ended.
 #[allow(clippy::large_enum_variant)]
@@ -88,11 +86,6 @@ pub struct Link {
     activity_time: Timestamp,
     unanswered_count: u32,
     resume_time: Timestamp,
-    /// In bytes per second.
-    upload_rate: u32,
-    first_upload_rate: u32,
-    /// The earliest time for the next shard at that rate.
-    pub write_time: Timestamp,
     /// Whether this pass has asked for it.
     is_needed: bool,
 }
@@ -129,9 +122,6 @@ impl Link {
         let ShardRequest { kind, content, store, second_hop, shard_bytes, timeout } = request;
         if self.open.is_empty() {
             self.activity_time = context.now;
-        }
-        if kind == RequestKind::ShardWrite {
-            self.write_time = context.now + Duration::from_secs_f64(shard_bytes as f64 / f64::from(self.upload_rate));
         }
         let route = Route { connection_id: self.connection_id, target: store.clone() };
         let schedule = second_hop.map_or(Schedule::Immediate, Schedule::Via);
@@ -216,7 +206,6 @@ impl Links {
             let is_strict =
                 directory.get_roster(epoch).is_some_and(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER);
             let (proxy_id, timeout) = (relay.id, compute_backoff(self.failure_count, CONNECT_TIMEOUTS));
-            let upload_rate = relay.compute_upload_rate(1);
             let view = ViewTracker::new(directory.clone(), None);
             let (connections, connection_id) = Connections::for_transfers(context, view, relay, timeout);
             let (requests, open) = (Requests::new(connections), BTreeMap::new());
@@ -229,9 +218,6 @@ impl Links {
                 activity_time: now,
                 unanswered_count: 0,
                 resume_time: now,
-                upload_rate,
-                first_upload_rate: upload_rate,
-                write_time: now,
                 is_needed: true,
             };
             self.links.insert(epoch, link);
@@ -258,10 +244,6 @@ impl Links {
         let Some(link) = self.links.values_mut().find(|link| link.connection_id == id) else { return Ok(Some(event)) };
         link.activity_time = context.now;
         match event {
-            Event::Frame(_, ProxyFrame { body: Some(proxy_frame::Body::UploadRate(rate)), .. }) => {
-                link.upload_rate = rate.clamp(link.first_upload_rate / MIN_RATE_DIVISOR, link.first_upload_rate);
-                Ok(None)
-            }
             Event::Frame(id, frame) => link.requests.handle_frame(context, Some(roots), id, frame).map(|()| None),
             event => link.requests.claim_event(context, event).map(|_| None),
         }

@@ -199,8 +199,7 @@ impl Uploads {
         self.uplink_rate = link.connections().estimate_uplink_rate().or(self.uplink_rate);
         while !has_earlier_upload
             && link.has_room(RequestKind::ShardWrite, MAX_OPEN_BYTES)
-            && link.connections().has_shard_window()
-            && context.is_due(link.write_time)
+            && link.connections().has_shard_window(context)
         {
             let parts = self.parts.iter_mut().filter(|part| part.part.epoch == epoch);
             let due = parts.filter_map(|part| Some((part.find_due_shard(context)?, part)));

@@ -9,6 +9,7 @@ use rand::Rng;
 use selkie_protocol::wire::{peer_frame, proxy_frame, stream_reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, RequestKind, Timestamp, wire};
 use selkie_rln::Nullifier;
+use selkie_transport::FrameLimits;
 
 use super::connection::{OpenRequest, Purpose, Route};
 use super::limits::{
@@ -116,6 +117,10 @@ impl Proxy {
         mut forward: wire::Forward,
     ) -> Result<(), Rejection> {
         let (kind, release_time) = (forward.kind(), Timestamp(forward.release_time_ms));
+        if kind == RequestKind::ShardWrite {
+            forward.sealed = self.shard_pieces.finish_shard(id, &forward.sealed);
+            check_shard_length(forward.sealed.len())?;
+        }
         self.check_open_requests(id, kind)?;
         if kind == RequestKind::ShardWrite
             && let Some(proxy) = chain.get_directory().get_relay(context.id)
@@ -445,6 +450,16 @@ impl Proxy {
         if is_bad_proof && let Some(nullifier) = stream.member {
             self.record_accusation(context, nullifier, stream.path);
         }
+    }
+}
+
+/// With its pieces, a shard could exceed the frames that the store takes.
+fn check_shard_length(length: usize) -> Result<(), Rejection> {
+    match FrameLimits::MEMBER.max_inbound_frame_bytes {
+        max_bytes if length > max_bytes => {
+            Err(Rejection::malformed(format!("the ShardWrite request has {length} bytes, of at most {max_bytes}")))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -10,6 +10,7 @@ mod hop_timeouts;
 mod limits;
 mod marks;
 mod passes;
+mod shard_pieces;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -62,6 +63,7 @@ pub(crate) struct Proxy {
     streams: BTreeMap<(RelayId, u64), Stream>,
     held_requests: HeldRequests,
     hop_timeouts: HopTimeouts,
+    shard_pieces: shard_pieces::ShardPieces,
     uploaders: uploaders::Uploaders,
     quorum_alerts: view::QuorumAlerts,
     mark_alerts: marks::MarkAlerts,
@@ -151,6 +153,12 @@ impl Proxy {
             Some(client_frame::Body::Alarm(wire::Alarm { time_ms })) => {
                 return connection.alarm_time = (time_ms > 0).then_some(Timestamp(time_ms));
             }
+            Some(client_frame::Body::ShardPiece(piece)) if connection.member.is_some() => {
+                connection.send_frame(context, 0, proxy_frame::Body::Keepalive(wire::Keepalive {}));
+                let closed_ids = self.shard_pieces.add_piece(id, &piece);
+                return closed_ids.into_iter().for_each(|id| self.close_connection(context, id));
+            }
+            Some(client_frame::Body::ShardPiece(_)) => return self.close_connection(context, id),
             // A refusal would seem to end the open request with this id.
             _ if connection.requests.by_id().contains_key(&request_id) => return self.close_connection(context, id),
             Some(
@@ -205,6 +213,7 @@ impl Proxy {
 
     fn remove_connection(&mut self, context: &mut Context, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
+        self.shard_pieces.take_pieces(id);
         context.bulk.remove_destination(Destination::Phone(id.0));
         if let Some(member) = connection.member.and_then(|nullifier| self.members.get_mut(&nullifier)) {
             member.remove_connection(context.uptime, id);
