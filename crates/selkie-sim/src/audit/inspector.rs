@@ -287,28 +287,18 @@ impl Inspection<'_> {
             RequestKind::ShardWrite => {
                 let write: wire::ShardWrite = open_plaintext(keys, &request)?;
                 let (plaintext, proxy) = (write.encode_to_vec(), subjects.find_relay(proxy_id)?);
-                self.record_shard_proxy(&write.part?.name, proxy);
+                self.sample.shard_proxies.insert((get_part_id(&PartName::from_bytes(&write.part?.name).ok()?), proxy));
                 if let Some(slot) = subjects.find_slot(&write.nullifier) {
                     self.record_fields(slot, "ShardWrite", &plaintext);
                     self.get_trace(slot).mentions.insert(Mention::TransferProxy(proxy));
                 }
                 plaintext
             }
-            RequestKind::ShardRead => {
-                let read: wire::ShardRead = open_plaintext(keys, &request)?;
-                if self.inspector.direct_reads.contains(request.sealed.first_chunk()?) {
-                    self.record_shard_proxy(&read.name, subjects.find_relay(proxy_id)?);
-                }
-                read.encode_to_vec()
-            }
+            RequestKind::ShardRead => open_plaintext::<wire::ShardRead>(keys, &request)?.encode_to_vec(),
             RequestKind::Unspecified => return None,
         };
         self.inspect_data(Evidence::Frame, "a request that it decrypted", &[bytes, &plaintext].concat());
         Some(())
-    }
-
-    fn record_shard_proxy(&mut self, name: &[u8], proxy: RelayIndex) {
-        self.sample.shard_proxies.extend(PartName::from_bytes(name).map(|name| (get_part_id(&name), proxy)));
     }
 
     /// A reservation must not identify its message, and its fields are judged like those of the message.

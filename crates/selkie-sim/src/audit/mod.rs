@@ -28,7 +28,7 @@
 //! - `private_inbox_reads`: a store gets a read of an inbox from the reader's proxy, or together with other tags.
 //! - `private_gateway`: a file of the gateway holds any of those values but a handle, or its log holds any.
 //! - `scattered_tokens`: among 20 relays or more, stores mostly pass a message's tokens to one forwarder, or to each other.
-//! - `separate_shard_proxies`: among 20 relays or more, the proxy of a shard's write or direct read stores a shard of that part.
+//! - `separate_shard_proxies`: among 20 relays or more, the proxy of a shard's write stores a shard of that part. A reader's proxy may.
 //! - `separate_shard_pools`: without faults and with enough relays, one stores parts of a file from two epochs.
 //! - `no_sender_beside`: a member's leaf index or address is beside most of its messages, and not beside as many of the
 //!   others of that time and size: in a frame, in a file as the nearest message on one side within 512 bytes, or in the

@@ -89,8 +89,7 @@ impl Source {
 /// Identifies a read on its way to a second hop if `is_to_hop`, and else to its store.
 fn find_read(frame: &wire::PeerFrame, is_to_hop: bool) -> Option<SealedPrefix> {
     let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return None };
-    let is_match = matches!(request.kind(), RequestKind::Read | RequestKind::ShardRead)
-        && request.next_relay_id.is_some() == is_to_hop;
+    let is_match = request.kind() == RequestKind::Read && request.next_relay_id.is_some() == is_to_hop;
     request.sealed.first_chunk().copied().filter(|_| is_match)
 }
 
