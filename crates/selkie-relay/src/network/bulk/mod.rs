@@ -24,8 +24,8 @@ use super::load_reporter::OwnLimits;
 
 /// The share of its bandwidth up to which a relay sends shards.
 const MAX_UTILIZATION: f64 = 0.8;
-/// The share of a peer's bandwidth at which it gets shards. Others may be sending it some too.
-const MAX_PEER_UTILIZATION: f64 = 0.5;
+/// The share of a peer's bandwidth at which it gets shards. The five stores of one read send at the same time.
+const MAX_PEER_UTILIZATION: f64 = 0.125;
 /// Shards run ahead of a rate by this much. It is two ticks of the timers.
 const BURST_DURATION: Duration = Duration::from_millis(20);
 /// After other frames have exceeded the budget, shards resume within this long.
