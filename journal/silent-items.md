@@ -16,6 +16,8 @@ The constraints were tight. The smallest class has 280 bytes of plaintext, and t
 The first two were counted, not built. A text alone is still written as version 1. A message that 0.3.0 has bound to an id then has the same signal
 after an upgrade, and the seeded simulations keep their message ids.
 
+[A stamp](message-order.md) has since taken six of those bytes, and replaced version 1 for a text alone.
+
 Receivers drop a whole message with a second text or over 32 items. Showing its first text would let two implementations disagree.
 
 ## The outbox

@@ -20,7 +20,7 @@ pub(crate) struct Rotations(BTreeMap<Epoch, Invite>);
 impl Rotations {
     pub fn decode(encoded: &[u8]) -> Self {
         let mut rotations = Self::default();
-        for entry in encoded.as_chunks::<ENTRY_BYTES>().0.iter().take(MAX_ROTATIONS) {
+        for entry in encoded.as_chunks::<ENTRY_BYTES>().0 {
             let (epoch, secret) = entry.split_at(4);
             let epoch = Epoch(u32::from_le_bytes(epoch.try_into().expect("it has 4 bytes")).into());
             rotations

@@ -193,3 +193,25 @@ fn text_does_not_wait_for_a_predecessor_that_relays_are_refusing() {
     world.run_for(SECOND);
     assert_eq!(receive_texts(&world), ["small"]);
 }
+
+#[test]
+fn both_sides_of_a_direct_chat_and_a_second_device_have_the_same_keys() {
+    let mut phones = crate::contacts::Phones::new();
+    phones.connect("alice", "bob");
+    phones.add_device("alice", "laptop");
+    for (name, contact) in [("alice", "bob"), ("bob", "alice"), ("laptop", "bob")] {
+        for length in [selkie_protocol::MAX_PAYLOAD_BYTES, 256, 0] {
+            phones.send(name, contact, &"x".repeat(length));
+        }
+        phones.run(&[name]);
+    }
+    (0..3).for_each(|_| phones.open("laptop").run_for(EPOCH_DURATION));
+    (0..3).for_each(|_| phones.open("alice").run_for(EPOCH_DURATION));
+    let histories = [("alice", "bob"), ("laptop", "bob"), ("bob", "alice")].map(|(name, contact)| {
+        phones.run(&[name]);
+        let history = phones.world.core.list_history(contact, 99).unwrap();
+        Vec::from_iter(history.iter().map(|entry| (entry.payload.len(), entry.sort_key)))
+    });
+    assert!(histories[0].iter().map(|&(length, _)| length).eq([65_536, 256, 0].repeat(3)), "{histories:?}");
+    assert!(histories.iter().all(|history| *history == histories[0]), "{histories:?}");
+}

@@ -347,3 +347,39 @@ fn replacements_faster_than_a_reservation_waste_no_id() {
     let texts = world.take_texts();
     assert_eq!((texts.last().unwrap().as_str(), 20 - usize::from(world.get_remaining_quota())), ("99", texts.len()));
 }
+
+#[test]
+fn items_for_an_invited_contact_wait_for_the_acceptance_and_then_share_ids() {
+    let mut phones = crate::contacts::Phones::new();
+    let code = phones.invite("alice", "bob");
+    let expected = Vec::from_iter((0..30).map(|index| index.to_string()));
+    for payload in &expected {
+        let world = phones.open("alice");
+        world.core.send_silent(world.time, "bob", payload.as_bytes(), &Default::default()).unwrap();
+        world.run_for(SECOND / 10);
+    }
+    phones.accept("bob", "alice", &code);
+    phones.run(&["bob", "alice", "alice", "alice"]);
+    assert!(phones.world.get_remaining_quota() >= 15);
+    phones.run(&["bob"]);
+    assert_eq!((take_items(&phones.world), phones.world.take_texts().len()), (expected, 0));
+}
+
+#[test]
+fn text_waits_for_few_large_messages_on_a_link_of_1_mbit_per_s() {
+    let mut world = World::connect(9, 16);
+    join_channel(&mut world, "other");
+    world.link = crate::slow_link::Link::with_rate(125);
+    let large_ids = Vec::from_iter((0..48).map(|_| world.send(&"x".repeat(60_000))));
+    let mut delays = Vec::new();
+    for _ in 0..3 {
+        world.run_for(SECOND);
+        let (id, start_time) = (world.core.send(world.time, "other", b"hello").unwrap(), world.time);
+        while world.list_accepted(&[id]).is_empty() {
+            world.run_for(SECOND / 20);
+        }
+        delays.push((world.time.duration_since(start_time), world.list_accepted(&large_ids).len()));
+    }
+    println!("delays and accepted large messages: {delays:?}");
+    assert!(delays.iter().all(|&(delay, _)| delay < 2 * SECOND), "{delays:?}");
+}

@@ -195,7 +195,17 @@ impl Sender {
                     sending.attempt.as_ref().map(|attempt| attempt.next_send_time),
                 )
             });
+            let small_texts =
+                Vec::from_iter(queue.iter().filter_map(|sending| sending.find_prompt_period(pass.context.now)));
             for sending in queue {
+                // A small text's two requests would each wait behind the upload on a slow link.
+                if sending.has_upload_next()
+                    && small_texts
+                        .iter()
+                        .any(|&(chat, end_time)| chat != sending.chat && !pass.context.is_due(end_time))
+                {
+                    continue;
+                }
                 pass.advance_attempt(sending, &self.latencies)?;
             }
             let suspect_cell = self.queue.iter().find_map(|sending| sending.find_suspect_cell(pass.context.now));

@@ -137,6 +137,20 @@ impl Sending {
         self.outgoing.is_deferred || now >= self.queued_time + MAX_PROMPT_DELAY
     }
 
+    /// Returns the chat of a small text that is not in the backlog, and when it will be.
+    pub fn find_prompt_period(&self, now: Timestamp) -> Option<(ChatKey, Timestamp)> {
+        let is_small_text = self.class_index < FIRST_LARGE_CLASS_INDEX && !self.outgoing.is_silent();
+        (is_small_text && self.outgoing.priority >= Priority::Normal && !self.is_in_backlog(now))
+            .then_some((self.chat, self.queued_time + MAX_PROMPT_DELAY))
+    }
+
+    /// Whether its next request would be the first upload of a large message that can wait.
+    pub fn has_upload_next(&self) -> bool {
+        self.class_index >= FIRST_LARGE_CLASS_INDEX
+            && self.outgoing.priority < Priority::High
+            && self.attempt.as_ref().is_some_and(|attempt| attempt.has_share_next() && !attempt.has_open_request())
+    }
+
     /// Gives the message an attempt that can succeed.
     pub fn renew_attempt(
         &mut self,
