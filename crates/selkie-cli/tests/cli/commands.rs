@@ -29,7 +29,10 @@ async fn a_member_chats_adds_a_device_and_withdraws() {
     let send_input =
         async |input: &[u8]| workspace.run_with_input("--home alice send chat --stdin".split(' '), input).await;
     let receipt = workspace.run_json("--home alice send chat -héllo").await;
-    let expected = json!({ "id": receipt["id"], "epoch": receipt["epoch"], "text": "-héllo" });
+    let sort_key = &workspace.run_json("--home alice history chat --count 1").await["sort_key"];
+    let expected = json!({
+        "id": receipt["id"], "epoch": receipt["epoch"], "text": "-héllo", "sort_key": sort_key, "is_backdated": false,
+    });
     assert_eq!(workspace.run_json("--home bob listen chat --count 1").await, expected);
     get_stdout(&send_input(b"\x1b[2J\n").await);
     assert_eq!(workspace.run("--home bob listen chat --count 1").await, r"\u{1b}[2J\n");
