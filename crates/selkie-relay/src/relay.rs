@@ -242,6 +242,8 @@ impl Relay {
     pub fn finish_round(&mut self, duration: Duration) -> Duration {
         let slot = self.read_pacer.record_round(self.context.uptime, duration);
         self.context.is_busy = self.read_pacer.is_busy();
+        let Context { id, uptime, cpu_loads, .. } = &mut self.context;
+        cpu_loads.get_writable().record_load(*uptime, *id, self.read_pacer.get_load_percent());
         find_slot(self.context.uptime, self.context.now, slot).1
     }
 
@@ -595,7 +597,10 @@ impl Relay {
             Body::SealedAdmit(sealed) => log_refused_frame(self.proxy.passes.handle_admit(context, chain, &sealed)),
             Body::Validation(message) => log_refused_frame(self.handle_validation(peer, message)),
             Body::Write(write) => log_refused_frame(self.store.handle_write(context, chain, peer, write)),
-            Body::WriteResult(result) => log_refused_frame(self.coordinator.handle_write_result(context, peer, result)),
+            Body::WriteResult(result) => {
+                context.cpu_loads.get_writable().record_load(context.uptime, peer, result.load_percent);
+                log_refused_frame(self.coordinator.handle_write_result(context, peer, result))
+            }
             Body::Store(wire::StoreMessage { body: Some(wire::store_message::Body::BusyTags(notice)) }) => {
                 self.coordinator.busy_tags.handle_notice(context.uptime, peer, &notice)
             }

@@ -16,6 +16,7 @@ use super::pauses::Pauses;
 use super::task::TaskResult;
 use super::timers::{Timer, Timers};
 use crate::network::bulk::{Bulk, Destination};
+use crate::network::cpu_loads::CpuLoads;
 use crate::network::flow::{Flow, Subject};
 use crate::network::peers::{Duty, Lateness, Liars, Peers};
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
@@ -87,6 +88,7 @@ pub(crate) struct Context {
     pub pauses: Pauses,
     /// Whether the event loop is short of CPU time.
     pub is_busy: bool,
+    pub cpu_loads: ReadOnly<CpuLoads>,
     pub rng: ChaCha12Rng,
     pub peers: ReadOnly<Peers>,
     pub flow: Flow,
@@ -137,6 +139,7 @@ impl Context {
             uptime: now.uptime,
             pauses: Pauses::default(),
             is_busy: false,
+            cpu_loads: ReadOnly(CpuLoads::default()),
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: ReadOnly(Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed)))),
             flow: Flow::new(),

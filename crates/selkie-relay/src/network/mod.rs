@@ -2,6 +2,7 @@
 
 pub(crate) mod bulk;
 pub(crate) mod clock;
+pub(crate) mod cpu_loads;
 pub(crate) mod disk_pressure;
 pub(crate) mod flow;
 pub(crate) mod load_reporter;

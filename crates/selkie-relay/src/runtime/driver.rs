@@ -22,6 +22,7 @@ use super::sender_table::Output;
 use super::socket_groups::OutputBatches;
 use super::usage::USAGE_HALF_LIFE;
 use super::{RelayStatus, RunError, Shared};
+use crate::common::read_pacer::SATURATED_WORK_SHARE;
 use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, OwnLimits, Relay};
 
 /// How often the metrics are refreshed and closed connections are swept.
@@ -112,7 +113,9 @@ impl Driver {
             if stop_time.is_some_and(|time| now.uptime >= time || !self.relay.has_phones()) {
                 return Ok(());
             }
-            let read_time = self.relay.finish_round(self.shared.get_uptime() - start_time);
+            // Beside socket threads, this one saturates only when it works all the time.
+            let weight = if self.shared.socket_groups.has_threads() { SATURATED_WORK_SHARE } else { 1.0 };
+            let read_time = self.relay.finish_round((self.shared.get_uptime() - start_time).mul_f64(weight));
             let has_backlog = self.shared.input_queues.driver.take_unread_frames() || receivers.has_backlog();
             // Socket threads pace the inputs themselves.
             if !has_backlog && !self.shared.socket_groups.has_threads() {

@@ -1,7 +1,7 @@
 //! Which stores a coordinator gives the work of an entry store and an attester.
 //!
 //! The nearest stores are in the coordinators' own regions, where most relays are coordinators too. Their cores run out
-//! first, so the work moves away from them as the load rises.
+//! first, so the work moves away from a store as its load rises.
 
 use std::time::Duration;
 
@@ -15,10 +15,10 @@ use crate::roles::shared::forwarding::Priority;
 
 /// Stores whose round trips differ by less than this share the load at random.
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
-/// A coordinator at the network's peak has fewer attempts under way.
-const MAX_UNLOADED_ATTEMPTS: u32 = 64;
-/// For each further attempt here, a store that is a coordinator counts as this much farther away.
-const DISTANCE_PER_ATTEMPT: Duration = Duration::from_micros(700);
+/// No relay has more load at the network's peak.
+const MAX_SPARE_LOAD_PERCENT: u32 = 50;
+/// A store counts as this much farther away for each further percent.
+const DISTANCE_PER_LOAD_PERCENT: Duration = Duration::from_millis(4);
 /// A store counts as this much farther away for each large frame that it reports as delayed.
 const DISTANCE_PER_DELAYED_FRAME: Duration = Duration::from_millis(500);
 /// This many retries under way show a backlog, for whose messages capacity matters more than distance.
@@ -26,7 +26,7 @@ const MIN_BACKLOG_RETRIES: u32 = 4;
 /// Those go to stores within this round trip at random, and coordinators count as half of it farther away.
 const BACKLOG_TOLERANCE: Duration = Duration::from_millis(800);
 
-/// How a coordinator's load changes the distances of the stores.
+/// How a coordinator's backlog changes the distances of the stores.
 #[derive(Clone, Copy)]
 pub struct LoadBias {
     /// Added for a store that is a coordinator.
@@ -41,9 +41,7 @@ impl LoadBias {
         if priority == Priority::Retry && windows.count_attempts(priority) >= MIN_BACKLOG_RETRIES {
             return Self { coordinator_distance: BACKLOG_TOLERANCE / 2, tolerance: BACKLOG_TOLERANCE };
         }
-        let attempt_count: u32 = Priority::ALL.map(|priority| windows.count_attempts(priority)).iter().sum();
-        let penalty = DISTANCE_PER_ATTEMPT * attempt_count.saturating_sub(MAX_UNLOADED_ATTEMPTS);
-        Self { coordinator_distance: ROUND_TRIP_TOLERANCE + penalty, tolerance: ROUND_TRIP_TOLERANCE }
+        Self { coordinator_distance: ROUND_TRIP_TOLERANCE, tolerance: ROUND_TRIP_TOLERANCE }
     }
 }
 
@@ -52,7 +50,8 @@ pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, b
     let peers = &context.peers;
     let mut stores: Vec<_> = roster.get_stores(prefix).ids().filter(|&id| peers.is_storing(id)).collect();
     stores.sort_by_cached_key(|&id| {
-        let load_distance = bias.coordinator_distance * u32::from(roster.is_coordinator(id));
+        let excess_percent = context.cpu_loads.get_load_percent(context.uptime, id).saturating_sub(MAX_SPARE_LOAD_PERCENT);
+        let load_distance = bias.coordinator_distance * u32::from(roster.is_coordinator(id)) + DISTANCE_PER_LOAD_PERCENT * excess_percent;
         let frame_count = match id == context.id && peers.are_links_slow() {
             true => context.flow.get_mean_queue_length(),
             false => context.flow.notices.count_announced(context.uptime, id),

@@ -33,7 +33,8 @@ pub(crate) struct Receipts(HashMap<Hash, Collection>);
 
 pub(crate) fn send_result(context: &mut Context, relay_id: RelayId, id: MessageId, body: write_result::Body) {
     let message_id = Bytes::copy_from_slice(id.as_bytes());
-    context.send(relay_id, Body::WriteResult(wire::WriteResult { message_id, body: Some(body) }));
+    let load_percent = context.cpu_loads.get_load_percent(context.uptime, context.id);
+    context.send(relay_id, Body::WriteResult(wire::WriteResult { message_id, body: Some(body), load_percent }));
 }
 
 impl Receipts {
