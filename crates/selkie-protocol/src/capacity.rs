@@ -121,7 +121,8 @@ impl wire::Capacity {
 
     /// The weight for `role`, before [`WeightScale`] limits it. It is positive.
     pub fn compute_weight(self, role: Role) -> u64 {
-        let [millicores, bandwidth_kbit_s, disk_mb] = self.fold_traffic_limit().list_resources().map(u64::from);
+        let [_, bandwidth_kbit_s, disk_mb] = self.fold_traffic_limit().list_resources().map(u64::from);
+        let millicores = u64::from(self.count_usable_millicores());
         let (cpu_cost_us, sent_kbit) = role.get_message_costs();
         let disk_weight = if role == Role::Store { disk_mb * 1000 / STORE_DISK_COST_MB } else { u64::MAX };
         (millicores * 1_000_000 / cpu_cost_us).min(bandwidth_kbit_s * 1000 / sent_kbit).min(disk_weight).max(1)
@@ -267,15 +268,15 @@ mod tests {
         wire::Capacity::from_resources([millicores, bandwidth_mbit_s * 1000, disk_gb * 1000])
     }
 
-    /// Returns the forwarders' weights of relays with these bandwidths, in Mbit/s again.
-    fn limit_bandwidths(bandwidths_mbit_s: &[u32]) -> Vec<u64> {
+    /// Returns the forwarders' weights of relays with these bandwidths, as bandwidths again. The unit is 10 kbit/s.
+    fn limit_bandwidths(bandwidths: &[u32]) -> Vec<u64> {
         let template = TestNetwork::new(5).roster().relays()[0].clone();
-        let relays = Vec::from_iter(bandwidths_mbit_s.iter().map(|&bandwidth_mbit_s| RelayInfo {
-            capacity: Some(create_capacity(u32::MAX, bandwidth_mbit_s, 1)),
+        let relays = Vec::from_iter(bandwidths.iter().map(|&bandwidth| RelayInfo {
+            capacity: Some(wire::Capacity::from_resources([u32::MAX, 10 * bandwidth, 1])),
             ..RelayInfo::clone(&template)
         }));
         let scale = WeightScale::new(relays.iter(), Role::Forwarder);
-        relays.iter().map(|relay| (scale.get_weight(relay) * 126 + 500_000) / 1_000_000).collect()
+        relays.iter().map(|relay| (scale.get_weight(relay) * 126 + 5000) / 10_000).collect()
     }
 
     #[test]
@@ -284,6 +285,8 @@ mod tests {
         assert_eq!(list_weights(create_capacity(1000, 85, 300)), [465, 65, 674]);
         assert_eq!(list_weights(create_capacity(1000, 9, 30_000)), [100, 62, 71]);
         assert_eq!(list_weights(create_capacity(100, 1000, 30_000)), [46, 93, 93]);
+        let weigh_cores = |millicores| list_weights(create_capacity(millicores, 1000, 30_000))[0];
+        assert_eq!([1000, 2000, 4000, 64_000].map(weigh_cores), [465, 774, 1395, 1395]);
         assert_eq!(Role::ALL.map(|role| wire::Capacity::from_resources([0; 3]).compute_weight(role).min(1)), [1; 3]);
     }
 

@@ -85,3 +85,43 @@ impl Precomputer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use selkie_protocol::Timestamp;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::Now;
+
+    #[test]
+    fn only_the_relay_that_will_open_or_check_a_frame_precomputes_it() {
+        let (network, now) = (TestNetwork::new(5), Now { uptime: Duration::ZERO, wall_time: Timestamp(0) });
+        let context = Context::new(network.network.clone(), network.relay_keys[0].clone().into(), [0; 32], now);
+        let (own_id, other_id) = (context.id.0, !context.id.0);
+        let create_open = |kind: RequestKind, next_relay_id| {
+            Body::StreamOpen(wire::StreamOpen { kind: kind.into(), next_relay_id, ..Default::default() })
+        };
+        let create_write = |entry_store, attester| {
+            Body::Write(wire::Write { message: Some(Default::default()), entry_store, attester })
+        };
+        for (index, (body, expected)) in [
+            (create_open(RequestKind::Publish, None), true),
+            (create_open(RequestKind::Subscribe, None), true),
+            (create_open(RequestKind::Publish, Some(other_id)), false),
+            (create_open(RequestKind::Tree, None), false),
+            (create_write(own_id, Some(other_id)), true),
+            (create_write(other_id, Some(own_id)), true),
+            (create_write(other_id, None), true),
+            (create_write(other_id, Some(other_id)), false),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            let frame = wire::PeerFrame { body: Some(body) };
+            assert_eq!(Precomputer::new(&context).find_peer_work(&frame).is_some(), expected, "{index}");
+        }
+    }
+}

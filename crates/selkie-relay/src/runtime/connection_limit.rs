@@ -8,7 +8,7 @@ use crate::Config;
 
 /// 1,100 phones hold up to 3,300 connections. The rest is for the phones of failed relays.
 const CONNECTIONS_PER_CORE: f64 = 8192.0;
-/// One thread serves all sockets. Further cores relieve it only of proofs and disk access.
+/// With so many cores, a relay is limited by the one thread of its state machine.
 pub(super) const MAX_USEFUL_CORES: f64 = 4.0;
 /// What a connection can take in the process and the kernel, with its share of held requests and admission records.
 const CONNECTION_BYTES: u64 = 32 << 10;

@@ -154,3 +154,38 @@ async fn run_rounds(group: Arc<SocketGroup>, driver: Arc<LoopHandle>, start_time
         tokio::task::yield_now().await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::RelayId;
+    use selkie_protocol::wire::{Heartbeat, PeerFrame, peer_frame::Body};
+    use selkie_transport::{Connection, FrameLimits};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connections_spread_over_the_threads_and_get_their_own_frames_in_order() {
+        let groups = SocketGroups::start(3, &Arc::default()).unwrap();
+        let open_link = |_| {
+            let (link_id, (local, remote)) = (groups.allocate_id(), tokio::io::duplex(256));
+            let (group, mut connection) = (groups.get_group(link_id), Connection::new(local, FrameLimits::PEER));
+            group.senders.lock().links.insert(link_id, (RelayId(0), connection.sender().clone()));
+            group.runtime.as_ref().unwrap().spawn(async move { connection.write_until_closed().await });
+            (link_id, Connection::new(remote, FrameLimits::PEER))
+        };
+        let (links, mut batches) = (Vec::from_iter((0..6).map(open_link)), OutputBatches::new(&groups));
+        assert!(groups.list_groups().all(|group| group.senders.lock().links.len() == 2));
+        let create_frame = |link_id, sequence| PeerFrame {
+            body: Some(Body::Ping(Heartbeat { sequence, time_ms: link_id, ..Heartbeat::default() })),
+        };
+        for sequence in 0..500 {
+            links.iter().for_each(|&(id, _)| batches.add_output(&groups, Output::Link(id, create_frame(id, sequence))));
+            batches.hand_over(&groups);
+        }
+        for (link_id, mut remote) in links {
+            for sequence in 0..500 {
+                assert!(remote.receive_frame().await.unwrap() == Some(create_frame(link_id, sequence)));
+            }
+        }
+    }
+}

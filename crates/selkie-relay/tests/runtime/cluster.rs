@@ -110,7 +110,13 @@ impl Cluster {
             write_key_file(&key_file, &network.relay_keys[index]).unwrap();
             create_first_start_file(&key_file).unwrap();
             let defaults = Config::new(&network_file, key_file, data_directory, get_address(index));
-            Config { allow_test_key: true, metrics_address: get_address(RELAY_COUNT + index), ..defaults }
+            let socket_threads = Some([2, 0][index % 2]);
+            Config {
+                allow_test_key: true,
+                metrics_address: get_address(RELAY_COUNT + index),
+                socket_threads,
+                ..defaults
+            }
         };
         Self { configs: (0..RELAY_COUNT).map(create_config).collect(), network, directory, ports }
     }

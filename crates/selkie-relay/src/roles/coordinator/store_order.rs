@@ -50,8 +50,10 @@ pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, b
     let peers = &context.peers;
     let mut stores: Vec<_> = roster.get_stores(prefix).ids().filter(|&id| peers.is_storing(id)).collect();
     stores.sort_by_cached_key(|&id| {
-        let excess_percent = context.cpu_loads.get_load_percent(context.uptime, id).saturating_sub(MAX_SPARE_LOAD_PERCENT);
-        let load_distance = bias.coordinator_distance * u32::from(roster.is_coordinator(id)) + DISTANCE_PER_LOAD_PERCENT * excess_percent;
+        let excess_percent =
+            context.cpu_loads.get_load_percent(context.uptime, id).saturating_sub(MAX_SPARE_LOAD_PERCENT);
+        let load_distance = bias.coordinator_distance * u32::from(roster.is_coordinator(id))
+            + DISTANCE_PER_LOAD_PERCENT * excess_percent;
         let frame_count = match id == context.id && peers.are_links_slow() {
             true => context.flow.get_mean_queue_length(),
             false => context.flow.notices.count_announced(context.uptime, id),

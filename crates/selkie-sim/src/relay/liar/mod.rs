@@ -193,7 +193,8 @@ impl Liar {
         let statement = hash_receipt(self.directory.get_roster(envelope.epoch())?, &envelope);
         let answer = if write.entry_store == self.keys.relay_id().0 {
             let body = Some(write_result::Body::Accepted(wire::Accepted::default()));
-            let result = wire::WriteResult { message_id: envelope.id().as_bytes().to_vec().into(), body, load_percent: 0 };
+            let result =
+                wire::WriteResult { message_id: envelope.id().as_bytes().to_vec().into(), body, load_percent: 0 };
             self.rng.random::<bool>().then_some((sender, Body::WriteResult(result)))
         } else {
             let body = sign_batches(&self.keys, &[statement]).pop().map(store_message::Body::Receipts);

@@ -167,3 +167,34 @@ fn one_lying_store_gets_no_invalid_certificate_stored() {
     cluster.run_for(FAILOVER_TIME);
     assert_eq!(cluster.count_copies(message.envelope().id()), 0);
 }
+
+#[test]
+fn entry_store_that_reports_a_high_load_is_avoided_until_its_report_has_decayed() {
+    let mut cluster = Cluster::start();
+    let coordinator = cluster.list_relays().into_iter().find(|id| !cluster.list_stores().contains(id)).unwrap();
+    let (busy_store, entry_store) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(None)));
+    let (busy, entry) = (busy_store.clone(), entry_store.clone());
+    cluster.filter = Box::new(move |from, _, body| {
+        if let Body::WriteResult(result) = body {
+            result.load_percent = if busy.get() == Some(from) { 100 } else { 0 };
+            entry.set(Some(from));
+        }
+        true
+    });
+    let mut message_ids = 0..;
+    let mut list_entry_stores = |cluster: &mut Cluster| {
+        let messages = message_ids.by_ref().map(|id| make_message(cluster, cluster.get_time().epoch(), id, b"text"));
+        let find_index =
+            |message| Some((list_validators(cluster, &message).iter().position(|&id| id == coordinator)?, message));
+        let messages = Vec::from_iter(messages.filter_map(find_index).take(20));
+        let publish_message = |(index, message)| publish(cluster, &message, index).map(|()| entry_store.get()).unwrap();
+        Vec::from_iter(messages.into_iter().map(publish_message))
+    };
+    let idle_stores = list_entry_stores(&mut cluster);
+    let count_writes = |stores: &[Option<RelayId>], store| stores.iter().filter(|&&other| other == store).count();
+    busy_store.set(*idle_stores.iter().max_by_key(|&&store| count_writes(&idle_stores, store)).unwrap());
+    assert!((1..=2).contains(&count_writes(&list_entry_stores(&mut cluster), busy_store.get())));
+    let recovered_store = busy_store.take();
+    cluster.run_for(Duration::from_secs(30));
+    assert!(count_writes(&list_entry_stores(&mut cluster), recovered_store) > 2);
+}
