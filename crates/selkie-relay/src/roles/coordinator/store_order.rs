@@ -15,10 +15,10 @@ use crate::roles::shared::forwarding::Priority;
 
 /// Stores whose round trips differ by less than this share the load at random.
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
-/// No relay has more load at the network's peak.
-const MAX_SPARE_LOAD_PERCENT: u32 = 50;
+/// Below this load, a store's queues cost less time than a detour. `journal/threads.md` has the measurements.
+const MAX_SPARE_LOAD_PERCENT: u32 = 75;
 /// A store counts as this much farther away for each further percent.
-const DISTANCE_PER_LOAD_PERCENT: Duration = Duration::from_millis(4);
+const DISTANCE_PER_LOAD_PERCENT: Duration = Duration::from_millis(8);
 /// A store counts as this much farther away for each large frame that it reports as delayed.
 const DISTANCE_PER_DELAYED_FRAME: Duration = Duration::from_millis(500);
 /// This many retries under way show a backlog, for whose messages capacity matters more than distance.
