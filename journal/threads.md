@@ -76,22 +76,26 @@ Reading the limits found one that four cores would reach: a cell passed at most 
 A coordinator used to avoid stores that are coordinators once it had 64 attempts under way, whatever their CPU time. Each write's result now carries the store's load.
 Heartbeats could not, because distant relays exchange them too rarely.
 
-`message_cost --scale 0.1 --short`, with 14 s of load and all CPU time multiplied by a factor. The old rule's count was scaled to 120,000 messages/s in the first column, and
-to 200,000 in the second. One run each, on a loaded machine, where equal runs differ by about 4% of CPU time.
+`message_cost --scale 0.1 --short`, with 14 s of load and all CPU time multiplied by a factor. The old rule's count was scaled to 120,000 messages/s in the first two columns, and
+to 200,000 in the last. One run each, on a loaded machine, where equal runs differ by about 4% of CPU time.
 
-| Delivery p50 / p99 in ms, and the busiest relay's core | Factor 3.3 | Factor 1.1 |
-|---|---|---|
-| No rule | 341 / 508, 86% | |
-| By attempts | 370 / 587, 79% | 315 / 507, 43% |
-| By load, 4 ms for each percent above 50 | 349 / 545, 88% | 281 / 429, 41% |
+| Delivery p50 / p99 in ms, and the busiest relay's core | Factor 3.3 | Factor 3.9 | Factor 1.1 |
+|---|---|---|---|
+| No rule | 341 / 508, 86% | | |
+| By attempts | 370 / 587, 79% | 389 / 605, 94% | 315 / 507, 43% |
+| By load, 4 ms for each percent above 50 | 349 / 545, 88% | | 281 / 429, 41% |
+| **By load, 8 ms for each percent above 75** | | 366 / 527, 96% | |
 
 The expectation that moving entry stores would relieve the hubs was wrong. It is under a tenth of a coordinator's work, and detours cost more than the queues that they
-avoid. The rule therefore starts at 75%, with 8 ms for each percent. That setting was not measured.
+avoid. The gain is in latency.
+
+**No gain, and not kept:** a coordinator above 75% preferred an attester that is no coordinator and is within 90 ms. At the factor 3.9 that gave 364 / 529 ms and the same
+load on every relay. Whether the rule ever changed the attester was not checked.
 
 ## What stands in the way
 
-- **One core:** in those runs the 15 coordinators used 70 to 86% of their cores, and the other relays 23 to 54%. An even spread would carry 1.6 times as much. It needs
-  other voters and attesters than the fellow coordinators, or more coordinator seats, and both make batches smaller.
+- **One core:** in those runs the 15 coordinators used 70 to 86% of their cores, and the other relays 23 to 54%. An even spread would carry 1.6 times as much. That needs
+  more coordinator seats, which make batches smaller, and was not tried.
 - **The cost per message** on one core hardly changed. A packet costs the kernel the same on any thread, and no function of the runtime has over 1%.
 - **Over four cores:** the protocol's thread keeps a fifth of the work without IFMA, and about a third with it. A fifth of that is wake-ups, and a tenth the checks of
   receipts, grants and sampled certificates. Weights therefore count four cores as three, and more as no more.
