@@ -25,3 +25,14 @@ generate `NativeClient`.
 | A patch of the one polling loop | Chosen. Freeing the future cancels it, as in the other languages. The patch applies without fuzz or fails the build. |
 
 The test passes with Swift 6.0.3 on Linux in Swift 6 mode. It runs only where `swiftc` is installed.
+
+## Parity
+
+The bindings lacked 20 of the Rust client's methods, and nothing showed it. `tests/parity.rs` now compares the two sets of names in the sources, and
+lists the exceptions. It found one more within ten minutes. It does not compare parameters or the fields of records. It also requires that
+each asynchronous call can throw, because uniffi's Swift wraps the others in `try!`, which a cancellation would turn into a crash.
+
+## Phone targets
+
+`cargo check` would prove less than a static library, which also runs the code generator. All three targets take 17.5 minutes of CPU time from an empty
+directory (EPYC, load 60 to 90 on 32 cores), without optimization and with the standard library. `cargo rustc --crate-type` takes one target at a time, so they run in turn.

@@ -61,7 +61,7 @@ blocks writers too, and that a full disk refuses even a deletion.
 ## Erasure
 
 `secure_delete` is enough only with a recent SQLite. With 3.40, deleting 18,000 of 20,000 interleaved rows left 14 texts in the file: a
-page that is rebuilt kept old cells in its unallocated gap. The bundled 3.55 zeroes that gap. `store/tests/erasure.rs` repeats the experiment, so that an update
+page that is rebuilt kept old cells in its unallocated gap. Version 3.55 zeroes that gap, and [3.54 does not](encrypted-home.md). `store/tests/erasure.rs` repeats the experiment, so that an update
 cannot bring this back. An import uses `VACUUM INTO`, which drops what earlier releases left in free pages, and `auto_vacuum` returns freed pages at each commit.
 Leaving an empty channel beside 285 MB of history now takes 0.05 s.
 

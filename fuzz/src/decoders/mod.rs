@@ -79,6 +79,7 @@ define_decoders! {
     "bucket": |input| Bucket::from_trusted_bytes(&fix_checksum(input)).map(|bucket| bucket.get_leaves()).is_ok(), build_tree().get_bucket(0).unwrap().to_bytes();
     "segment": decode_segment, build_segment();
     "invite-code": decode_invite, Invite::from_bytes([2; 32]).to_code();
+    "socks5-proxy": |input| str::from_utf8(input).is_ok_and(|text| text.parse::<selkie_client::Socks5Proxy>().is_ok()), String::from("socks5://user:p%40ss@[::1]:9050");
     "identity-code": import_identity, read_identity_content();
     "contact-code": contacts::accept_code, contacts::build_code();
     "contact-identity-code": contacts::import_contacts, contacts::build_identity_code();

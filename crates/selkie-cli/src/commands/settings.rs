@@ -37,8 +37,16 @@ pub fn update_settings(arguments: Arguments, home: &Home, output: Output) -> Res
     let text = format!(
         "proxy    {}\nhistory  {}",
         proxy.as_deref().unwrap_or("none"),
-        retention.map_or("unlimited".into(), |retention| humantime::format_duration(retention).to_string())
+        retention.map_or("unlimited".into(), format_retention)
     );
     let json = json!({ "proxy": proxy, "history_retention_s": retention.map(|retention| retention.as_secs()) });
     Ok(output.print_result(text, json)?)
+}
+
+/// humantime would print 37 days as a month and a remainder.
+fn format_retention(retention: Duration) -> String {
+    match retention.as_secs() {
+        seconds @ 1.. if seconds % 86_400 == 0 => format!("{}d", seconds / 86_400),
+        _ => humantime::format_duration(retention).to_string(),
+    }
 }

@@ -35,7 +35,7 @@ async fn deleted_message_leaves_the_files_and_does_not_return() {
         assert_eq!(workspace.run(&format!("--home {home} listen chat --count 1")).await, "second-text");
         assert_eq!(["first-text", "second-text"].map(|text| workspace.has_text(home, text)), [false, true]);
     }
-    assert_eq!(workspace.run("--home bob settings").await, "proxy    none\nhistory  1day");
+    assert_eq!(workspace.run("--home bob settings").await, "proxy    none\nhistory  1d");
     assert!(workspace.run_json("--home bob settings --keep-all-history").await["history_retention_s"].is_null());
     devnet.stop(Signal::TERM).await;
 }

@@ -166,7 +166,7 @@ pub struct ClientCore {
     failure: Option<(Error, Timestamp)>,
     prune_time: Timestamp,
     has_checked_retention: bool,
-    /// The epoch of the checkpoint at which the home's own history retention was last applied.
+    /// The verified epoch in which the home's own history retention was last applied.
     history_epoch: Option<Epoch>,
 }
 
@@ -526,10 +526,11 @@ impl ClientCore {
             self.prune_time = self.context.now + PRUNE_INTERVAL;
             store.prune(view.checkpoint.time, retention)?;
         }
-        let epoch = view.checkpoint.time.epoch();
-        if self.history_epoch.replace(epoch) != Some(epoch) {
+        // An idle phone fetches no checkpoint, but its subscriptions complete epochs.
+        let verified_time = self.receive_state.verified_time();
+        if self.history_epoch.replace(verified_time.epoch()) != Some(verified_time.epoch()) {
             let has_deleted =
-                store.expire_history(&self.context.environment.network, view.checkpoint.time, self.context.now)?;
+                store.expire_history(&self.context.environment.network, verified_time, self.context.now)?;
             self.context.revision += u64::from(has_deleted);
         }
         Ok(())

@@ -97,6 +97,10 @@ impl ReceiveState {
         Ok(has_changed)
     }
 
+    pub fn verified_time(&self) -> Timestamp {
+        self.verified_time
+    }
+
     pub fn record_verified_time(&mut self, time: Timestamp) {
         self.verified_time = self.verified_time.max(time);
     }

@@ -2,6 +2,7 @@
 //!
 //! A received text leaves its digest, so that it is not delivered again. A sent one leaves a [tombstone](super::stops).
 
+use rusqlite::Params;
 use selkie_protocol::{Network, Timestamp};
 
 use super::contacts::COPY_KIND;
@@ -28,7 +29,9 @@ impl Store {
             for (_, payload) in received.iter().chain(&sent) {
                 self.delete_downloads_of(payload)?;
             }
-            received.iter().try_for_each(|(sequence, _)| self.erase_received(*sequence))?;
+            received
+                .iter()
+                .try_for_each(|&(sequence, _)| self.erase_received("received WHERE sequence = ?", [sequence]))?;
             for (sequence, _) in &sent {
                 self.erase_sent(*sequence)?;
                 self.stop_message(*sequence)?;
@@ -41,13 +44,14 @@ impl Store {
         })
     }
 
-    /// Applies the retention that the application has set, as of `signed_time`. Returns whether it has deleted a text.
-    pub(crate) fn expire_history(&self, network: &Network, signed_time: Timestamp, now: Timestamp) -> Result<bool> {
+    /// Applies the retention that the application has set, as of `verified_time`. Returns whether it has deleted a text.
+    pub(crate) fn expire_history(&self, network: &Network, verified_time: Timestamp, now: Timestamp) -> Result<bool> {
         let Some(retention) = self.load_history_retention()? else { return Ok(false) };
-        let cutoff_time = signed_time - retention;
-        let list_sequences =
-            |rows: &str| self.query_rows(&format!("SELECT sequence FROM {rows}"), [cutoff_time.0], |row| row.get(0));
-        if list_sequences(PRUNABLE_RECEIVED)?.is_empty() && list_sequences(EXPIRED_OUTBOX)?.is_empty() {
+        let cutoff_time = verified_time - retention;
+        let has_rows =
+            |rows| self.query_value::<bool>(&format!("SELECT EXISTS (SELECT 1 FROM {rows})"), [cutoff_time.0]);
+        let has_received = has_rows(PRUNABLE_RECEIVED)?;
+        if !has_received && !has_rows(EXPIRED_OUTBOX)? {
             return Ok(false);
         }
         self.run_transaction(|| {
@@ -57,20 +61,22 @@ impl Store {
                 format!("UPDATE outbox SET awaits_erasure = TRUE WHERE sequence IN (SELECT sequence FROM {rows})");
             self.execute(&sql, [cutoff_time.0])?;
             self.erase_direct_texts(network, now)?;
-            let sent: Vec<i64> = list_sequences(&format!("{EXPIRED_OUTBOX} AND location IS NULL"))?;
+            let sql = format!("SELECT sequence FROM {EXPIRED_OUTBOX} AND location IS NULL");
+            let sent = self.query_rows(&sql, [cutoff_time.0], |row| row.get(0))?;
             sent.iter().try_for_each(|&sequence| self.erase_sent(sequence))?;
-            let received = list_sequences(PRUNABLE_RECEIVED)?;
-            received.iter().try_for_each(|&sequence| self.erase_received(sequence))?;
+            self.erase_received(PRUNABLE_RECEIVED, [cutoff_time.0])?;
             self.prune_transfers(cutoff_time)?;
-            Ok(!sent.is_empty() || !received.is_empty())
+            Ok(has_received || !sent.is_empty())
         })
     }
 
-    fn erase_received(&self, sequence: i64) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO pruned_digests (channel_id, digest, epoch)
-                   SELECT channel_id, digest, epoch FROM received WHERE sequence = ?";
-        self.execute(sql, [sequence])?;
-        self.execute("DELETE FROM received WHERE sequence = ?", [sequence]).map(drop)
+    /// `rows` has the form `received WHERE condition`.
+    fn erase_received(&self, rows: &str, parameters: impl Params + Copy) -> Result<()> {
+        let sql = format!(
+            "INSERT OR IGNORE INTO pruned_digests (channel_id, digest, epoch) SELECT channel_id, digest, epoch FROM {rows}"
+        );
+        self.execute(&sql, parameters)?;
+        self.delete_in_batches(rows, parameters)
     }
 
     /// Erases a sent text and its echo, which may be unread or still to come.

@@ -102,3 +102,23 @@ fn phone_that_returns_after_the_retention_reports_the_expired_epochs() {
     let status = world.core.get_status(world.time).unwrap();
     assert_eq!((status.expired_epoch_count, status.missing_epoch_count), (10, 0));
 }
+
+#[test]
+fn running_phone_deletes_what_was_read_once_it_is_older_than_the_history_retention() {
+    let mut world = World::connect(9, 1);
+    world.execute_sql("UPDATE device SET history_retention_ms = 5 * 60000");
+    world.publish_text("read");
+    world.send("sent");
+    world.run_for(2 * SECOND);
+    assert_eq!(world.take_texts().len(), 2);
+    world.publish_text("unread");
+    // An idle phone learns the time every five minutes, and an epoch freezes after it has ended.
+    let counts = [4, 11].map(|epoch_count| {
+        world.run_for(epoch_count * EPOCH_DURATION);
+        world.core.list_history(CHANNEL, 9).unwrap().len()
+    });
+    assert_eq!(counts, [3, 1]);
+    world.restart_phone();
+    world.run_for(2 * SECOND);
+    assert_eq!(world.take_texts(), ["unread"]);
+}
