@@ -65,7 +65,7 @@ def load_relays(paths: Iterable[Path], start_ms: float, end_ms: float) -> dict[s
 
 
 def measure_links(relays: dict[str, Relay]) -> dict[str, list[Sample]]:
-    legs = defaultdict(list)
+    legs: dict[str, list[Sample]] = defaultdict(list)
     for sender_id, sender in relays.items():
         for (event, kind, key), departures in sender.frames.items():
             for peer_id, time_ms in {peer_id: time_ms for time_ms, peer_id in reversed(departures)}.items():
