@@ -66,6 +66,6 @@ pub async fn run_processes(
 /// Allows about twice what loading the members and connecting the phones takes.
 fn estimate_setup_duration(plan: &Plan) -> Duration {
     let phone_count = plan.members.online.end + plan.list_woken_phones().len() as u32;
-    let seconds = 20 + plan.members.loaded_count / 30_000 + phone_count / 150;
+    let seconds = 20 + plan.members.loaded_count / 30_000 + phone_count / 100;
     Duration::from_secs(seconds.into()).min(MAX_SETUP_DURATION)
 }

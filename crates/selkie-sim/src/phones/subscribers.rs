@@ -16,8 +16,11 @@ use crate::plan::Absence;
 use crate::run::Run;
 use crate::testbed::{PhoneDialer, Testbed};
 
-/// During setup, this many phones of a machine connect at a time.
-const CONNECT_CONCURRENCY: usize = 1024;
+/// During setup, this many phones connect at a time for each relay, over all machines. A relay sheds a larger crowd, and
+/// each shed phone then holds up to 48 sockets.
+const CONNECTING_PHONES_PER_RELAY: usize = 64;
+/// The same for one process, whose file descriptors must last even then.
+const MAX_CONNECTING_PHONES: usize = 256;
 
 /// One subscriber's phone.
 pub(super) struct Phone {
@@ -45,7 +48,9 @@ impl Subscribers {
             let testbed = testbed.clone();
             async move { anyhow::Ok((member, tokio::spawn(connect_phone(testbed, member, chats)).await??)) }
         });
-        let phones = connections.buffer_unordered(CONNECT_CONCURRENCY).try_collect().await?;
+        let total_count = CONNECTING_PHONES_PER_RELAY * testbed.plan.topology.relay_count as usize;
+        let concurrency = total_count.div_ceil(testbed.shard.phone_machines.len()).min(MAX_CONNECTING_PHONES);
+        let phones = connections.buffer_unordered(concurrency).try_collect().await?;
         eprintln!("connected in {:.1} s", start.elapsed().as_secs_f64());
         Ok(Self { phones })
     }
