@@ -49,15 +49,17 @@ The machine had no IFMA. The parent is `38b5df6a` with these changes reverted, a
 | **Four cores** | **1,901, 1,548, 1,737** | 779, 990, 868 | 3,878, 4,730, 4,119 |
 
 Four cores carry 3.9 times as much as one, against 2.6 before. Proofs are nearly half of the cost without IFMA, which flatters both. With proofs at an eighth, these
-costs would give about 2.9 and 1.2; that is an estimate. Signing moved about 70 µs to the commit's thread. One core's gain is within the noise: the proofs, which
+costs would give about 3.1 and 1.3; that is an estimate. Signing moved about 70 µs to the commit's thread. One core's gain is within the noise: the proofs, which
 did not change, differ as much.
 
 **The cost:** a message takes 13 to 15 context switches instead of 3. At a low load, four cores take 1.8 times as much CPU time as one. `socket_threads = 0` avoids that.
 
+One run of `every-fault.toml` with `relay_cores = 3` violated no promise.
+
 ## The knee
 
 Nine real relays with the world's round trips and 5,400 phones, on the same machine, with 12 s for each rate. One run each. The one-core run ended just before an epoch's
-start, and the other had one at about its third rate.
+start, and the other probably had one at its third rate.
 
 | Messages/s, and the same load on 400 relays | One core: p50 / p99, ms | Busiest relay | Four cores: p50 / p99, ms | Busiest relay |
 |---|---|---|---|---|
@@ -66,7 +68,7 @@ start, and the other had one at about its third rate.
 | 2,000; 89,000 | 461 / **674** | 91% | 408 / **606** | 160% |
 | 2,700; 120,000 | 567 / **1,103**, with 0.3% deferred | 98% | 456 / **789** | 186% |
 
-The goals were 120,000 and 200,000 with a p99 under 600 ms. One core runs out of CPU time. Four cores do not: at the last rate relays and phones used about
+The goals were 120,000 and 200,000 with a p99 under 600 ms. One core runs out of CPU time. Four cores do not: at the last rate relays and phones used an estimated
 24 vCPUs, and the host withheld some. That probably explains their latency, but it was not traced, and the machine cannot offer more.
 
 Reading the limits found one that four cores would reach: a cell passed at most 7,500 reservations a second. That rate now follows the cell's cores.
@@ -94,8 +96,9 @@ load on every relay. Whether the rule ever changed the attester was not checked.
 
 ## What stands in the way
 
-- **One core:** in those runs the 15 coordinators used 70 to 86% of their cores, and the other relays 23 to 54%. An even spread would carry 1.6 times as much. That needs
+- **One core:** in those runs 16 relays used 70 to 86% of their cores, presumably the 15 coordinators and one more, and the others 23 to 54%. An even spread would carry 1.6 times as much. That needs
   more coordinator seats, which make batches smaller, and was not tried.
-- **The cost per message** on one core hardly changed. A packet costs the kernel the same on any thread, and no function of the runtime has over 1%.
+- **The cost per message** on one core hardly changed. Eight saturated relays on separate machines with IFMA took 1.59 ms at `8d568b1b`, which is three times
+  the roofline of 0.53 ms. The goal was 0.9. A packet costs the kernel the same on any thread, and no function of the runtime has over 1%.
 - **Over four cores:** the protocol's thread keeps a fifth of the work without IFMA, and about a third with it. A fifth of that is wake-ups, and a tenth the checks of
   receipts, grants and sampled certificates. Weights therefore count four cores as three, and more as no more.

@@ -23,6 +23,9 @@ use crate::common::read_pacer::IDLE_READ_SLOT;
 /// shed load, so a flood delays the thread's other connections by little more than the burst.
 const WORK_BUDGET: Rate = Rate { per_second: 0.6, burst: 0.01 };
 
+/// The outputs for which an empty batch keeps its memory.
+const MAX_IDLE_BATCH_CAPACITY: usize = 2048;
+
 /// The connections of one thread.
 pub(super) struct SocketGroup {
     pub event_loop: Arc<LoopHandle>,
@@ -143,6 +146,7 @@ async fn run_rounds(group: Arc<SocketGroup>, driver: Arc<LoopHandle>, start_time
             if !outputs.is_empty() {
                 let mut senders = group.senders.lock();
                 outputs.drain(..).for_each(|output| senders.perform_output(&output));
+                outputs.shrink_to(MAX_IDLE_BATCH_CAPACITY);
             }
             run_ready_tasks().await;
             hand_over_inputs();
