@@ -16,7 +16,7 @@ use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -42,6 +42,8 @@ pub use reqwest::Url;
 use crate::{run_blocking, serve_http};
 
 const MAX_BODY_BYTES: usize = 64 * 1024;
+/// Answers 200 unless the issuer waits for its partner.
+pub const HEALTH_PATH: &str = "/health";
 /// A refund's certificate has every handover of the registry: up to 128 KiB, in hexadecimal.
 const MAX_REFUND_BODY_BYTES: usize = 260 * 1024;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -208,6 +210,7 @@ impl Issuer {
             .route(VOUCHERS_PATH, post(issue_voucher).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)))
             .route(REFUNDS_PATH, post(issue_refund).layer(DefaultBodyLimit::max(MAX_REFUND_BODY_BYTES)))
             .route(PARTNER_PATH, post(answer_partner).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)))
+            .route(HEALTH_PATH, get(get_health))
             .with_state(issuer.clone());
         // Requests are idempotent, so nothing is gained by waiting for open connections.
         tokio::select! {
@@ -349,6 +352,13 @@ async fn issue_refund(
     let verifier = issuer.clone();
     let (claim, request) = run_blocking(move || (verifier.verify_refund(&request), request)).await;
     issuer.clone().sign_message(vec![claim?], request.key_id, request.blinded_message).await
+}
+
+async fn get_health(State(issuer): State<Arc<Issuer>>) -> (StatusCode, &'static str) {
+    match issuer.partner.as_ref().is_none_or(Partner::is_available) {
+        true => (StatusCode::OK, "ok\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "no voucher is issued until the partner answers\n"),
+    }
 }
 
 async fn answer_partner(State(issuer): State<Arc<Issuer>>, body: Bytes) -> Result<Vec<u8>, Failure> {

@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -63,6 +64,8 @@ pub struct Partner {
     own_run_id: u128,
     /// The partner's run whose records the ledger has.
     merged_run_id: Mutex<Option<u128>>,
+    /// Whether the last poll of the partner has succeeded.
+    is_available: AtomicBool,
 }
 
 impl Partner {
@@ -70,7 +73,19 @@ impl Partner {
         let mut url = base_url.clone();
         url.set_path(&format!("{}{PARTNER_PATH}", base_url.path().trim_end_matches('/')));
         let mac_key = hash_parts("selkie issuer partner key v1", &[key.to_pem().as_bytes()]);
-        Self { url, client, mac_key, ledger, own_run_id: rand::random(), merged_run_id: Mutex::default() }
+        Self {
+            url,
+            client,
+            mac_key,
+            ledger,
+            own_run_id: rand::random(),
+            merged_run_id: Mutex::default(),
+            is_available: false.into(),
+        }
+    }
+
+    pub fn is_available(&self) -> bool {
+        self.is_available.load(Ordering::Relaxed)
     }
 
     /// Merges the ledger of each run of the partner.
@@ -84,6 +99,7 @@ impl Partner {
                     "no voucher is issued until --partner answers, or this issuer runs with --take-over"
                 );
             }
+            self.is_available.store(error.is_none(), Ordering::Relaxed);
             last_error = error;
             sleep(POLL_INTERVAL).await;
         }

@@ -47,6 +47,11 @@ impl Host {
         get_status(client.request_voucher(&make_key(seed), Some(code)).await)
     }
 
+    async fn fetch_health(&self) -> u16 {
+        let client = selkie_voucher::configure_http_client().build().unwrap();
+        client.get(format!("http://{}/health", self.address)).send().await.unwrap().status().as_u16()
+    }
+
     /// Repeats the request while the issuer is unavailable, as a phone does.
     async fn wait_for_answer(&self, seed: u8, code: &str) -> u16 {
         for _ in 0..600 {
@@ -89,9 +94,10 @@ async fn takeover_stops_the_former_partner_and_keeps_every_spent_code_in_both_di
     assert_eq!(first.request_voucher(1, &codes[0]).await, 200);
     second.restart(first.to_partner()).await.unwrap();
     assert_eq!(second.request_voucher(2, &codes[0]).await, 503);
+    assert_eq!((first.fetch_health().await, second.fetch_health().await), (200, 503));
     assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::UnmergedLedger)));
     pair_hosts(&mut first, &mut second).await;
-    assert_eq!(first.request_voucher(1, &codes[1]).await, 200);
+    assert_eq!((first.request_voucher(1, &codes[1]).await, first.fetch_health().await), (200, 200));
 
     // The first keeps running, as behind a partition that heals.
     assert!(matches!(second.restart(Topology::Single).await, Err(OpenError::MissingPartner)));
