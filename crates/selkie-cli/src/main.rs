@@ -202,7 +202,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Identity(command) => identity::run_command(command, home, output),
         Command::Relay(arguments) => relay::run_command(arguments, output).await,
         Command::Gateway(arguments) => gateway::run_command(arguments, output).await,
-        Command::Network(command) => network::run_command(command, output).await,
+        Command::Network(command) => network::run_command(command, home, output).await,
         Command::Roster(arguments) => roster::run_command(arguments, output).await,
         Command::Keys(command) => keys::run_command(command, output).await,
         Command::Issuer(command) => issuer::run_command(command, output).await,

@@ -13,6 +13,7 @@ mod gateway;
 mod harness;
 mod history;
 mod log_failure;
+mod monitor;
 mod operations;
 mod outbox;
 mod promises;

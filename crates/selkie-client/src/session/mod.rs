@@ -54,12 +54,27 @@ pub struct Session {
 impl Session {
     /// Connects to `relay` and fetches its view.
     pub async fn connect(environment: &Environment, relay: Arc<RelayInfo>) -> Result<Self> {
-        Self::connect_with(environment, relay, Downloads::default()).await
+        Self::connect_with_directory(environment, relay, &environment.network.genesis).await
     }
 
-    async fn connect_with(environment: &Environment, relay: Arc<RelayInfo>, downloads: Downloads) -> Result<Self> {
+    /// Like [`Self::connect`], but downloads no directory if the relay's is `held_directory`. It refuses a relay whose replicas
+    /// `held_directory` has revoked.
+    pub async fn connect_with_directory(
+        environment: &Environment,
+        relay: Arc<RelayInfo>,
+        held_directory: &Arc<Directory>,
+    ) -> Result<Self> {
+        Self::connect_with(environment, relay, held_directory, Downloads::default()).await
+    }
+
+    async fn connect_with(
+        environment: &Environment,
+        relay: Arc<RelayInfo>,
+        held_directory: &Arc<Directory>,
+        downloads: Downloads,
+    ) -> Result<Self> {
         let (link, reader) = Self::open_link(environment, &relay, downloads).await?;
-        let view = Mutex::new(link.fetch_view(environment, &environment.network.genesis).await?);
+        let view = Mutex::new(link.fetch_view(environment, held_directory).await?);
         Ok(Self { environment: environment.clone(), proxy: relay, link, view, _reader: reader })
     }
 
@@ -119,7 +134,9 @@ impl Session {
             if let Some(relay) = draw_relay(directory, epoch, &mut rand::rng(), rank) {
                 tried.push(relay.clone());
                 let (environment, downloads) = (environment.clone(), downloads.clone());
-                attempts.spawn(async move { Self::connect_with(&environment, relay, downloads).await });
+                attempts.spawn(async move {
+                    Self::connect_with(&environment, relay, &environment.network.genesis, downloads).await
+                });
             }
             let hedge_delay = MAX_CONNECT_HEDGE_DELAY.min(CONNECT_HEDGE_DELAY * attempts.len() as u32);
             match downloads.apply_timeout(hedge_delay, attempts.join_next()).await {

@@ -7,7 +7,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge;
 use prometheus_client::registry::Registry;
-use selkie_protocol::{Directory, Epoch, RelayId};
+use selkie_protocol::{Directory, Epoch, RejectionCode, RelayId};
 
 use super::RelayStatus;
 use crate::Counters;
@@ -125,6 +125,12 @@ impl Metrics {
         set_total(&self.certified_parts, counters.certified_parts);
         set_total(&self.stored_shards, counters.stored_shards);
         set_total(&self.served_shards, counters.served_shards);
+        // An alert takes their rate, which would miss all that a series has counted before its first scrape.
+        for code in
+            [RejectionCode::Overloaded, RejectionCode::NoQuorum, RejectionCode::DiskFailure, RejectionCode::Timeout]
+        {
+            drop(self.rejections.get_or_create(&[("code", code.name())]));
+        }
         for (code, &count) in &counters.rejections {
             set_total(&self.rejections.get_or_create(&[("code", code.name())]), count);
         }

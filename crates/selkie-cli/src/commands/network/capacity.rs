@@ -18,7 +18,7 @@ pub(super) struct CapacityReport {
     /// Why that is less: `new`, `halved` or `own limit`.
     reasons: Vec<&'static str>,
     /// Whether phones avoid the relay, because it is slow or keeps failing.
-    is_marked: bool,
+    pub is_marked: bool,
 }
 
 fn serialize_capacity<S: Serializer>(capacity: &wire::Capacity, serializer: S) -> Result<S::Ok, S::Error> {

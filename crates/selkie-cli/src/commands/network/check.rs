@@ -118,6 +118,26 @@ pub(super) fn check_network(input: &CheckInput) -> Result<()> {
     Err(if causes.is_empty() { anyhow!(message) } else { anyhow!(causes.join("; ")).context(message) })
 }
 
+/// How many more relays each cell and each group of stores of the current roster can lose before it lacks its quorum.
+pub(super) struct Margins {
+    pub cells: Vec<isize>,
+    pub store_groups: Vec<isize>,
+}
+
+/// Counts the members that are ready and not absent. A repair backlog does not keep a relay out of a quorum.
+pub(super) fn compute_margins(input: &CheckInput) -> Result<Margins> {
+    let (check, _) = Check::new(input)?;
+    let serving_relays = input.relays.iter().filter(|relay| relay.state == "ready" && !check.is_absent(relay));
+    let serving_ids = BTreeSet::from_iter(serving_relays.map(|relay| relay.id));
+    let roster = input.directory.get_roster(input.epoch);
+    let mut cells =
+        Vec::from_iter(roster.into_iter().flat_map(|roster| list_groups(roster)).map(|(group, quorum)| {
+            group.ids().filter(|id| serving_ids.contains(id)).count() as isize - quorum as isize
+        }));
+    let store_groups = cells.split_off(roster.map_or(0, |roster| roster.list_cells().len()));
+    Ok(Margins { cells, store_groups })
+}
+
 pub(super) fn describe_uncertain_period([first_epoch, last_epoch]: &[u64; 2]) -> String {
     format!("a restore has left the epochs {first_epoch} to {last_epoch} uncertain")
 }
@@ -189,7 +209,7 @@ impl<'a> Check<'a> {
     }
 
     fn is_unreachable_or_ignored(&self, relay: &RelayReport) -> bool {
-        ["unreachable", "undialable", "incompatible"].contains(&relay.state) || self.ignored_ids.contains(&relay.id)
+        !relay.is_reachable() || self.ignored_ids.contains(&relay.id)
     }
 
     fn list_relay_reasons(&self) -> Vec<String> {
@@ -420,6 +440,21 @@ mod tests {
                 list_groups(input.directory.get_roster(EPOCH).unwrap()).map(count_members).max().unwrap()
             })
         }
+    }
+
+    #[test]
+    fn margins_fall_with_each_member_that_is_absent_or_not_ready() {
+        let mut fixture = Fixture::new(7);
+        let list_margins = |fixture: &Fixture| {
+            let Margins { cells, store_groups } = fixture.judge_input(compute_margins).unwrap();
+            [cells, store_groups].map(|margins| Vec::from_iter(BTreeSet::from_iter(margins)))
+        };
+        fixture.relays[0].repair_backlog_epochs = Some(1);
+        assert_eq!(list_margins(&fixture), [[2], [3]]);
+        (fixture.relays[1].state, fixture.relays[2].state) = ("unreachable", "not_ready");
+        assert_eq!(list_margins(&fixture), [[0], [1]]);
+        fixture.relays[3].state = "undialable";
+        assert_eq!(list_margins(&fixture), [[-1], [0]]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ const LINE_BREAK: &str = "\n            ";
 #[derive(Default, Serialize)]
 pub(super) struct PlacementReport {
     #[serde(serialize_with = "serialize_shortfalls")]
-    shortfalls: Vec<Shortfall>,
+    pub shortfalls: Vec<Shortfall>,
     /// The published change after which there are other shortfalls.
     next: Option<NextShortfalls>,
     /// A write quorum that remains in the retained epochs.

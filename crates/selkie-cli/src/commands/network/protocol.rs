@@ -10,11 +10,11 @@ use crate::output::describe_epoch;
 
 #[derive(Serialize)]
 pub(super) struct ProtocolReport {
-    active_version: u32,
+    pub active_version: u32,
     /// A version that the operator has activated from a later epoch.
     scheduled: Option<Activation>,
     /// The highest version that is activated, or that any relay supports.
-    newest_version: u32,
+    pub newest_version: u32,
     /// The relays that lack `newest_version`. One that does not answer is not among them.
     lagging_relays: Vec<String>,
 }
@@ -29,14 +29,12 @@ impl ProtocolReport {
     pub fn new(directory: &Directory, epoch: Epoch, relays: &[RelayReport]) -> Self {
         let (version, first_epoch) = directory.versions().get_newest();
         let newest_version = relays.iter().filter_map(|relay| relay.max_protocol_version).fold(version, u32::max);
-        let is_lagging = |relay: &&RelayReport| {
-            relay.state == "incompatible" || relay.max_protocol_version.is_some_and(|version| version < newest_version)
-        };
+        let lagging_relays = relays.iter().filter(|relay| relay.lacks_version(newest_version));
         Self {
             active_version: directory.versions().get_version(epoch),
             scheduled: (first_epoch > epoch).then_some(Activation { version, first_epoch: first_epoch.0 }),
             newest_version,
-            lagging_relays: relays.iter().filter(is_lagging).map(|relay| relay.name.clone()).collect(),
+            lagging_relays: lagging_relays.map(|relay| relay.name.clone()).collect(),
         }
     }
 }

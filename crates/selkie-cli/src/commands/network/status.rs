@@ -57,41 +57,59 @@ pub struct Arguments {
 }
 
 #[derive(Serialize)]
-struct Report {
+pub(super) struct Report {
     name: String,
-    epoch: u64,
-    height: u64,
+    pub epoch: u64,
+    pub height: u64,
     root: String,
     checkpoint_time: String,
-    lease_end_epoch: u64,
-    protocol: ProtocolReport,
+    pub lease_end_epoch: u64,
+    pub protocol: ProtocolReport,
     cells: CellsReport,
-    placement: PlacementReport,
+    pub placement: PlacementReport,
     /// The name of the registry's leader.
-    leader: Option<String>,
+    pub leader: Option<String>,
     /// `None` unless a replica that is up to date has answered.
-    member_count: Option<u64>,
+    pub member_count: Option<u64>,
     pending_replacement: Option<PendingReplacement>,
     /// The names of the relays that may replace a failed replica.
-    standbys: Vec<String>,
+    pub standbys: Vec<String>,
     #[serde(skip)]
     has_registry_answered: bool,
     #[serde(skip)]
     first_retained_epoch: Epoch,
     /// Why the registry does not work, beyond a missing leader or replica.
-    registry_problems: Vec<String>,
+    pub registry_problems: Vec<String>,
     /// The first and last epoch of each retained period whose rosters a restore may have changed.
-    uncertain_periods: Vec<[u64; 2]>,
+    pub uncertain_periods: Vec<[u64; 2]>,
     /// Rates and counts are those of the last whole epoch, summed over the relays that answered.
-    accepted_per_s: f64,
-    deliveries_per_s: f64,
-    rejections: BTreeMap<String, u64>,
-    relays: Vec<RelayReport>,
-    departures: Vec<Departure>,
+    pub accepted_per_s: f64,
+    pub deliveries_per_s: f64,
+    pub rejections: BTreeMap<String, u64>,
+    pub relays: Vec<RelayReport>,
+    pub departures: Vec<Departure>,
     gateways: Vec<GatewayReport>,
     keys: KeysReport,
     #[serde(skip)]
-    directory: Arc<Directory>,
+    pub directory: Arc<Directory>,
+}
+
+impl Report {
+    /// Returns the input of a `--check` without options.
+    pub fn to_check_input(&self) -> CheckInput<'_> {
+        CheckInput {
+            epoch: Epoch(self.epoch),
+            first_retained_epoch: self.first_retained_epoch,
+            directory: &self.directory,
+            relays: &self.relays,
+            departures: &self.departures,
+            registry_problems: &self.registry_problems,
+            uncertain_periods: &self.uncertain_periods,
+            ignored_names: &[],
+            allows_lost_epochs: false,
+            keeps_disk: false,
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -116,11 +134,11 @@ pub(super) struct RelayReport {
     #[serde(serialize_with = "serialize_id")]
     pub id: RelayId,
     address: String,
-    region: String,
+    pub region: String,
     /// As declared, like `provider`.
     owner: Option<String>,
     provider: Option<String>,
-    capacity: CapacityReport,
+    pub capacity: CapacityReport,
     /// `active`, `joining`, `leaving`, `suspended` or `returning`. All but `joining` include changes that have not begun.
     pub roster: &'static str,
     /// Whether the current roster lacks it.
@@ -147,7 +165,7 @@ pub(super) struct RelayReport {
     /// The relays that have told it that nobody can dial them.
     #[serde(skip)]
     undialable_ids: Vec<u32>,
-    version: Option<String>,
+    pub version: Option<String>,
     /// The highest protocol version that it supports.
     pub max_protocol_version: Option<u32>,
     height: Option<u64>,
@@ -179,6 +197,16 @@ impl RelayReport {
         let [owner, provider] = [owner, provider].map(|label| Some(label).filter(|label| !label.is_empty()));
         Self { name, id, address, region, owner, provider, roster, is_inactive, ..Self::default() }
     }
+
+    /// Whether it has answered the query, and others can dial it.
+    pub fn is_reachable(&self) -> bool {
+        !["unreachable", "undialable", "incompatible"].contains(&self.state)
+    }
+
+    /// Whether it is known to lack the protocol version `version`.
+    pub fn lacks_version(&self, version: u32) -> bool {
+        self.state == "incompatible" || self.max_protocol_version.is_some_and(|max_version| max_version < version)
+    }
 }
 
 pub(super) fn serialize_id<S: Serializer>(id: &RelayId, serializer: S) -> Result<S::Ok, S::Error> {
@@ -191,16 +219,10 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
     let report = build_report(&Environment::load(&arguments.network)?, redial_deadline).await?;
     drop(spinner);
     let input = CheckInput {
-        epoch: Epoch(report.epoch),
-        first_retained_epoch: report.first_retained_epoch,
-        directory: &report.directory,
-        relays: &report.relays,
-        departures: &report.departures,
-        registry_problems: &report.registry_problems,
-        uncertain_periods: &report.uncertain_periods,
         ignored_names: &arguments.ignore,
         allows_lost_epochs: arguments.allow_lost_epochs,
         keeps_disk: arguments.keep_disk,
+        ..report.to_check_input()
     };
     if let Some(candidate_labels) = &arguments.stoppable {
         let names = Vec::from_iter(list_stoppable_relays(&input, candidate_labels)?.iter().map(|it| it.name.as_str()));
@@ -220,24 +242,24 @@ pub async fn connect_to_network(environment: &Environment) -> Result<Session> {
     Ok(session)
 }
 
-async fn build_report(environment: &Environment, redial_deadline: Instant) -> Result<Report> {
+pub(super) async fn build_report(environment: &Environment, redial_deadline: Instant) -> Result<Report> {
     let session = connect_to_network(environment).await?;
     let (NetworkView { checkpoint, directory, .. }, epoch) = (session.get_view(), session.get_time().epoch());
     let view_time = session.get_time();
     let registry =
         apply_timeout(Some(QUERY_TIMEOUT), query_registry_status(environment, &session)).await.ok().flatten();
-    let mut entries: Vec<_> = directory.relays().filter(|relay| !relay.is_removed(epoch)).collect();
-    entries.sort_by_key(|relay| (&relay.region, relay.name.len(), &relay.name));
-    let queries = entries.into_iter().map(async |relay| {
+    let queries = directory.relays().filter(|relay| !relay.is_removed(epoch)).map(async |relay| {
         let is_replica = directory.replicas().contains(relay.id);
         let replica = is_replica.then(|| describe_replica(registry.as_ref(), relay.id));
         RelayReport {
             replica,
             capacity: CapacityReport::new(relay, &checkpoint),
-            ..query_relay(environment, relay, epoch, redial_deadline).await
+            ..query_relay(environment, &directory, relay, epoch, redial_deadline).await
         }
     });
-    let mut relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
+    // In order, each silent relay would hold up all later queries for its timeout.
+    let mut relays: Vec<_> = stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERIES).collect().await;
+    relays.sort_by_cached_key(|relay| (relay.region.clone(), relay.name.len(), relay.name.clone(), relay.id));
     mark_undialable_relays(&mut relays);
 
     let mut rejections = BTreeMap::new();
@@ -260,14 +282,15 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
             && departure.end_epoch > first_needed_epoch.0
             && let Some(relay) = directory.get_relay(departure.id)
         {
-            let answer = apply_relay_timeout(relay, QUERY_TIMEOUT, fetch_statistics(environment, relay)).await;
+            let answer =
+                apply_relay_timeout(relay, QUERY_TIMEOUT, fetch_statistics(environment, &directory, relay)).await;
             departure.apply_statistics(
                 &directory,
                 answer.ok().and_then(Result::ok).map(|(statistics, _)| statistics).as_ref(),
             );
         }
     });
-    stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).count().await;
+    stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERIES).count().await;
     Ok(Report {
         first_retained_epoch,
         pending_replacement: replacement
@@ -323,21 +346,27 @@ fn describe_replica(registry: Option<&wire::RegistryStatus>, relay_id: RelayId) 
 /// Returns the statistics of `relay`, and the relays that it cannot reach.
 async fn fetch_statistics(
     environment: &Environment,
+    directory: &Arc<Directory>,
     relay: &Arc<RelayInfo>,
 ) -> Result<(wire::Statistics, Vec<RelayId>), Error> {
-    let session = Session::connect(environment, relay.clone()).await?;
+    let session = match Session::connect_with_directory(environment, relay.clone(), directory).await {
+        // The relay may follow a chain that a restore has replaced, and the report must name it then.
+        Err(Error::Refused(_)) => Session::connect(environment, relay.clone()).await?,
+        result => result?,
+    };
     Ok((session.fetch_statistics().await?, session.get_view().unreachable_relays))
 }
 
 async fn query_relay(
     environment: &Environment,
+    directory: &Arc<Directory>,
     relay: &Arc<RelayInfo>,
     epoch: Epoch,
     redial_deadline: Instant,
 ) -> RelayReport {
     let report = RelayReport::new(relay, epoch);
     let (statistics, unreachable_ids) = loop {
-        match apply_relay_timeout(relay, QUERY_TIMEOUT, fetch_statistics(environment, relay)).await {
+        match apply_relay_timeout(relay, QUERY_TIMEOUT, fetch_statistics(environment, directory, relay)).await {
             Ok(Ok(answer)) => break answer,
             // A relay refuses until it has a checkpoint, as after the loss of its disk.
             Ok(Err(Error::Refused(_))) => return RelayReport { state: "not_ready", ..report },
