@@ -16,6 +16,7 @@ mod log_failure;
 mod monitor;
 mod operations;
 mod outbox;
+mod package;
 mod promises;
 mod push;
 mod recipes;
