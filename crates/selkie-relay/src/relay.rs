@@ -244,10 +244,7 @@ impl Relay {
         self.context.is_busy = self.read_pacer.is_busy();
         let Context { id, uptime, cpu_loads, .. } = &mut self.context;
         cpu_loads.get_writable().record_load(*uptime, *id, self.read_pacer.get_load_percent());
-        match self.context.is_busy {
-            true => find_slot(self.context.uptime, self.context.now, slot).1,
-            false => (self.context.uptime + slot).min(self.poll_timeout()),
-        }
+        find_slot(self.context.uptime, self.context.now, slot).1
     }
 
     /// Whether a phone is connected. After [`Event::Stopping`], the driver waits briefly for the last to leave.

@@ -1,16 +1,15 @@
 //! How long the event loop lets frames accumulate between two rounds.
 //!
 //! A delivery waits for about ten reads, but each round costs a wake-up and a packet on every link that it writes to. So
-//! a relay reads often while its loop is mostly idle, and rarely once CPU time is scarce. `journal/message-cost.md` has the
+//! a relay reads often while its loop is mostly idle, and rarely once CPU time is scarce. `journal/detours.md` has the
 //! measurements.
 
 use std::time::Duration;
 
 use super::timers::TIMER_RESOLUTION;
 
-/// How long a mostly idle relay pauses after a round, unless a task ends or a timer expires. Those rounds read the sockets
-/// too, so they postpone the next. A busy relay reads at multiples of [`TIMER_RESOLUTION`].
-pub const IDLE_READ_SLOT: Duration = Duration::from_millis(3);
+/// The time between two reads of a mostly idle relay. It divides [`TIMER_RESOLUTION`], which is that of a busy one.
+pub const IDLE_READ_SLOT: Duration = Duration::from_millis(2);
 /// The load is measured over periods of this length.
 const LOAD_PERIOD: Duration = Duration::from_millis(200);
 /// A loop that works for longer in a period is busy. The verifier and the sockets take about as much again.

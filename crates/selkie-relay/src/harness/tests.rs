@@ -80,7 +80,7 @@ fn frames_that_follow_a_wake_up_share_the_next_one() {
     pinger.send_pings(4);
     assert_eq!(
         pinger.pongs,
-        [(0, 0), (1, 1), (2, 1), (3, 2)].map(|(sequence, slot)| (sequence, slot * IDLE_READ_SLOT))
+        [(0, 0), (1, 1), (2, 2), (3, 2)].map(|(sequence, slot)| (sequence, slot * IDLE_READ_SLOT))
     );
 }
 

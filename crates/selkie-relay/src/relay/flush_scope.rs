@@ -1,6 +1,6 @@
 //! Which components a flush visits.
 //!
-//! A relay flushes about 450 times a second, mostly after a few frames for one role, and finds the others' state out of
+//! A relay flushes up to 650 times a second, mostly after a few frames for one role, and finds the others' state out of
 //! the cache. So it visits all of them only once in each [`TIMER_RESOLUTION`], and after a rare event.
 
 use std::time::Duration;

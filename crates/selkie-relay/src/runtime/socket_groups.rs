@@ -17,9 +17,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::event_loop::{LoopHandle, build_runtime, run_ready_tasks};
 use super::sender_table::{Output, SenderTable};
+use crate::common::read_pacer::IDLE_READ_SLOT;
 
-/// The time between two reads of a thread's sockets.
-const READ_SLOT: Duration = Duration::from_millis(2);
 /// The seconds for which a thread may precompute. Beyond them it leaves that work to the core, whose queues are fair and
 /// shed load, so a flood delays the thread's other connections by little more than the burst.
 const WORK_BUDGET: Rate = Rate { per_second: 0.6, burst: 0.01 };
@@ -139,8 +138,8 @@ async fn run_rounds(group: Arc<SocketGroup>, driver: Arc<LoopHandle>, start_time
     let hand_over_inputs = || event_loop.take_new_inputs().then(|| driver.start_round());
     loop {
         event_loop.wait_for_request().await;
-        let slot_count = start_time.elapsed().div_duration_f64(READ_SLOT).ceil();
-        let read_time = start_time + READ_SLOT.mul_f64(slot_count);
+        let slot_count = start_time.elapsed().div_duration_f64(IDLE_READ_SLOT).ceil();
+        let read_time = start_time + IDLE_READ_SLOT.mul_f64(slot_count);
         loop {
             hand_over_inputs();
             std::mem::swap(&mut outputs, &mut group.outputs.lock());
