@@ -508,3 +508,17 @@ fn file_arrives_intact_through_random_faults() {
         assert_eq!(world.core.get_status(world.time).unwrap().unread_count, 0);
     }
 }
+
+#[test]
+#[should_panic(expected = "the proxy stores a part")]
+fn known_issue_proxy_of_a_reader_stores_none_of_its_parts() {
+    let mut world = World::connect(20, 3);
+    let file = world.send_file(6 * PART_BYTES);
+    let attachment = world.receive_file(&file, 20);
+    world.run_for(Duration::from_secs(60));
+    world.expect_download(&file, &attachment, 20);
+    for seen in &world.relays.shard_reads {
+        let (_, store_ids) = attachment.list_parts().find(|(part, _)| seen.content.name == part.name.0[..]).unwrap();
+        assert!(!store_ids.contains(&seen.proxy), "the proxy stores a part");
+    }
+}

@@ -94,22 +94,22 @@ fn measure_load(seed: u64, links: Links, load_factor: usize) -> (u128, usize, us
 }
 
 /// Each run takes 10 s, so there is one seed unless `FILE_LOAD_SEEDS` gives their number.
-fn check_p99(links: Links, load_factor: usize, seed: u64) {
+fn check_p99(links: Links, load_factor: usize, seed: u64, max_percent: u128) {
     let seeds = std::env::var("FILE_LOAD_SEEDS").map_or(seed..=seed, |count| 1..=count.parse().unwrap());
     let measure_seed = |seed| rayon::join(|| measure_load(seed, links, 0), || measure_load(seed, links, load_factor));
     let results: Vec<_> = seeds.into_par_iter().map(measure_seed).collect();
     println!("{links:?} without and with {load_factor} times the files, as (p99, Mbit/s, seconds): {results:?}");
-    assert!(results.iter().all(|(without, with)| 10 * with.0 <= 11 * without.0), "the p99 rises by over a tenth");
+    assert!(results.iter().all(|(without, with)| 100 * with.0 <= max_percent * without.0), "{results:?}");
 }
 
 #[test]
 fn files_raise_the_p99_of_texts_by_at_most_a_tenth() {
-    check_p99(Links::Equal(20), 1, 1);
-    check_p99(Links::Unequal, 1, 1);
+    let cases = [(Links::Equal(20), 1), (Links::Equal(20), 4), (Links::Unequal, 1), (Links::Unequal, 4)];
+    cases.into_par_iter().for_each(|(links, load_factor)| check_p99(links, load_factor, 1, 110));
 }
 
+/// Bounds a known issue that depends on chance. This seed has given 8 to 16%.
 #[test]
-#[should_panic(expected = "the p99 rises by over a tenth")]
-fn known_issue_four_times_the_files_raise_the_p99_by_at_most_a_tenth() {
-    check_p99(Links::Unequal, 4, 3);
+fn four_times_the_files_raise_the_p99_beside_overstating_relays_by_at_most_a_fifth() {
+    check_p99(Links::Unequal, 4, 3, 120);
 }
