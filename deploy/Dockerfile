@@ -9,6 +9,7 @@ WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY .cargo .cargo
 COPY crates crates
+COPY examples examples
 COPY fuzz fuzz
 RUN cargo build --release --locked --package selkie-cli
 

@@ -164,16 +164,18 @@ fn second_device_gets_contacts_sent_texts_and_blocks() {
     phones.world.run_for(EPOCH_DURATION);
     assert_eq!(phones.receive("laptop"), ["bob> hi", "carol: hello"]);
 
-    // The laptop's answer to the request for all records has used its messages of this epoch.
-    phones.world.run_for(EPOCH_DURATION);
     phones.world.core.block_contact(phones.world.time, "bob").unwrap();
     phones.send("laptop", "carol", "from the laptop");
     phones.run(&["laptop"]);
-    assert_eq!(phones.receive("alice"), ["carol: hello", "carol> from the laptop"]);
+    let mut lines = phones.receive("alice");
     assert_eq!(
         phones.list_states("alice"),
         [("bob".into(), ContactState::Blocked), ("carol".into(), ContactState::Active)]
     );
+    // Only the copy may wait: the laptop's answer to the request for all records has used its messages of this epoch.
+    phones.open("laptop").run_for(EPOCH_DURATION);
+    lines.extend(phones.receive("alice"));
+    assert_eq!(lines, ["carol: hello", "carol> from the laptop"]);
     phones.send("bob", "alice", "blocked");
     assert_eq!(phones.receive("bob"), ["alice: hi"]);
     assert_eq!((phones.receive("alice"), phones.receive("laptop")), (vec![], vec![]));

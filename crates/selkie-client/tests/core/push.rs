@@ -487,8 +487,6 @@ fn contact_that_another_device_has_ended_is_not_shown() {
     {
         let mut all = PushPhones::new(&["alice"]);
         all.phones.connect("alice", "bob");
-        // The contact's records have used this epoch's messages on the devices' channel.
-        all.phones.open("alice").run_for(EPOCH_DURATION);
         all.phones.add_device("alice", "laptop");
         if !is_exported {
             open_database(all.phones.open("laptop")).execute("DELETE FROM push_records", []).unwrap();

@@ -14,6 +14,7 @@ use super::copies::COPY_KIND;
 use super::read_record;
 use crate::contact::record::{ContactRecord, InboxRecord};
 use crate::invite::InviteDate;
+use crate::push::record::RECORD_KIND;
 use crate::store::channel_changes::ChannelRecord;
 use crate::store::channels::{ChannelKind, check_chat_name};
 use crate::store::{Channel, ChannelId, ExportedChannel, ReceivedItem, Store};
@@ -23,7 +24,7 @@ use crate::{CodeError, ItemKind, MessageUid, Result};
 pub const UPDATE_KIND: ItemKind = ItemKind(18);
 /// A [`DeviceUpdate`] that wakes the other devices, because it changes what their pushes may show.
 pub const URGENT_UPDATE_KIND: ItemKind = ItemKind(20);
-/// How many ids of an epoch one device spends on the others, unless an urgent update waits.
+/// How many ids of an epoch one device spends on the others, unless an urgent update or its push address waits.
 const MAX_MESSAGES_PER_EPOCH: u32 = 2;
 /// Fewer than 64 KiB with the longest names.
 const MAX_CONTACTS_PER_UPDATE: usize = 100;
@@ -172,8 +173,11 @@ impl Store {
                    ORDER BY time_ms DESC, sequence DESC LIMIT ?";
         let parameters = (channel.invite.expose_secret(), MAX_MESSAGES_PER_EPOCH);
         let latest = self.query_rows(sql, parameters, |row| <(bool, Option<u64>)>::try_from(row))?;
-        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ?)";
-        let is_urgent = || self.query_value::<bool>(sql, (channel.invite.expose_secret(), URGENT_UPDATE_KIND.0));
+        // Until the others have this device's push address, their urgent updates cannot wake it.
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items WHERE channel_secret = ? AND message_sequence IS NULL
+                                  AND (kind = ? OR (kind = ? AND due_time_ms = 0)))";
+        let parameters = (channel.invite.expose_secret(), URGENT_UPDATE_KIND.0, RECORD_KIND.0);
+        let is_urgent = || self.query_value::<bool>(sql, parameters);
         let time_ms = match latest.get(MAX_MESSAGES_PER_EPOCH as usize - 1) {
             _ if latest.iter().any(|&(is_pending, _)| is_pending) => i64::MAX,
             Some(&(_, Some(epoch))) if !is_urgent()? => Epoch(epoch).end_time().0.cast_signed(),
