@@ -4,7 +4,8 @@ set -euo pipefail
 umask 022
 [[ $# == 2 ]] || { echo "usage: $0 PROGRAM OUTPUT_DIRECTORY" >&2; exit 2; }
 mkdir -p "$2"
-program=$(realpath --canonicalize-existing "$1") output_directory=$(realpath "$2")
+program=$(realpath --canonicalize-existing "$1")
+output_directory=$(realpath "$2")
 cd "$(dirname "$0")/.."
 work_directory=$(mktemp -d)
 trap 'rm -r "$work_directory"' EXIT
@@ -20,7 +21,8 @@ install -D -m 644 -t "$root/usr/share/doc/selkie" docs/*.md
 cat LICENSE-MIT LICENSE-APACHE >"$root/usr/share/doc/selkie/copyright"
 install -D -t "$root/DEBIAN" deploy/debian/{postinst,prerm}
 
-version=$("$program" --version | cut -d ' ' -f 2) architecture=$(dpkg --print-architecture)
+version=$("$program" --version | cut -d ' ' -f 2)
+architecture=$(dpkg --print-architecture)
 # dpkg-shlibdeps runs only in a directory that has this file.
 touch "$work_directory/debian/control"
 dependencies=$(cd "$work_directory" && dpkg-shlibdeps -O "$root/usr/bin/selkie")
