@@ -72,3 +72,43 @@ promise was violated. The hosts took over a third of two relay machines' time.
 | 467 ms / **3.4 s** | **4.3 s** | **4.0 s** | **2.1 s** | 0.36 cores, 12 ms per message | 10 Mbit/s | 275 MB |
 
 Seconds 10 to 29 had 2,100 refusals and a p99 of up to 8 s, while one machine lost 60% of its time. Most other seconds had a p99 of 600 to 900 ms.
+
+## Volunteers and new year on 30 relays, at `04e35cc9`
+
+Both at a scale of 0.03 with simulated delays, on ten relay machines and seven or nine phone machines. One run each, without attachments.
+
+| | Accepted | Delivery p99 | Violations | Starved phone processes |
+|---|---|---|---|---|
+| `volunteers.toml` | All 160,191 | About 600 ms in most seconds. After the owner's wipe, over 1 s for 4 s. After the provider's, **up to 52 s, and over 1 s for 38 s** | None | 9 of 21 |
+| `new-year.toml` | All 299,292 | 2.6 s before the step to 3,000/s, and **77 s** during it, with 42% deferred | One of 1,085,850 deliveries was still awaited | 18 of 27 |
+
+The awaited delivery was to a suspended phone, which the gateway had pushed 1.0 and 1.2 s after the send. It is untraced. The simulator drops 2% of the pushes, and
+does not let a phone return whose later push was handled completely. New year's figures say little about the relays, because the phones had too few cores.
+
+The provider's loss was repeated at `8d568b1b` without suspended phones, so that no process was starved, and with a profile of 8 s before and after it.
+The p50 stayed over 3 s for 9 s, and the p99 over 1 s for 27 s. One delivery was still awaited after a drain of 25 s.
+
+| All relays together | Before | After |
+|---|---|---|
+| Profile samples | 13,177 | 31,605 |
+| Stores register prefixes, mostly checking inboxes' signatures one by one | 8 | 4,492 |
+| Fanouts' flushes and capacity | 135 | 4,822 |
+| Phones' reads | 38 | 548 |
+| Accepted connections, and those shed | 992, 0 | 76,041, 43,836 |
+| Refusals for overload | 0 | 46,696 |
+
+Our first guess, from a local profile, was the reads. Here the relays are busy, with work that the loss causes and that competes with the texts.
+
+## Saturation on eight relays, at `8d568b1b`
+
+`saturation.toml`'s mix without delays, with 12,000 phones, in steps of 15 s. Each relay had one vCPU of its own machine, with IFMA; one machine lost 41% of its time.
+
+| Offered per second | Accepted per second | Deferred | Delivery p99 | CPU time and traffic per message |
+|---|---|---|---|---|
+| 1,500 | 1,475 | 0 | 268 ms | 2.35 ms, 27.8 KB |
+| 2,400 | 2,392 | 3.5% | 957 ms | 2.01 ms, 27.9 KB |
+| 3,300 | 3,251 | 5.5% | 1.7 s | 1.74 ms, 29.1 KB |
+| 4,500 | 4,100 | 27% | 7.0 s | 1.59 ms, 27.8 KB |
+
+The same with four cores and 30,000 phones failed three times in its setup. Twice the generator ran out of file descriptors: all phones dialed at once, the relays shed them,
+and each shed phone makes up to 48 overlapping dials. The simulator now limits how many connect at a time. With staggered starts they did not connect within 60 s, which is untraced.
