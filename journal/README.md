@@ -30,6 +30,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Failover with reservations](faster-failover.md)
 - [Placeholders that outlast their connection](lost-placeholders.md)
 - [The tail of the peak's deliveries](delivery-tail.md)
+- [Batched reservations, aggregated signatures and early votes](message-cost.md)
 
 ## Storage and placement
 
@@ -41,6 +42,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Disk capacity](disk-capacity.md)
 - [Weights, marks and limits](weights.md)
 - [The speed of a repair, and a lost provider](repair-speed.md)
+- [The shards of attachments](shards.md)
 
 ## The registry
 
@@ -59,6 +61,11 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Replicas of two releases](registry-message-format.md)
 - [Suspension instead of the drop](suspension.md)
 - [Standby replicas and automatic backups](standbys-and-backups.md)
+- [Successors that repeat](successor-sets.md)
+- [The root key and its delegates](root-keys.md)
+- [The issuer's key, and two issuers](issuer-keys.md)
+- [Rotating a relay's key](relay-keys.md)
+- [Monitoring the whole network](monitor.md)
 
 ## The relay
 
@@ -67,6 +74,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Transport and runtime](transport.md)
 - [The runtime under load](runtime.md)
 - [Timers in the core, and the cost of a round](event-loop.md)
+- [Several threads for one state machine](threads.md)
 - [Flow control between relays](flow-control.md)
 - [Failure detection with few pings](few-pings.md)
 - [Who may set the network time](network-time.md)
@@ -93,6 +101,11 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Slow links and sleeping phones](slow-links.md)
 - [Sleep, name servers, tunnels and firewalls](ordinary-networks.md)
 - [Silent items](silent-items.md)
+- [Which message gets the next id](outbox-scheduling.md)
+- [One order for all subscribers](message-order.md)
+- [Attachments on the phone](attachments-on-the-phone.md)
+- [An encrypted home](encrypted-home.md)
+- [The home's proxy, and what a deletion reaches](proxy-and-deletion.md)
 - [Getting a wake-up from the sender to a gateway](push-tokens.md)
 - [The push gateway](push-gateway.md)
 - [Push on the phone](push-on-the-phone.md)
@@ -104,6 +117,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [CPU cost per message](cost.md)
 - [What the fixes of 0.3.0 cost on the message path](cost-of-the-fixes.md)
 - [The peak on separate machines](scale.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [The slowest messages while relays fail](slowest-messages.md)
 - [Runs of the store](storage-runs.md)
 - [Runs of floods, heavy users and overload](flood-runs.md)

@@ -256,3 +256,31 @@ Nobody else has checked the tests that it added or restored.
 
 It also read the reservations for a path to a second share: retries, deferred placeholders, tickets, pruned bindings, changes of the epoch and the roster, merges, and
 the key's derivation. It found one, [at the upgrade itself](bugs/upgrade-slashes-second-device.md).
+
+## Changed from 89f22c2e to 54d5366a
+
+A model that wrote none of these changes compared the test functions and their helpers at both commits, and read the simulator's checks, audit and workloads.
+It ran nothing. Of the tests that were both added and changed in this range, it read a sample. Every pitfall test of `f956d76` remains, that of an overwritten
+backup in its earlier restored form.
+
+| Change | Verdict |
+|---|---|
+| `9496fa2e`: the tests of the texts' p99 beside files lost both cases with four times the files | **Weaker.** Seed 1 met the limit in both, by the [measurements](shards.md). Links of 20 Mbit/s have no test at that load, and the expected failure on unequal links passes at any p99. |
+| `7aebae89`: `separate_shard_proxies` no longer judges reads, on which it failed in two workloads | **Weaker.** The privacy page states the leak, but it has no expected failure. The audit does not check that a reader's proxy gets no read. |
+| `4503585f`, `6c66922d`: `contact_that_another_device_has_ended_is_not_shown` and `second_device_gets_contacts_sent_texts_and_blocks` wait an epoch before the block | **Weaker.** The waits avoid the limit of two messages per epoch, from which blocks are now exempt. `block_does_not_wait_for_the_next_epoch_…` covers that on the store alone. |
+| `04e35cc9`: the contacts' model exempts messages with an urgent update from two per epoch | **Weaker, by design:** the limit held back blocks. Other messages keep it, and the test of the third message has the same assertion. The model puts no bound on the exempt ones. |
+| `04e35cc9`: a retired handle keeps 60 s until the chats are told, and test pushes are limited by nullifier instead of source | Both follow the design. The 900 s are still asserted afterwards, and a test push now needs a membership. |
+| `6c66922d`, `37fe6198`: an invite takes one id, and an absent device first sends its import's update | The first follows the design, and a text still takes one id. The second changes only the setup. |
+| `b3c03efe`: the test of a rejection during a backup was deleted | Justified. No path stores a rejection for a home on disk, including cancellation and expiry. Two tests of the store cover the copy and the backup. |
+| `37b0c089`: a bound beside `known_issue_crash_of_a_cells_coordinators_…` | Stricter, with the same fault, seeds and 600 ms. The p99 has the other crashes' 700 ms. The 1 s for the slowest message comes from the measured 802 to 886 ms. |
+| `d2781602`: reservation tests use batched grants, and the test of packed grants went with that encoding | As strict, with the same faults and limits. `has_quorum` checks the count, the consistency and the signatures. |
+| `f4c2f9d2`: a test fills its disks with 425 messages instead of 350 | As strict. A certificate is 128 bytes shorter, and the assertions are the same. |
+| `633aaabe`: a repaired log may have another order | As strict on skipping. The store must have all six messages, and the old cursor must restart at the first. |
+| `d01f54f9`: `record_leaves_with_the_first_text` became `text_in_a_group_carries_no_record` | Reversed by design, because the record named the text's author. |
+| Placeholders survive 10 network changes within 10 s, an overstated link stays under 85%, and `volunteers.toml` has files | Stricter. The link's goal of 80% remains a known issue. |
+| Four expected failures became ordinary tests: two of custodians, one of acceptors and one of a published address | Stricter. |
+| Three expected failures are new: four times the files, a wake-up over 20 KB, and a home that never lists contacts | None replaces a test of `89f22c2e`, and all are known issues. The wake-up is bounded at 50 KB. |
+
+Afterwards the cases with four times the files came back, with a bound of 20% for the one that misses 10%, and the reader's leak got an expected failure. The waits before the blocks
+went too. That showed a bug: a device's push address waited behind the limit of two messages, so another device's block could not wake it. The address is exempt now.
+The model still has no bound on exempt messages.
