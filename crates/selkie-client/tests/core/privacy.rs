@@ -3,13 +3,14 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use prost::Message;
+use selkie_client::{Invite, OutgoingFile, SourceFile};
 use selkie_protocol::{
-    COORDINATOR_SEATS, CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Group, GroupId, RejectionCode, Tag,
-    ZoneSection, wire,
+    COORDINATOR_SEATS, CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Envelope, Epoch, Group, GroupId, MESSAGE_LIMIT,
+    RejectionCode, RelayId, Tag, ZoneSection, wire,
 };
 
 use crate::relays::{Seen, Verdict};
-use crate::world::World;
+use crate::world::{CHANNEL, World};
 
 #[test]
 fn proxy_is_in_neither_group_of_any_message() {
@@ -23,6 +24,61 @@ fn proxy_is_in_neither_group_of_any_message() {
         let groups = [roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix())];
         assert!(groups.iter().all(|group| !group.contains(seen.proxy)));
     }
+}
+
+/// Sends a small file to each of `channels` in one epoch. Returns each file's transfer proxy, and its message.
+fn send_files(world: &mut World, channels: &[&str]) -> Vec<(RelayId, Envelope)> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    world.run_until(world.time.epoch().end_time() + Duration::from_secs(1));
+    let send_file = |channel: &&str| {
+        let source = SourceFile::read(&OutgoingFile::new(file.path())).unwrap();
+        let id = world.core.send_file(world.time, channel, source).unwrap();
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+        (world.relays.shard_writes.last().unwrap().proxy, world.relays.publishes.last().unwrap().content.0.clone())
+    };
+    channels.iter().map(send_file).collect()
+}
+
+/// The message follows the last shard's receipt at once, so such a store could match it with the phone's address.
+#[test]
+fn transfer_proxy_is_no_store_of_the_message_of_a_file() {
+    let mut world = World::connect(20, 1);
+    let invite = Invite::generate(&mut world.rng);
+    world.core.join_channel(world.time, "other", &invite).unwrap();
+    for _ in 0..12 {
+        // The second file finds a connection that was drawn for the first.
+        for (proxy_id, envelope) in send_files(&mut world, &[CHANNEL, "other"]) {
+            assert!(!world.relays.test.roster().get_stores(envelope.tag().prefix()).contains(proxy_id));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the transfer proxy")]
+fn known_issue_transfer_proxy_can_be_a_validator_of_the_message_of_a_file() {
+    let mut world = World::connect(20, 1);
+    for _ in 0..20 {
+        let (proxy_id, envelope) = send_files(&mut world, &[CHANNEL]).remove(0);
+        let validators = world.relays.test.roster().get_validators(&envelope.ballot().nullifier);
+        assert!(!validators.contains(proxy_id), "known issue: the transfer proxy can coordinate the message");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a subscriber")]
+fn known_issue_text_names_its_predecessor_of_an_earlier_epoch() {
+    let mut world = World::connect(9, 1);
+    let ids = world.send_many(usize::from(MESSAGE_LIMIT) + 1);
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!(world.list_accepted(&ids).len(), ids.len());
+    let [earlier, last] = [0, 1].map(|offset| world.relays.publishes[0].content.0.epoch().0 + offset).map(|epoch| {
+        let envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
+        Vec::from_iter(envelopes.filter(|envelope| envelope.epoch() == Epoch(epoch)))
+    });
+    assert_eq!([earlier.len(), last.len()], [MESSAGE_LIMIT.into(), 1]);
+    let stamp = world.invite.decrypt_content(last[0].epoch(), last[0].payload()).unwrap().stamp.unwrap();
+    assert_eq!(stamp.previous_hint, 0, "known issue: a subscriber can link the texts of two epochs");
 }
 
 #[test]
