@@ -238,6 +238,8 @@ impl Store {
     }
 
     pub(super) fn delete_chat(&self, id: ChannelId, invite: &Invite) -> Result<()> {
+        self.delete_downloads_of("outbox WHERE channel_secret = ?", [invite.expose_secret()])?;
+        self.delete_downloads_of("received WHERE channel_id = ?", [id.0])?;
         for table in ["outbox_items", "outbox", "uploads"] {
             self.delete_in_batches(&format!("{table} WHERE channel_secret = ?"), [invite.expose_secret()])?;
         }

@@ -9,7 +9,7 @@ use super::contacts::COPY_KIND;
 use super::pruning::PRUNABLE_RECEIVED;
 use super::received::{DIGEST_BYTES, compute_digest};
 use super::{ChannelId, Store};
-use crate::{MessageUid, Result};
+use crate::{MessageUid, Result, StopReason};
 
 /// The settled texts from before time `?1`. A held one is still to be sent.
 const EXPIRED_OUTBOX: &str =
@@ -21,26 +21,26 @@ impl Store {
     pub(crate) fn delete_message(&self, name: &str, uid: MessageUid) -> Result<bool> {
         self.run_transaction(|| {
             let chat = self.find_channel(name)?;
-            let sql =
-                "SELECT sequence, payload FROM outbox WHERE uid = ? AND channel_secret = ? AND silent_length IS NULL";
-            let sent = self.query_rows(sql, (uid.0, chat.invite.expose_secret()), |row| row.try_into())?;
-            let sql = "SELECT sequence, payload FROM received WHERE channel_id = ? AND uid = ?";
-            let received: Vec<(i64, Vec<u8>)> = self.query_rows(sql, (chat.id.0, uid.0), |row| row.try_into())?;
-            for (_, payload) in received.iter().chain(&sent) {
-                self.delete_downloads_of(payload)?;
-            }
-            received
-                .iter()
-                .try_for_each(|&(sequence, _)| self.erase_received("received WHERE sequence = ?", [sequence]))?;
-            for (sequence, _) in &sent {
-                self.erase_sent(*sequence)?;
-                self.stop_message(*sequence)?;
+            let (sent_key, received_key) = ((uid.0, chat.invite.expose_secret()), (uid.0, chat.id.0));
+            let sent_rows = "outbox WHERE uid = ? AND channel_secret = ? AND silent_length IS NULL";
+            let received_rows = "received WHERE uid = ? AND channel_id = ?";
+            self.delete_downloads_of(sent_rows, sent_key)?;
+            self.delete_downloads_of(received_rows, received_key)?;
+            let sent = self.query_rows(&format!("SELECT sequence FROM {sent_rows}"), sent_key, |row| row.get(0))?;
+            let had_received =
+                self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM {received_rows})"), received_key)?;
+            self.erase_received(received_rows, received_key)?;
+            for &sequence in &sent {
+                self.erase_sent(sequence)?;
+                self.stop_message(sequence)?;
                 self.delete_queued_copies(uid)?;
             }
             let sql = "SELECT EXISTS (SELECT 1 FROM uploads WHERE uid = ? AND channel_secret = ? AND is_pending)";
-            let had_upload =
-                self.query_value(sql, (uid.0, chat.invite.expose_secret()))? && self.cancel_message(uid)?;
-            Ok(had_upload || !sent.is_empty() || !received.is_empty())
+            let had_upload = self.query_value(sql, sent_key)?;
+            if had_upload && !self.cancel_message(uid)? {
+                self.stop_uploads("uid = ?", [uid.0], StopReason::ExpiredInFlight, "it was deleted")?;
+            }
+            Ok(had_upload || had_received || !sent.is_empty())
         })
     }
 

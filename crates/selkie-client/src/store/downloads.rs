@@ -1,10 +1,11 @@
 //! Files that are being received.
 
+use std::collections::BTreeSet;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rusqlite::Row;
-use selkie_protocol::{Hash, Timestamp, hash_parts};
+use rusqlite::{Params, Row};
+use selkie_protocol::{Hash, Timestamp, hash_bytes, hash_parts};
 
 use super::Store;
 use super::uploads::read_path;
@@ -50,11 +51,13 @@ impl Store {
             return Err(Error::LimitReached { name: "MAX_TRANSFERS", limit: MAX_TRANSFERS });
         }
         let partial_path = create_partial_file(&directory, attachment.byte_count)?;
-        let sql = "REPLACE INTO downloads (digest, time_ms, byte_count, partial_path, part_hashes, descriptor)
-                   VALUES (?, ?, ?, ?, zeroblob(32 * ?), ?) RETURNING id";
+        let sql =
+            "REPLACE INTO downloads (digest, payload_hash, time_ms, byte_count, partial_path, part_hashes, descriptor)
+                   VALUES (?, ?, ?, ?, ?, zeroblob(32 * ?), ?) RETURNING id";
         let Attachment { byte_count, parts, payload, .. } = attachment;
         let path_bytes = partial_path.as_os_str().as_bytes();
-        let result = self.query_value(sql, (digest, time.0, byte_count, path_bytes, parts.len(), payload));
+        let result =
+            self.query_value(sql, (digest, hash_bytes(payload), time.0, byte_count, path_bytes, parts.len(), payload));
         result.map(DownloadId).inspect_err(|_| _ = std::fs::remove_file(&partial_path))
     }
 
@@ -115,20 +118,18 @@ impl Store {
         self.execute("DELETE FROM downloads WHERE id = ?", [id.0]).map(drop)
     }
 
-    /// Forgets the pending and saved downloads of the message with `payload`.
-    pub(super) fn delete_downloads_of(&self, payload: &[u8]) -> Result<()> {
-        let Some(attachment) = Attachment::from_payload(payload) else { return Ok(()) };
-        let sql = "SELECT id, digest, ifnull(partial_path, path) FROM downloads";
-        for (id, digest, path) in
-            self.query_rows(sql, [], |row| Ok((row.get(0)?, row.get::<_, Hash>(1)?, read_path(row, 2)?)))?
-        {
-            if let Some(directory) = path.as_deref().and_then(Path::parent)
-                && identify_download(&attachment, directory)?.1 == digest
-            {
-                self.delete_download(DownloadId(id))?;
-            }
+    /// Forgets the downloads of the messages among `rows`, which names a table and a condition.
+    pub(super) fn delete_downloads_of(&self, rows: &str, parameters: impl Params) -> Result<()> {
+        let downloads: Vec<(i64, Hash)> =
+            self.query_rows("SELECT id, payload_hash FROM downloads", [], |row| row.try_into())?;
+        if downloads.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let hash_payload = |row: &Row| Ok(hash_bytes(row.get_ref(0)?.as_blob()?));
+        let hashes =
+            BTreeSet::from_iter(self.query_rows(&format!("SELECT payload FROM {rows}"), parameters, hash_payload)?);
+        let mut matching = downloads.into_iter().filter(|(_, payload_hash)| hashes.contains(payload_hash));
+        matching.try_for_each(|(id, _)| self.delete_download(DownloadId(id)))
     }
 
     fn remove_partial_file(&self, id: DownloadId) -> Result<()> {

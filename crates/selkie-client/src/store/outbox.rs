@@ -78,6 +78,7 @@ impl Outgoing {
 }
 
 impl Store {
+    #[cfg(test)]
     pub(crate) fn enqueue_message(
         &self,
         uid: MessageUid,

@@ -16,6 +16,7 @@ use crate::attachment::coding::FileKey;
 use crate::attachment::descriptor::{Header, PartLocation, encode_descriptor};
 use crate::attachment::{MAX_TRANSFERS, OutgoingFile, SourceFile, Upload, UploadState};
 use crate::identity::derive_attachment_uid;
+use crate::send_options::Terms;
 use crate::{Error, Invite, MessageUid, Result, StopReason};
 
 const SELECT_UPLOADS: &str =
@@ -130,7 +131,8 @@ impl Store {
     }
 
     /// Puts the message of an upload whose parts are all stored into the outbox, unless the upload has ended meanwhile.
-    pub(crate) fn finish_upload(&self, upload: &PendingUpload, time: Timestamp) -> Result<()> {
+    /// `expiry_time` is by the phone's clock.
+    pub(crate) fn finish_upload(&self, upload: &PendingUpload, time: Timestamp, expiry_time: Timestamp) -> Result<()> {
         self.run_transaction(|| {
             let sql =
                 "SELECT channel_secret, signing_seed, descriptor_prefix FROM uploads WHERE sequence = ? AND is_pending";
@@ -139,7 +141,8 @@ impl Store {
             let (chat, locations) = (Invite::from_bytes(secret), upload.locations.iter().flatten().cloned().collect());
             let payload = encode_descriptor(&prefix, locations, &SigningKey::from_bytes(&seed));
             self.enqueue_record_updates(Some(&chat), time)?;
-            self.enqueue_message(upload.uid, &chat, &payload, time)?;
+            let terms = Terms { expiry_time_ms: Some(expiry_time.0.cast_signed()), ..Terms::default() };
+            self.insert_outgoing(upload.uid, &chat, Some(&payload), terms, time)?;
             let sql = "UPDATE outbox SET has_left = (SELECT has_left FROM uploads WHERE uid = ?1) WHERE uid = ?1";
             self.execute(sql, [upload.uid.0])?;
             self.end_upload(upload.sequence, None)

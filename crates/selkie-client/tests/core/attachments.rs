@@ -16,6 +16,7 @@ use tempfile::TempDir;
 
 use crate::contacts::Phones;
 use crate::frames::Input;
+use crate::rotation::call_client;
 use crate::slow_link::Link;
 use crate::world::{CHANNEL, World};
 
@@ -451,6 +452,48 @@ fn aged_parts_are_uploaded_again_and_an_expired_file_is_lost_although_no_store_a
     world.relays.paused.extend(world.list_other_stores(&attachment));
     let id = world.start_download(&file, &attachment);
     assert_eq!(world.wait_for_download(id, 5), DownloadState::Lost);
+}
+
+#[test]
+fn message_that_outlasts_its_parts_in_the_outbox_expires() {
+    let mut world = World::with_edit(12, 18, 0, |file| file.parameters.retention_s = 180);
+    world.use_coarse_timers();
+    let file = world.send_file(1000);
+    world.wait_until(20, |world| world.core.get_upload(file.id).unwrap().state == UploadState::Stored);
+    world.core.suspend(world.time);
+    world.run_for(Duration::from_secs(250));
+    world.core.resume(world.time);
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.core.get_stop_reason(file.id).unwrap(), Some(StopReason::Expired));
+    assert!(world.relays.publishes.is_empty());
+}
+
+#[test]
+fn deletion_stops_the_upload_of_a_restored_home() {
+    let mut world = World::connect(12, 19);
+    let file = world.send_file(1000);
+    let mut copy = world.copy_home();
+    world.swap_home(&mut copy);
+    assert!(call_client(&world, |client| client.delete_message(CHANNEL, file.id)).unwrap());
+    world.run_for(Duration::from_secs(10));
+    assert_eq!((world.relays.shard_writes.len(), world.relays.publishes.len()), (0, 0));
+    assert!(!world.core.cancel_message(world.time, file.id).unwrap(), "the original can have sent it");
+}
+
+#[test]
+fn leaving_a_channel_forgets_its_saved_and_pending_downloads() {
+    let mut world = World::connect(12, 20);
+    let [saved, pending] = [(); 2].map(|()| {
+        let file = world.send_file(1000);
+        let attachment = world.receive_file(&file, 5);
+        let id = world.start_download(&file, &attachment);
+        (file, id)
+    });
+    assert!(matches!(world.core.get_download(saved.1).unwrap().state, DownloadState::Saved { .. }));
+    world.core.leave_channel(world.time, CHANNEL).unwrap();
+    world.run_for(Duration::from_secs(5));
+    assert!(world.core.get_download(saved.1).is_err() && world.core.get_download(pending.1).is_err());
+    assert_eq!([saved, pending].map(|(file, _)| file.list_downloaded_names().len()), [1, 0]);
 }
 
 #[test]

@@ -632,12 +632,17 @@ fn rotation_stops_waking_former_devices_and_lets_only_the_new_secret_wake_this_o
     world.send("text");
     world.run_for(EPOCH_DURATION);
     assert!(list_envelopes(&world).iter().all(|envelope| open_tokens(envelope).is_empty()));
-    let count_records = |world: &World| {
-        let contents =
-            list_envelopes(world).into_iter().map(|envelope| new.decrypt_content(envelope.epoch(), envelope.payload()));
-        contents.flat_map(|content| content.unwrap().items).count()
+    // Each rotation and archiving also sends one update to the member's other devices, under neither secret.
+    let old = world.invite.clone();
+    let count_records_and_updates = |world: &World| {
+        let envelopes = list_envelopes(world);
+        assert!(envelopes.iter().all(|envelope| old.decrypt_content(envelope.epoch(), envelope.payload()).is_none()));
+        let contents = Vec::from_iter(
+            envelopes.iter().filter_map(|envelope| new.decrypt_content(envelope.epoch(), envelope.payload())),
+        );
+        (contents.iter().map(|content| content.items.len()).sum::<usize>(), envelopes.len() - contents.len())
     };
-    assert_eq!(count_records(&world), 1);
+    assert_eq!(count_records_and_updates(&world), (1, 1));
 
     world.core.suspend(world.time);
     let mut wakes = vec![publish_text(&mut world, "former secret")];
@@ -650,7 +655,7 @@ fn rotation_stops_waking_former_devices_and_lets_only_the_new_secret_wake_this_o
     world.core.archive_channel(world.time, CHANNEL).unwrap();
     world.core.resume(world.time);
     world.run_for(Duration::from_secs(5));
-    assert_eq!(count_records(&world), 2);
+    assert_eq!(count_records_and_updates(&world), (2, 2));
 }
 
 #[test]

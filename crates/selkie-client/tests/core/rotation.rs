@@ -1,5 +1,6 @@
 //! The rotation of a channel's secret, and archived channels.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use selkie_client::{Client, Environment, Error, Invite, SendState};
 use selkie_protocol::{EPOCH_DURATION, Epoch};
 
 use crate::channels::FixedClock;
-use crate::world::{CHANNEL, World};
+use crate::world::{BACKUP_FILE, CHANNEL, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -33,7 +34,7 @@ fn list_readable(world: &World, invite: &Invite) -> Vec<(String, Epoch)> {
 }
 
 /// Runs `call` on the home, as a second process that uses no network.
-fn call_client<T>(world: &World, call: impl FnOnce(&Client) -> T) -> T {
+pub fn call_client<T>(world: &World, call: impl FnOnce(&Client) -> T) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let (_guard, clock) = (runtime.enter(), Arc::new(FixedClock(world.time)));
     call(&Client::open_with(Some(world.home.path()), Environment { clock, ..world.environment.clone() }).unwrap())
@@ -180,4 +181,40 @@ fn archived_channel_keeps_its_history_sends_what_is_queued_and_catches_up_on_a_r
     world.core.archive_channel(world.time, CHANNEL).unwrap();
     world.core.leave_channel(world.time, CHANNEL).unwrap();
     assert!(matches!(world.core.list_history(CHANNEL, 9), Err(Error::UnknownChannel(_))));
+}
+
+#[test]
+fn backup_from_before_a_rotation_follows_it_in_a_new_home_and_at_once_in_the_same() {
+    let mut world = World::connect(9, 8);
+    let (old, mut copy, backup) = (world.invite.clone(), world.copy_home(), world.copy_home());
+    let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.run_for(EPOCH_DURATION);
+    world.swap_home(&mut copy);
+    world.run_for(5 * SECOND);
+    world.send("from the copy");
+    world.run_for(5 * SECOND);
+
+    world.swap_home(&mut copy);
+    std::fs::copy(backup.path().join(BACKUP_FILE), world.home.path().join(BACKUP_FILE)).unwrap();
+    world.restart_phone();
+    assert_eq!(call_client(&world, |client| client.get_invite(CHANNEL)).unwrap().to_code(), new.to_code());
+    world.send("from the restored home");
+    world.run_for(5 * SECOND);
+    assert_eq!(list_readable(&world, &old), []);
+    let texts = BTreeSet::from_iter(list_readable(&world, &new).into_iter().map(|(text, _)| text));
+    assert_eq!(Vec::from_iter(texts), ["from the copy", "from the restored home"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the original has the former secret")]
+fn known_issue_home_that_never_lists_contacts_misses_the_rotation_of_its_copy() {
+    let mut world = World::connect(9, 9);
+    let mut other_home = world.copy_home();
+    world.swap_home(&mut other_home);
+    let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.run_for(5 * SECOND);
+    world.swap_home(&mut other_home);
+    world.run_for(5 * SECOND);
+    let invite = call_client(&world, |client| client.get_invite(CHANNEL)).unwrap();
+    assert!(invite == new, "known issue: the original has the former secret");
 }

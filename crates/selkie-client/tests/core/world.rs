@@ -26,7 +26,7 @@ pub const CHANNEL: &str = "friends";
 /// Between the phone and any proxy, in each direction.
 pub const ONE_WAY_DELAY: Duration = Duration::from_millis(25);
 pub const PROVING_TIME: Duration = Duration::from_millis(200);
-const BACKUP_FILE: &str = "client.sqlite";
+pub const BACKUP_FILE: &str = "client.sqlite";
 /// What its reservation adds to a message that was not prepared: one round trip to the proxy.
 pub const RESERVATION_TIME: Duration = ONE_WAY_DELAY.saturating_mul(2);
 const TICK_INTERVAL: Duration = Duration::from_secs(1);

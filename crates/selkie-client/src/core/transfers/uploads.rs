@@ -235,7 +235,8 @@ impl Uploads {
     /// Queues the messages of the files whose shards have all been tried, and whose parts all have a quorum.
     fn finish_files(&mut self, context: &mut Context, view: &NetworkView) -> Result<bool> {
         // Readers must have time to fetch every part, so one that a long pause has aged is stored again.
-        let min_time = view.checkpoint.time - context.environment.network.parameters().shard_retention() / 3;
+        let retention = context.environment.network.parameters().shard_retention();
+        let min_time = view.checkpoint.time - retention / 3;
         let (mut index, file_count) = (0, self.files.len());
         while let Some(file) = self.files.get_mut(index) {
             for location in &mut file.locations {
@@ -245,7 +246,14 @@ impl Uploads {
             let is_finished = file.locations.iter().all(Option::is_some)
                 && self.parts.iter().all(|part| part.upload_sequence != file.sequence || !part.has_unsent_shard())
                 && self.files[..index].iter().all(|earlier| earlier.chat != file.chat);
-            match is_finished.then(|| context.store.finish_upload(file, context.get_network_time())) {
+            let finish_upload = || {
+                // The message can wait in the outbox too, and must not be accepted once readers would lack that time.
+                let epoch = file.locations.iter().flatten().map(|location| location.get_epoch()).min();
+                let (deadline, time) =
+                    (epoch.unwrap_or_default().freeze_time() + retention * 2 / 3, context.get_network_time());
+                context.store.finish_upload(file, time, context.now + deadline.duration_since(time))
+            };
+            match is_finished.then(finish_upload) {
                 // The outbox is full, and each message that leaves it causes a pass.
                 None | Some(Err(Error::LimitReached { .. })) => index += 1,
                 Some(result) => result.map(|()| drop(self.files.remove(index)))?,

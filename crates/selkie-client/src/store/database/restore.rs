@@ -117,18 +117,30 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
     {
         return Err(refuse("it lacks the identity that this home holds".into()));
     }
-    let read_proxy = |keys: Connection| keys.query_row("SELECT proxy_url FROM device", [], |row| row.get(0));
-    let proxy_url: Option<String> = keys.map(read_proxy).transpose()?.flatten();
     let new_path = replace_database(home, Some(&backup), |connection| {
         migrate_schema(connection)?;
-        // An older backup must not make the home connect directly.
-        connection.execute("UPDATE device SET proxy_url = ifnull(?, proxy_url)", [proxy_url])?;
+        keys.map(|keys| copy_protections(&keys, connection)).transpose()?;
         // The gateway and the chats can have later handles than the backup, so both are told these again.
         let sql = "UPDATE push_device SET has_unsent_handles = TRUE; DELETE FROM push_records WHERE origin = 'device'";
         connection.execute_batch(sql)?;
         Ok(connection.execute_batch(RECORD_COPY)?)
     })?;
     home.remove_backup().map(|()| new_path)
+}
+
+/// Keeps an older `backup` from making the home connect directly, lose its retention, or write to a channel's removed members.
+fn copy_protections(keys: &Connection, backup: &Connection) -> Result<()> {
+    let sql = "SELECT proxy_url, history_retention_ms FROM device";
+    let settings: (Option<String>, Option<i64>) = keys.query_row(sql, [], |row| row.try_into())?;
+    let sql =
+        "UPDATE device SET proxy_url = ifnull(?, proxy_url), history_retention_ms = ifnull(?, history_retention_ms)";
+    backup.execute(sql, settings)?;
+    let mut select = keys.prepare("SELECT secret, rotations FROM channels WHERE rotations != x''")?;
+    for row in select.query_map([], |row| <(Vec<u8>, Vec<u8>)>::try_from(row))? {
+        let (secret, rotations) = row.map(|(secret, rotations)| (Zeroizing::new(secret), Zeroizing::new(rotations)))?;
+        backup.execute("INSERT INTO replaced_rotations VALUES (?, ?)", (&*secret, &*rotations))?;
+    }
+    Ok(())
 }
 
 /// Opens a backup, excludes all other programs from it, and moves the write-ahead log of an earlier release into it.

@@ -353,6 +353,9 @@ CREATE TABLE push_wakes (
     addresses BLOB NOT NULL
 ) STRICT;
 
+-- The rotations that the home had before it imported this database as a backup, until they are merged into its channels.
+CREATE TABLE replaced_rotations (secret BLOB NOT NULL, rotations BLOB NOT NULL) STRICT;
+
 -- Attachments.
 
 -- Whether the proof was made for a transfer proxy, which is drawn at any distance.
@@ -389,6 +392,8 @@ CREATE TABLE downloads (
     id INTEGER PRIMARY KEY AUTOINCREMENT,
     -- A hash of the descriptor and the directory.
     digest BLOB NOT NULL UNIQUE,
+    -- A hash of the descriptor alone, by which the deletion of its message finds the row.
+    payload_hash BLOB NOT NULL,
     time_ms INTEGER NOT NULL,
     byte_count INTEGER NOT NULL,
     saved_bytes INTEGER NOT NULL DEFAULT 0,
