@@ -399,7 +399,10 @@ async fn flush_does_not_judge_the_quota_by_a_stale_clock_offset() {
     home.create_channel("friends").unwrap();
     let used_epoch = network.get_time().epoch();
     for message_id in 0..MESSAGE_LIMIT {
-        home.execute_sql(&format!("INSERT INTO bindings VALUES ({}, {message_id}, zeroblob(32))", used_epoch.0));
+        home.execute_sql(&format!(
+            "INSERT INTO bindings (epoch, message_id, x) VALUES ({}, {message_id}, zeroblob(32))",
+            used_epoch.0
+        ));
     }
     home.send("friends", b"over the quota").unwrap();
     sleep(EPOCH_DURATION).await;
