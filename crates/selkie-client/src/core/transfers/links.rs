@@ -1,4 +1,4 @@
-//! The connections that carry shards. Each epoch has its own, to a *transfer proxy* that is drawn by weight.
+//! The connections that carry shards. Each epoch has its own, to a *transfer proxy* that is drawn by weight alone.
 //!
 //! That proxy sees the phone's address, and the stores see the proxy. The draw depends on neither the phone's region nor its
 //! earlier proxies, so the stores learn nothing from it.
@@ -95,8 +95,6 @@ pub struct Links {
     links: BTreeMap<Epoch, Link>,
     replies: Vec<ShardReply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
-    /// See [`Self::exclude_proxies`].
-    excluded_ids: BTreeSet<RelayId>,
     /// The links that have failed since a store last answered.
     failure_count: u32,
     redial_time: Timestamp,
@@ -176,8 +174,8 @@ impl Link {
 
 impl Links {
     pub fn new(secret: IdentitySecret) -> Self {
-        let (links, replies, avoided_until, excluded_ids, redial_time) = Default::default();
-        Self { secret, links, replies, avoided_until, excluded_ids, failure_count: 0, redial_time, is_paused: false }
+        let (links, replies, avoided_until, redial_time) = Default::default();
+        Self { secret, links, replies, avoided_until, failure_count: 0, redial_time, is_paused: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -186,15 +184,6 @@ impl Links {
 
     pub fn get_link(&self, epoch: Epoch) -> Option<&Link> {
         self.links.get(&epoch)
-    }
-
-    /// Makes `relay_ids` the last choice of each draw, and closes the link of `epoch` if its proxy is new among them.
-    pub(super) fn exclude_proxies(&mut self, context: &mut Context, epoch: Epoch, relay_ids: BTreeSet<RelayId>) {
-        let is_new = |proxy_id| relay_ids.contains(proxy_id) && !self.excluded_ids.contains(proxy_id);
-        if self.links.get(&epoch).is_some_and(|link| is_new(&link.proxy_id)) {
-            self.close_link(context, epoch);
-        }
-        self.excluded_ids = relay_ids;
     }
 
     /// Keeps or dials the link of `epoch`, if possible to none of `store_ids`, and returns it if it takes requests.
@@ -212,7 +201,7 @@ impl Links {
             self.avoided_until.retain(|_, time| now < *time);
             let relay = draw_relay(directory, epoch, &mut context.rng, |relay| {
                 let health = (connections.is_avoided(now, relay.id), self.avoided_until.get(&relay.id).copied());
-                Some((health, store_ids.contains(&relay.id), self.excluded_ids.contains(&relay.id)))
+                Some((health, store_ids.contains(&relay.id)))
             })?;
             let is_strict =
                 directory.get_roster(epoch).is_some_and(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER);

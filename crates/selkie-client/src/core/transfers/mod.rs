@@ -9,10 +9,7 @@ mod open_part;
 mod pools;
 mod uploads;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
-
-use selkie_protocol::{Directory, Epoch, MIN_SEPARATING_ROSTER, RelayId};
 
 use self::downloads::Downloads;
 pub use self::links::Links;
@@ -31,37 +28,11 @@ pub struct Transfers {
     pub links: Links,
     /// Whether the store may have other uploads or downloads.
     pub is_stale: bool,
-    /// The epoch for which `links` has the result of [`list_message_stores`].
-    exclusion_epoch: Option<Epoch>,
-}
-
-/// Returns the relays that may be no proxy of the uploads' messages in `epoch` or the next.
-///
-/// A file's message follows its last receipt at once, so a transfer proxy that stores it could match it with the phone's address.
-fn list_message_stores(context: &Context, directory: &Directory, epoch: Epoch) -> Result<BTreeSet<RelayId>> {
-    let mut relay_ids = BTreeSet::new();
-    for sequence in context.store.list_sendable_uploads()? {
-        let Some(upload) = context.store.load_pending_upload(sequence)? else { continue };
-        let Some(destination) = context.store.find_destination(&upload.chat)? else { continue };
-        for epoch in [epoch, epoch.next()] {
-            let roster = directory.get_roster(epoch).filter(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER);
-            let Some(roster) = roster else { continue };
-            let stores = roster.get_stores(destination.derive_tag(epoch).prefix());
-            relay_ids.extend(roster.relays().iter().map(|relay| relay.id).filter(|&id| stores.excludes_proxy(id)));
-        }
-    }
-    Ok(relay_ids)
 }
 
 impl Transfers {
     pub fn new(links: Links) -> Self {
-        Self {
-            uploads: Uploads::default(),
-            downloads: Downloads::default(),
-            links,
-            is_stale: true,
-            exclusion_epoch: None,
-        }
+        Self { uploads: Uploads::default(), downloads: Downloads::default(), links, is_stale: true }
     }
 
     /// Takes the replies and the changes of the store. It runs before a pass checks any timeout.
@@ -69,7 +40,6 @@ impl Transfers {
         if context.environment.may_prove && std::mem::take(&mut self.is_stale) {
             self.uploads.reload(context)?;
             self.downloads.reload(context)?;
-            self.exclusion_epoch = None;
         }
         for reply in self.links.start_pass(context) {
             if let Some(reply) = self.uploads.handle_reply(context, connections.view.directory(), reply)? {
@@ -100,11 +70,6 @@ impl Transfers {
             .unwrap_or(view);
         let mut silence_starts = connections.list_proxies().filter_map(|proxy| proxy.get_silence_start());
         self.links.is_paused = has_unsent_text || silence_starts.any(|time| context.now >= time + MAX_PROBE_DELAY);
-        let epoch = context.get_network_time().epoch();
-        if self.is_active() && self.exclusion_epoch.replace(epoch) != Some(epoch) {
-            let relay_ids = list_message_stores(context, &view.directory, epoch)?;
-            self.links.exclude_proxies(context, epoch, relay_ids);
-        }
         let has_queued = self.uploads.advance(context, connections, &view, &mut self.links)?;
         self.downloads.advance(context, connections, &view, &mut self.links)?;
         self.links.advance(context, roots)?;
