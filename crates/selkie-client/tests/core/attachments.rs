@@ -469,6 +469,22 @@ fn message_that_outlasts_its_parts_in_the_outbox_expires() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the file is backdated")]
+fn known_issue_file_that_a_home_and_its_copy_both_send_is_backdated() {
+    let mut world = World::connect(12, 21);
+    let (mut reader, file) = (world.import_into_new_home(), world.send_file(1000));
+    let mut copy = world.copy_home();
+    for home in [&mut copy, &mut reader] {
+        world.wait_until(10, |world| world.core.get_upload(file.id).unwrap().state == UploadState::Stored);
+        world.run_for(Duration::from_secs(5));
+        world.swap_home(home);
+    }
+    world.run_for(Duration::from_secs(5));
+    let message = world.core.take_message(None).unwrap().unwrap();
+    assert!(!message.is_backdated, "known issue: the file is backdated");
+}
+
+#[test]
 fn deletion_stops_the_upload_of_a_restored_home() {
     let mut world = World::connect(12, 19);
     let file = world.send_file(1000);
