@@ -11,6 +11,8 @@ use crate::network::{SECOND, SentMessage};
 
 /// A trace starts this long before its message, to include the `prepare` call.
 const TRACE_LEAD: Duration = SECOND;
+/// Stands for the latency of a message that no phone has received.
+const UNDELIVERED_LATENCY: Duration = Duration::from_secs(3600);
 
 pub struct Trace {
     message_count: usize,
@@ -35,8 +37,11 @@ impl Trace {
             let (Node::Relay(index) | Node::Phone(index)) = node;
             format!("{node:?} in {}", get_regions()[regions[index]].name)
         };
-        let find_slowest = |message: &SentMessage| message.deliveries.iter().copied().max_by_key(|&(_, time)| time);
-        let mut slowest = Vec::from_iter(messages.filter_map(|message| Some((find_slowest(message)?, message))));
+        let find_slowest = |message: &SentMessage| {
+            let slowest = message.deliveries.iter().copied().max_by_key(|&(_, time)| time);
+            slowest.unwrap_or((message.sender, UNDELIVERED_LATENCY))
+        };
+        let mut slowest = Vec::from_iter(messages.map(|message| (find_slowest(message), message)));
         slowest.sort_by_key(|&((_, latency), _)| Reverse(latency));
         for &((receiver, latency), &SentMessage { sender, send_time, .. }) in slowest.iter().take(self.message_count) {
             println!("== phone {sender} sends at {send_time:?}, and phone {receiver} receives {latency:?} later");

@@ -140,7 +140,19 @@ impl Pass<'_> {
                     slot.state.defer_placeholder(self.context, self.requests, DEFERRAL);
                     self.context.wake_at(self.context.now);
                 }
-                Some(turn) => _ = attempt.send_next(self.context, self.requests, self.view, turn, latencies)?,
+                Some(turn) => {
+                    let has_left = attempt.send_next(self.context, self.requests, self.view, turn, latencies)?;
+                    let connections = &self.requests.connections;
+                    let proxy = attempt.get_placeholder_connection().and_then(|id| connections.find_proxy(id));
+                    // Only its own proxy can carry the request. If that answers but seems isolated, a message would wait for it.
+                    if !has_left
+                        && !attempt.has_open_request()
+                        && proxy.is_some_and(|proxy| !proxy.is_overdue(self.context.now))
+                    {
+                        slot.state.defer_placeholder(self.context, self.requests, DEFERRAL);
+                        self.context.wake_at(self.context.now);
+                    }
+                }
             }
         }
         Ok(())
