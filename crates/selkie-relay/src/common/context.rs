@@ -38,6 +38,8 @@ pub struct Counters {
     pub stored_messages: u64,
     /// Messages sent to subscribers and readers.
     pub deliveries: u64,
+    /// Signatures on fanouts' registrations of inboxes that this relay's store has verified, valid or not.
+    pub verified_registrations: u64,
     /// Parts of attachments that this relay coordinated to a certificate.
     pub certified_parts: u64,
     /// Shards written to this relay's disk.

@@ -2,7 +2,7 @@
 //!
 //! A store drops registrations beyond the share, so the fanout never sends any: it refuses a subscription instead.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use selkie_protocol::{RelayId, Roster, TagPrefix};
 
@@ -27,8 +27,8 @@ impl Demand {
 #[derive(Default)]
 struct Usage {
     demand: usize,
-    /// Registered, but without a subscriber.
-    unused_prefixes: BTreeSet<TagPrefix>,
+    /// Those that have lost their last subscriber since they were registered. Some may have a new one.
+    unused_prefixes: Vec<TagPrefix>,
 }
 
 #[derive(Default)]
@@ -56,17 +56,16 @@ impl Shares {
         }
     }
 
-    /// Notes that `prefix` has got its first subscriber, or lost its last.
-    pub fn set_used(&mut self, roster: &Roster, prefix: TagPrefix, is_used: bool) {
+    /// Notes that `prefix` has lost its last subscriber.
+    pub fn add_unused(&mut self, roster: &Roster, prefix: TagPrefix) {
         for store in roster.get_stores(prefix).ids() {
-            let unused_prefixes = &mut self.0.entry(store).or_default().unused_prefixes;
-            _ = if is_used { unused_prefixes.remove(&prefix) } else { unused_prefixes.insert(prefix) };
+            self.0.entry(store).or_default().unused_prefixes.push(prefix);
         }
     }
 
     /// Takes the unused prefixes of `store`, but only if their room is needed: releasing a subscription when it ends
     /// would cost a frame to each store, and show which prefixes belong to the phone that has just disconnected.
-    pub fn take_surplus(&mut self, roster: &Roster, store: RelayId) -> BTreeSet<TagPrefix> {
+    pub fn take_surplus(&mut self, roster: &Roster, store: RelayId) -> Vec<TagPrefix> {
         let share = get_registration_share(roster, store);
         let usage = self.0.get_mut(&store).filter(|usage| usage.demand + usage.unused_prefixes.len() > share);
         usage.map(|usage| std::mem::take(&mut usage.unused_prefixes)).unwrap_or_default()

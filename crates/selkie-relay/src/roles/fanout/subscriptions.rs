@@ -15,10 +15,8 @@ use super::shares::{Demand, Shares};
 use crate::common::context::Context;
 use crate::common::entry::Entry;
 use crate::common::stream::{Responder, StreamKey};
-use crate::roles::shared::stores::ShortDigest;
+use crate::roles::shared::stores::{MAX_EPOCH_TAGS, ShortDigest};
 
-/// The tags of all subscriptions of one epoch. A proxy can take at most as many as it leaves free.
-const MAX_EPOCH_TAGS: usize = 1 << 18;
 /// The delivered ids of all subscriptions of one epoch. Beyond it, the subscription with the most ids ends.
 const MAX_EPOCH_DELIVERED_IDS: usize = 1 << 21;
 /// A subscription counts as at least this many tags, which bounds the number of subscriptions.
@@ -178,13 +176,8 @@ impl Subscriptions {
 
     /// Takes the prefixes that `store` must release before it has room for all the subscribed ones.
     pub fn take_surplus(&mut self, store: RelayId) -> BTreeSet<TagPrefix> {
-        self.roster.as_ref().map(|roster| self.shares.take_surplus(roster, store)).unwrap_or_default()
-    }
-
-    fn set_used(&mut self, prefix: TagPrefix, is_used: bool) {
-        if let Some(roster) = &self.roster {
-            self.shares.set_used(roster, prefix, is_used);
-        }
+        let prefixes = self.roster.iter().flat_map(|roster| self.shares.take_surplus(roster, store));
+        prefixes.filter(|prefix| !self.by_prefix.contains_key(prefix)).collect()
     }
 
     /// Adds a subscription. Calls `register` with each prefix and whether it is new at this fanout.
@@ -200,7 +193,6 @@ impl Subscriptions {
         self.shares.add_demand(&demand);
         self.last_number += 1;
         for prefix in list_prefixes(&tags) {
-            self.set_used(prefix, true);
             let channel = self.by_prefix.entry(prefix).or_insert_with(|| Channel {
                 inbox_signature: inbox.take_if(|_| prefix.is_inbox()).map(|inbox| inbox.signature),
                 ..Channel::default()
@@ -238,8 +230,8 @@ impl Subscriptions {
             if channel.subscribers.is_empty() {
                 self.by_prefix.remove(&prefix);
                 // A subscription completes after the freeze, when nothing is registered any more.
-                if incomplete_count > 0 {
-                    self.set_used(prefix, false);
+                if let Some(roster) = self.roster.as_ref().filter(|_| incomplete_count > 0) {
+                    self.shares.add_unused(roster, prefix);
                 }
             }
         }

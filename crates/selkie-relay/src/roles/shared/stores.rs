@@ -24,10 +24,15 @@ pub(crate) const MAX_SHORT_READ_BYTES: usize = 4096;
 /// The tags in one `BusyTags`: more than a store can write at their limit.
 pub(crate) const MAX_NOTICE_TAGS: usize = 64;
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Registrations in one epoch at a store with the mean number of seats. Each relay of the roster gets an equal share.
-const MAX_EPOCH_REGISTRATIONS: usize = 1 << 20;
+/// The tags of all subscriptions of one epoch at a fanout. A proxy can take at most as many as it leaves free.
+pub(crate) const MAX_EPOCH_TAGS: usize = 1 << 18;
+/// Registrations in one epoch at a store with the mean number of seats. Each relay of the roster gets an equal share, which
+/// holds its part of [`MAX_EPOCH_TAGS`]. A full share ends other subscriptions, and only chosen tags may cause that.
+const MAX_EPOCH_REGISTRATIONS: usize = MAX_EPOCH_TAGS * (STORE_GROUP_SIZE + 1);
+/// A smaller roster has shares as for this size, or for twice its own, which bounds the memory that one fanout can take.
+const MIN_SHARING_RELAY_COUNT: usize = 18;
 /// The share at a store that has no roster of the epoch yet, which no roster exceeds.
-pub(crate) const MAX_UNLEASED_REGISTRATIONS: usize = MAX_EPOCH_REGISTRATIONS / MIN_RELAY_COUNT;
+pub(crate) const MAX_UNLEASED_REGISTRATIONS: usize = MAX_EPOCH_REGISTRATIONS / (2 * MIN_RELAY_COUNT);
 /// In a large roster, a fifth of the relays are an epoch's fanouts. With 1,100 phones per relay and 17 tags each, one of
 /// them needs 600 registrations at each store, and one with three times the weight three times that.
 pub(crate) const MIN_REGISTRATION_SHARE: usize = 2048;
@@ -38,7 +43,8 @@ pub(crate) type ShortDigest = [u8; 16];
 /// How many prefixes one fanout may register at `store` in an epoch of `roster`. More seats than the mean raise it.
 pub(crate) fn get_registration_share(roster: &Roster, store: RelayId) -> usize {
     let relay_count = roster.relays().len();
-    let share = (MAX_EPOCH_REGISTRATIONS / relay_count).max(MIN_REGISTRATION_SHARE);
+    let share_count = MIN_SHARING_RELAY_COUNT.clamp(relay_count, 2 * relay_count);
+    let share = (MAX_EPOCH_REGISTRATIONS / share_count).max(MIN_REGISTRATION_SHARE);
     let seat_count = roster.list_store_groups().len() * STORE_GROUP_SIZE.min(relay_count);
     share.max(share * roster.list_store_groups_of(store).count() * relay_count / seat_count)
 }
@@ -80,6 +86,18 @@ mod tests {
         for store in network.list_relay_ids() {
             let demand = tag_count * roster.list_store_groups_of(store).count() / roster.list_store_groups().len();
             assert!(demand <= get_registration_share(roster, store), "store {store}");
+        }
+    }
+
+    #[test]
+    fn evenly_spread_tags_reach_the_limit_of_the_fanout_before_any_share() {
+        for network in [18, 30, 80, 400].map(TestNetwork::new) {
+            let roster = network.roster();
+            for store in network.list_relay_ids() {
+                let demand =
+                    MAX_EPOCH_TAGS * roster.list_store_groups_of(store).count() / roster.list_store_groups().len();
+                assert!(11 * demand <= 10 * get_registration_share(roster, store), "store {store}");
+            }
         }
     }
 }

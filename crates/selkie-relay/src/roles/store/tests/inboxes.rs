@@ -198,3 +198,25 @@ fn inbox_stays_private_and_readable_after_a_restart_and_a_repair() {
         assert!(unsigned.delivered_ids.is_empty() && unsigned.listing.unwrap().ids.is_empty());
     }
 }
+
+#[test]
+fn registration_is_verified_once_and_only_when_its_inbox_gets_a_message() {
+    for is_forged in [false, true] {
+        let mut cluster = Cluster::start();
+        let (stores, keys) = (cluster.list_stores(), Vec::from_iter(list_inboxes(&cluster).take(20)));
+        let signed_id = if is_forged { stores[1] } else { TESTER };
+        let signatures = Vec::from_iter(keys.iter().map(|key| key.sign_request(EPOCH, signed_id)));
+        let inbox_signatures = InboxSignature::encode_list(&signatures);
+        let request = wire::RegisterPrefixes { epoch: EPOCH.0, inbox_signatures, ..Default::default() };
+        send_as_fanout(&mut cluster, stores[0], store_message::Body::Register(request));
+        let first_index = cluster.received.len();
+        for _ in 0..2 {
+            let message = cluster.make_message_with(EPOCH, keys[0].derive_tag(EPOCH), 1);
+            cluster.enter_message(message.to_wire(), stores[0], stores[1]);
+            cluster.run_for(SECOND);
+        }
+        let notices = cluster.received[first_index..].iter().filter(|(_, _, body)| matches!(body, Body::Fanout(_)));
+        assert_eq!(notices.count(), if is_forged { 0 } else { 2 });
+        assert_eq!(cluster.get_relay(stores[0]).get_counters().verified_registrations, 1);
+    }
+}

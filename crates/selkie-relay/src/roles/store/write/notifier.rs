@@ -1,4 +1,7 @@
 //! Tells registered fanouts about messages: by a push of the body, or by an announcement after which they can fetch it.
+//!
+//! A fanout registers an inbox with the owner's signature. The store verifies that only before it first tells the fanout about
+//! a message. Most registrations never need that, and a fault brings thousands of them at once.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
@@ -7,7 +10,7 @@ use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, fanout_message};
-use selkie_protocol::{CertifiedMessage, Epoch, MessageId, Rejection, RelayId, TagPrefix};
+use selkie_protocol::{CertifiedMessage, Epoch, InboxSignature, MessageId, Rejection, RelayId, TagPrefix};
 use selkie_storage::Location;
 use smallvec::SmallVec;
 
@@ -43,16 +46,57 @@ struct EpochRegistrations {
     /// Each prefix's fanouts, sorted by id. Most prefixes are padding or have two subscribers.
     fanouts: HashMap<TagPrefix, SmallVec<[RelayId; 4]>>,
     counts: BTreeMap<RelayId, usize>,
+    /// Of the registered inboxes.
+    unverified_signatures: HashMap<(TagPrefix, RelayId), Box<InboxSignature>>,
     pushed_ids: HashSet<MessageId>,
 }
 
 impl EpochRegistrations {
+    /// Returns false if `prefix` is new, and `fanout` has `max_count` others.
+    fn insert_prefix(
+        &mut self,
+        fanout: RelayId,
+        prefix: TagPrefix,
+        signature: Option<InboxSignature>,
+        max_count: usize,
+    ) -> bool {
+        let count = self.counts.entry(fanout).or_default();
+        if *count >= max_count {
+            return self.fanouts.get(&prefix).is_some_and(|fanouts| fanouts.contains(&fanout));
+        }
+        let fanouts = self.fanouts.entry(prefix).or_default();
+        if let Err(index) = fanouts.binary_search(&fanout) {
+            fanouts.insert(index, fanout);
+            *count += 1;
+            self.unverified_signatures.extend(signature.map(|signature| ((prefix, fanout), signature.into())));
+        } else if let Some(signature) = signature {
+            self.unverified_signatures.entry((prefix, fanout)).and_modify(|earlier| **earlier = signature);
+        }
+        true
+    }
+
+    /// Returns the fanouts that may learn of the messages of `prefix`, after dropping those with an invalid signature.
+    fn verify_fanouts(&mut self, context: &mut Context, epoch: Epoch, prefix: TagPrefix) -> &[RelayId] {
+        for fanout in self.fanouts.get(&prefix).filter(|_| prefix.is_inbox()).cloned().unwrap_or_default() {
+            self.verify_registration(context, epoch, prefix, fanout);
+        }
+        self.fanouts.get(&prefix).map_or(&[], |fanouts| fanouts)
+    }
+
+    /// Drops a registration and returns false if its signature is invalid.
+    fn verify_registration(&mut self, context: &mut Context, epoch: Epoch, prefix: TagPrefix, fanout: RelayId) -> bool {
+        let Some(signature) = self.unverified_signatures.remove(&(prefix, fanout)) else { return true };
+        context.counters.verified_registrations += 1;
+        signature.verify(epoch, fanout).inspect_err(|_| self.release_prefixes(fanout, vec![prefix])).is_ok()
+    }
+
     fn release_prefixes(&mut self, fanout: RelayId, prefixes: Vec<TagPrefix>) {
         let Some(count) = self.counts.get_mut(&fanout) else { return };
         for prefix in prefixes {
             let Some(fanouts) = self.fanouts.get_mut(&prefix) else { continue };
             if let Ok(index) = fanouts.binary_search(&fanout) {
                 fanouts.remove(index);
+                self.unverified_signatures.remove(&(prefix, fanout));
                 *count -= 1;
             }
             if fanouts.is_empty() {
@@ -125,38 +169,23 @@ impl Notifier {
         max_count: usize,
     ) -> Result<(), Rejection> {
         let epoch = Epoch(request.epoch);
-        let mut prefixes = TagPrefix::decode_list(&request.prefixes)?;
+        let channels = TagPrefix::decode_list(&request.prefixes)?.into_iter().map(|prefix| (prefix, None));
         let mut released_prefixes = TagPrefix::decode_list(&request.released_prefixes)?;
         let released_inboxes = TagPrefix::decode_list(&request.released_inbox_prefixes)?;
         released_prefixes.extend(released_inboxes.into_iter().map(|prefix| prefix.with_inbox_bit(true)));
         let others =
             self.registrations.iter().filter(|&(&key, other)| key != epoch && other.counts.contains_key(&fanout));
         check_count("registered epochs", others.count() + 1, MAX_REGISTERED_EPOCHS)?;
-        for signature in decode_inbox_signatures(&request.inbox_signatures)? {
-            let prefix = signature.compute_claimed_tag(epoch).prefix();
-            if list_fanouts(&self.registrations, epoch, prefix).binary_search(&fanout).is_err() {
-                signature.verify(epoch, fanout)?;
-            }
-            prefixes.push(prefix);
-        }
+        let inboxes = decode_inbox_signatures(&request.inbox_signatures)?.into_iter();
+        let inboxes = inboxes.map(|signature| (signature.compute_claimed_tag(epoch).prefix(), Some(signature)));
         let registrations = self.registrations.entry(epoch).or_default();
         registrations.release_prefixes(fanout, released_prefixes);
-        let count = registrations.counts.entry(fanout).or_default();
         let mut replay = BTreeMap::new();
-        for prefix in prefixes {
-            if *count >= max_count && !registrations.fanouts.contains_key(&prefix) {
-                continue;
-            }
-            let fanouts = registrations.fanouts.entry(prefix).or_default();
-            match fanouts.binary_search(&fanout) {
-                Ok(_) => {}
-                Err(_) if *count >= max_count => continue,
-                Err(index) => {
-                    fanouts.insert(index, fanout);
-                    *count += 1;
-                }
-            }
-            if indexes.get(&epoch).is_some_and(|index| index.contains_prefix(prefix)) {
+        for (prefix, signature) in channels.chain(inboxes) {
+            if registrations.insert_prefix(fanout, prefix, signature, max_count)
+                && indexes.get(&epoch).is_some_and(|index| index.contains_prefix(prefix))
+                && registrations.verify_registration(context, epoch, prefix, fanout)
+            {
                 replay.insert(prefix, Location::FIRST);
             }
         }
@@ -179,7 +208,7 @@ impl Notifier {
         let envelope = message.envelope();
         let (epoch, prefix) = (envelope.epoch(), envelope.tag().prefix());
         let is_first = self.registrations.get_mut(&epoch).is_some_and(|epoch| epoch.pushed_ids.insert(envelope.id()));
-        let fanouts = if is_first { list_fanouts(&self.registrations, epoch, prefix) } else { &[] };
+        let fanouts = if is_first { verify_fanouts(context, &mut self.registrations, epoch, prefix) } else { &[] };
         let encoded = Bytes::from(message.to_wire().encode_to_vec());
         for &fanout in fanouts {
             if encoded.len() >= MIN_LARGE_BYTES {
@@ -199,7 +228,7 @@ impl Notifier {
     }
 
     /// Announces the messages of one commit.
-    pub fn announce_messages(&self, context: &mut Context, messages: &[(Epoch, Entry, Notice)]) {
+    pub fn announce_messages(&mut self, context: &mut Context, messages: &[(Epoch, Entry, Notice)]) {
         for page in messages.chunks(MAX_PAGE_ENTRIES) {
             let mut batches = BTreeMap::<_, (Vec<Entry>, Vec<ShortDigest>)>::new();
             for (epoch, entry, notice) in page {
@@ -209,7 +238,7 @@ impl Notifier {
                     Notice::AfterPush(digest) => (Some(*digest), &[][..]),
                     Notice::Except(fanouts) => (None, &fanouts[..]),
                 };
-                let fanouts = list_fanouts(&self.registrations, *epoch, entry.prefix).iter();
+                let fanouts = verify_fanouts(context, &mut self.registrations, *epoch, entry.prefix).iter();
                 let fanouts = fanouts.filter(|&&fanout| fanout == context.id || !matches!(notice, Notice::Local));
                 for &fanout in fanouts.filter(|fanout| served_fanouts.binary_search(fanout).is_err()) {
                     let (entries, digests) = batches.entry((fanout, *epoch, digest.is_some())).or_default();
@@ -253,6 +282,7 @@ impl Notifier {
                 !fanouts.is_empty()
             });
             registrations.counts.remove(&fanout);
+            registrations.unverified_signatures.retain(|&(_, other), _| other != fanout);
         }
     }
 
@@ -262,6 +292,11 @@ impl Notifier {
     }
 }
 
-fn list_fanouts(registrations: &BTreeMap<Epoch, EpochRegistrations>, epoch: Epoch, prefix: TagPrefix) -> &[RelayId] {
-    registrations.get(&epoch).and_then(|epoch| epoch.fanouts.get(&prefix)).map_or(&[], |fanouts| fanouts)
+fn verify_fanouts<'a>(
+    context: &mut Context,
+    registrations: &'a mut BTreeMap<Epoch, EpochRegistrations>,
+    epoch: Epoch,
+    prefix: TagPrefix,
+) -> &'a [RelayId] {
+    registrations.get_mut(&epoch).map_or(&[], |registrations| registrations.verify_fanouts(context, epoch, prefix))
 }
