@@ -3,12 +3,14 @@
 mod attachments;
 mod bottlenecks;
 mod network;
+mod recovery;
 mod reservations;
 mod scripted_faults;
 mod seeds;
 mod slow_links;
 mod trace;
 mod unequal_relays;
+mod work_meter;
 
 use rand::seq::index::sample;
 use selkie_client::ClientCore;

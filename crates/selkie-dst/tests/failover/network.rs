@@ -12,7 +12,7 @@ use selkie_client::{
 };
 use selkie_dst::RandomStreams;
 use selkie_harness::{
-    Harness, HashProver, HashVerifier, Model, Node, Packet, Phone, PhoneEvent, Registry, Route, create_setup,
+    Harness, HashProver, HashVerifier, Model, Node, Packet, Phone, PhoneEvent, Registry, Route, Work, create_setup,
 };
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{chain_message, client_frame, peer_frame::Body};
@@ -27,6 +27,7 @@ use tempfile::TempDir;
 
 use crate::bottlenecks::Bottlenecks;
 use crate::trace::Trace;
+use crate::work_meter::WorkMeter;
 
 pub const SECOND: Duration = Duration::from_secs(1);
 const FIRST_EPOCH: Epoch = Epoch(30_000_000);
@@ -100,8 +101,11 @@ pub struct Network {
     pub payload_lengths: Vec<usize>,
     pub registry: Registry,
     /// What any replica has received.
-    load_reports: LoadReports,
+    pub load_reports: LoadReports,
     disks: Vec<Arc<MemoryDisk>>,
+    pub work_meter: Option<WorkMeter>,
+    /// Of the phones that have not started.
+    secrets: Vec<IdentitySecret>,
     phones: Vec<Phone>,
     phone_cache: Arc<SharedCache>,
     /// Holds the phones' databases, unless they are in memory.
@@ -242,6 +246,17 @@ impl Model for Network {
         }
     }
 
+    fn start_work(&mut self, work: Work) {
+        self.work_meter.iter_mut().for_each(|meter| meter.start_work(&work));
+    }
+
+    fn finish_work(&mut self, relay: usize) -> Duration {
+        let Some((meter, state)) = self.work_meter.as_mut().zip(self.harness.get_relay(relay)) else {
+            return Duration::ZERO;
+        };
+        meter.finish_work(relay, state.get_counters())
+    }
+
     fn get_task_duration(&mut self, lane: Lane) -> Duration {
         Duration::from_micros(self.streams.get_rng("task duration", lane as usize).random_range(500..5000))
     }
@@ -265,6 +280,19 @@ impl Network {
 
     /// The same, with one relay for each of the declared `capacities`. The first relays and phones are in `first_regions`.
     pub fn start_with_capacities(
+        capacities: &[Option<CapacitySection>],
+        first_regions: &[RegionIndex],
+        phone_count: usize,
+        seed: u64,
+        home_directory: Option<TempDir>,
+    ) -> Self {
+        let mut network = Self::start_relays(capacities, first_regions, phone_count, seed, home_directory);
+        network.start_phones();
+        network
+    }
+
+    /// The same, before [`Self::start_phones`].
+    pub fn start_relays(
         capacities: &[Option<CapacitySection>],
         first_regions: &[RegionIndex],
         phone_count: usize,
@@ -309,6 +337,8 @@ impl Network {
             packet_duration: Duration::ZERO,
             busy_durations: vec![Duration::ZERO; relay_count],
             idle_times: vec![Duration::ZERO; relay_count],
+            secrets,
+            work_meter: None,
             phones: Vec::new(),
             phone_cache: Arc::default(),
             trace: Trace::from_environment(),
@@ -321,9 +351,12 @@ impl Network {
         network.advance_time(SECOND);
         network.publish_checkpoint();
         network.advance_time(3 * SECOND);
-        secrets.into_iter().for_each(|secret| network.start_phone(secret));
-        network.advance_time(4 * SECOND);
         network
+    }
+
+    pub fn start_phones(&mut self) {
+        std::mem::take(&mut self.secrets).into_iter().for_each(|secret| self.start_phone(secret));
+        self.advance_time(4 * SECOND);
     }
 
     /// Starts `relay` on its disk, and has it dial the others.

@@ -5,10 +5,15 @@ use std::time::Duration;
 
 use selkie_protocol::{RelayId, Timestamp};
 use selkie_storage::StorageError;
+use selkie_transport::FrameClass;
 
 use super::scheduler::ItemKey;
 use super::{ConnectionNumber, Harness, Item, Model, Node, Packet, Work};
+use crate::runtime::classify_received_frame;
 use crate::{Action, ClientAction, Event, Lane, Now, Relay, RelaySetup, Services, Task};
+
+/// What one burst spends on phones' events, and on data frames. Further ones wait for the next.
+const MAX_CLASS_DURATION: Duration = Duration::from_millis(10);
 
 struct Process {
     relay: Relay,
@@ -180,12 +185,21 @@ pub(super) fn wake_relay(model: &mut impl Model, relay: usize) {
 }
 
 fn run_burst(model: &mut impl Model, relay: usize) {
+    let (mut durations, mut backlog) = ([Duration::ZERO; 2], Vec::new());
     for event in std::mem::take(&mut model.get_harness().get_process(relay).input_queue) {
-        if let Some(event) = model.intercept_event(relay, event) {
+        let class_index = find_limited_class(&event);
+        if class_index.is_some_and(|index| durations[index] >= MAX_CLASS_DURATION) {
+            backlog.push(event);
+        } else if let Some(event) = model.intercept_event(relay, event) {
+            let start_time = model.get_harness().get_cpu_idle_time(relay);
             model.start_work(Work::Event(&event));
             run_work(model, relay, |process, now| process.relay.handle_event(now, event));
+            let duration = model.get_harness().get_cpu_idle_time(relay) - start_time;
+            class_index.inspect(|&index| durations[index] += duration);
         }
     }
+    let has_backlog = !backlog.is_empty();
+    model.get_harness().get_process(relay).input_queue.splice(..0, backlog);
     model.start_work(Work::Flush);
     run_work(model, relay, |process, now| {
         process.relay.flush(now);
@@ -194,7 +208,17 @@ fn run_burst(model: &mut impl Model, relay: usize) {
     let harness = model.get_harness();
     let duration = harness.get_cpu_idle_time(relay) - harness.now();
     let process = harness.get_process(relay);
-    process.sleep_end_time = process.relay.finish_round(duration);
+    process.sleep_end_time = process.relay.finish_round(duration) * u32::from(!has_backlog);
+}
+
+/// Returns 0 for a phone's event and 1 for a link's, unless it overtakes those as in the runtime.
+fn find_limited_class(event: &Event) -> Option<usize> {
+    match event {
+        Event::Client(_) => Some(0),
+        Event::Frame(_, frame) if classify_received_frame(frame) == FrameClass::Control => None,
+        Event::Frame(..) | Event::LinkUp(_) | Event::LinkDown(_) => Some(1),
+        _ => None,
+    }
 }
 
 /// Runs and charges `work`, and carries out the actions that it has queued.

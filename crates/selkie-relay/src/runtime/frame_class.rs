@@ -21,7 +21,7 @@ pub(super) fn classify_frame(frame: &PeerFrame) -> FrameClass {
 
 /// A fragment that only asks for an acknowledgement follows its frames on the link, but overtakes them on input.
 /// Otherwise a busy core would look like a slow link.
-pub(super) fn classify_received_frame(frame: &PeerFrame) -> FrameClass {
+pub(crate) fn classify_received_frame(frame: &PeerFrame) -> FrameClass {
     match &frame.body {
         Some(Body::Fragment(fragment)) if fragment.data.is_empty() && !fragment.is_first && !fragment.is_last => {
             FrameClass::Control

@@ -1,0 +1,189 @@
+//! The work that lost, slow and marked relays cause among many phones, and how long it delays the messages.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::ChaCha12Rng;
+use selkie_client::Invite;
+use selkie_harness::Model;
+use selkie_protocol::{EPOCH_DURATION, InboxKey, Timestamp, wire};
+use selkie_sim::plan::{draw_sizes, list_relay_regions};
+use selkie_sim::workload::Workload;
+
+use crate::bottlenecks::Bottlenecks;
+use crate::compute_p99;
+use crate::network::{CHANNEL_SIZE, Network, Preparation, SECOND};
+use crate::work_meter::{WorkKind, WorkMeter};
+
+const RELAY_COUNT: usize = 30;
+/// Two relays with about a seventh of the weight.
+const LARGE_RELAY_RANKS: Range<usize> = 1..3;
+const QUIET_CHANNEL_COUNT: usize = 12;
+/// For the tests that only count.
+const PHONE_COUNT: usize = 200;
+/// The load is that of `volunteers.toml` among 30 relays divided by this, and so are the relays' cores and links.
+const LOAD_DIVISOR: u32 = 40;
+/// What a returning phone reads.
+const ABSENCE: Duration = Duration::from_secs(10 * 60);
+/// The messages start this long before a fault.
+const LEAD_S: u32 = 5;
+
+/// Gives `phone` its quiet channels and its inbox, which it reads from `start_time` on.
+fn join_chats(network: &mut Network, phone: usize, start_time: Timestamp) {
+    let rng = &mut ChaCha12Rng::seed_from_u64(phone as u64);
+    network.update_phone(phone, |core, now| {
+        core.adopt_inbox(now, &InboxKey::generate(rng), start_time).unwrap();
+        for index in 0..QUIET_CHANNEL_COUNT {
+            core.join_channel(now, &index.to_string(), &Invite::generate(rng).with_start_time(start_time)).unwrap();
+        }
+    });
+}
+
+/// Relays as unequal as Tor's, and phones with 13 channels and an inbox.
+struct Scenario {
+    network: Network,
+    /// The cores that each relay's protocol can use, and its link in Mbit/s.
+    resources: Vec<(f64, f64)>,
+    join_time: Timestamp,
+}
+
+impl Scenario {
+    /// The phones start after `history`. Returns at `epoch_second` of an epoch, once they have settled.
+    fn start(seed: u64, phone_count: usize, history: Duration, epoch_second: u32) -> Self {
+        let workload = Workload::parse(include_str!("../../../../workloads/unequal-relays.toml")).unwrap().network;
+        let (sizes, regions) = (draw_sizes(seed, &workload, RELAY_COUNT), list_relay_regions(&workload, RELAY_COUNT));
+        let capacities = Vec::from_iter(sizes.iter().map(|size| Some(size.declared)));
+        let mut network = Network::start_relays(&capacities, &regions, phone_count, seed, None);
+        network.harness.set_timer_resolution(SECOND);
+        network.advance_time(history + 30 * SECOND);
+        network.harness.set_timer_resolution(Duration::from_millis(10));
+        network.start_phones();
+        let join_time = network.harness.get_time();
+        (0..phone_count).for_each(|phone| join_chats(&mut network, phone, join_time));
+        network.advance_time((join_time.epoch().end_time() + epoch_second * SECOND).duration_since(join_time));
+        let resources = sizes.iter().map(|size| (size.class.cores.min(1.5), size.class.mbit_s.into())).collect();
+        network.work_meter = Some(WorkMeter::default());
+        Self { network, resources, join_time }
+    }
+
+    fn get_meter(&mut self) -> &mut WorkMeter {
+        self.network.work_meter.as_mut().unwrap()
+    }
+
+    /// Returns the relays by their work so far, busiest first.
+    fn rank_relays(&mut self) -> Vec<usize> {
+        let mut relays = Vec::from_iter(0..RELAY_COUNT);
+        relays.sort_by_key(|relay| Reverse(self.get_meter().relay_prices.get(relay).copied()));
+        relays
+    }
+
+    fn lose_large_relays(&mut self) {
+        self.rank_relays()[LARGE_RELAY_RANKS].iter().for_each(|&relay| drop(self.network.harness.stop_relay(relay)));
+    }
+
+    /// Runs for `duration`, and returns the counts of `kinds`.
+    fn count_work<const N: usize>(&mut self, duration: Duration, kinds: [WorkKind; N]) -> [usize; N] {
+        self.get_meter().counts.clear();
+        self.network.advance_time(duration);
+        kinds.map(|kind| self.get_meter().counts.get(&kind).copied().unwrap_or(0))
+    }
+}
+
+/// Returns a scenario without messages at `epoch_second`, whose relays have been ranked for 20 s.
+fn start_quiet_scenario(epoch_second: u32) -> Scenario {
+    let mut scenario = Scenario::start(1, PHONE_COUNT, Duration::ZERO, epoch_second - 20);
+    scenario.network.advance_time(20 * SECOND);
+    scenario
+}
+
+/// In second 44, most fanouts have the next epoch's subscriptions too.
+#[test]
+fn lost_relays_cause_at_once_only_the_work_that_deliveries_wait_for() {
+    let mut scenario = start_quiet_scenario(44);
+    scenario.lose_large_relays();
+    let counts @ [connection_count, subscription_count] =
+        scenario.count_work(SECOND, [WorkKind::Connection, WorkKind::Subscribe]);
+    println!("{counts:?}");
+    assert!(connection_count <= 5 && (40..=70).contains(&subscription_count), "{counts:?}");
+}
+
+#[test]
+fn briefly_silent_proxy_loses_only_the_subscriptions_of_open_epochs() {
+    let mut scenario = start_quiet_scenario(50);
+    let relays = scenario.rank_relays()[LARGE_RELAY_RANKS].to_vec();
+    scenario.network.subscription_count = 0;
+    relays.iter().for_each(|&relay| scenario.network.harness.set_paused(relay, true));
+    scenario.network.advance_time(2 * SECOND);
+    let count = scenario.network.subscription_count;
+    println!("{count}");
+    assert!((30..=65).contains(&count), "{count}");
+}
+
+#[test]
+fn mark_costs_each_phone_one_view_and_is_spread_over_seconds() {
+    let mut scenario = start_quiet_scenario(40);
+    let (relay, network) = (scenario.rank_relays()[1], &mut scenario.network);
+    let (relay_id, report) =
+        (network.harness.get_relay_id(relay), wire::LoadReport { is_overloaded: true, ..Default::default() });
+    network.load_reports.record_report(network.harness.now(), network.test.roster(), relay_id, report);
+    let counts = [(); 10].map(|()| scenario.count_work(SECOND, [WorkKind::View])[0]);
+    println!("{counts:?}");
+    assert_eq!(scenario.network.registry.marked_relay_ids, [relay_id.0]);
+    assert!(
+        counts.iter().sum::<usize>() <= 5 * PHONE_COUNT / 4 && counts.iter().all(|&count| count <= 4 * PHONE_COUNT / 5),
+        "{counts:?}"
+    );
+}
+
+/// Loses two relays in `epoch_second`, under a load that takes CPU time. Returns the p99 of each second since then.
+fn measure_recovery(seed: u64, epoch_second: u32) -> Vec<u128> {
+    let (phone_count, duration_s) = (33_000 / LOAD_DIVISOR as usize / CHANNEL_SIZE * CHANNEL_SIZE, LEAD_S + 20);
+    let mut scenario = Scenario::start(seed, phone_count, ABSENCE, epoch_second - LEAD_S - 1);
+    let (divisor, start_time) = (f64::from(LOAD_DIVISOR), scenario.join_time - ABSENCE + EPOCH_DURATION);
+    scenario.get_meter().price_factors = scenario.resources.iter().map(|(cores, _)| divisor / cores).collect();
+    let network = &mut scenario.network;
+    network.bottlenecks = Bottlenecks::limit_each_link(scenario.resources.iter().map(|(_, mbit_s)| mbit_s / divisor));
+    (network.preparation, network.payload_lengths) = (Preparation::ForOwnChannel, vec![200]);
+    network.start_traffic(0..phone_count / 2, 900 / LOAD_DIVISOR, duration_s);
+    let mut returning_phones = (0..phone_count).rev();
+    for second in 0..duration_s {
+        if second == LEAD_S {
+            scenario.lose_large_relays();
+        }
+        for phone in returning_phones.by_ref().take(4) {
+            scenario.network.update_phone(phone, |core, now| core.suspend(now));
+            join_chats(&mut scenario.network, phone, start_time);
+            scenario.network.update_phone(phone, |core, now| core.resume(now));
+            scenario.network.advance_time(SECOND / 4);
+        }
+        let counts: BTreeMap<_, _> = std::mem::take(&mut scenario.get_meter().counts);
+        println!("second {second}: {counts:?}");
+    }
+    // Without the limits, the backlog of a collapse takes little time to simulate.
+    (scenario.network.work_meter, scenario.network.bottlenecks) = Default::default();
+    scenario.network.advance_time(15 * SECOND);
+    let seconds = scenario.network.take_latencies();
+    seconds[LEAD_S as usize..].iter().map(|latencies| compute_p99(latencies)).collect()
+}
+
+fn has_recovered(p99s: &[u128]) -> bool {
+    p99s[10..].iter().all(|&p99| p99 < 1000)
+}
+
+#[test]
+fn p99_is_under_a_second_ten_seconds_after_a_loss_late_in_an_epoch() {
+    let p99s = measure_recovery(1, 50);
+    println!("{p99s:?}");
+    assert!(has_recovered(&p99s), "{p99s:?}");
+}
+
+/// Two epochs are open then, so twice as many subscriptions have to move at once.
+#[test]
+#[should_panic(expected = "known issue: a loss early in an epoch")]
+fn known_issue_loss_early_in_an_epoch_delays_messages_for_over_ten_seconds() {
+    let p99s = measure_recovery(1, 65);
+    assert!(has_recovered(&p99s), "known issue: a loss early in an epoch gives {p99s:?}");
+}
