@@ -267,11 +267,11 @@ fn phones_catch_up_on_a_past_that_was_written_to_the_disks() {
 }
 
 #[test]
-fn history_of_version_1_is_merged() {
+fn history_of_an_earlier_version_is_refused() {
     let directory = create_directory("");
     std::fs::write(directory.path().join("run.history"), include_bytes!("fixtures/run-v1.history")).unwrap();
-    let report = run_to_report(directory.path(), "merge run.history", 0);
-    assert_eq!((report.traffic.accepted, report.traffic.deliveries, report.faults.len()), (8, 16, 1));
+    let output = build_command(directory.path(), "merge run.history").output().unwrap();
+    assert!(expect_status(output, 2).contains("version = 1, expected"));
 }
 
 #[test]

@@ -4,7 +4,6 @@
 //! predicts are stored as columns of delays in the plan's order, at about 10 bits each. All others are stored in full.
 
 use std::io::Write;
-use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -16,7 +15,7 @@ use crate::plan::PlannedMessage;
 use crate::testbed::Shard;
 
 const MAGIC: &[u8] = b"selkie-history";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const COMPRESSION_LEVEL: u32 = 6;
 
 /// Identifies the run and the machine that a history belongs to.
@@ -224,9 +223,12 @@ impl HistoryFile {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let (version, compressed) =
             bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).context("it is not a history file")?;
-        ensure!((1..=VERSION).contains(version), "version {version} is outside the supported 1..={VERSION}");
+        ensure!(
+            *version == VERSION,
+            "version = {version}, expected {VERSION}: merge with the program that made the run"
+        );
         let content = liblzma::decode_all(compressed)?;
-        let file: Self = postcard::from_bytes(&if *version == 1 { upgrade_header(&content)? } else { content })?;
+        let file: Self = postcard::from_bytes(&content)?;
         let shard = &file.header.shard;
         let is_valid = shard.machine < shard.get_machine_count()
             && [&shard.relay_machines, &shard.phone_machines, &shard.bot_machines]
@@ -235,14 +237,6 @@ impl HistoryFile {
         ensure!(is_valid, "{shard:?} is not a machine of a run");
         Ok(file)
     }
-}
-
-/// Converts the content of a version 1 file, whose bots ran on the phones' machines.
-fn upgrade_header(content: &[u8]) -> Result<Vec<u8>> {
-    let ((workload, start_unix_ms, machine, relay_machines, phone_machines), rest) =
-        postcard::take_from_bytes(content)?;
-    let shard = Shard { machine, relay_machines, bot_machines: Range::clone(&phone_machines), phone_machines };
-    Ok([&postcard::to_stdvec(&HistoryHeader { workload, start_unix_ms, shard })?, rest].concat())
 }
 
 #[cfg(test)]
