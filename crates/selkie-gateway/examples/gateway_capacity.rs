@@ -1,6 +1,6 @@
 //! Measures a gateway with many devices, between forwarders and a Web Push service that this program plays on loopback.
 //!
-//! `cargo run --release -p selkie-gateway --example capacity -- DIRECTORY DEVICES TOKENS_PER_S WAKE_SHARE SECONDS [RELAYS]`
+//! `cargo run --release -p selkie-gateway --example gateway_capacity -- DIRECTORY DEVICES TOKENS_PER_S WAKE_SHARE SECONDS [RELAYS]`
 //!
 //! Each token is sent twice. `WAKE_SHARE` of them are for a random device, and the rest are padding. An existing
 //! `DIRECTORY` keeps its devices. The times are those of the gateway's process, and need Linux.
