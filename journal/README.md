@@ -42,6 +42,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Disk capacity](disk-capacity.md)
 - [Weights, marks and limits](weights.md)
 - [The speed of a repair, and a lost provider](repair-speed.md)
+- [The work that a lost provider causes](recovery-work.md)
 - [The shards of attachments](shards.md)
 
 ## The registry

@@ -86,3 +86,19 @@ That proxy's outdated view then ruled it out for a minute, no other could carry 
 | With 1.5 times the prices, or with seed 3, the model still collapsed, before the change for silent proxies. | The busiest relays were at 75 to 95% before the loss. Missed confirmations then sustain the overload, and so do hedges, at up to five times the usual rate of requests. | Let a busy fanout confirm before it opens the request, and let coordinators count the wait in the input queue. |
 | Relays give texts no priority over subscriptions and reads. | The input queue has one class of data frames. | A second class for registrations and reads |
 | One fanout of the real run had at least 150,000 tags, a fifth of all. | Draws are by weight, but only within the hubs, and mostly among their relays that do not coordinate. | Add regions to the hubs until those have enough weight. |
+
+## Reverted for now
+
+On separate machines, [`1a051f88` recovered in 4 s instead of 27](where-the-time-goes.md#the-providers-loss-again-at-1a051f88). But it changes the draws of two fault tests that had
+little margin, and both failed. Its changes of the phone and the proxy are therefore reverted, and its three tests of counts are expected failures. The stores' and fanouts' changes stay, and were not measured alone.
+These attempts to give the tests their margin did not suffice:
+
+| Test | With `1a051f88` | Attempt | Result |
+|---|---|---|---|
+| Zone cut, seed 411 | 2,068 ms of 2,000. The fanout had the message in its own store, but delivered it 440 ms later. | A store announces to its own relay's fanout at once, instead of within 500 ms | Passes |
+| `backlog_uses_the_spare_capacity…` | Seed 13 has 771 ms of 757; the mean is 681 | That, and the fanout fetches from its own store without the 200 ms | Seeds 1 and 20 miss |
+| | | The announcement, and a target delay of 35 ms for retries instead of 50 | The mean is 645, at a utilization of 91% instead of 96. Seed 20 has 746 of 738. |
+| | | That, and 50 ms for hedges instead of 70 | Seed 20 has 785. |
+| | | 32 ms for retries | All p99s pass, but seed 12 fails an assertion. |
+
+Trying further constants would have fitted the seeds. The next step is to trace the slowest new messages of seeds 13 and 20, and then to apply the commit again.

@@ -112,3 +112,30 @@ Our first guess, from a local profile, was the reads. Here the relays are busy, 
 
 The same with four cores and 30,000 phones failed three times in its setup. Twice the generator ran out of file descriptors: all phones dialed at once, the relays shed them,
 and each shed phone makes up to 48 overlapping dials. The simulator now limits how many connect at a time. With staggered starts they did not connect within 60 s, which is untraced.
+
+## The peak on 400 relays again, at `1a051f88`
+
+The same method, on other machines, with 51 for the phones and all eight regions. This commit has batched reservations, aggregated signatures and early vote requests.
+All 3,571,443 messages were accepted, and no promise was violated.
+
+| | `0825f25e` | `1a051f88` | Limit |
+|---|---|---|---|
+| Delivery p50 / p99 / p99.9, without starved phone machines | 331 / 830 / 3,005 ms | 381 / **1,976** / 18,238 ms | 368 ms at p99 |
+| The best second's p99 | | 601 ms | |
+| Deferred messages | 0.4% | **1.2%** | 0 |
+| Relay CPU time and traffic per message | 5.2 ms, 39 KB | 5.6 ms, 36 KB | 1.05 ms, 16 KB |
+| Wait on a link, p50 / p99, ms | 3 / 33 to 91 | 5 to 6 / 61 to 107 | 0 |
+| Wait for the proof and for the votes, p50, ms | 7.7 + 36 | 0.9 + 56 | |
+| A relay's mean wait for votes: half / 90% / the last, ms | 44 / 58 / 194 | 67 / 109 / 379 | |
+| User space / kernel / queued for the core / waiting, % | 18 / 8 / 5 / 75 | 20 / 8 / 7 / 72 | |
+| Fsyncs of the median relay | 165 a second, of 2.6 ms | 108 a second, of 3.6 ms | |
+| Relays whose machine lost over 25% of its time | 24 | 87 | |
+| Wait on a link between machines that lost under 6%, p50 / p99, ms | 2.0 / 16 | 2.2 / 15 | |
+
+The second run is worse, and so were its machines: the ten slowest relays were all in the hub na-east, on machines that lost 32 to 55%. Two runs on different machines cannot
+separate that from the code. The third question for many machines is therefore whether the newer code is slower when both share the same machines at the same time.
+
+## The provider's loss again, at `1a051f88`
+
+The run without suspended phones, with the loss in the same second of the epoch, on other machines, which had no AVX-512. The p99 was over 1 s for 4 s instead of 27, and at most
+1.6 s instead of 39. 26 messages were deferred instead of 7,905, and no promise was violated. It is one run. The phones' part of that commit is [reverted](recovery-work.md#reverted-for-now).
