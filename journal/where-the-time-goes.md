@@ -135,6 +135,21 @@ All 3,571,443 messages were accepted, and no promise was violated.
 The second run is worse, and so were its machines: the ten slowest relays were all in the hub na-east, on machines that lost 32 to 55%. Two runs on different machines cannot
 separate that from the code. The third question for many machines is therefore whether the newer code is slower when both share the same machines at the same time.
 
+Both ran at once at a scale of 0.2 for 120 s, with simulated delays, on the same 27 relay machines and 16 phone machines. The relays' machines lost 19% of their time. It is one run.
+
+| | `0825f25e` | `e3d82513` |
+|---|---|---|
+| Wait for the proof and for the votes, p50; the votes' p99, ms | 8.5 + 53; 277 | 3.3 + 53; 280 |
+| Relay CPU time and traffic per message | 5.8 ms, 37 KB | 5.5 ms, 32 KB |
+| Deferred, of 478,252 | 3,703 | **5,319** |
+| Starved phone processes, of 16 | 10 | 2 |
+| Delivery p50 / p99 without those, ms | 369 / 984 | 369 / **1,680** |
+
+The legs are equal, so the machines made the longer waits. The two p99s are of different sets of machines, and do not rule out a longer tail, to which the deferrals point.
+Nobody has traced those. A guess is that the coordinators' windows take a noisy machine's delays for a queue.
+
+**What stands in the way:** relays are idle for 70% of the time, and yet defer 1% of the messages. The p99 follows the slowest machines of the hubs, and no leg avoids a machine that is only intermittently slow.
+
 ## The provider's loss again, at `1a051f88`
 
 The run without suspended phones, with the loss in the same second of the epoch, on other machines, which had no AVX-512. The p99 was over 1 s for 4 s instead of 27, and at most
