@@ -154,3 +154,9 @@ Nobody has traced those. A guess is that the coordinators' windows take a noisy 
 
 The run without suspended phones, with the loss in the same second of the epoch, on other machines, which had no AVX-512. The p99 was over 1 s for 4 s instead of 27, and at most
 1.6 s instead of 39. 26 messages were deferred instead of 7,905, and no promise was violated. It is one run. The phones' part of that commit is [reverted](recovery-work.md#reverted-for-now).
+
+## Further questions for many machines
+
+4. Which refusals make the deferrals of idle relays? One machine has no noisy neighbors, so it has none. 80 relays with a build that logs each refusal answer that.
+5. Do `crashes`, `botnet` and `partition` keep their promises and their p99 with reservations? 32 cores hold 20 relays, of which a tenth is two, and the bots take the relays' cores.
+6. Does `volunteers.toml --scale 0.03` meet its goals? Its 33,000 phones need over 50 cores.
