@@ -16,7 +16,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Drives a Selkie test network with load, attacks and faults, and checks every promise.
 ///
-/// The exit status is 0 if every promise was kept, 1 if one was violated, and 2 if the run could not be made.
+/// The exit status is 0 if every promise was kept, 1 if one was violated, 2 if the run could not be made, and 3 if
+/// every promise was kept but the load generator was starved.
 #[derive(Parser)]
 #[command(version)]
 enum Command {

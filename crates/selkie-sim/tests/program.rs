@@ -8,7 +8,11 @@ use std::time::{Duration, SystemTime};
 use rustix::process::{Pid, Resource, Rlimit};
 use selkie_devnet::PortReservations;
 use selkie_sim::check::CheckStatus;
+use selkie_sim::history::{Event, GeneratorTotals, History, HistoryFile, HistoryHeader, Prediction};
+use selkie_sim::plan::Plan;
 use selkie_sim::report::Report;
+use selkie_sim::testbed::Shard;
+use selkie_sim::workload::Workload;
 
 const WORKLOAD: &str = "
 name = 'test'
@@ -42,10 +46,14 @@ fn expect_status(output: Output, expected_code: i32) -> String {
     text
 }
 
+/// A busy machine can starve the generator, which turns an `expected_code` of 0 into 3.
 #[track_caller]
 fn run_to_report(directory: &Path, arguments: &str, expected_code: i32) -> Report {
-    expect_status(build_command(directory, arguments).arg("--report=report.json").output().unwrap(), expected_code);
-    serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap()
+    let output = build_command(directory, arguments).arg("--report=report.json").output().unwrap();
+    let report = Report::parse(&std::fs::read_to_string(directory.join("report.json")).unwrap_or_default());
+    let is_starved = report.as_ref().is_ok_and(|report| report.traffic.generators.count_starved() > 0);
+    expect_status(output, if expected_code == 0 && is_starved { 3 } else { expected_code });
+    report.unwrap()
 }
 
 fn get_status(report: &Report, name: &str) -> CheckStatus {
@@ -275,6 +283,20 @@ fn history_of_an_earlier_version_is_refused() {
 }
 
 #[test]
+fn starved_generator_has_its_own_exit_status() {
+    let (directory, plan) = (create_directory(""), Plan::new(Workload::parse(WORKLOAD).unwrap()));
+    let prediction = Prediction { schedule: &plan.build_schedule(0), subscribers: &plan.topology.subscribers };
+    for (lag_ms, expected_code) in [(100, 0), (101, 3)] {
+        let header = HistoryHeader { workload: WORKLOAD.into(), start_unix_ms: 0, shard: Shard::WHOLE };
+        let totals = GeneratorTotals { lag_counts: [(lag_ms, 1)].into(), ..GeneratorTotals::default() };
+        let history = History { events: vec![Event::GeneratorTotals(totals)], ..History::default() };
+        HistoryFile::pack(header, history, &prediction).save(&directory.path().join("run.history")).unwrap();
+        let output = build_command(directory.path(), "merge run.history").output().unwrap();
+        assert_eq!(expect_status(output, expected_code).contains("generator was starved"), expected_code == 3);
+    }
+}
+
+#[test]
 fn unknown_key_is_refused_by_name() {
     let directory = create_directory("colour = 'red'");
     let output = build_command(directory.path(), "run workload.toml").output().unwrap();
@@ -309,6 +331,7 @@ fn suspended_phones_get_each_message_once_although_pushes_are_lost() {
     assert!(report.traffic.offered > 20 && report.traffic.accepted == report.traffic.offered);
     let wake_ups = &report.wake_ups;
     assert!(wake_ups.wake_delivery_ms.count > 20 && wake_ups.wake_request_ms.count > 5, "{wake_ups:?}");
+    assert!(wake_ups.woken_phones > 5 && wake_ups.returned_phones == wake_ups.woken_phones, "{wake_ups:?}");
     assert!(wake_ups.wake_bytes.max > 0 && report.return_bytes.max > 0);
     for name in ["delivered_to_all", "delivered_once", "stored_on_three"] {
         assert_eq!(get_status(&report, name), CheckStatus::Kept, "{name}");

@@ -3,8 +3,11 @@
 use std::collections::HashMap;
 
 use super::soak::find_retention;
+use super::trace::describe_delivery;
 use super::{Check, Context, Verdict};
-use crate::history::{Event, MAX_TRANSIT_MS, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
+use crate::history::{
+    Event, MAX_TRANSIT_MS, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs, WakeResult,
+};
 use crate::link::Node;
 
 const MIN_REPLICA_COUNT: u32 = 3;
@@ -68,6 +71,7 @@ fn check_completeness(context: &Context, accepted: &[(&SentMessage, u32)], verdi
     let mut check = Check::new("P4", "delivered_to_all");
     let cursors = context.history.events.iter().filter_map(|event| match *event {
         Event::CursorRead { member, until_ms } => Some((member, until_ms)),
+        Event::PhoneWoke { member, start_ms, result: WakeResult::CaughtUp, .. } => Some((member, start_ms)),
         _ => None,
     });
     let cursors: HashMap<_, _> = cursors.collect();
@@ -84,12 +88,21 @@ fn check_completeness(context: &Context, accepted: &[(&SentMessage, u32)], verdi
                 continue;
             }
             verdict.counts.missing_deliveries += u64::from(!is_delivered && origin == Origin::Honest);
-            let is_lost = first_copy.is_none()
-                && (replica_count == 0 || cursors.get(&member).is_some_and(|until_ms| accepted_ms < *until_ms));
+            // A copy is a later message of its own.
+            let delay_ms = if context.topology.is_copy_recipient(send, member) { RESOLUTION_LIMIT_MS } else { 0 };
+            let is_passed = |until_ms: &TimeMs| accepted_ms + delay_ms < *until_ms;
+            let is_lost = first_copy.is_none() && (replica_count == 0 || cursors.get(&member).is_some_and(is_passed));
+            verdict.counts.late_deliveries +=
+                u64::from(!is_delivered && first_copy.is_some() && origin == Origin::Honest);
             verdict.counts.lost_deliveries += u64::from(is_lost && origin == Origin::Honest);
             check.judge_case(is_delivered, || {
-                let state = if is_lost { "has lost" } else { "is still waiting for" };
-                format!("member {member} {state} {key}, sent at {scheduled_ms} ms")
+                let state = match (first_copy, is_lost) {
+                    (Some(_), _) => "was late to receive",
+                    (None, true) => "has lost",
+                    (None, false) => "is still waiting for",
+                };
+                let trace = describe_delivery(context, send, member);
+                format!("member {member} {state} {key}, sent at {scheduled_ms} ms{trace}")
             });
         }
     }

@@ -17,8 +17,8 @@
 //! - `stored_on_three` (P4): an accepted, unexpired message can be decrypted from fewer than three disks after all
 //!   relays were killed.
 //! - `delivered_to_all` (P4): a subscriber, online or returned, lacks an accepted message at the end, or 3 s after its
-//!   acceptance if that is later. The message is *lost* if no disk has it or the phone counts its epoch as read, and
-//!   otherwise *still awaited*.
+//!   acceptance if that is later. The message is *lost* if no disk has it or the phone has read past it, *late* if it
+//!   came afterwards, and otherwise *still awaited*. To tell them apart, the suspended phones return after the drain.
 //! - `delivered_once` (P4): an app received a message twice.
 //! - `rejected_not_delivered` (P4): a message is delivered after a final rejection.
 //! - `send_resolved` (P4): an honest send is pending at the end, after 90 s without a fault. If the run
@@ -59,6 +59,7 @@ mod removal;
 pub mod soak;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod validity;
 
 use std::collections::BTreeMap;
@@ -151,6 +152,9 @@ pub struct CheckCounts {
     /// counts its epoch as read.
     #[serde(default)]
     pub lost_deliveries: u64,
+    /// Those that came after the end of the drain, as when a suspended phone finds a message on its final return.
+    #[serde(default)]
+    pub late_deliveries: u64,
     /// Of honest messages.
     pub duplicate_deliveries: u64,
     /// Deliveries that are not due, because a fault that was never undone separates the subscriber from every copy.

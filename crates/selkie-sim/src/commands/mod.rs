@@ -16,6 +16,9 @@ use selkie_sim::history::History;
 use selkie_sim::plan::Plan;
 use selkie_sim::report::Report;
 
+/// The exit status of a run that kept every promise with a starved load generator.
+const STARVED_STATUS: u8 = 3;
+
 fn get_history_name(machine: u32) -> String {
     format!("machine-{machine}.history")
 }
@@ -44,6 +47,15 @@ impl ReportArguments {
         }
         print!("{report}");
         self.render.write_files(&report)?;
-        Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        if !report.violations.is_empty() {
+            return Ok(ExitCode::FAILURE);
+        }
+        if report.traffic.generators.count_starved() > 0 {
+            eprintln!(
+                "error: the load generator was starved, so the latencies are not the network's: give the phones more cores"
+            );
+            return Ok(ExitCode::from(STARVED_STATUS));
+        }
+        Ok(ExitCode::SUCCESS)
     }
 }

@@ -79,6 +79,25 @@ pub enum Event {
     Attachment { key: MessageKey, event: AttachmentEvent },
     /// The parts of which a relay's disk has an intact shard at the end of a run with attachments.
     ShardsFound { relay: RelayIndex, part_ids: Vec<PartId> },
+    /// The measured time started at this Unix time.
+    RunStarted { unix_ms: u64 },
+    /// A message was accepted in another epoch than that of its scheduled time.
+    EpochChanged { key: MessageKey, epoch: u32 },
+    /// A suspended phone ran from `start_ms` to `time_ms`, and its app got `message_count` messages.
+    PhoneWoke { member: MemberIndex, start_ms: TimeMs, time_ms: TimeMs, result: WakeResult, message_count: u32 },
+}
+
+/// How a suspended phone's push or return ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub enum WakeResult {
+    /// The push service dropped the push.
+    PushLost,
+    /// The phone was suspended before `handle_push` returned.
+    PushTimedOut,
+    PushIncomplete,
+    PushComplete,
+    /// The phone returned, and has every message that was accepted before.
+    CaughtUp,
 }
 
 /// What an attack did. Floods count here instead of recording each message.

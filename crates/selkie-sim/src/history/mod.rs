@@ -9,7 +9,7 @@ mod recorder;
 use std::ops::Range;
 
 pub use attachment::{AttachmentEvent, AttachmentRecord, Fetch, PartId, PartRecord, get_part_id};
-pub use event::{AttackTotals, Event, GeneratorTotals, RelayUsage};
+pub use event::{AttackTotals, Event, GeneratorTotals, RelayUsage, WakeResult};
 pub use external_partition::ExternalPartition;
 pub use file::{HistoryFile, HistoryHeader, Prediction};
 pub use recorder::{Counts, Recorder, SendHandle};
@@ -126,12 +126,15 @@ impl Topology {
         subscribers.filter(move |phone| is_awake(phone) && self.is_recipient(send, *phone))
     }
 
-    /// Returns whether `phone` is a connected recipient that `send` travels to directly. The sender's other device
-    /// gets only a later copy of a text to a contact.
+    /// Returns whether `phone` is the sender's other device, which gets only a later copy of a text to a contact.
+    pub fn is_copy_recipient(&self, send: &SentMessage, phone: MemberIndex) -> bool {
+        self.is_contact_chat(send.channel)
+            && self.device_pairs.get_member(phone) == self.device_pairs.get_member(send.member)
+    }
+
+    /// Returns whether `phone` is a connected recipient that `send` travels to directly.
     pub fn is_live_recipient(&self, send: &SentMessage, phone: MemberIndex) -> bool {
-        let is_copy = self.is_contact_chat(send.channel)
-            && self.device_pairs.get_member(phone) == self.device_pairs.get_member(send.member);
-        phone != send.member && !is_copy && !self.suspended_phones.contains(&phone)
+        phone != send.member && !self.is_copy_recipient(send, phone) && !self.suspended_phones.contains(&phone)
     }
 }
 
@@ -243,12 +246,15 @@ impl History {
         self
     }
 
-    /// Takes the deliveries of a `later` snapshot of the same recorder, but none of its acceptances. Otherwise a message
-    /// that is accepted in the last moments would count as undelivered.
+    /// Takes the deliveries and wake-ups of a `later` snapshot of the same recorder, but none of its acceptances.
+    /// Otherwise a message that is accepted in the last moments would count as undelivered.
     pub fn add_deliveries_in_transit(&mut self, later: Self) {
         let later_sends = later.sends.into_iter().skip(self.sends.len());
         self.sends.extend(later_sends.map(|send| SentMessage { outcome: Outcome::Unresolved, ..send }));
         self.deliveries = later.deliveries;
+        let later_events = later.events.into_iter().skip(self.events.len());
+        self.events
+            .extend(later_events.filter(|event| matches!(event, Event::PushEmitted { .. } | Event::PhoneWoke { .. })));
     }
 
     /// Orders sends, deliveries and disk contents by key, as the lookups below need.

@@ -16,7 +16,7 @@ use anyhow::Result;
 pub use attachments::Attachments;
 pub use raw::{RawMember, RawMessage, build_registration, describe_error};
 use selkie_client::{Client, Error, Message, MessageUid, SendState};
-pub use sleepers::Sleepers;
+pub use sleepers::{Sleepers, return_all_sleepers};
 pub use subscribers::{Subscribers, record_cursors};
 
 use crate::history::{ChannelIndex, Delivery, Event, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
@@ -91,6 +91,10 @@ impl HonestMessage {
             Ok(id) => match wait_for_outcome(run, client, key, id).await? {
                 SendState::Rejected { code, .. } => Some(code.name()),
                 SendState::Unconfirmed => anyhow::bail!("the member was removed while its message was unanswered"),
+                SendState::Accepted { epoch } if epoch != run.clock.get_timestamp(scheduled_ms).epoch() => {
+                    run.recorder.record_event(Event::EpochChanged { key, epoch: epoch.0 as u32 });
+                    None
+                }
                 _ => None,
             },
             Err(Error::Membership(membership)) => Some(membership.name().into()),

@@ -3,7 +3,7 @@
 //! Each one that has a scheduled message is online once during the setup, and then exists only as a home on disk. A push
 //! opens that home, as a notification extension does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,13 +13,14 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use selkie_client::Client;
+use selkie_client::{Client, PushResult};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::chats::Chats;
 use super::record_delivery;
-use crate::history::{Event, MemberIndex, TimeMs};
+use crate::history::{Event, History, KeySpace, MemberIndex, MessageKey, TimeMs, WakeResult};
 use crate::run::Run;
 use crate::testbed::{Testbed, get_listen_address};
 
@@ -95,47 +96,78 @@ async fn deliver_push(run: Arc<Run>, member: MemberIndex, payload: Bytes) -> Res
     let spec = &run.get_plan().workload.members;
     tokio::time::sleep(Duration::from_millis(spec.push_delay_ms.into())).await;
     let mut state = run.sleepers.0[&member].lock().await;
-    *state = SleeperState::Behind;
-    if rand::random_bool(spec.push_loss_percent / 100.0) {
-        return Ok(());
-    }
-    let (environment, dialer) = run.testbed.build_environment(member);
-    let client = Client::open_suspended_with(Some(&get_home(&run.testbed, member)), environment)?;
-    if let Ok(result) = tokio::time::timeout(Duration::from_secs_f64(spec.awake_s), client.handle_push(&payload)).await
-    {
-        let result = result?;
-        for message in &result.messages {
-            record_delivery(&run, member, message);
-            client.mark_read(message)?;
-        }
-        if result.is_complete {
-            *state = SleeperState::Current;
-        }
-    }
-    run.recorder.record_event(Event::WakeUpMeasured { byte_count: dialer.count_bytes() as u32 });
+    let start_ms = run.clock.get_time_ms();
+    let (result, message_count) = match rand::random_bool(spec.push_loss_percent / 100.0) {
+        true => (WakeResult::PushLost, 0),
+        false => handle_push(&run, member, &payload).await?,
+    };
+    *state = if result == WakeResult::PushComplete { SleeperState::Current } else { SleeperState::Behind };
+    run.record_now(|time_ms| Event::PhoneWoke { member, start_ms, time_ms, result, message_count });
     Ok(())
 }
 
-/// No other phone returns, so a message without a push stays undelivered and fails the check.
+/// Also returns the number of messages that the app got.
+async fn handle_push(run: &Run, member: MemberIndex, payload: &[u8]) -> Result<(WakeResult, u32)> {
+    let (environment, dialer) = run.testbed.build_environment(member);
+    let client = Client::open_suspended_with(Some(&get_home(&run.testbed, member)), environment)?;
+    let timeout = Duration::from_secs_f64(run.get_plan().workload.members.awake_s);
+    let result = tokio::time::timeout(timeout, client.handle_push(payload)).await.ok().transpose()?;
+    run.recorder.record_event(Event::WakeUpMeasured { byte_count: dialer.count_bytes() as u32 });
+    let Some(PushResult { messages, is_complete, .. }) = result else { return Ok((WakeResult::PushTimedOut, 0)) };
+    for message in &messages {
+        record_delivery(run, member, message);
+        client.mark_read(message)?;
+    }
+    Ok((if is_complete { WakeResult::PushComplete } else { WakeResult::PushIncomplete }, messages.len() as u32))
+}
+
+/// No other phone returns in the drain, so a message without a push stays undelivered and fails the check.
 async fn return_phones_that_are_behind(run: Arc<Run>) -> Result<()> {
     for time_ms in (run.get_plan().get_duration_ms()..).step_by(RETURN_INTERVAL_MS as usize).skip(1) {
         run.clock.sleep_until(time_ms).await;
-        let members = Vec::from_iter(run.sleepers.0.keys().copied());
-        let returns = stream::iter(members).map(|member| catch_up_if_behind(&run, member));
-        returns.buffer_unordered(SETUP_CONCURRENCY).try_collect::<()>().await?;
+        return_phones(&run, run.sleepers.0.keys().copied().collect(), true).await?;
     }
     Ok(())
 }
 
-async fn catch_up_if_behind(run: &Run, member: MemberIndex) -> Result<()> {
-    let mut state = run.sleepers.0[&member].lock().await;
-    if *state == SleeperState::Behind {
-        let client = Client::open_with(Some(&get_home(&run.testbed, member)), run.testbed.build_environment(member).0)?;
-        client.wait_until_caught_up().await?;
-        for _ in 0..client.get_status()?.unread_count {
-            record_delivery(run, member, &client.receive(None).await?);
-        }
-        *state = SleeperState::Current;
+/// Has every phone catch up, beginning with those that lack a scheduled message in `history`.
+pub async fn return_all_sleepers(run: &Arc<Run>, history: &History) -> Result<()> {
+    let deliveries = history.deliveries.iter().filter(|delivery| run.sleepers.0.contains_key(&delivery.member));
+    let deliveries: HashSet<_> = deliveries.map(|delivery| (delivery.key, delivery.member)).collect();
+    let mut waiting_members = HashSet::new();
+    for (index, message) in (0..).zip(&run.schedule) {
+        let key = MessageKey::new(KeySpace::Schedule, index);
+        let subscribers = run.get_plan().list_suspended_subscribers(message.channel).iter().copied();
+        waiting_members.extend(subscribers.filter(|member| !deliveries.contains(&(key, *member))));
     }
+    let mut members = Vec::from_iter(run.sleepers.0.keys().copied());
+    members.sort_by_key(|member| !waiting_members.contains(member));
+    return_phones(run, members, false).await
+}
+
+async fn return_phones(run: &Arc<Run>, members: Vec<MemberIndex>, only_if_behind: bool) -> Result<()> {
+    let returns = stream::iter(members).map(|member| {
+        let run = run.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let mut state = run.sleepers.0[&member].lock().await;
+            if !only_if_behind || *state == SleeperState::Behind {
+                catch_up(&run, member).await?;
+                *state = SleeperState::Current;
+            }
+            Ok(())
+        }))
+    });
+    returns.buffer_unordered(SETUP_CONCURRENCY).map(|result| result?).try_collect().await
+}
+
+async fn catch_up(run: &Run, member: MemberIndex) -> Result<()> {
+    let start_ms = run.clock.get_time_ms();
+    let client = Client::open_with(Some(&get_home(&run.testbed, member)), run.testbed.build_environment(member).0)?;
+    client.wait_until_caught_up().await?;
+    let (result, message_count) = (WakeResult::CaughtUp, client.get_status()?.unread_count as u32);
+    for _ in 0..message_count {
+        record_delivery(run, member, &client.receive(None).await?);
+    }
+    run.record_now(|time_ms| Event::PhoneWoke { member, start_ms, time_ms, result, message_count });
     Ok(())
 }

@@ -86,7 +86,8 @@ impl Plan {
             .collect()
     }
 
-    fn list_suspended_subscribers(&self, channel: ChannelIndex) -> &[MemberIndex] {
+    /// Returns the subscribers of `channel` that run only after a push.
+    pub fn list_suspended_subscribers(&self, channel: ChannelIndex) -> &[MemberIndex] {
         &self.topology.subscribers[channel as usize][self.list_online_subscribers(channel).len()..]
     }
 

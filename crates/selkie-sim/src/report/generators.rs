@@ -35,6 +35,13 @@ impl Generator {
     }
 }
 
+impl GeneratorFigures {
+    /// Returns the number of processes that were too late with their sends for the latencies to be the network's.
+    pub fn count_starved(&self) -> usize {
+        self.generators.iter().filter(|generator| generator.is_starved()).count()
+    }
+}
+
 /// Collects [`GeneratorFigures`].
 pub(super) struct GeneratorTally {
     generators: Vec<(Generator, Histogram)>,
@@ -82,8 +89,7 @@ impl GeneratorTally {
 
 impl fmt::Display for GeneratorFigures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (starved_count, count) =
-            (self.generators.iter().filter(|generator| generator.is_starved()).count(), self.generators.len());
+        let (starved_count, count) = (self.count_starved(), self.generators.len());
         if starved_count > 0 {
             let name = "GENERATOR STARVED";
             writeln!(formatter, "{name:<24}{starved_count} of {count} processes lagged over {MAX_LAG_MS} ms at p99")?;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{CutOffDeliveries, Percentiles, PhaseFigures, RelayLoad, Report};
+use super::{CutOffDeliveries, Percentiles, PhaseFigures, RelayLoad, Report, WakeUpFigures};
 use crate::check::{CheckCounts, CheckStatus};
 
 impl fmt::Display for Percentiles {
@@ -109,10 +109,16 @@ impl fmt::Display for Report {
                 writeln!(formatter, "{name:<24}p50 {p50}, p99 {p99}, max {max} bytes per {unit}")?;
             }
         }
-        let CheckCounts { missing_deliveries, lost_deliveries, .. } = self.counts;
+        if let WakeUpFigures { woken_phones: woken_count @ 1.., returned_phones, .. } = self.wake_ups {
+            writeln!(formatter, "{:<24}{returned_phones} of {woken_count} woken phones", "final returns")?;
+        }
+        let CheckCounts { missing_deliveries, lost_deliveries, late_deliveries, .. } = self.counts;
         if missing_deliveries > 0 {
-            let late_count = missing_deliveries - lost_deliveries;
-            writeln!(formatter, "{:<24}{lost_deliveries} lost, {late_count} still awaited", "missing deliveries")?;
+            let (name, awaited_count) = ("missing deliveries", missing_deliveries - lost_deliveries - late_deliveries);
+            writeln!(
+                formatter,
+                "{name:<24}{lost_deliveries} lost, {late_deliveries} late, {awaited_count} still awaited"
+            )?;
         }
         if self.counts.open_obligations > 0 {
             writeln!(

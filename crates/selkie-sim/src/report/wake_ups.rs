@@ -1,11 +1,11 @@
 //! How soon suspended phones are woken, and what that costs them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::percentiles::Percentiles;
-use crate::history::{Event, History, MemberIndex, TimeMs, Topology};
+use crate::history::{Event, History, MemberIndex, TimeMs, Topology, WakeResult};
 
 /// A push can be for any message that was sent to its phone this shortly before.
 const AMBIGUITY_MS: TimeMs = 3_000;
@@ -21,6 +21,10 @@ pub struct WakeUpFigures {
     pub wake_delivery_ms: Percentiles,
     /// On the phone's connections, both ways, for one push.
     pub wake_bytes: Percentiles,
+    /// The suspended phones that the gateway has pushed.
+    pub woken_phones: usize,
+    /// Those that completed their return after the drain, for which all together have 30 s.
+    pub returned_phones: usize,
 }
 
 impl WakeUpFigures {
@@ -36,13 +40,21 @@ impl WakeUpFigures {
             }
         }
         let (mut push_times, mut byte_counts) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        let mut returned_members = HashSet::new();
         for event in &history.events {
             match *event {
                 Event::PushEmitted { member, time_ms } => push_times.entry(member).or_default().push(time_ms),
                 Event::WakeUpMeasured { byte_count } => byte_counts.push(TimeMs::from(byte_count)),
+                Event::PhoneWoke { member, start_ms, result: WakeResult::CaughtUp, .. }
+                    if start_ms >= history.end_ms =>
+                {
+                    returned_members.insert(member);
+                }
                 _ => {}
             }
         }
+        let woken_phones = push_times.len();
+        let returned_phones = push_times.keys().filter(|member| returned_members.contains(*member)).count();
         let request_delays = send_times.into_iter().flat_map(|(member, send_times)| {
             measure_requests(send_times, push_times.remove(&member).unwrap_or_default())
         });
@@ -50,6 +62,8 @@ impl WakeUpFigures {
             wake_request_ms: request_delays.collect(),
             wake_delivery_ms: delivery_delays.into_iter().collect(),
             wake_bytes: byte_counts.into_iter().collect(),
+            woken_phones,
+            returned_phones,
         }
     }
 }

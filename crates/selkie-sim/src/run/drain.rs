@@ -12,6 +12,8 @@ use crate::{check, phones};
 
 /// The history is first examined this long after the last planned event, so that late duplicates are in it.
 const MIN_DRAIN_MS: TimeMs = 3_000;
+/// How long the suspended phones get for their return after the drain. What they receive then is late, and not lost.
+const FINAL_RETURN_MS: TimeMs = 30_000;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Waits for the end of the drain, and returns the history up to then.
@@ -19,8 +21,20 @@ pub(super) async fn drain_run(run: &Arc<Run>, options: &RunOptions) -> Result<Hi
     wait_until_drained(run, options).await?;
     phones::record_cursors(run)?;
     let mut history = run.recorder.take_snapshot(run.clock.get_time_ms());
-    if options.split.is_some() || !is_drained(run).await? {
+    let has_sleepers = !run.get_plan().members.suspended.is_empty();
+    if options.split.is_some() || has_sleepers || !is_drained(run).await? {
         run.clock.sleep_until(history.end_ms + MAX_TRANSIT_MS).await;
+        if has_sleepers {
+            let deadline = || run.clock.sleep_until(history.end_ms + MAX_TRANSIT_MS + FINAL_RETURN_MS);
+            tokio::select! {
+                result = phones::return_all_sleepers(run, &history) => result?,
+                () = deadline() => {}
+            }
+            if options.split.is_some() {
+                // This machine's relays serve the other machines' phones.
+                deadline().await;
+            }
+        }
         history.add_deliveries_in_transit(run.recorder.take_snapshot(run.clock.get_time_ms()));
     }
     Ok(history)

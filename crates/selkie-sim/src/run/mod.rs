@@ -82,6 +82,7 @@ fn get_wall_time() -> Timestamp {
 }
 
 async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
+    run.recorder.record_event(Event::RunStarted { unix_ms: run.clock.start_time.0 });
     let audit = audit::start_audit(run);
     probes::start_probes(run);
     phones::start_phones(run)?;

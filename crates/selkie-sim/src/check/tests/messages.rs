@@ -66,6 +66,50 @@ fn missing_delivery_is_lost_only_once_the_cursor_has_passed_it() {
 }
 
 #[test]
+fn final_return_tells_a_late_delivery_from_a_lost_one_and_both_are_traced() {
+    let (mut scenario, member) = (Scenario::new(), SUBSCRIBERS[1]);
+    scenario.topology.suspended_phones = member..member + 1;
+    scenario.history.deliveries.retain(|delivery| delivery.member != member || delivery.key.0 >= 2);
+    scenario.history.events.extend([
+        Event::RunStarted { unix_ms: 6_000_000 },
+        Event::EpochChanged { key: MessageKey(1), epoch: 101 },
+        Event::PushEmitted { member, time_ms: 900 },
+        Event::PhoneWoke { member, start_ms: 950, time_ms: 990, result: WakeResult::PushComplete, message_count: 0 },
+    ]);
+    let count_deliveries =
+        |counts: CheckCounts| (counts.missing_deliveries, counts.lost_deliveries, counts.late_deliveries);
+    assert_eq!(count_deliveries(scenario.expect_failures(&["delivered_to_all"]).counts), (2, 0, 0));
+
+    let mut later = scenario.history.clone();
+    let (start_ms, time_ms, result) = (203_000, 203_500, WakeResult::CaughtUp);
+    later.deliveries.push(Delivery { key: MessageKey(0), member, time_ms, epoch: EPOCH });
+    later.events.push(Event::PhoneWoke { member, start_ms, time_ms, result, message_count: 1 });
+    scenario.history.add_deliveries_in_transit(later);
+    let verdict = scenario.expect_failures(&["delivered_to_all"]);
+    assert_eq!(count_deliveries(verdict.counts), (2, 1, 1));
+    let [late, lost] = &verdict.list_violations()[..] else { panic!("{verdict:?}") };
+    for expected in ["was late", "epoch 100", "a suspended phone", "relays [0, 1, 2]", "900 ms: pushed", "PushComplete"]
+    {
+        assert!(late.detail.contains(expected), "{expected}: {}", late.detail);
+    }
+    assert!(lost.detail.contains("has lost") && lost.detail.contains("epoch 101"), "{}", lost.detail);
+}
+
+#[test]
+fn copy_for_the_other_device_is_not_lost_while_it_can_be_in_the_outbox() {
+    for (until_ms, expected_count) in [(90_000, 0), (90_001, 1)] {
+        let mut scenario = Scenario::new();
+        scenario.topology.device_pairs.0 = SENDER..SENDER + 2;
+        scenario.topology.contact_chats.push(0..1);
+        scenario.history.deliveries.remove(0);
+        scenario.history.events.push(Event::CursorRead { member: SENDER + 1, until_ms });
+        let verdict = scenario.expect_failures(&["delivered_to_all"]);
+        assert_eq!(verdict.counts.lost_deliveries, expected_count);
+        assert!(verdict.list_violations()[0].detail.contains("awaits a copy"));
+    }
+}
+
+#[test]
 fn lost_message_violates_p4_twice() {
     let mut scenario = Scenario::new();
     scenario.add_send(9, Origin::Honest, 70, Outcome::Accepted { time_ms: 80 });

@@ -5,7 +5,7 @@ mod deadlines;
 mod messages;
 
 use super::*;
-use crate::history::{Delivery, DiskContents, MemberIndex, MessageKey, Origin, Outcome, SentMessage};
+use crate::history::{Delivery, DiskContents, MemberIndex, MessageKey, Origin, Outcome, SentMessage, WakeResult};
 use crate::workload::FaultAction;
 
 const RELAY_COUNT: u32 = 7;
