@@ -24,6 +24,8 @@ use crate::{NetworkView, ReaderKey};
 const HEDGE_MARGIN: Duration = Duration::from_millis(300);
 /// A request that brings no new message for this long is cancelled.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// Four stores have an accepted message, and one may lie.
+const MAX_UNANSWERED_STORES: usize = 2;
 
 pub struct TagRead {
     key: ReaderKey,
@@ -31,6 +33,8 @@ pub struct TagRead {
     tag: Tag,
     known_ids: BTreeSet<MessageId>,
     asked_ids: Vec<RelayId>,
+    /// The stores that have not answered in full, once one was drawn.
+    unanswered_count: Option<usize>,
     second_hop_ids: Vec<RelayId>,
     pages: Vec<Page>,
     hedge_time: Timestamp,
@@ -50,7 +54,7 @@ impl TagRead {
     pub fn new(key: ReaderKey, epoch: Epoch, known_ids: impl IntoIterator<Item = MessageId>) -> Self {
         let (tag, known_ids) = (key.derive_tag(epoch), known_ids.into_iter().collect());
         let (asked_ids, second_hop_ids, pages, hedge_time) = Default::default();
-        Self { key, epoch, tag, known_ids, asked_ids, second_hop_ids, pages, hedge_time }
+        Self { key, epoch, tag, known_ids, asked_ids, unanswered_count: None, second_hop_ids, pages, hedge_time }
     }
 
     /// Sends what is due, and returns whether the read goes on. It ends once the caller `is_satisfied`, or every store has
@@ -85,6 +89,11 @@ impl TagRead {
         }
     }
 
+    /// Whether so many stores have answered that one of them has sent each message that was accepted before the read.
+    pub fn has_quorum(&self) -> bool {
+        self.unanswered_count.is_some_and(|count| count <= MAX_UNANSWERED_STORES)
+    }
+
     pub fn has_request(&self, request_id: RequestId) -> bool {
         self.pages.iter().any(|page| page.request_id == Some(request_id))
     }
@@ -114,6 +123,10 @@ impl TagRead {
             Ok(reply::Body::Listing(listing)) if listing.truncated && !listing.cursor.is_empty() => {
                 (self.pages[index].request_id, self.pages[index].cursor) = (None, listing.cursor);
             }
+            Ok(reply::Body::Listing(listing)) if !listing.truncated => {
+                self.unanswered_count = self.unanswered_count.map(|count| count.saturating_sub(1));
+                self.pages.remove(index);
+            }
             _ => _ = self.pages.remove(index),
         }
         requests.cancel_request(context, reply.request_id);
@@ -126,10 +139,11 @@ impl TagRead {
         }
     }
 
-    fn draw_store(&self, context: &mut Context, requests: &Requests, view: &NetworkView) -> Option<Arc<RelayInfo>> {
+    fn draw_store(&mut self, context: &mut Context, requests: &Requests, view: &NetworkView) -> Option<Arc<RelayInfo>> {
         let (now, current_epoch) = (context.now, context.get_network_time().epoch());
         let keys = DrawKeys::new(&view.directory, current_epoch);
         let stores = view.directory.get_custodians(self.epoch, self.tag.prefix(), current_epoch).into_iter();
+        self.unanswered_count.get_or_insert(stores.len());
         let store = stores.filter(|store| !self.asked_ids.contains(&store.id)).min_by_key(|store| {
             let is_related = |proxy_id| requests.view().shares_owner(store.id, proxy_id);
             (

@@ -200,14 +200,54 @@ fn no_single_relay_hides_the_text_of_a_push() {
 }
 
 #[test]
-fn hint_for_a_text_that_no_store_has_is_read_for_only_once() {
+fn hint_for_a_text_that_no_store_has_is_read_for_until_its_epoch_is_frozen() {
     let mut world = create_sleeper(9, 11);
     let message = world.certify_text(&world.invite.clone(), world.time.epoch(), "never sent");
     let mut wakes = vec![create_wake(&world, &message)];
     assert_eq!(handle_push(&mut world, &wakes), PushResult::default());
     assert!(world.costs.frame_bytes < 10_000, "{:?}", world.costs);
     wakes.push(publish_text(&mut world, "text"));
-    assert_eq!(receive_push(&mut world, &wakes), ["text"]);
+    let result = handle_push(&mut world, &wakes);
+    assert_eq!((result.messages.len(), result.is_complete), (1, false));
+    assert!(world.costs.frame_bytes < 10_000, "{:?}", world.costs);
+
+    world.run_for(2 * EPOCH_DURATION);
+    wakes.push(publish_text(&mut world, "later text"));
+    assert_eq!(receive_push(&mut world, &wakes), ["later text"]);
+    assert_eq!((receive_push(&mut world, &wakes).len(), world.costs.frame_bytes), (0, 0));
+}
+
+#[test]
+fn text_that_reaches_the_stores_after_its_push_is_shown_with_the_next() {
+    let mut world = create_sleeper(9, 12);
+    let message = world.certify_text(&world.invite.clone(), world.time.epoch(), "slow");
+    let mut wakes = vec![create_wake(&world, &message)];
+    assert_eq!(handle_push(&mut world, &wakes), PushResult::default());
+    world.relays.store_message(message, true);
+    world.run_for(2 * EPOCH_DURATION);
+    world.restart_phone();
+    world.core.suspend(world.time);
+    wakes.push(publish_text(&mut world, "next"));
+    assert_eq!(receive_push(&mut world, &wakes), ["slow", "next"]);
+    assert_eq!((receive_push(&mut world, &wakes).len(), world.costs.frame_bytes), (0, 0));
+}
+
+#[test]
+fn text_of_a_frozen_epoch_stays_pending_while_three_of_its_stores_are_silent() {
+    let mut world = create_sleeper(30, 13);
+    let mut wakes = vec![publish_text(&mut world, "hidden")];
+    world.run_for(2 * EPOCH_DURATION);
+    let (epoch, test) = (wakes[0].epoch, world.relays.test.clone());
+    let stores = test.directory.get_custodians(epoch, world.invite.derive_tag(epoch).prefix(), epoch);
+    world.relays.paused.extend(stores[..3].iter().map(|store| store.id));
+    world.relays.hiding.extend(stores[3..].iter().map(|store| store.id));
+    for _ in 0..2 {
+        let result = handle_push(&mut world, &wakes);
+        assert!(!result.is_complete && result.messages.is_empty(), "{result:?}");
+    }
+    (world.relays.hiding, world.relays.paused) = Default::default();
+    wakes.push(publish_text(&mut world, "next"));
+    assert_eq!(receive_push(&mut world, &wakes), ["hidden", "next"]);
 }
 
 #[test]

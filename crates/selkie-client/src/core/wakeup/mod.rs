@@ -81,14 +81,21 @@ impl ClientCore {
         let Some(mut wakeup) = self.wakeup.take() else { return Ok(PushResult::default()) };
         let is_answered = matches!(wakeup.phase, Phase::Answered);
         wakeup.enter_phase(&mut self.context, Phase::Failed);
+        let (network, start_time) =
+            (self.environment().network.clone(), self.store().estimate_network_time(wakeup.start_time)?);
+        for target in &mut wakeup.plan.targets {
+            target.is_absent |= has_caught_up && target.epoch.freeze_time() <= start_time;
+        }
         self.update_store(now, |store| {
+            let time = store.estimate_network_time(now)?;
             let (messages, has_all_texts) = store.take_unshown_texts(&wakeup.plan)?;
             let mut is_complete = has_all_texts && (has_caught_up || !wakeup.plan.needs_catch_up());
             // Otherwise the push stays unhandled, so that the same or the next one does the rest.
             if is_answered && is_complete {
-                store.commit_wakes(&wakeup.list, store.estimate_network_time(now)?)?;
+                store.commit_wakes(&wakeup.list, time)?;
             }
-            for target in &wakeup.plan.targets {
+            is_complete &= !store.save_pending_wakes(&wakeup.plan, &network, time, has_all_texts)?;
+            for target in wakeup.plan.targets.iter().filter(|target| !target.is_pending) {
                 is_complete &= store.has_target(target)?;
             }
             Ok(PushResult { messages, requests: store.take_unshown_requests(&wakeup.plan)?, is_complete })
@@ -98,8 +105,11 @@ impl ClientCore {
     /// Ends the wake-up without a result. The same push, or the next, then returns its messages.
     pub fn cancel_wakeup(&mut self, now: Timestamp) {
         self.set_time(now);
-        if let Some(mut wakeup) = self.wakeup.take() {
-            wakeup.enter_phase(&mut self.context, Phase::Failed);
+        let Some(mut wakeup) = self.wakeup.take() else { return };
+        wakeup.enter_phase(&mut self.context, Phase::Failed);
+        let (store, network, time) = (self.store(), &self.environment().network, self.context.get_network_time());
+        if let Err(error) = store.run_transaction(|| store.save_pending_wakes(&wakeup.plan, network, time, false)) {
+            tracing::warn!(%error, "cannot save the pending wake-ups, so the next push catches up instead");
         }
     }
 
@@ -132,6 +142,7 @@ impl Wakeup {
     /// Runs the current phase, and returns the next if it has ended.
     fn find_next_phase(&mut self, context: &mut Context, directory: &mut Arc<Directory>) -> Result<Option<Phase>> {
         if self.reads.is_finished(context, &self.plan.targets)? {
+            self.reads.mark_absent_targets(&mut self.plan.targets);
             if context.store.extend_plan(&mut self.plan, &self.list)? {
                 self.reads = Reads::new(&self.plan.targets);
                 return Ok(Some(Phase::Starting));

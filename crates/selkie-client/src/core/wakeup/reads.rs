@@ -2,7 +2,7 @@
 //!
 //! A *round* asks the stores through one proxy. That proxy may withhold or refuse the replies, so each round takes another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, Timestamp};
@@ -28,6 +28,9 @@ pub struct Reads {
     round: Option<Round>,
     round_count: u32,
     answered_count: u32,
+    has_ended_round: bool,
+    /// The frozen tags of which the phone has every accepted message.
+    complete_keys: BTreeSet<(Epoch, ChannelId)>,
     next_round_time: Timestamp,
 }
 
@@ -35,6 +38,7 @@ struct Round {
     receive_state: ReceiveState,
     reads: BTreeMap<(Epoch, ChannelId), TagRead>,
     start_time: Timestamp,
+    network_start_time: Timestamp,
     /// When a store last answered.
     answer_time: Option<Timestamp>,
 }
@@ -47,18 +51,29 @@ impl Reads {
             round: None,
             round_count: 0,
             answered_count: 0,
+            has_ended_round: false,
+            complete_keys: BTreeSet::new(),
             next_round_time: Timestamp(0),
         }
     }
 
-    /// Whether every text has arrived, by any connection, or the stores have answered often enough without it.
+    /// Whether every text has arrived, by any connection, or the stores have answered often enough without it. The texts
+    /// of earlier pushes get one round, so that a forged hint delays no later text for long.
     pub fn is_finished(&mut self, context: &Context, targets: &[Target]) -> Result<bool> {
         if self.checked_revision.replace(context.revision) != Some(context.revision) {
             for index in std::mem::take(&mut self.missing_indexes) {
                 self.missing_indexes.extend((!context.store.has_target(&targets[index])?).then_some(index));
             }
         }
-        Ok(self.missing_indexes.is_empty() || self.answered_count == MAX_ANSWERED_ROUNDS)
+        let is_given_up = |&index: &usize| self.has_ended_round && targets[index].is_pending;
+        Ok(self.missing_indexes.iter().all(is_given_up) || self.answered_count == MAX_ANSWERED_ROUNDS)
+    }
+
+    pub fn mark_absent_targets(&self, targets: &mut [Target]) {
+        for &index in &self.missing_indexes {
+            let Target { epoch, reader_ids, is_absent, .. } = &mut targets[index];
+            *is_absent |= reader_ids.iter().all(|&id| self.complete_keys.contains(&(*epoch, id)));
+        }
     }
 
     /// Call it when the connections are closed.
@@ -89,7 +104,7 @@ impl Reads {
         while let Some(reply) = requests.poll_reply() {
             let Some(round) = &mut self.round else { continue };
             let mut reads = round.reads.iter_mut();
-            let Some((&(_, channel_id), read)) = reads.find(|(_, read)| read.has_request(reply.request_id)) else {
+            let Some((&(epoch, channel_id), read)) = reads.find(|(_, read)| read.has_request(reply.request_id)) else {
                 continue;
             };
             if reply.body.is_ok() {
@@ -97,6 +112,9 @@ impl Reads {
             }
             if let Some(message) = read.handle_reply(context, requests, reply) {
                 round.receive_state.accept_message(channel_id, &message);
+            }
+            if epoch.freeze_time() <= round.network_start_time && read.has_quorum() {
+                self.complete_keys.insert((epoch, channel_id));
             }
         }
         self.round.as_mut().map_or(Ok(()), |round| round.receive_state.save(context).map(drop))
@@ -114,6 +132,7 @@ impl Reads {
         let deadline = round.answer_time.unwrap_or(round.start_time) + self.round_count * SILENCE_TIMEOUT;
         if round.reads.is_empty() || context.is_timed_out(deadline) {
             self.answered_count += u32::from(round.reads.is_empty() && round.answer_time.is_some());
+            self.has_ended_round = true;
             (self.round, self.next_round_time) = (None, context.now + ROUND_DELAY);
             context.wake_at(self.next_round_time);
             for connection_id in Vec::from_iter(requests.connections.list_proxies().map(|proxy| proxy.connection_id)) {
@@ -131,6 +150,7 @@ impl Round {
             let reader_key = receive_state.channels.get(&channel_id)?.get_reader_key(epoch);
             Some((key, TagRead::new(reader_key, epoch, receive_state.list_known_ids([key].into_iter()))))
         });
-        Ok(Self { reads: reads.collect(), receive_state, start_time: context.now, answer_time: None })
+        let (start_time, network_start_time) = (context.now, context.get_network_time());
+        Ok(Self { reads: reads.collect(), receive_state, start_time, network_start_time, answer_time: None })
     }
 }

@@ -3,6 +3,7 @@
 mod chats;
 mod device;
 mod handles;
+mod pending_wakes;
 mod records;
 mod sharing;
 #[cfg(test)]

@@ -43,8 +43,12 @@ pub(crate) struct Target {
     pub epoch: Epoch,
     /// The channels and inboxes under whose tags it can be.
     pub reader_ids: Vec<ChannelId>,
+    /// Whether an earlier push has announced it.
+    pub is_pending: bool,
+    /// Whether the stores have shown, since its epoch froze, that no such text was accepted.
+    pub is_absent: bool,
     source: Source,
-    wake: Wake,
+    pub(super) wake: Wake,
     hint_key: HintKey,
     handle: Handle,
 }
@@ -60,6 +64,8 @@ impl Target {
 #[derive(Default)]
 pub(crate) struct WakePlan {
     pub targets: Vec<Target>,
+    /// Those that earlier pushes have left, also if they no longer match a chat.
+    pub(super) pending_wakes: Vec<Wake>,
     /// The slots of the wake-ups that match no unmuted chat.
     unwanted_slots: Vec<u8>,
     /// If the device has missed wake-ups, the first epoch that they can name.
@@ -77,19 +83,23 @@ impl WakePlan {
 }
 
 impl Store {
-    /// Matches the wake-ups of `list` that this device has not handled against its chats.
+    /// Matches the wake-ups of `list` that this device has not handled, and the pending ones, against its chats.
     pub(crate) fn plan_wakes(&self, list: &WakeList) -> Result<WakePlan> {
         let Some(mut cursor) = self.load_push_device()?.map(|device| device.cursor) else {
             return Ok(WakePlan::default());
         };
         let first_epoch = (cursor.time.min(list.time) - TOKEN_LIFETIME).epoch().previous();
         let (wakes, has_gap) = cursor.advance(list);
-        let mut plan = WakePlan { gap_epoch: has_gap.then_some(first_epoch), ..WakePlan::default() };
+        let pending_wakes = self.load_pending_wakes()?;
+        let mut all_wakes =
+            Vec::from_iter(pending_wakes.iter().filter(|wake| !wakes.contains(wake)).map(|&wake| (wake, true)));
+        all_wakes.extend(wakes.iter().map(|&wake| (wake, false)));
+        let mut plan = WakePlan { pending_wakes, gap_epoch: has_gap.then_some(first_epoch), ..WakePlan::default() };
         let (sources, handles) = (self.list_sources()?, self.load_handles()?);
         let channels = self.query_channels("kind IN ('channel', 'devices') AND NOT is_muted", [])?;
         let inbox_ids =
             self.query_rows("SELECT id FROM channels WHERE kind = 'inbox'", [], |row| row.get(0).map(ChannelId))?;
-        for &wake in wakes {
+        for (wake, is_pending) in all_wakes {
             let channel_sources = channels.iter().map(|channel| {
                 let create_source =
                     if matches!(channel.kind, ChannelKind::Channel) { Source::Channel } else { Source::Device };
@@ -98,7 +108,7 @@ impl Store {
             let found =
                 channel_sources.chain(sources.iter().cloned()).find(|(_, key)| key.has_created(wake.epoch, &wake.hint));
             let Some(((source, hint_key), &handle)) = found.zip(handles.get(&wake.slot)) else {
-                plan.unwanted_slots.push(wake.slot);
+                plan.unwanted_slots.extend((!is_pending).then_some(wake.slot));
                 continue;
             };
             let reader_ids = match source {
@@ -106,7 +116,8 @@ impl Store {
                 Source::Contact(_) => inbox_ids.clone(),
                 Source::Invitee(_) => Vec::new(),
             };
-            plan.targets.push(Target { epoch: wake.epoch, reader_ids, source, wake, hint_key, handle });
+            let (epoch, is_absent) = (wake.epoch, false);
+            plan.targets.push(Target { epoch, reader_ids, is_pending, is_absent, source, wake, hint_key, handle });
         }
         Ok(plan)
     }
@@ -162,7 +173,9 @@ impl Store {
 
     /// Updates `plan` once the stores have answered its reads.
     pub(crate) fn record_answers(&self, plan: &mut WakePlan) -> Result<()> {
-        for target in plan.targets.iter().filter(|target| matches!(target.source, Source::Contact(_))) {
+        for target in
+            plan.targets.iter().filter(|target| !target.is_pending && matches!(target.source, Source::Contact(_)))
+        {
             plan.may_lack_inbox |= !self.has_target(target)? && self.has_other_devices()?;
         }
         Ok(())
@@ -188,7 +201,9 @@ impl Store {
             let Some(mut cursor) = self.load_push_device()?.map(|device| device.cursor) else { return Ok(()) };
             let WakePlan { mut unwanted_slots, targets, .. } = self.plan_wakes(list)?;
             // Such a hint is forged, repeats an ignored request, or is from a further user of an invite code.
-            for target in targets.iter().filter(|target| !matches!(target.source, Source::Channel(_))) {
+            for target in
+                targets.iter().filter(|target| !target.is_pending && !matches!(target.source, Source::Channel(_)))
+            {
                 unwanted_slots.extend((!self.has_target(target)?).then_some(target.wake.slot));
             }
             cursor.advance(list);

@@ -346,6 +346,11 @@ CREATE TABLE push_updates (
     sequence INTEGER PRIMARY KEY,
     uid BLOB NOT NULL UNIQUE
 ) STRICT;
+-- The wake-ups whose texts have not arrived yet. The gateway does not repeat them.
+CREATE TABLE push_pending_wakes (
+    sequence INTEGER PRIMARY KEY,
+    wake BLOB NOT NULL UNIQUE
+) STRICT;
 -- The addresses that a recent text, or a follow-up of it, has tokens for.
 CREATE TABLE push_wakes (
     sequence INTEGER PRIMARY KEY REFERENCES outbox ON DELETE CASCADE,
