@@ -67,7 +67,7 @@ impl GeneratorTally {
 
     pub fn add_delivery(&mut self, send: &SentMessage, receiver: MemberIndex, time_ms: TimeMs) {
         let count = self.generators.len();
-        if count == 0 || self.generators[send.member as usize % count].0.is_starved() {
+        if count == 0 || self.is_starved(send.member) {
             return;
         }
         let (generator, delivery_ms) = &mut self.generators[receiver as usize % count];
@@ -75,6 +75,10 @@ impl GeneratorTally {
         if !generator.is_starved() {
             self.unstarved_delivery_ms.add_samples(time_ms - send.scheduled_ms, 1);
         }
+    }
+
+    pub fn is_starved(&self, member: MemberIndex) -> bool {
+        !self.generators.is_empty() && self.generators[member as usize % self.generators.len()].0.is_starved()
     }
 
     pub fn summarize(self) -> GeneratorFigures {

@@ -10,6 +10,7 @@ mod generators;
 mod html;
 mod percentiles;
 mod plot;
+mod recovery;
 mod resources;
 mod summary;
 #[cfg(test)]
@@ -27,6 +28,7 @@ pub use generators::{Generator, GeneratorFigures};
 pub use html::render_html;
 pub use percentiles::Percentiles;
 pub use plot::{plot_load, plot_timeline};
+pub use recovery::RecoveryFigures;
 pub use resources::{RelayLoad, ResourceFigures};
 use serde::{Deserialize, Serialize};
 pub use traffic::{PhaseFigures, TimelineEntry, TrafficFigures};

@@ -76,20 +76,14 @@ impl fmt::Display for Report {
             let (second, p99) = (traffic.worst_second, traffic.worst_second_p99_ms);
             writeln!(formatter, "{:<24}delivery p99 {p99} ms in second {second}", "worst second")?;
         }
+        write!(formatter, "{}", traffic.recovery)?;
         if let CutOffDeliveries { due: due @ 1.., within_2_s } = traffic.cut_off_deliveries {
             writeln!(formatter, "{:<24}{within_2_s} of {due} within 2 s", "cut-off deliveries")?;
         }
         writeln!(formatter, "{:<24}{}", "relays", resources.load)?;
         let (cpu_s, rss_mb) = (resources.relay_cpu_s, resources.relay_max_rss_mb);
         writeln!(formatter, "{:<24}{cpu_s:.1} CPU s in all; at most {rss_mb:.0} MB each", "")?;
-        if let Some(peak) = resources.utilization.relay_utilizations.first() {
-            let (relay, percent, time_s) = (peak.relay, 100.0 * peak.share, peak.time_ms / 1_000);
-            writeln!(
-                formatter,
-                "{:<24}relay {relay} used {percent:.0}% of its {} for 10 s until {time_s} s",
-                "", peak.resource
-            )?;
-        }
+        write!(formatter, "{}", resources.utilization)?;
         for (number, footprint) in (1..).zip(&resources.retention_periods) {
             let [disk_mb, rss_mb] = [footprint.disk_bytes, footprint.rss_bytes].map(|bytes| bytes as f64 / 1e6);
             let name = format!("  retention period {number}");

@@ -9,6 +9,7 @@ use super::absences::Absences;
 use super::cut_off::CutOffDeliveries;
 use super::generators::{GeneratorFigures, GeneratorTally};
 use super::percentiles::{Histogram, Percentiles};
+use super::recovery::{RecoveryFigures, RecoveryTally};
 use super::resources::RelayLoad;
 use crate::history::{Event, History, MessageKey, Origin, Outcome, SentMessage, TimeMs, Topology, convert_seconds};
 use crate::workload::Workload;
@@ -38,6 +39,8 @@ pub struct TrafficFigures {
     pub unprepared_delivery_ms: Percentiles,
     #[serde(flatten)]
     pub generators: GeneratorFigures,
+    #[serde(flatten)]
+    pub recovery: RecoveryFigures,
     /// The second of the timeline with the highest delivery p99.
     #[serde(default)]
     pub worst_second: usize,
@@ -187,7 +190,7 @@ impl TrafficFigures {
         let (absences, deferrals) = (Absences::new(history), collect_deferrals(history));
         let (mut figures, mut tallies) = (Self::default(), Tallies::new(workload));
         let (mut unprepared, mut generators) = (Tally::default(), GeneratorTally::new(history));
-        let attachments = history.collect_attachments();
+        let (attachments, mut recovery) = (history.collect_attachments(), RecoveryTally::new(history));
         for send in
             history.sends.iter().filter(|send| send.origin == Origin::Honest && !attachments.contains_key(&send.key))
         {
@@ -197,7 +200,11 @@ impl TrafficFigures {
                 topology.is_live_recipient(send, delivery.member)
                     && absences.is_online(delivery.member, send.scheduled_ms..=delivery.time_ms)
             });
-            let live = live.inspect(|delivery| generators.add_delivery(send, delivery.member, delivery.time_ms));
+            let live = live.inspect(|delivery| {
+                generators.add_delivery(send, delivery.member, delivery.time_ms);
+                let is_starved = generators.is_starved(send.member) || generators.is_starved(delivery.member);
+                recovery.add_delivery(send.scheduled_ms, delivery.time_ms, is_starved);
+            });
             let delivery_times: Vec<_> = live.map(|delivery| delivery.time_ms).collect();
             let deferred_ms = deferrals.get(&send.key).copied();
             let is_unprepared = send.key.is_scheduled() && !workload.traffic.is_prepared(send.key.get_index());
@@ -224,6 +231,7 @@ impl TrafficFigures {
         Self {
             unprepared_delivery_ms: unprepared.delivery_ms.compute_percentiles(),
             generators: generators.summarize(),
+            recovery: recovery.summarize(&timeline),
             worst_second: worst.second,
             worst_second_p99_ms: worst.delivery_ms.p99,
             cut_off_deliveries: CutOffDeliveries::new(history, workload, topology, &absences),
