@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selkie_client::Invite;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT};
+use selkie_protocol::wire::reply;
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, Rejection, RejectionCode};
 
 use crate::frames::Input;
 use crate::relays::Verdict;
@@ -229,6 +230,19 @@ fn placeholder_that_has_not_reached_its_cell_costs_no_id() {
     let ids = world.send_many(20);
     world.run_for(10 * SECOND);
     assert_eq!(world.list_accepted(&ids), [epoch; 20]);
+}
+
+#[test]
+fn message_that_is_prepared_after_four_failed_placeholders_waits_for_no_reservation() {
+    let mut world = World::connect(9, 1);
+    world.relays.reservation_answer = Some(reply::Body::Refusal(Rejection::new(RejectionCode::Timeout, "").into()));
+    (0..4).for_each(|_| world.core.prepare(world.time));
+    world.run_for(7 * SECOND / 2);
+    world.relays.reservation_answer = None;
+    prepare_message(&mut world);
+    let reservation_count = world.relays.reservations.len();
+    assert!(send_text(&mut world, "hello", SECOND / 4).is_some());
+    assert_eq!(world.relays.reservations.len(), reservation_count);
 }
 
 #[test]

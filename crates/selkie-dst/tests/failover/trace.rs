@@ -1,4 +1,5 @@
 //! With `FAILOVER_TRACE=N`, a run prints the packets of the sender and the receiver of its N slowest messages.
+//! `FAILOVER_TRACE_START=S` leaves out the messages of the first S seconds of virtual time.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -16,6 +17,7 @@ const UNDELIVERED_LATENCY: Duration = Duration::from_secs(3600);
 
 pub struct Trace {
     message_count: usize,
+    start_time: Duration,
     /// Each phone's packets, with their times of departure.
     packets: Vec<(Duration, Route, String)>,
 }
@@ -23,7 +25,9 @@ pub struct Trace {
 impl Trace {
     pub fn from_environment() -> Option<Self> {
         let message_count = std::env::var("FAILOVER_TRACE").ok()?.parse().expect("FAILOVER_TRACE is a number");
-        Some(Self { message_count, packets: Vec::new() })
+        let start_s = std::env::var("FAILOVER_TRACE_START").map_or(Ok(0), |text| text.parse());
+        let start_time = Duration::from_secs(start_s.expect("FAILOVER_TRACE_START is a number"));
+        Some(Self { message_count, start_time, packets: Vec::new() })
     }
 
     pub fn record_packet<T>(&mut self, harness: &Harness<T>, route: Route, packet: &Packet) {
@@ -41,6 +45,7 @@ impl Trace {
             let slowest = message.deliveries.iter().copied().max_by_key(|&(_, time)| time);
             slowest.unwrap_or((message.sender, UNDELIVERED_LATENCY))
         };
+        let messages = messages.filter(|message| message.send_time >= self.start_time);
         let mut slowest = Vec::from_iter(messages.map(|message| (find_slowest(message), message)));
         slowest.sort_by_key(|&((_, latency), _)| Reverse(latency));
         for &((receiver, latency), &SentMessage { sender, send_time, .. }) in slowest.iter().take(self.message_count) {

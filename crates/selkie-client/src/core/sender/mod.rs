@@ -103,6 +103,7 @@ impl Sender {
 
     pub fn handle_prepare(&mut self, now: Timestamp, destination: Option<Destination>) {
         self.announcements.insert(now, destination);
+        self.current.iter_mut().for_each(|table| table.end_deferral(now));
         self.last_use_time = Some(now);
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, Tag};
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, Tag, Timestamp};
 use selkie_rln::Nullifier;
 
 use super::attempt::{Attempt, Latencies, Outcome};
@@ -58,14 +58,13 @@ impl Pass<'_> {
             }
             return Ok(());
         }
-        let risked_count = table.slots.iter().filter(|other| other.state.has_unspent_placeholder()).count();
         let deferred = slot.get_due_placeholder(self.context.now, &self.requests.connections);
         // Under overload most requests are refused, and further ones would only slow the drain.
         let is_failing = self.context.is_overloaded()
             || table.slots.iter().any(|other| matches!(other.state, SlotState::PlaceholderDeferred(..)));
         let extra_count = if is_failing { 0 } else { self.burst_size.saturating_sub(1) };
         let is_requestable = deferred.is_some()
-            || (matches!(slot.state, SlotState::Free) && risked_count < MAX_RISKED_IDS + extra_count);
+            || (matches!(slot.state, SlotState::Free) && table.count_risked_ids() < MAX_RISKED_IDS + extra_count);
         if self.context.environment.uses_placeholders
             && is_requestable
             && (slot.rank_proof() == 0 || self.context.get_network_time().epoch() < table.epoch)
@@ -160,6 +159,23 @@ impl Pass<'_> {
 }
 
 impl SlotTable {
+    fn count_risked_ids(&self) -> usize {
+        self.slots.iter().filter(|slot| slot.state.has_unspent_placeholder()).count()
+    }
+
+    /// Makes the oldest deferred placeholder due for a new call to `prepare`, unless that can take a further id. Its message
+    /// would otherwise make the same request, only later.
+    pub fn end_deferral(&mut self, now: Timestamp) {
+        let is_exhausted = self.count_risked_ids() >= MAX_RISKED_IDS;
+        let retry_times = self.slots.iter_mut().filter_map(|slot| match &mut slot.state {
+            SlotState::PlaceholderDeferred(_, retry_time) => Some(retry_time),
+            _ => None,
+        });
+        if let Some(retry_time) = retry_times.min().filter(|_| is_exhausted) {
+            *retry_time = now;
+        }
+    }
+
     /// Gives each placeholder the connection that has its ticket log now, and gives it up if its proxy has lost that log.
     /// It first ends the moves whose echo has arrived or never will.
     pub fn follow_ticket_logs(&mut self, connections: &mut Connections) {
