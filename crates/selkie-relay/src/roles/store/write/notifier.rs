@@ -24,6 +24,7 @@ use crate::roles::store::open_index::OpenIndexes;
 /// Epochs with registrations of one fanout: two open ones, three ahead, and slack for clocks.
 const MAX_REGISTERED_EPOCHS: usize = 8;
 /// An announcement of a pushed message matters only if the push fails, so it waits this long for a packet to share.
+/// The relay's own fanout needs no packet.
 const ANNOUNCE_DEFERRAL: Duration = Duration::from_millis(500);
 /// A replay sends each fanout one page in this interval.
 const REPLAY_INTERVAL: Duration = Duration::from_millis(20);
@@ -248,7 +249,11 @@ impl Notifier {
             }
             for ((fanout, epoch, is_pushed), (entries, digests)) in batches {
                 let body = build_announce(epoch, &entries, &digests);
-                if is_pushed { context.defer(fanout, body, ANNOUNCE_DEFERRAL) } else { context.send(fanout, body) }
+                if is_pushed && fanout != context.id {
+                    context.defer(fanout, body, ANNOUNCE_DEFERRAL);
+                } else {
+                    context.send(fanout, body);
+                }
             }
         }
     }
