@@ -87,10 +87,10 @@ That proxy's outdated view then ruled it out for a minute, no other could carry 
 | Relays give texts no priority over subscriptions and reads. | The input queue has one class of data frames. | A second class for registrations and reads |
 | One fanout of the real run had at least 150,000 tags, a fifth of all. | Draws are by weight, but only within the hubs, and mostly among their relays that do not coordinate. | Add regions to the hubs until those have enough weight. |
 
-## Reverted for now
+## Reverted, and applied again
 
 On separate machines, [`1a051f88` recovered in 4 s instead of 27](where-the-time-goes.md#the-providers-loss-again-at-1a051f88). But it changes the draws of two fault tests that had
-little margin, and both failed. Its changes of the phone and the proxy are therefore reverted, and its three tests of counts are expected failures. The stores' and fanouts' changes stay, and were not measured alone.
+little margin, and both failed. Its changes of the phone and the proxy were therefore reverted for a while.
 These attempts to give the tests their margin did not suffice:
 
 | Test | With `1a051f88` | Attempt | Result |
@@ -101,4 +101,11 @@ These attempts to give the tests their margin did not suffice:
 | | | That, and 50 ms for hedges instead of 70 | Seed 20 has 785. |
 | | | 32 ms for retries | All p99s pass, but seed 12 fails an assertion. |
 
-Trying further constants would have fitted the seeds. The next step is to trace the slowest new messages of seeds 13 and 20, and then to apply the commit again.
+Further constants would have fitted the seeds, and the traces showed that the queues were not the cause. Five of seed 20's six slowest messages were sent in the first 250 ms of the
+measured period, and their reservations left up to 1.2 s after their `prepare`. The overload had made each phone defer four or more placeholders for 5 s, which is all that an epoch may risk.
+A new call to `prepare` could then neither take another id nor use one of those. It now ends the oldest deferral. The commit is applied again with that and the announcement.
+
+| New messages' p99 while the backlog drains, 20 seeds | Mean | Worst | Least margin to the limit |
+|---|---|---|---|
+| With the announcement | 686 ms | 776 ms | 38 ms over it |
+| And `prepare` ends a deferral | 667 ms | 720 ms | 22 ms |

@@ -153,7 +153,7 @@ Nobody has traced those. A guess is that the coordinators' windows take a noisy 
 ## The provider's loss again, at `1a051f88`
 
 The run without suspended phones, with the loss in the same second of the epoch, on other machines, which had no AVX-512. The p99 was over 1 s for 4 s instead of 27, and at most
-1.6 s instead of 39. 26 messages were deferred instead of 7,905, and no promise was violated. It is one run. The phones' part of that commit is [reverted](recovery-work.md#reverted-for-now).
+1.6 s instead of 39. 26 messages were deferred instead of 7,905, and no promise was violated. It is one run. The phones' part of that commit was [reverted for a while](recovery-work.md#reverted-and-applied-again).
 
 ## Further questions for many machines
 

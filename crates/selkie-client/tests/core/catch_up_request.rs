@@ -268,7 +268,7 @@ fn announce_rollbacks(world: &mut World, proxies: Option<&[RelayId]>, epoch: Epo
 fn announce_range(world: &mut World, proxies: Option<&[RelayId]>, range: &wire::RollbackRange) {
     let reporters = world.relays.test.list_relay_ids().filter(|id| proxies.is_none_or(|ids| ids.contains(id)));
     world.relays.rollback_ranges.extend(reporters.map(|proxy| (proxy, range.clone())));
-    let alert = wire::ProxyFrame { request_id: 0, body: Some(wire::proxy_frame::Body::Alert(wire::Alert {})) };
+    let alert = wire::ProxyFrame { request_id: 0, body: Some(wire::proxy_frame::Body::Alert(wire::Alert::default())) };
     world.relays.output.extend(world.relays.proxies.keys().map(|&connection_id| (connection_id, Some(alert.clone()))));
 }
 

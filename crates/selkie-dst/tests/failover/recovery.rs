@@ -101,19 +101,17 @@ fn start_quiet_scenario(epoch_second: u32) -> Scenario {
 
 /// In second 44, most fanouts have the next epoch's subscriptions too.
 #[test]
-#[should_panic(expected = "known issue: too much work")]
-fn known_issue_lost_relays_cause_at_once_only_the_work_that_deliveries_wait_for() {
+fn lost_relays_cause_at_once_only_the_work_that_deliveries_wait_for() {
     let mut scenario = start_quiet_scenario(44);
     scenario.lose_large_relays();
     let counts @ [connection_count, subscription_count] =
         scenario.count_work(SECOND, [WorkKind::Connection, WorkKind::Subscribe]);
     println!("{counts:?}");
-    assert!(connection_count <= 5 && (40..=70).contains(&subscription_count), "known issue: too much work: {counts:?}");
+    assert!(connection_count <= 5 && (40..=70).contains(&subscription_count), "{counts:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: too much work")]
-fn known_issue_briefly_silent_proxy_loses_only_the_subscriptions_of_open_epochs() {
+fn briefly_silent_proxy_loses_only_the_subscriptions_of_open_epochs() {
     let mut scenario = start_quiet_scenario(50);
     let relays = scenario.rank_relays()[LARGE_RELAY_RANKS].to_vec();
     scenario.network.subscription_count = 0;
@@ -121,12 +119,11 @@ fn known_issue_briefly_silent_proxy_loses_only_the_subscriptions_of_open_epochs(
     scenario.network.advance_time(2 * SECOND);
     let count = scenario.network.subscription_count;
     println!("{count}");
-    assert!((30..=65).contains(&count), "known issue: too much work: {count}");
+    assert!((30..=65).contains(&count), "{count}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: too much work")]
-fn known_issue_mark_costs_each_phone_one_view_and_is_spread_over_seconds() {
+fn mark_costs_each_phone_one_view_and_is_spread_over_seconds() {
     let mut scenario = start_quiet_scenario(40);
     let (relay, network) = (scenario.rank_relays()[1], &mut scenario.network);
     let (relay_id, report) =
@@ -137,7 +134,7 @@ fn known_issue_mark_costs_each_phone_one_view_and_is_spread_over_seconds() {
     assert_eq!(scenario.network.registry.marked_relay_ids, [relay_id.0]);
     assert!(
         counts.iter().sum::<usize>() <= 5 * PHONE_COUNT / 4 && counts.iter().all(|&count| count <= 4 * PHONE_COUNT / 5),
-        "known issue: too much work: {counts:?}"
+        "{counts:?}"
     );
 }
 
@@ -174,6 +171,13 @@ fn measure_recovery(seed: u64, epoch_second: u32) -> Vec<u128> {
 
 fn has_recovered(p99s: &[u128]) -> bool {
     p99s[10..].iter().all(|&p99| p99 < 1000)
+}
+
+#[test]
+fn p99_is_under_a_second_ten_seconds_after_a_loss_late_in_an_epoch() {
+    let p99s = measure_recovery(1, 50);
+    println!("{p99s:?}");
+    assert!(has_recovered(&p99s), "{p99s:?}");
 }
 
 /// Two epochs are open then, so twice as many subscriptions have to move at once.

@@ -96,6 +96,7 @@ impl Connections {
             proxy_frame::Body::UploadRate(rate) => proxy.pacer.set_rate(rate),
             proxy_frame::Body::Stopping(_) => proxy.is_stopping = true,
             proxy_frame::Body::Echo(echo) => proxy.handle_echo(&echo),
+            proxy_frame::Body::Alert(wire::Alert { mark_height: height @ 1.. }) => proxy.mark_height = height,
             proxy_frame::Body::Alert(_) => {
                 proxy.has_alerted = true;
                 self.view.invalidate();

@@ -19,6 +19,7 @@ mod views;
 mod watch;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,6 +72,8 @@ pub struct Connections {
     refusals: AdmissionRefusals,
     /// Whether the proxies have changed since their spread on the ring was last checked.
     is_spread_stale: bool,
+    /// From the loss of a proxy until its replacement, unless the phone sends.
+    spread_pause: Range<Timestamp>,
     failed_dial_count: u32,
     redial_time: Timestamp,
     home_dial_time: Timestamp,
@@ -97,6 +100,7 @@ impl Connections {
             avoided_until: BTreeMap::new(),
             refusals: AdmissionRefusals::default(),
             is_spread_stale: false,
+            spread_pause: Timestamp(0)..Timestamp(0),
             failed_dial_count: 0,
             redial_time: Timestamp(0),
             home_dial_time: Timestamp(0),
@@ -291,6 +295,7 @@ impl Connections {
         }
         self.request_view(context);
         self.request_alerted_views(context);
+        self.request_marks(context);
         self.proxies.iter_mut().for_each(|proxy| proxy.poll_readiness(context, self.view.directory()));
         let overdue = self.proxies.iter().filter(|proxy| proxy.is_overdue(context.now));
         let silence_start = overdue.filter_map(Proxy::get_silence_start).max().unwrap_or_default();
@@ -361,6 +366,7 @@ impl Connections {
         self.avoid_relay(context.now, relay_id);
         self.close_proxy(context, connection_id);
         self.delay_redial(context);
+        self.delay_spread(context);
         self.view.invalidate();
     }
 

@@ -76,6 +76,8 @@ pub struct Proxy {
     pub view_request_time: Timestamp,
     /// Whether it has sent an `Alert` or reported a relay as unreachable since then.
     pub has_alerted: bool,
+    /// The height of the checkpoint with a new mark that it has announced since then, or 0.
+    pub mark_height: u64,
     /// The other proxies whose views have lacked it since its last frame.
     pub reporter_ids: BTreeSet<RelayId>,
     /// When `view` arrived.
@@ -137,6 +139,7 @@ impl Proxy {
             last_probe_duration: Duration::ZERO,
             view_request_time: context.now,
             has_alerted: false,
+            mark_height: 0,
             reporter_ids: BTreeSet::new(),
             view_time: Timestamp(0),
             peer_loss_time: Timestamp(0),
@@ -172,7 +175,7 @@ impl Proxy {
         }
         let body = match &held_directory {
             Some(directory) => {
-                (self.view_request_time, self.has_alerted) = (context.now, false);
+                (self.view_request_time, self.has_alerted, self.mark_height) = (context.now, false, 0);
                 client_frame::Body::GetView(wire::GetView { directory_hash: Bytes::copy_from_slice(directory.hash()) })
             }
             None => client_frame::Body::Keepalive(wire::Keepalive {}),

@@ -5,7 +5,9 @@
 //!
 //! One of them is in another region, so that it can alert the phone if all relays of its own fall silent.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use selkie_protocol::MIN_SEPARATING_ROSTER;
 use selkie_protocol::RelayInfo;
@@ -21,8 +23,30 @@ use crate::draw::{get_candidate_share, shuffle_relays};
 const MIN_ACTIVE_PROXIES: usize = 3;
 /// After this many failed dials in a row, further proxies are opened only for messages that need them.
 pub(super) const MAX_SPREAD_FAILURES: u32 = 4;
+/// All phones of a relay lose it at once, and their handshakes would compete with the subscriptions that have to move.
+const REPLACEMENT_DELAYS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(30);
+/// Divides that delay unless several relays are unreachable, so that the phone has all its proxies within 5 s.
+const SINGLE_LOSS_DIVISOR: u32 = 8;
+/// By then the views show how many relays are lost.
+const MIN_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+/// A phone does not wait if it has sent or announced a message since this long before the loss.
+const SENDING_PERIOD: Duration = Duration::from_secs(5);
 
 impl Connections {
+    /// Postpones the replacement of a lost proxy. The standby does not wait for this.
+    pub(super) fn delay_spread(&mut self, context: &mut Context) {
+        if context.now >= self.spread_pause.end {
+            self.spread_pause = context.now..context.now + context.draw_duration(REPLACEMENT_DELAYS);
+        }
+    }
+
+    fn is_spread_paused(&self, context: &mut Context) -> bool {
+        let Range { start, end } = self.spread_pause;
+        let has_several_losses = self.view.merged().is_some_and(|view| view.unreachable_member_count > 1);
+        let delay = end.duration_since(start) / if has_several_losses { 1 } else { SINGLE_LOSS_DIVISOR };
+        context.last_send_time + SENDING_PERIOD < start && !context.is_due(start + delay.max(MIN_REPLACEMENT_DELAY))
+    }
+
     /// Dials more proxies if the phone is active and too many messages would find none. An idle phone keeps only its
     /// standby.
     pub(super) fn advance_spread(&mut self, context: &mut Context) -> Result<()> {
@@ -33,6 +57,9 @@ impl Connections {
         let is_ready = self.is_spread_stale && self.is_admitted() && self.proxies.len() >= TARGET_PROXY_COUNT;
         if !is_ready || self.is_view_misleading(context.now) || !context.is_due(self.redial_time.max(self.standby_time))
         {
+            return Ok(());
+        }
+        if self.is_spread_paused(context) {
             return Ok(());
         }
         self.is_spread_stale = false;

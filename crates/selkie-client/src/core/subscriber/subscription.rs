@@ -47,8 +47,9 @@ const RETRY_DELAYS: Range<Duration> = Duration::from_millis(100)..Duration::from
 const MAX_CUT_FAILURES: u32 = 3;
 /// A failure that follows the previous retry within this time prolongs the backoff, even if the fanout had confirmed.
 const FAILURE_MEMORY: Duration = Duration::from_secs(10);
-/// No delivery waits for a witness, so replacements are spread over this period, or half of the time until the freeze.
-const WITNESS_RETRY_SPREAD: Duration = Duration::from_secs(10);
+/// No delivery waits for a witness or a closed epoch's fanout, so their replacements are spread over this period, or half of the
+/// time until the freeze.
+const MAX_RETRY_SPREAD: Duration = Duration::from_secs(10);
 /// How many fanouts that lack stores are replaced although every proxy lacks them too. In a partition none reaches them.
 const MAX_DEGRADED_FANOUTS: usize = 4;
 const ROLES: [Role; 2] = [Role::Fanout, Role::Witness];
@@ -211,7 +212,12 @@ impl Subscription {
                 requests.expire_request(context, request_id);
                 return false;
             }
-            if requests.is_stalled(context.now, request_id) && context.try_failover() {
+            // The other requests can wait until the proxy has answered or failed.
+            if requests.is_stalled(context.now, request_id)
+                && role == Role::Fanout
+                && self.is_live(context)
+                && context.try_failover()
+            {
                 self.fail_request(role, context, requests);
             }
         }
@@ -252,7 +258,7 @@ impl Subscription {
             && !self.has_fanout_lacked_stores
             && context.get_network_time() >= self.epoch.close_time()
             && !requests.connections.get_view().is_some_and(|view| self.lacks_stores(&view));
-        let spread = WITNESS_RETRY_SPREAD.min(self.epoch.freeze_time().duration_since(context.get_network_time()) / 2);
+        let spread = self.get_retry_spread(role, context.get_network_time());
         let is_cut_off = role == Role::Fanout && requests.connections.get_view().is_some_and(|view| view.is_minority());
         let request = self.get_request(role);
         if let Some(request_id) = request.id.take() {
@@ -262,9 +268,26 @@ impl Subscription {
         request.failure_count = if is_repeated { request.failure_count + 1 } else { 1 };
         let ignored_count = if is_cut_off { request.failure_count.saturating_sub(2).min(MAX_CUT_FAILURES) } else { 0 };
         request.retry_time = context.get_retry_time(request.failure_count - ignored_count, RETRY_DELAYS);
-        if role == Role::Witness {
+        if let Some(spread) = spread {
             let spread_time = context.get_network_time() + spread.mul_f64(context.rng.random());
             request.release_time = request.release_time.max(spread_time);
+        }
+    }
+
+    /// Whether the fanout can have new messages. Otherwise the core runs again when it can.
+    fn is_live(&self, context: &mut Context) -> bool {
+        context.is_network_time_due(self.epoch.open_time()) && context.get_network_time() < self.epoch.freeze_time()
+    }
+
+    /// Returns the period over which replacements in `role` are spread, or `None` if a delivery may wait for them.
+    fn get_retry_spread(&self, role: Role, network_time: Timestamp) -> Option<Duration> {
+        let last_release_time = self.epoch.start_time() - FANOUT_RELEASE_LEAD.start;
+        if role == Role::Witness || self.was_served_until_close {
+            Some(MAX_RETRY_SPREAD.min(self.epoch.freeze_time().duration_since(network_time) / 2))
+        } else {
+            (self.fanout.release_time..last_release_time)
+                .contains(&network_time)
+                .then(|| last_release_time.duration_since(network_time))
         }
     }
 

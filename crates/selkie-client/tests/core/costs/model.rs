@@ -266,7 +266,10 @@ impl Model {
                 if self.connections.get(&id).is_some_and(|connection| connection.alarm_time == time) {
                     self.send_frame(
                         id,
-                        wire::ProxyFrame { request_id: 0, body: Some(proxy_frame::Body::Alert(wire::Alert {})) },
+                        wire::ProxyFrame {
+                            request_id: 0,
+                            body: Some(proxy_frame::Body::Alert(wire::Alert::default())),
+                        },
                     );
                 }
             }

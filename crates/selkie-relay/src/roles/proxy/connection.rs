@@ -140,7 +140,7 @@ impl Connection {
 
     pub(super) fn send_due_alarm(&mut self, context: &mut Context) {
         if self.alarm_time.take_if(|time| *time <= context.now).is_some() {
-            self.send_frame(context, 0, Body::Alert(wire::Alert {}));
+            self.send_frame(context, 0, Body::Alert(wire::Alert::default()));
         }
     }
 

@@ -14,6 +14,9 @@ use crate::common::context::Context;
 const AWAKE_PERIOD: Duration = Duration::from_secs(5);
 /// Marks of which all phones that are awake learn. A large network has more, which they get with their next views.
 const ANNOUNCEMENT_RATE: Rate = Rate { per_second: 1.0 / 30.0, burst: 4.0 };
+/// The alerts are spread over up to this many sweeps. Each can move subscriptions, and marks come when the network is busy.
+const SWEEP_COUNT: usize = 8;
+const MIN_SWEEP_ALERTS: usize = 16;
 
 pub(super) struct MarkAlerts {
     /// As of the last sweep.
@@ -49,6 +52,7 @@ impl Proxy {
             alerts.announced_height = alerts.mark_height;
         }
         let is_marked = |relay_id| alerts.marked_ids.contains(&relay_id);
+        let (max_count, mut alerted) = (MIN_SWEEP_ALERTS.max(self.connections.len() / SWEEP_COUNT), Vec::new());
         for connection in self.connections.values_mut() {
             if connection.member.is_none()
                 || connection.purpose != super::connection::Purpose::Regular
@@ -63,9 +67,13 @@ impl Proxy {
                 is_marked(context.id) || matches!(request.route, Route::Forwarded { target, .. } if is_marked(target))
             });
             if is_affected || (is_awake && connection.view_height < alerts.announced_height) {
-                connection.view_height = chain.get_height();
-                connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
+                alerted.push(connection);
             }
+        }
+        alerted.sort_by_key(|connection| connection.view_height);
+        for connection in alerted.into_iter().take(max_count) {
+            connection.view_height = chain.get_height();
+            connection.send_frame(context, 0, Body::Alert(wire::Alert { mark_height: alerts.mark_height }));
         }
     }
 }

@@ -69,7 +69,7 @@ impl Proxy {
 
     fn alert_members(&mut self, context: &mut Context) {
         for connection in self.connections.values_mut().filter(|connection| connection.member.is_some()) {
-            connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
+            connection.send_frame(context, 0, Body::Alert(wire::Alert::default()));
         }
     }
 

@@ -56,10 +56,10 @@ impl Proxy {
         self.alerts.had_majority = !is_minority || (self.alerts.had_majority && !has_lost_majority);
         for connection in self.connections.values_mut() {
             if has_lost_majority && !connection.watch.relay_ids.is_empty() {
-                connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
+                connection.send_frame(context, 0, Body::Alert(wire::Alert::default()));
             } else if unreachable_count < connection.watch.unreachable_count as usize {
                 connection.watch.unreachable_count = 0;
-                connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
+                connection.send_frame(context, 0, Body::Alert(wire::Alert::default()));
             }
         }
     }
@@ -71,7 +71,7 @@ impl Proxy {
         let silent_ids = std::mem::take(&mut self.alerts.silent_ids);
         for connection in self.connections.values_mut() {
             if silent_ids.iter().any(|relay_id| connection.watch.relay_ids.contains(relay_id)) {
-                connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
+                connection.send_frame(context, 0, Body::Alert(wire::Alert::default()));
             }
         }
     }
