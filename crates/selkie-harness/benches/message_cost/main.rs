@@ -3,6 +3,9 @@
 //! Real relay and client state machines run on the harness with world latency. The roles' CPU time is measured, and that
 //! of proofs, packets, wake-ups and fsyncs is priced by `costs.rs`. Both occupy the relay's simulated core.
 //!
+//! It has the workload's contacts, second devices, absences, providers and declared capacities. It leaves out suspended phones,
+//! push tokens, attachments, attacks and the limits of a relay's class.
+//!
 //! The result is lower than real relays' CPU time. The run fails unless each message is accepted and delivered exactly
 //! once. `--scale 1` needs up to 40 GB and half an hour of CPU time, on all cores.
 
@@ -20,8 +23,8 @@ use clap::Parser;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use selkie_protocol::testing::TestNetwork;
-use selkie_rln::IdentitySecret;
-use selkie_sim::plan::{Plan, PlannedMessage, derive_rng};
+use selkie_sim::plan::{Plan, PlannedMessage, format_domain};
+use selkie_sim::testbed::Keys;
 use selkie_sim::workload::{Phase, Workload};
 use selkie_sim::world::{get_regions, plan_cells};
 
@@ -38,7 +41,7 @@ const LOOKAHEAD: Duration = Duration::from_millis(10);
 
 #[derive(Parser)]
 struct Options {
-    /// Relative to the repository. Its faults, attacks and later phases are left out.
+    /// Relative to the repository. Its faults and later phases are left out.
     #[arg(long, default_value = "workloads/peak.toml")]
     workload: PathBuf,
     /// Multiplies the workload's relays, phones, channels and rates.
@@ -47,6 +50,12 @@ struct Options {
     /// Spreads the same traffic over this many relays.
     #[arg(long, value_parser = clap::value_parser!(u32).range(5..))]
     relay_count: Option<u32>,
+    /// Replaces the scaled rate, in messages per second. A short run then needs few phones for a high rate.
+    #[arg(long)]
+    rate: Option<f64>,
+    /// Silences the relays of the largest provider for good, in the middle of the load.
+    #[arg(long, conflicts_with = "short")]
+    lose_provider: bool,
     /// Replaces the default of `cells.max_count`.
     #[arg(long)]
     max_cell_count: Option<u32>,
@@ -66,33 +75,38 @@ struct Setup {
     plan: Plan,
     schedule: Vec<PlannedMessage>,
     test: TestNetwork,
-    /// By phone.
-    secrets: Vec<IdentitySecret>,
+    keys: Keys,
+    lost_relays: Vec<usize>,
     phone_regions: Vec<usize>,
     /// By the receiving shard.
     mailboxes: Vec<Mutex<Vec<RemotePacket>>>,
 }
 
-fn create_setup(mut workload: Workload, timeline: &Timeline, max_cell_count: Option<u32>) -> Setup {
+fn create_setup(mut workload: Workload, rate: f64, timeline: &Timeline, options: &Options) -> Setup {
     let [start_s, end_s] =
         [timeline.load_s.start, timeline.load_s.end].map(|second| f64::from(second - WORKLOAD_START_S));
-    let rates = [(start_s, workload.traffic.phases[0].messages_per_s), (end_s, 0.0)];
+    let rates = [(start_s, rate), (end_s, 0.0)];
     workload.traffic.phases = rates.map(|(at_s, messages_per_s)| Phase { at_s, messages_per_s }).into();
     workload.duration_s = f64::from(timeline::EPOCH_S.end - WORKLOAD_START_S);
+    (workload.faults, workload.attacks) = Default::default();
     let plan = Plan::new(workload);
     let relay_regions = &plan.relay_regions[..plan.topology.relay_count as usize];
     let mut cells = plan_cells(relay_regions);
-    cells.max_count = max_cell_count.unwrap_or(cells.max_count);
+    cells.max_count = options.max_cell_count.unwrap_or(cells.max_count);
     let test = TestNetwork::with_edit(relay_regions.len(), |file| {
         (file.first_epoch, file.cells) = (FIRST_EPOCH.0, Some(cells));
-        for (relay, &region) in file.relays.iter_mut().zip(relay_regions) {
-            relay.region = get_regions()[region].name.into();
+        for (index, relay) in file.relays.iter_mut().enumerate() {
+            relay.region = get_regions()[relay_regions[index]].name.into();
+            relay.owner = format_domain(&plan.topology.owners, index);
+            relay.provider = format_domain(&plan.topology.providers, index);
+            relay.capacity = plan.relay_sizes.get(index).map(|size| size.declared);
         }
     });
-    let derive_secret = |member: u32| IdentitySecret::generate(&mut derive_rng(0, "secret", member.into()));
+    let is_lost = |&relay: &usize| options.lose_provider && plan.topology.providers[relay] == Some(0);
     Setup {
         schedule: plan.build_schedule(timeline::get_wall_time(WORKLOAD_START_S).0),
-        secrets: plan.members.online.clone().map(derive_secret).collect(),
+        keys: Keys::new(&plan),
+        lost_relays: (0..relay_regions.len()).filter(is_lost).collect(),
         phone_regions: plan.members.online.clone().map(|member| plan.members.get_region(member)).collect(),
         mailboxes: (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect(),
         plan,
@@ -105,12 +119,13 @@ fn main() -> Result<()> {
     let workload_file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(&options.workload);
     let mut workload = Workload::load(&workload_file)?.scale(options.scale)?;
     workload.network.relays = options.relay_count.unwrap_or(workload.network.relays);
-    let rate = workload.traffic.phases.first().map_or(0.0, |phase| phase.messages_per_s);
+    let rate = options.rate.or(workload.traffic.phases.first().map(|phase| phase.messages_per_s)).unwrap_or(0.0);
     ensure!(rate > 0.0, "the first phase of {} has no messages", options.workload.display());
     println!("{} relays, {} phones, {rate} messages/s", workload.network.relays, workload.members.online);
 
     let timeline = Timeline::new(options.short);
-    let setup = create_setup(workload, &timeline, options.max_cell_count);
+    let setup = create_setup(workload, rate, &timeline, &options);
+    ensure!(!options.lose_provider || !setup.lost_relays.is_empty(), "--lose-provider needs network.provider_shares");
     let mut shards: Vec<_> = (0..setup.mailboxes.len())
         .into_par_iter()
         .map(|index| Shard::new(&setup, index, options.trace_file.is_some()))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
-use selkie_client::{ClientCore, Environment, Identity, Invite, MessageUid, SendState, Store};
+use selkie_client::{ClientCore, Environment, Invite, MessageUid, SendState, Store};
 use selkie_harness::{Harness, HashProver, Node, Phone};
 use selkie_sim::history::MessageKey;
 use selkie_sim::payload::{decode_payload, encode_payload};
@@ -46,6 +46,9 @@ pub struct Outcomes {
     sent_count: usize,
     /// Indices of messages and phones.
     missing_deliveries: HashSet<(usize, usize)>,
+    /// The same for the copies of direct texts, which a sender's other device gets up to an epoch later.
+    missing_copies: HashSet<(usize, usize)>,
+    copy_latencies: Vec<Duration>,
 }
 
 pub struct Phones<'a> {
@@ -70,9 +73,9 @@ impl<'a> Phones<'a> {
         let is_local = |phone: &u32| setup.find_shard(Node::Phone(*phone as usize)) == shard;
         let mut schedule_step = |time, phone: u32, step| harness.schedule_at(time, Timer::Step(phone as usize, step));
         let (plan, mut outcomes) = (&setup.plan, Outcomes::default());
-        let mut channels = vec![Vec::new(); setup.secrets.len()];
-        for (channel, subscribers) in (0..).zip(&plan.topology.subscribers) {
-            subscribers.iter().for_each(|&phone| channels[phone as usize].push(channel));
+        let mut channels = vec![Vec::new(); plan.members.online.len()];
+        for channel in 0..plan.topology.subscribers.len() as u32 {
+            plan.list_online_subscribers(channel).iter().for_each(|&phone| channels[phone as usize].push(channel));
         }
         for (phone, channels) in (0..).zip(channels).filter(|(phone, _)| is_local(phone)) {
             let mut rng = derive_rng(0, "steps", phone.into());
@@ -88,15 +91,19 @@ impl<'a> Phones<'a> {
         for (message_index, message) in setup.schedule.iter().enumerate() {
             let Some(sender) = message.sender else { continue };
             if is_local(&sender) {
-                schedule_step(
-                    convert_time(message.time_ms) - TYPING_TIME,
-                    sender,
-                    Step::PrepareMessage { message_index },
-                );
+                if plan.workload.traffic.is_prepared(message_index as u32) {
+                    schedule_step(convert_time(message.time_ms) - TYPING_TIME, sender, Step::PrepareMessage { message_index });
+                }
                 schedule_step(convert_time(message.time_ms), sender, Step::Send { message_index });
             }
-            let subscribers = plan.topology.subscribers[message.channel as usize].iter().copied().filter(is_local);
-            outcomes.missing_deliveries.extend(subscribers.map(|phone| (message_index, phone as usize)));
+            let own_phones = plan.members.device_pairs.list_phones(sender);
+            for phone in plan.list_online_subscribers(message.channel).iter().copied().filter(is_local) {
+                if !plan.topology.is_contact_chat(message.channel) || !own_phones.contains(&phone) {
+                    outcomes.missing_deliveries.insert((message_index, phone as usize));
+                } else if phone != sender {
+                    outcomes.missing_copies.insert((message_index, phone as usize));
+                }
+            }
         }
         let environment = Environment::new(setup.test.network.clone());
         let environment = Environment { proofs: Arc::new(HashProver), keeps_history: false, ..environment };
@@ -104,15 +111,15 @@ impl<'a> Phones<'a> {
     }
 
     pub fn take_step(&mut self, harness: &mut Harness<Timer>, index: usize, step: Step) -> selkie_client::Result<()> {
-        let now = harness.get_time();
+        let (now, Setup { plan, keys, schedule, .. }) = (harness.get_time(), self.setup);
+        let (topology, phone) = (&plan.topology, index as u32);
         if let Step::Start { .. } = step {
             let (mut rng, region) =
                 (derive_rng(0, "phone", index as u64), &get_regions()[self.setup.phone_regions[index]]);
             let environment = Environment { region: Some(region.name.into()), ..self.environment.clone() };
             let mut core =
                 ClientCore::new(Store::open_in_memory(&environment.network.id)?, environment, rng.random(), now)?;
-            let identity = Identity { secret: self.setup.secrets[index].clone(), ..Identity::generate(&mut rng) };
-            core.adopt_identity(now, identity, index as u32)?;
+            core.adopt_identity(now, keys.derive_identity(phone), topology.device_pairs.get_member(phone))?;
             let phone = Phone::new(index, core, 0, rng.random());
             self.users.insert(index, Box::new(User { phone, pending: Vec::new(), resume_time: harness.now() }));
         }
@@ -120,18 +127,31 @@ impl<'a> Phones<'a> {
         let core = &mut user.phone.core;
         match step {
             Step::Start { channels } => {
+                let (contacts, channels): (Vec<_>, Vec<_>) = channels.into_iter().partition(|&chat| topology.is_contact_chat(chat));
+                if !contacts.is_empty() {
+                    core.adopt_inbox(now, &keys.derive_inbox_key(phone), now)?;
+                    if topology.device_pairs.0.contains(&phone) {
+                        core.link_devices(now, now)?;
+                    }
+                    core.adopt_contacts(now, contacts.iter().map(|&chat| keys.derive_contact(topology, chat, phone)))?;
+                }
                 for channel in channels {
                     core.join_channel(now, &channel.to_string(), &derive_invite(channel).with_start_time(now))?;
                 }
             }
             Step::Prepare => core.prepare(now),
-            Step::PrepareMessage { message_index } => {
-                core.prepare_to(now, &derive_invite(self.setup.schedule[message_index].channel))
-            }
+            Step::PrepareMessage { message_index } => match schedule[message_index].channel {
+                chat if topology.is_contact_chat(chat) => core.prepare_for(now, &chat.to_string())?,
+                channel => core.prepare_to(now, &derive_invite(channel)),
+            },
             Step::Send { message_index } => {
-                let message = &self.setup.schedule[message_index];
+                let message = &schedule[message_index];
                 let payload = encode_payload(MessageKey(message_index as u64), message.size as usize);
-                user.pending.push((core.send_to(now, &derive_invite(message.channel), &payload)?, harness.now()));
+                let uid = match topology.is_contact_chat(message.channel) {
+                    true => core.send(now, &message.channel.to_string(), &payload)?,
+                    false => core.send_to(now, &derive_invite(message.channel), &payload)?,
+                };
+                user.pending.push((uid, harness.now()));
                 self.outcomes.sent_count += 1;
                 self.trace.iter_mut().for_each(|trace| trace.record_send(harness.now(), index, message_index));
             }
@@ -163,12 +183,16 @@ impl<'a> Phones<'a> {
         outcomes.acceptance_latencies.extend(accepted.map(|(_, send_time)| now - send_time));
         for message in phone.take_messages() {
             let message_index = decode_payload(&message.payload).0 as usize;
+            let send_time = convert_time(self.setup.schedule[message_index].time_ms);
+            if outcomes.missing_copies.remove(&(message_index, index)) {
+                outcomes.copy_latencies.extend((send_time >= *resume_time).then_some(now - send_time));
+                continue;
+            }
             let is_expected = outcomes.missing_deliveries.remove(&(message_index, index));
             assert!(
                 is_expected,
                 "P4: phone {index} received message {message_index} twice, altered or without subscribing"
             );
-            let send_time = convert_time(self.setup.schedule[message_index].time_ms);
             if send_time >= *resume_time {
                 outcomes.delivery_latencies.push(now - send_time);
                 self.trace.iter_mut().for_each(|trace| trace.record_delivery(now, index, message_index, *resume_time));
@@ -183,12 +207,17 @@ pub fn report_outcomes(shards: &[&Outcomes]) -> Result<()> {
     let acceptances = Vec::from_iter(shards.iter().flat_map(|outcomes| &outcomes.acceptance_latencies));
     let pending_count = shards.iter().map(|outcomes| outcomes.sent_count).sum::<usize>() - acceptances.len();
     let missing_count: usize = shards.iter().map(|outcomes| outcomes.missing_deliveries.len()).sum();
-    for (name, mut latencies) in [("deliveries", deliveries), ("acceptances", acceptances)] {
+    let copies = Vec::from_iter(shards.iter().flat_map(|outcomes| &outcomes.copy_latencies));
+    let copies = (!copies.is_empty()).then_some(("copies", copies));
+    for (name, mut latencies) in [("deliveries", deliveries), ("acceptances", acceptances)].into_iter().chain(copies) {
         latencies.sort_unstable();
         ensure!(!latencies.is_empty(), "the run has no {name}");
         let [p50, p99, p999] = [500, 990, 999].map(|permille| latencies[latencies.len() * permille / 1000].as_millis());
         let max = latencies[latencies.len() - 1].as_millis();
         println!("{} {name}: p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms", latencies.len());
+    }
+    if let count @ 1.. = shards.iter().map(|outcomes| outcomes.missing_copies.len()).sum::<usize>() {
+        println!("{count} copies for other devices are still awaited");
     }
     ensure!(
         pending_count + missing_count == 0,

@@ -13,9 +13,6 @@ use selkie_harness::{
 use selkie_protocol::MIN_REPLICA_COUNT;
 use selkie_protocol::wire::chain_message;
 use selkie_relay::{Event, Lane, Services};
-
-/// The relays start within this time, so their pings are out of phase.
-const START_PERIOD: Duration = Duration::from_millis(25);
 use selkie_rln::IdentitySecret;
 use selkie_sim::plan::derive_rng;
 use selkie_sim::world::get_regions;
@@ -24,8 +21,10 @@ use selkie_storage::{MemoryDisk, Storage};
 use crate::Setup;
 use crate::costs::{Costs, PROOF_US, Row, name_packet, price_work};
 use crate::phones::{Phones, Step};
-use crate::timeline::get_wall_time;
+use crate::timeline::{LOSS_S, get_wall_time};
 
+/// The relays start within this time, so their pings are out of phase.
+const START_PERIOD: Duration = Duration::from_millis(25);
 const FRAME_HEADER_BYTES: usize = 4;
 const FSYNC_WAIT: Duration = Duration::from_millis(1);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -37,6 +36,7 @@ pub type RemotePacket = (Duration, Route, Packet);
 pub enum Timer {
     StartRelay(usize),
     LinkRelays,
+    LoseRelays,
     Checkpoint,
     Arrival(Route, Packet),
     Phone(PhoneEvent),
@@ -101,10 +101,17 @@ impl<'a> Shard<'a> {
         }
         harness.schedule_at(START_PERIOD, Timer::LinkRelays);
         harness.schedule_at(START_PERIOD, Timer::Checkpoint);
+        harness.schedule_at(Duration::from_secs(LOSS_S.into()), Timer::LoseRelays);
+        // A second device uses its member's leaf, and leaves its own to an idle member.
+        let derive_secret = |phone: u32| match setup.plan.members.device_pairs.get_member(phone) == phone {
+            true => setup.keys.derive_secret(phone),
+            false => IdentitySecret::generate(&mut derive_rng(0, "idle member", phone.into())),
+        };
+        let create_registry = || Registry::new(&setup.test, &Vec::from_iter(setup.plan.members.online.clone().map(derive_secret)));
         Self {
             costs: Costs::default(),
             phones: Phones::new(setup, index, &mut harness, has_trace),
-            registry: (index == 0).then(|| Registry::new(&setup.test, &setup.secrets)),
+            registry: (index == 0).then(create_registry),
             verifier: HashVerifier::default(),
             route_numbers: HashMap::new(),
             work: Default::default(),
@@ -203,6 +210,7 @@ impl Model for Shard<'_> {
                 self.harness.start_relay(create_setup(&self.setup.test, relay, 0), services).unwrap();
             }
             Timer::LinkRelays => self.link_relays(),
+            Timer::LoseRelays => self.setup.lost_relays.iter().for_each(|&relay| self.harness.set_paused(relay, true)),
             Timer::Checkpoint => self.publish_checkpoint(),
             Timer::Arrival(route, packet) => self.import_packet(route, packet),
             Timer::Phone(PhoneEvent { phone, event }) => {

@@ -15,6 +15,8 @@ pub const EPOCH_S: Range<u32> = 40..100;
 pub const END_S: u32 = 105;
 /// Each phone fetches the epoch's root then, so that a short run's messages do not each need a fetch.
 pub const ROOT_FETCH_S: Range<u32> = 40..48;
+/// When `--lose-provider` takes effect.
+pub const LOSS_S: u32 = 55;
 /// A short run's load, and the idle seconds before it, precede the freeze and the bursts of work that follow it.
 const SHORT_LOAD_S: Range<u32> = 56..61;
 /// The reservations precede their messages by 2 s, and these seconds have the full rate of both.

@@ -74,7 +74,8 @@ impl<'a> Trace<'a> {
                     let Some(envelope) = publish.envelope else {
                         return self.record_line("reservation", 0, time, ends, &[]);
                     };
-                    let index = self.find_message_index(phone, &envelope).expect("the phone has sent the message");
+                    // Only the messages of channels are traced.
+                    let Some(index) = self.find_message_index(phone, &envelope) else { return };
                     let numbers = [get_trace_key(&forward.sealed), get_trace_key(&envelope.nullifier)];
                     self.record_line("publish", index, time, ends, &numbers);
                 }

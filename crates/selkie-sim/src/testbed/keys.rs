@@ -28,7 +28,8 @@ pub struct Keys {
 }
 
 impl Keys {
-    pub(super) fn new(plan: &Plan) -> Self {
+    /// Derives the keys of `plan`.
+    pub fn new(plan: &Plan) -> Self {
         let seed = plan.workload.seed;
         let derive_relay_keys = |index| RelayKeys::generate(&mut derive_rng(seed, "relay key", index));
         Self {
