@@ -7,6 +7,7 @@
 //! checksums, because edits of raw bytes rarely pass the first signature.
 //! Options of standard types, and what the simulator reads from its own child processes, are not fuzzed.
 
+pub mod chats;
 mod cluster;
 mod damage;
 pub mod decoders;

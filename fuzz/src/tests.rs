@@ -1,10 +1,15 @@
 //! Shows that each target still reaches the code that it is for.
 
-use crate::{decoders, keys, membership, phone, relay, replica};
+use crate::{chats, decoders, keys, membership, phone, relay, replica};
 
 #[test]
 fn every_seed_is_valid() {
     assert_eq!(decoders::list_invalid_seeds(), [""; 0]);
+}
+
+#[test]
+fn every_seed_of_chats_changes_the_home() {
+    chats::check_seeds();
 }
 
 #[test]

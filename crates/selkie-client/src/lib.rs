@@ -50,6 +50,8 @@ mod send_options;
 mod session;
 mod socks;
 mod store;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod timing;
 mod tree;
 mod types;

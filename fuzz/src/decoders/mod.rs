@@ -3,8 +3,11 @@
 mod attachments;
 mod command_line;
 mod contacts;
+mod directories;
+mod gateway;
+mod grants;
 mod issuer;
-mod push;
+pub(crate) mod push;
 pub(crate) mod shards;
 mod simulator;
 mod tls;
@@ -36,6 +39,8 @@ use crate::fixture::{FIRST_EPOCH, ISSUER, ISSUER_PEM, MEMBERS, TEST, create_paus
 
 const SEGMENT: SegmentId = SegmentId { kind: "test", number: 0 };
 const RELAY_CONFIG: &str = "network_file = 'n'\nkey_file = 'k'\ndata_directory = 'd'\nlisten_address = '[::]:1'";
+const GATEWAY_CONFIG: &str =
+    "listen_address = '[::]:1'\ncontact = 'mailto:a@example.org'\nallowed_networks = ['10.0.0.0/8']";
 const IDENTITY_LABEL: &str = "selkie-identity1-";
 const IDENTITY_CODE: &str = include_str!("../../../crates/selkie-client/tests/fixtures/identity-v1.txt");
 
@@ -110,6 +115,17 @@ define_decoders! {
     "gateway-entry": push::decode_gateway_entry, push::build_gateway_entry();
     "shard-write": shards::verify_write, shards::build_write(FIRST_EPOCH, 0).encode_to_vec();
     "shard-log": shards::scan_log, shards::build_record();
+    "shards": shards::decode_part, shards::build_part();
+    "gateway-handles": gateway::send_request, gateway::build_handles();
+    "gateway-test": gateway::send_unauthorized, gateway::build_test();
+    "gateway-config": |input| toml::from_slice::<selkie_gateway::Config>(input).is_ok_and(|config| config.check_values().is_ok()), GATEWAY_CONFIG;
+    "seat-table": directories::edit_directory, [0; 64];
+    "directory-delta": directories::apply_delta, directories::build_delta();
+    "grants": grants::verify_answer, grants::sign_answer(0).encode_to_vec();
+    "aggregate": grants::verify_aggregate, grants::build_aggregate();
+    "device-link": contacts::open_link, contacts::build_link();
+    "address-code": contacts::request_contact, contacts::build_address();
+    "invite-content": decode_invite_content, contacts::build_rotated_invite();
     "segment-name": |input| decode_text(input, list_segment), SEGMENT.to_string();
 }
 
@@ -332,13 +348,26 @@ fn decode_invite(input: &[u8]) -> bool {
     })
 }
 
+/// The input is the version in the label, and the content. The checksum is added.
+fn decode_invite_content(input: &[u8]) -> bool {
+    let Some((&version, content)) = input.split_first() else { return false };
+    let Ok(invite) = write_code(&format!("selkie-invite{}-", char::from(version)), content).parse::<Invite>() else {
+        return false;
+    };
+    contacts::use_member(|client| {
+        client.join_channel("group", &Invite::from_bytes([2; 32])).unwrap();
+        _ = client.apply_rotation("group", &invite);
+        client.join_channel("other", &invite).is_ok() | client.export_identity().is_ok()
+    })
+}
+
 /// The fixture's content, followed by a field that replaces its network id.
 fn read_identity_content() -> Vec<u8> {
     [&read_code(IDENTITY_LABEL, IDENTITY_CODE)[..], &[0x0a, 32], &TEST.network.id.0].concat()
 }
 
 /// Returns the content of `code`, without its checksum.
-fn read_code(label: &str, code: &str) -> Vec<u8> {
+pub(crate) fn read_code(label: &str, code: &str) -> Vec<u8> {
     let content = BASE32_NOPAD.decode(code.trim()[label.len()..].to_uppercase().as_bytes()).unwrap();
     content[..content.len() - 5].into()
 }

@@ -39,3 +39,22 @@ pub fn scan_log(record: &[u8]) -> bool {
     selkie_relay::scan_stored_shards(&storage, |_, _, _| count += 1).unwrap();
     count == 1
 }
+
+/// Returns a shard count, a part's size in units, and the index of each shard with a difference from its due length.
+pub fn build_part() -> Vec<u8> {
+    [5, 1].into_iter().chain((1..5).flat_map(|index| [index, 0])).collect()
+}
+
+/// The sender chooses the shards that a Merkle root commits to, so they need not be a code word.
+pub fn decode_part(input: &[u8]) -> bool {
+    let ([[shard_count, unit_count], entries @ ..], _) = input.as_chunks() else { return false };
+    let Ok(layout) = PartLayout::new(usize::from(*shard_count), usize::from(*unit_count) * PART_UNIT_BYTES) else {
+        return false;
+    };
+    let create_shard = |&[index, difference]: &[u8; 2]| {
+        (index.into(), vec![index; layout.shard_bytes().saturating_add_signed(difference.cast_signed().into())].into())
+    };
+    let ciphertext =
+        selkie_client::testing::decode_shards(layout, &entries.iter().take(16).map(create_shard).collect());
+    ciphertext.is_some()
+}

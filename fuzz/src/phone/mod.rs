@@ -1,18 +1,22 @@
-//! A phone whose relays edit their frames and the plaintext of their replies, and whose database gets damaged.
+//! A phone that sends texts and files, and whose database gets damaged. Its replies, its requests or one relay's frames are edited.
 
 mod database;
 mod tamper;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
-use selkie_client::{ClientCore, Environment, Identity, Invite, PreparedProof, ProofSource, Store};
-use selkie_harness::{Harness, Model, Node, Packet, Phone, PhoneEvent, Route};
+use selkie_client::{
+    Attachment, ClientCore, Environment, Identity, Invite, OutgoingFile, PreparedProof, ProofSource, SourceFile, Store,
+};
+use selkie_harness::{ConnectionNumber, Harness, Model, Node, Packet, Phone, PhoneEvent, Route};
+use selkie_protocol::wire::peer_frame::Body;
 use selkie_relay::Event;
 use selkie_rln::{PROOF_BYTES, Proof, PublicInputs, Witness};
 use selkie_sim::mutator::Mutator;
-use tamper::Tamperer;
+use tamper::{Tamperer, join_pieces};
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, TICK_INTERVAL, run_bounded};
@@ -46,10 +50,20 @@ struct Script<'a> {
     cluster: Cluster,
     mutator: Mutator<'a>,
     tamperer: Tamperer,
+    shard_pieces: HashMap<ConnectionNumber, Vec<u8>>,
     home: TempDir,
     phone: Phone,
     tick_count: usize,
-    is_hostile: bool,
+    liar: Option<Liar>,
+}
+
+/// Whose frames are edited.
+#[derive(Clone, Copy, PartialEq)]
+enum Liar {
+    Proxies,
+    Phone,
+    /// The relay with this index, toward its peers.
+    Relay(usize),
 }
 
 impl Model for Script<'_> {
@@ -63,11 +77,23 @@ impl Model for Script<'_> {
         self.phone.handle_event(&mut self.cluster.harness, timer.event);
     }
 
-    fn route_packet(&mut self, _: Route, packet: &mut Packet) -> Option<Duration> {
+    fn route_packet(&mut self, route: Route, packet: &mut Packet) -> Option<Duration> {
         match packet {
-            Packet::Client(frame) => self.tamperer.take_over_request(frame),
+            Packet::Client(frame) => {
+                join_pieces(self.shard_pieces.entry(route.number).or_default(), frame);
+                self.tamperer.take_over_request(frame, (self.liar == Some(Liar::Phone)).then_some(&mut self.mutator));
+            }
+            Packet::Peer(frame) if matches!(route.sender, Node::Relay(index) if self.liar == Some(Liar::Relay(index))) =>
+            {
+                let is_heartbeat = matches!(frame.body, Some(Body::Ping(_) | Body::Pong(_)));
+                if !is_heartbeat && route.sender != route.receiver {
+                    *frame = self.mutator.mutate_message(frame).unwrap_or_default();
+                }
+            }
             Packet::Proxy(frame) => {
-                *frame = self.tamperer.pass_frame(std::mem::take(frame), self.is_hostile.then_some(&mut self.mutator));
+                *frame = self
+                    .tamperer
+                    .pass_frame(std::mem::take(frame), (self.liar == Some(Liar::Proxies)).then_some(&mut self.mutator));
             }
             _ => {}
         }
@@ -88,10 +114,17 @@ pub fn run_script(input: &[u8]) {
     let (cluster, home) = (Cluster::start(), tempfile::tempdir().unwrap());
     let phone = start_phone(&home, &cluster).unwrap();
     let mutator = Mutator { input: Unstructured::new(input), numbers: Vec::new() };
-    let mut script =
-        Script { cluster, mutator, tamperer: Tamperer::default(), home, phone, tick_count: 0, is_hostile: false };
+    let mut script = Script {
+        cluster,
+        mutator,
+        tamperer: Tamperer::default(),
+        shard_pieces: HashMap::new(),
+        home,
+        phone,
+        tick_count: 0,
+        liar: None,
+    };
     script.warm_up();
-    script.is_hostile = true;
     for _ in 0..MAX_STEPS {
         if script.mutator.input.is_empty() || script.take_step().is_err() {
             return;
@@ -121,16 +154,29 @@ impl Script<'_> {
     fn take_step(&mut self) -> Result<()> {
         let now = self.cluster.get_time();
         self.mutator.numbers = self.cluster.list_numbers();
-        match self.mutator.input.int_in_range(0..=9)? {
+        let relay = Liar::Relay(self.mutator.input.choose_index(self.cluster.disks.len())?);
+        self.liar = *self.mutator.input.choose(&[Some(Liar::Proxies), Some(Liar::Phone), Some(relay), None])?;
+        match self.mutator.input.int_in_range(0..=12)? {
             0..3 => _ = self.phone.core.send(now, CHANNEL, TEXT),
             3 => self.phone.core.handle_network_change(now),
             4 => self.phone.core.suspend(now),
             5 => self.phone.core.resume(now),
             6 => self.damage_and_restart()?,
+            7 => _ = self.phone.core.prepare_for(now, CHANNEL),
+            8 => {
+                let path = self.home.path().join("file");
+                std::fs::write(&path, TEXT).unwrap();
+                _ = self.phone.core.send_file(now, CHANNEL, SourceFile::read(&OutgoingFile::new(path)).unwrap());
+            }
             _ => (0..self.mutator.input.int_in_range(1..=40)?).for_each(|_| self.run_tick()),
         }
         self.run_for(Duration::ZERO);
-        _ = (self.phone.core.get_status(now), self.phone.core.take_message(None));
+        _ = self.phone.core.get_status(now);
+        while let Ok(Some(message)) = self.phone.core.take_message(None) {
+            if let Some(attachment) = Attachment::from_payload(&message.payload) {
+                _ = self.phone.core.start_download(now, &attachment, self.home.path());
+            }
+        }
         Ok(())
     }
 

@@ -296,7 +296,7 @@ impl Store {
     }
 
     /// Returns the rows that meet `condition`, in the order of their creation.
-    pub(super) fn query_channels(&self, condition: &str, parameters: impl Params) -> Result<Vec<Channel>> {
+    pub(crate) fn query_channels(&self, condition: &str, parameters: impl Params) -> Result<Vec<Channel>> {
         self.query_rows(&format!("{SELECT_CHANNELS} WHERE {condition} ORDER BY id"), parameters, read_channel)
     }
 

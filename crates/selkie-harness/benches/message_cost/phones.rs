@@ -92,7 +92,11 @@ impl<'a> Phones<'a> {
             let Some(sender) = message.sender else { continue };
             if is_local(&sender) {
                 if plan.workload.traffic.is_prepared(message_index as u32) {
-                    schedule_step(convert_time(message.time_ms) - TYPING_TIME, sender, Step::PrepareMessage { message_index });
+                    schedule_step(
+                        convert_time(message.time_ms) - TYPING_TIME,
+                        sender,
+                        Step::PrepareMessage { message_index },
+                    );
                 }
                 schedule_step(convert_time(message.time_ms), sender, Step::Send { message_index });
             }
@@ -127,7 +131,8 @@ impl<'a> Phones<'a> {
         let core = &mut user.phone.core;
         match step {
             Step::Start { channels } => {
-                let (contacts, channels): (Vec<_>, Vec<_>) = channels.into_iter().partition(|&chat| topology.is_contact_chat(chat));
+                let (contacts, channels): (Vec<_>, Vec<_>) =
+                    channels.into_iter().partition(|&chat| topology.is_contact_chat(chat));
                 if !contacts.is_empty() {
                     core.adopt_inbox(now, &keys.derive_inbox_key(phone), now)?;
                     if topology.device_pairs.0.contains(&phone) {

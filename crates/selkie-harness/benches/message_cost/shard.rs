@@ -107,7 +107,8 @@ impl<'a> Shard<'a> {
             true => setup.keys.derive_secret(phone),
             false => IdentitySecret::generate(&mut derive_rng(0, "idle member", phone.into())),
         };
-        let create_registry = || Registry::new(&setup.test, &Vec::from_iter(setup.plan.members.online.clone().map(derive_secret)));
+        let create_registry =
+            || Registry::new(&setup.test, &Vec::from_iter(setup.plan.members.online.clone().map(derive_secret)));
         Self {
             costs: Costs::default(),
             phones: Phones::new(setup, index, &mut harness, has_trace),
