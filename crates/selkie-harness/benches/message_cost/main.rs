@@ -88,7 +88,7 @@ fn create_setup(mut workload: Workload, rate: f64, timeline: &Timeline, options:
     let rates = [(start_s, rate), (end_s, 0.0)];
     workload.traffic.phases = rates.map(|(at_s, messages_per_s)| Phase { at_s, messages_per_s }).into();
     workload.duration_s = f64::from(timeline::EPOCH_S.end - WORKLOAD_START_S);
-    (workload.faults, workload.attacks) = Default::default();
+    (workload.faults, workload.attacks, workload.traffic.attachments) = Default::default();
     let plan = Plan::new(workload);
     let relay_regions = &plan.relay_regions[..plan.topology.relay_count as usize];
     let mut cells = plan_cells(relay_regions);
