@@ -27,6 +27,22 @@ Instead a text names its predecessor if that is still pending, and the receiver 
 The first version named any pending predecessor. Under overload new texts go before the backlog, so receivers held each for the full 3 s: the p99 of new messages during a drain rose from 697 and 969 ms to 3,861 and 3,692 ms in two seeds of
 `backlog_uses_the_spare_capacity_beside_new_messages`. A text now names none that is deferred, partly stored or 2 s late. That gives 697 and 969 ms, the same as without holds.
 
+### Across epochs
+
+A text first named its predecessor by 14 bits of that one's tiebreak, in every copy. So a subscriber could link two epochs, against P5.
+
+| Option | Verdict |
+|---|---|
+| No references, and each text waits for its predecessor's acceptance | The five seconds above, for every burst |
+| The reference only if both have ids of one epoch | If the predecessor is lost and arrives in the next epoch, the reference still names it. A salt does not help, because subscribers can compute it. |
+| Bits of the predecessor's nullifier | A conflict changes that, and the receiver waits in vain |
+| Consecutive numbers from a secret start for each burst and epoch | Chosen |
+
+Only the last was built. Subscribers recognize a retry by its uid, so one with a number would join the bursts of two epochs. A text therefore has a number only in the epoch of its first share.
+
+Where no number gives the order, the sender does: the share waits for the predecessor's acceptance, for up to 3 s from when that may leave. The id, the proof and the reservation do not wait,
+so a later text cannot take the id. A burst that is retried as a whole goes one text at a time. The times of writing still show texts that were queued together.
+
 Three queries had used a message's time in place of its epoch: pruning, and two for push. A text written offline would have been deleted early, or not shown.
 
 ## Rotation

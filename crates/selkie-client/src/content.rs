@@ -176,7 +176,10 @@ mod tests {
     const EPOCH: Epoch = Epoch(912);
 
     fn create_dated(content: Content) -> Content {
-        Content { stamp: Some(Stamp { time: EPOCH.end_time(), previous_hint: 5 }), ..content }
+        Content {
+            stamp: Some(Stamp { time: EPOCH.end_time(), position: crate::BurstPosition::new(5, true) }),
+            ..content
+        }
     }
 
     fn create_item(kind: u8, length: usize) -> Item {

@@ -2,7 +2,7 @@
 
 use prost::Message;
 use rand::CryptoRng;
-use selkie_protocol::Timestamp;
+use selkie_protocol::{Epoch, Timestamp, hash_parts, take_prefix};
 use selkie_rln::IdentitySecret;
 use selkie_voucher::OwnerKey;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -69,6 +69,12 @@ pub(crate) fn derive_uid(key: &[u8; 32], nonce: [u8; 16], invite: &Invite, paylo
 /// Returns what [`derive_uid`] will for a file's descriptor, of which only the `prefix` exists before the upload.
 pub(crate) fn derive_attachment_uid(key: &[u8; 32], nonce: [u8; 16], invite: &Invite, prefix: &[u8]) -> MessageUid {
     compute_uid(&Zeroizing::new(blake3::derive_key("selkie attachment uid v1", key)), nonce, invite, prefix)
+}
+
+/// Returns the number of the first text of the burst `burst_uid` in `epoch`. Nobody else can relate those of two epochs.
+pub(crate) fn derive_burst_start(owner_seed: &[u8; 32], burst_uid: MessageUid, epoch: Epoch) -> u16 {
+    let hash = hash_parts("selkie burst start v1", &[owner_seed, &burst_uid.0, &epoch.0.to_le_bytes()]);
+    u16::from_le_bytes(take_prefix(&hash))
 }
 
 fn compute_uid(key: &[u8; 32], mut nonce: [u8; 16], invite: &Invite, payload: &[u8]) -> MessageUid {

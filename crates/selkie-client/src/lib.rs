@@ -79,7 +79,7 @@ pub use self::error::{Error, Result};
 pub use self::home::{HomeKey, find_database, set_lock_wait_hook};
 pub use self::identity::Identity;
 pub use self::invite::{Invite, MessageUid};
-pub use self::order::{SortKey, Stamp};
+pub use self::order::{BurstPosition, SortKey, Stamp};
 pub use self::proof::{Groth16Source, PreparedProof, ProofSource};
 pub use self::push::{PushEndpoint, PushResult, PushState, PushStatus};
 pub use self::reader_key::ReaderKey;

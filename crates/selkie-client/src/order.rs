@@ -9,11 +9,11 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, Timestamp, take_prefix};
 
 pub(crate) const STAMP_BYTES: usize = 6;
-const HINT_BITS: u32 = 14;
-/// The bits of [`SortKey::tiebreak`] by which a message names its predecessor.
-pub(crate) const HINT_MASK: u64 = (1 << HINT_BITS) - 1;
+const POSITION_BITS: u32 = 14;
+/// [`BurstPosition::number`] wraps around at this value.
+const NUMBER_MODULUS: u16 = 1 << (POSITION_BITS - 1);
 /// 198 days. An older message is dated this long before the close of its epoch.
-const MAX_AGE_MS: u64 = (1 << (8 * STAMP_BYTES as u32 - HINT_BITS)) - 1;
+const MAX_AGE_MS: u64 = (1 << (8 * STAMP_BYTES as u32 - POSITION_BITS)) - 1;
 
 /// A message's position in its chat, which is the same for every subscriber. Its `Display` form has 32 hexadecimal digits, and
 /// sorts in the same way.
@@ -43,31 +43,52 @@ impl fmt::Display for SortKey {
     }
 }
 
+/// Where a text is in a *burst*: a series of one device's texts to one chat, which can overtake each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BurstPosition {
+    /// It has 13 bits, starts at a pseudorandom value in each epoch, and grows by one with each text. A retry in a later epoch has 0.
+    pub number: u16,
+    /// Whether the text with the previous number is in the same epoch.
+    pub has_predecessor: bool,
+}
+
+impl BurstPosition {
+    pub(crate) fn new(number: u64, has_predecessor: bool) -> Self {
+        Self { number: (number % u64::from(NUMBER_MODULUS)) as u16, has_predecessor }
+    }
+
+    /// Returns the number of the text for which a receiver waits.
+    pub(crate) fn get_previous_number(self) -> Option<u16> {
+        self.has_predecessor.then(|| (self.number + NUMBER_MODULUS - 1) % NUMBER_MODULUS)
+    }
+}
+
 /// What a sender says about the position of its message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// See [`SortKey::time`].
     pub time: Timestamp,
-    /// The low 14 bits of the tiebreak of the sender's previous text, if this one can overtake that. Otherwise 0.
-    pub previous_hint: u16,
+    /// Unlike `time`, it differs between the copies of a message.
+    pub position: BurstPosition,
 }
 
 impl From<Timestamp> for Stamp {
     fn from(time: Timestamp) -> Self {
-        Self { time, previous_hint: 0 }
+        Self { time, position: BurstPosition::default() }
     }
 }
 
 impl Stamp {
     pub(crate) fn encode(self, epoch: Epoch) -> [u8; STAMP_BYTES] {
         let age_ms = epoch.close_time().0.saturating_sub(self.time.0).min(MAX_AGE_MS);
-        take_prefix(&(age_ms << HINT_BITS | u64::from(self.previous_hint) & HINT_MASK).to_le_bytes())
+        let position = (self.position.number % NUMBER_MODULUS) << 1 | u16::from(self.position.has_predecessor);
+        take_prefix(&(age_ms << POSITION_BITS | u64::from(position)).to_le_bytes())
     }
 
     pub(crate) fn decode(epoch: Epoch, encoded: &[u8; STAMP_BYTES]) -> Self {
         let value = encoded.iter().rfold(0, |value, &byte| value << 8 | u64::from(byte));
-        let time = epoch.close_time() - Duration::from_millis(value >> HINT_BITS);
-        Self { time, previous_hint: (value & HINT_MASK) as u16 }
+        let time = epoch.close_time() - Duration::from_millis(value >> POSITION_BITS);
+        Self { time, position: BurstPosition::new(value >> 1, value & 1 == 1) }
     }
 }
 
@@ -79,7 +100,7 @@ mod tests {
 
     #[test]
     fn stamp_is_the_same_in_every_later_epoch() {
-        let stamp = Stamp { time: EPOCH.close_time(), previous_hint: HINT_MASK as u16 };
+        let stamp = Stamp { time: EPOCH.close_time(), position: BurstPosition::new(u64::MAX, true) };
         for epoch in [0, 1, 197 * 1440].map(|offset| Epoch(EPOCH.0 + offset)) {
             assert_eq!(Stamp::decode(epoch, &stamp.encode(epoch)), stamp);
         }
@@ -89,6 +110,12 @@ mod tests {
     fn no_stamp_is_later_than_the_close_of_its_epoch() {
         let encodings = [[0; STAMP_BYTES], [0xff; STAMP_BYTES], Stamp::from(Timestamp(u64::MAX)).encode(EPOCH)];
         assert!(encodings.iter().all(|encoded| Stamp::decode(EPOCH, encoded).time <= EPOCH.close_time()));
+    }
+
+    #[test]
+    fn burst_numbers_wrap_around() {
+        let [last, first] = [8191, 8192].map(|number| BurstPosition::new(number, true));
+        assert_eq!((first.number, first.get_previous_number()), (0, Some(last.number)));
     }
 
     #[test]

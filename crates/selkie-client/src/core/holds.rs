@@ -9,7 +9,7 @@ use super::context::Context;
 use crate::Result;
 
 /// It exceeds the time in which a sender replaces a failed relay.
-const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
+pub const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// When each held text was first seen, by its sequence number in the store.
 #[derive(Default)]
@@ -21,7 +21,7 @@ impl Holds {
         self.0.values().any(|&start_time| context.now < start_time || context.is_due(start_time + HOLD_TIMEOUT))
     }
 
-    /// Holds or releases each text that names a predecessor. Call it in the transaction that saves new texts.
+    /// Holds or releases each text that has a predecessor. Call it in the transaction that saves new texts.
     pub fn update(&mut self, context: &Context) -> Result<()> {
         let is_waiting = |start_time: &Timestamp| (*start_time..*start_time + HOLD_TIMEOUT).contains(&context.now);
         let sequences = context.store.hold_early_texts(|sequence| self.0.get(&sequence).is_none_or(is_waiting))?;

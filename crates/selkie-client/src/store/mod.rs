@@ -4,6 +4,7 @@ mod admissions;
 mod application_items;
 mod backup;
 mod bindings;
+mod bursts;
 mod cache;
 mod catch_up;
 mod channel_changes;

@@ -1,7 +1,5 @@
 //! Sent messages, from the call to `send` until they are settled.
 
-use std::time::Duration;
-
 use rusqlite::Row;
 use rusqlite::types::{FromSql, FromSqlResult, ValueRef};
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
@@ -12,7 +10,6 @@ use super::{Delivery, Store};
 use crate::content::APPLICATION_KIND;
 use crate::destination::Destination;
 use crate::identity::{derive_uid, derive_uid_key};
-use crate::order::HINT_MASK;
 use crate::rotation::Rotations;
 use crate::send_options::Terms;
 use crate::{Content, Error, Invite, MessageUid, Priority, Result, SendState, SortKey, Stamp};
@@ -22,9 +19,6 @@ pub const MAX_PENDING_MESSAGES: usize = 4096;
 
 /// Beyond these, the member's other devices do not recognize a message as their own. Each costs a hash of every received text.
 const MAX_ROTATIONS_WHILE_QUEUED: usize = 3;
-
-/// A text with an id that is still pending after this long is held up.
-const MAX_PREDECESSOR_AGE: Duration = Duration::from_secs(2);
 
 /// A prefix of a chat's secret, which tells the outbox's chats apart.
 pub(crate) type ChatKey = [u8; 8];
@@ -56,8 +50,10 @@ pub(crate) struct Outgoing {
     pub sequence: i64,
     pub uid: MessageUid,
     pub destination: Destination,
-    /// A *silent* message has no text.
+    /// A *silent* message has no text. The stamp lacks the result of [`Store::derive_burst_position`].
     pub content: Content,
+    /// That of its predecessor in a burst.
+    pub previous_sequence: Option<i64>,
     /// Whether an attempt may have left the phone.
     pub was_attempted: bool,
     /// Whether an overload has held it up.
@@ -111,13 +107,14 @@ impl Store {
             let (payload, (time, is_time_unknown)) = (text.unwrap_or_default(), self.choose_send_time(invite, time)?);
             let tiebreak = SortKey::new(time, &compute_digest(&uid, payload)).tiebreak;
             let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, tiebreak, is_time_unknown, is_waiting, payload, length,
-                           priority, expiry_time_ms, replacement_key, previous_sequence, first_epoch)
-                       VALUES (?, ?, ?, ?, ?, ?, ?7, length(?7), ?, ?, ?, ?, ?)";
+                           priority, expiry_time_ms, replacement_key, first_epoch)
+                       VALUES (?, ?, ?, ?, ?, ?, ?7, length(?7), ?, ?, ?, ?)";
             let parameters = (
-                uid.0, secret, time.0, tiebreak, is_time_unknown, is_waiting, payload, priority as i8, expiry_time_ms, replacement_key, previous_sequence,
-invite.first_epoch().map(|epoch| epoch.0),
+                uid.0, secret, time.0, tiebreak, is_time_unknown, is_waiting, payload, priority as i8, expiry_time_ms, replacement_key,
+                invite.first_epoch().map(|epoch| epoch.0),
             );
             self.execute(sql, parameters)?;
+            previous_sequence.map(|sequence| self.extend_burst(sequence, uid)).transpose()?;
             // Such a text can wait for long.
             if text.is_some() && (is_waiting || priority == Priority::Low) {
                 return Ok(());
@@ -125,16 +122,6 @@ invite.first_epoch().map(|epoch| epoch.0),
             let content = text.map(|payload| Content::from_text(uid, payload)).unwrap_or_default();
             self.attach_items(self.query_value("SELECT last_insert_rowid()", [])?, invite, content)
         })
-    }
-
-    /// Returns the chat's last text if a new one can overtake it by chance. Receivers would wait in vain for one that relays
-    /// are holding up, or that has a lower priority.
-    fn find_predecessor(&self, chat: &Invite, priority: Priority, time: Timestamp) -> Result<Option<i64>> {
-        let sql = "SELECT iif(is_pending AND priority >= ? AND NOT is_deferred AND NOT has_receipt AND (epoch IS NULL OR time_ms >= ?),
-                   sequence, NULL) FROM outbox
-                   WHERE channel_secret = ? AND silent_length IS NULL ORDER BY time_ms DESC, tiebreak DESC LIMIT 1";
-        let parameters = (priority as i8, (time - MAX_PREDECESSOR_AGE).0, chat.expose_secret());
-        Ok(self.query_optional(sql, parameters, |row| row.get(0))?.flatten())
     }
 
     /// Returns the pending messages that wait for no contact's address, oldest first.
@@ -149,13 +136,12 @@ invite.first_epoch().map(|epoch| epoch.0),
 
     /// Returns `None` if another process has meanwhile stopped the message `sequence`, or blocked or removed its contact.
     pub(crate) fn load_outgoing(&self, sequence: i64) -> Result<Option<Outgoing>> {
-        let sql = "SELECT uid, channel_secret, payload, silent_length IS NULL, time_ms,
-                   ifnull((SELECT tiebreak & ?2 FROM outbox AS previous WHERE sequence = outbox.previous_sequence), 0),
+        let sql = "SELECT uid, channel_secret, payload, silent_length IS NULL, time_ms, previous_sequence,
                    epoch IS NOT NULL, is_deferred, has_receipt, priority, revision, has_left
                    FROM outbox WHERE sequence = ?1 AND is_pending";
-        let message = self.query_optional(sql, (sequence, HINT_MASK), |row| {
+        let message = self.query_optional(sql, [sequence], |row| {
             let uid = MessageUid(row.get(0)?);
-            let stamp = Some(Stamp { time: Timestamp(row.get(4)?), previous_hint: row.get(5)? });
+            let stamp = Some(Stamp::from(Timestamp(row.get(4)?)));
             Ok(Outgoing {
                 sequence,
                 uid,
@@ -165,6 +151,7 @@ invite.first_epoch().map(|epoch| epoch.0),
                     items: Vec::new(),
                     stamp,
                 },
+                previous_sequence: row.get(5)?,
                 was_attempted: row.get(6)?,
                 is_deferred: row.get(7)?,
                 has_receipt: row.get(8)?,
@@ -189,10 +176,11 @@ invite.first_epoch().map(|epoch| epoch.0),
         self.query_value(sql, (outgoing.sequence, outgoing.revision))
     }
 
-    /// Durably notes that a share of `outgoing` is about to leave. Returns `false` if it is not [current](Self::is_current).
-    pub(crate) fn record_share(&self, outgoing: &Outgoing) -> Result<bool> {
-        let sql = "UPDATE outbox SET has_left = TRUE WHERE sequence = ? AND is_pending AND revision = ?";
-        Ok(self.execute(sql, (outgoing.sequence, outgoing.revision))? == 1)
+    /// Durably notes that a share of `outgoing` is about to leave in `epoch`. Returns `false` if it is not [current](Self::is_current).
+    pub(crate) fn record_share(&self, outgoing: &Outgoing, epoch: Epoch) -> Result<bool> {
+        let sql = "UPDATE outbox SET has_left = TRUE, first_share_epoch = iif(has_left, first_share_epoch, ?)
+                   WHERE sequence = ? AND is_pending AND revision = ?";
+        Ok(self.execute(sql, (epoch.0, outgoing.sequence, outgoing.revision))? == 1)
     }
 
     /// Returns where the message `uid` goes, or `None` if it is no longer pending.

@@ -4,14 +4,13 @@ use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
 use super::{ChannelId, Store};
 use crate::attachment::descriptor::find_signed_prefix;
-use crate::order::HINT_MASK;
 use crate::{HistoryEntry, Message, MessageUid, Result, SortKey, Stamp};
 
 pub(super) const DIGEST_BYTES: usize = 16;
 /// What [`read_message`] reads, from `received` and `channels`.
 pub(super) const MESSAGE_COLUMNS: &str =
     "uid, name, epoch, payload, is_own, sequence, time_ms, tiebreak, is_time_disputed";
-/// How far back a text's predecessor is searched. A longer search would find more false matches of its hint.
+/// How far back a text's predecessor is searched. A longer search would find more false matches of its number.
 const MAX_PREDECESSOR_DISTANCE: usize = 64;
 
 /// Returns the unique key of a received message.
@@ -45,14 +44,16 @@ impl Store {
         let Delivery { channel_id, uid, epoch, payload } = delivery;
         let digest = compute_digest(uid, payload);
         let (SortKey { time, tiebreak }, digest) = (SortKey::new(stamp.time, &digest), &digest[..DIGEST_BYTES]);
+        let (number, previous_number) = (stamp.position.number, stamp.position.get_previous_number());
         self.run_transaction(|| {
             self.execute(
-                "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, payload, is_own, tiebreak, previous_hint)
-                 SELECT id, ?2, ?3, ?4, ?5, ?6, ?7, ?8, nullif(?9, 0) FROM channels
+                "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, payload, is_own, tiebreak, burst_number, previous_number)
+                 SELECT id, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10 FROM channels
                  WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = ?2)
                  ON CONFLICT DO UPDATE SET is_time_disputed = is_time_disputed OR time_ms != ?5, epoch = min(epoch, ?4),
+                     burst_number = iif(?4 < epoch, ?9, burst_number),
                      time_ms = iif((?4, ?5) < (epoch, time_ms), ?5, time_ms) WHERE time_ms != ?5 OR epoch > ?4",
-                (channel_id.0, digest, uid.0, epoch.0, time.0, payload, is_own, tiebreak, stamp.previous_hint),
+                (channel_id.0, digest, uid.0, epoch.0, time.0, payload, is_own, tiebreak, number, previous_number),
             )?;
             if !is_own {
                 return Ok(());
@@ -68,19 +69,19 @@ impl Store {
     /// Holds each unread text whose predecessor is missing or held, if `may_hold` allows that for its sequence number, and
     /// releases the others for good. Returns the sequence numbers of the held ones.
     pub(crate) fn hold_early_texts(&self, may_hold: impl Fn(i64) -> bool) -> Result<Vec<i64>> {
-        let sql = "SELECT sequence FROM received WHERE previous_hint IS NOT NULL ORDER BY time_ms";
+        let sql = "SELECT sequence FROM received WHERE previous_number IS NOT NULL ORDER BY time_ms";
         let mut held_sequences = Vec::new();
         for sequence in self.query_rows(sql, [], |row| row.get(0))? {
-            let sql = "SELECT NOT is_read AND previous_hint NOT IN (
-                           SELECT iif(is_held, 0, tiebreak & ?2) FROM received
-                           WHERE channel_id = early.channel_id AND time_ms < early.time_ms ORDER BY time_ms DESC LIMIT ?3
+            let sql = "SELECT NOT is_read AND previous_number NOT IN (
+                           SELECT iif(is_held OR epoch != early.epoch, -1, burst_number) FROM received
+                           WHERE channel_id = early.channel_id AND time_ms < early.time_ms ORDER BY time_ms DESC LIMIT ?2
                        ) FROM received AS early WHERE sequence = ?1";
-            if may_hold(sequence) && self.query_value(sql, (sequence, HINT_MASK, MAX_PREDECESSOR_DISTANCE))? {
+            if may_hold(sequence) && self.query_value(sql, (sequence, MAX_PREDECESSOR_DISTANCE))? {
                 self.execute("UPDATE received SET is_held = TRUE WHERE sequence = ? AND NOT is_held", [sequence])?;
                 held_sequences.push(sequence);
             } else {
                 self.execute(
-                    "UPDATE received SET is_held = FALSE, previous_hint = NULL WHERE sequence = ?",
+                    "UPDATE received SET is_held = FALSE, previous_number = NULL WHERE sequence = ?",
                     [sequence],
                 )?;
             }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use selkie_client::{Content, HistoryEntry, MessageUid, Stamp};
-use selkie_protocol::{EPOCH_DURATION, Envelope, Epoch, Timestamp, wire};
+use selkie_client::{Content, HistoryEntry, Invite, MessageUid, SendOptions, Stamp};
+use selkie_protocol::{EPOCH_DURATION, Envelope, Epoch, RejectionCode, Timestamp, wire};
 use selkie_rln::Nullifier;
 
 use crate::relays::Verdict;
@@ -129,6 +129,54 @@ fn missing_predecessor_delays_a_text_until_a_timeout_a_catch_up_or_a_suspension(
         world.run_for(delay_s * SECOND);
         assert_eq!(receive_texts(&world), ["1"], "delay_s = {delay_s}");
     }
+}
+
+/// The relays can take several requests at once, so a text that left before its predecessor's acceptance could overtake that.
+#[test]
+fn burst_keeps_its_order_across_an_epoch_boundary() {
+    for lead_ms in (0..1200).step_by(100) {
+        let mut world = World::connect(9, lead_ms);
+        world.run_until(world.time.epoch().end_time() - Duration::from_millis(lead_ms));
+        // The first text needs a second request.
+        world.relays.verdicts.push(Verdict::Refuse(RejectionCode::NoQuorum));
+        let (ids, mut texts) = (world.send_many(8), Vec::new());
+        for _ in 0..150 {
+            world.run_for(SECOND / 50);
+            texts.extend(receive_texts(&world));
+        }
+        assert_eq!(texts, Vec::from_iter((0..ids.len()).map(|index| index.to_string())), "lead_ms = {lead_ms}");
+    }
+}
+
+/// Returns a phone whose last text of an epoch gets no answer, and the id of a text that follows it in the next epoch.
+fn send_after_unanswered_text(options: &SendOptions) -> (World, MessageUid) {
+    let mut world = World::connect(9, 8);
+    let epoch = world.time.epoch();
+    world.run_until(epoch.end_time() - SECOND / 2);
+    world.relays.default_verdict = Verdict::RefuseTags([world.invite.derive_tag(epoch); 2], RejectionCode::NoQuorum);
+    world.core.send_with(world.time, CHANNEL, b"first", options).unwrap();
+    world.run_for(SECOND * 3 / 4);
+    let id = world.send("second");
+    (world, id)
+}
+
+#[test]
+fn predecessor_of_an_earlier_epoch_holds_a_text_for_three_seconds_and_no_other_chat() {
+    let (mut world, id) = send_after_unanswered_text(&SendOptions::default());
+    let other_id = world.core.send_to(world.time, &Invite::from_bytes([9; 32]), b"other").unwrap();
+    world.run_for(SECOND);
+    assert_eq!([id, other_id].map(|id| world.list_accepted(&[id]).len()), [0, 1]);
+    world.run_for(3 * SECOND);
+    assert_eq!(receive_texts(&world), ["second"]);
+}
+
+#[test]
+fn expiry_of_a_predecessor_ends_the_hold() {
+    let (mut world, id) = send_after_unanswered_text(&SendOptions { lifetime: Some(2 * SECOND), ..Default::default() });
+    world.run_for(SECOND);
+    assert!(world.list_accepted(&[id]).is_empty());
+    world.run_for(SECOND / 2);
+    assert_eq!(receive_texts(&world), ["second"]);
 }
 
 #[test]

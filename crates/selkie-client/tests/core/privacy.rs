@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use prost::Message;
-use selkie_client::{Invite, OutgoingFile, SourceFile};
+use selkie_client::{BurstPosition, Invite, OutgoingFile, SourceFile};
 use selkie_protocol::{
     COORDINATOR_SEATS, CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Envelope, Epoch, Group, GroupId, MESSAGE_LIMIT,
     RejectionCode, RelayId, Tag, ZoneSection, wire,
@@ -67,20 +67,58 @@ fn known_issue_transfer_proxy_can_be_a_validator_of_the_message_of_a_file() {
     }
 }
 
+/// Returns each text of which a share has left, with its epoch and its position in a burst.
+fn list_positions(world: &World) -> Vec<(Vec<u8>, Epoch, BurstPosition)> {
+    let decrypt = |Seen { content: (envelope, _), .. }: &Seen<(Envelope, _)>| {
+        let content = world.invite.decrypt_content(envelope.epoch(), envelope.payload()).unwrap();
+        (content.text.unwrap().1, envelope.epoch(), content.stamp.unwrap().position)
+    };
+    world.relays.publishes.iter().map(decrypt).collect()
+}
+
 #[test]
-#[should_panic(expected = "known issue: a subscriber")]
-fn known_issue_text_names_its_predecessor_of_an_earlier_epoch() {
+fn text_does_not_refer_to_its_predecessor_of_an_earlier_epoch() {
     let mut world = World::connect(9, 1);
-    let ids = world.send_many(usize::from(MESSAGE_LIMIT) + 1);
+    let ids = world.send_many(usize::from(MESSAGE_LIMIT) + 2);
     world.run_for(2 * EPOCH_DURATION);
     assert_eq!(world.list_accepted(&ids).len(), ids.len());
-    let [earlier, last] = [0, 1].map(|offset| world.relays.publishes[0].content.0.epoch().0 + offset).map(|epoch| {
-        let envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
-        Vec::from_iter(envelopes.filter(|envelope| envelope.epoch() == Epoch(epoch)))
+    let positions = list_positions(&world);
+    let [earlier, later] = [0, 1].map(|offset| {
+        let copies = positions.iter().filter(|(_, epoch, _)| epoch.0 == positions[0].1.0 + offset);
+        Vec::from_iter(copies.map(|&(.., position)| position))
     });
-    assert_eq!([earlier.len(), last.len()], [MESSAGE_LIMIT.into(), 1]);
-    let stamp = world.invite.decrypt_content(last[0].epoch(), last[0].payload()).unwrap().stamp.unwrap();
-    assert_eq!(stamp.previous_hint, 0, "known issue: a subscriber can link the texts of two epochs");
+    assert_eq!([earlier.len(), later.len()], [MESSAGE_LIMIT.into(), 2]);
+    assert_eq!((later[0].has_predecessor, later[1].has_predecessor), (false, true));
+    assert!(earlier.iter().all(|position| position.number.abs_diff(later[0].number) > 1));
+}
+
+/// A subscriber recognizes each copy of a text, so a retry with a position would join the bursts of two epochs.
+#[test]
+fn retry_in_a_later_epoch_has_no_position_and_no_successor() {
+    for is_restarted in [false, true] {
+        let mut world = World::connect(9, 1);
+        world.relays.default_verdict = Verdict::StoreWithoutAnswer;
+        let (ids, first_epoch) = (world.send_many(usize::from(MESSAGE_LIMIT) + 1), world.time.epoch());
+        world.run_until(first_epoch.close_time() - Duration::from_secs(2));
+        if is_restarted {
+            world.restart_phone();
+        }
+        world.relays.default_verdict = Verdict::Accept;
+        world.run_for(2 * EPOCH_DURATION);
+        assert_eq!(world.list_accepted(&ids).len(), ids.len());
+        let (positions, mut retry_count) = (list_positions(&world), 0);
+        for (text, epoch, position) in &positions {
+            if positions.iter().any(|(other, other_epoch, _)| other == text && other_epoch < epoch) {
+                assert_eq!(*position, BurstPosition::default());
+                retry_count += 1;
+            }
+            let has_previous_number = |(_, other_epoch, other): &(_, _, BurstPosition)| {
+                (other_epoch, other.number + 1) == (epoch, position.number)
+            };
+            assert!(!position.has_predecessor || positions.iter().any(has_previous_number));
+        }
+        assert!(retry_count > 10, "{retry_count}");
+    }
 }
 
 #[test]

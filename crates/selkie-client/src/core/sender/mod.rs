@@ -8,6 +8,7 @@
 mod announcements;
 mod attempt;
 mod backlog;
+mod bursts;
 mod full_channels;
 mod parts;
 mod placeholders;
@@ -186,6 +187,7 @@ impl Sender {
             for sending in repeats {
                 sending.renew_attempt(pass, current, None)?;
             }
+            bursts::update_holds(pass.context, &mut self.queue);
             // In this order, a message that keeps failing does not take every turn of the backlog.
             let mut queue: Vec<_> = self.queue.iter_mut().collect();
             queue.sort_by_key(|sending| {

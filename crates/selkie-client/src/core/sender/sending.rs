@@ -20,8 +20,8 @@ use crate::core::requests::Requests;
 use crate::core::roots::Roots;
 use crate::destination::Destination;
 use crate::send_options::TEXT_ID_COUNT;
-use crate::store::{ChatKey, Outgoing, PendingEntry};
-use crate::{NetworkView, Priority, Result};
+use crate::store::{ChatKey, Outgoing, PendingEntry, Store};
+use crate::{BurstPosition, Content, NetworkView, Priority, Result, Stamp};
 
 /// An attempt ends this long before validators close its epoch.
 const CLOSE_MARGIN: Duration = Duration::from_secs(3);
@@ -60,6 +60,9 @@ pub struct Sending {
     pub lacks_room: bool,
     /// The store has stopped or changed it since it was loaded.
     pub is_stale: bool,
+    /// Whether its share waits for its predecessor. See [`super::bursts`].
+    pub is_held: bool,
+    pub hold_end_time: Option<Timestamp>,
 }
 
 /// A message encrypted for one epoch.
@@ -67,6 +70,7 @@ pub struct Sending {
 struct Draft {
     epoch: Epoch,
     tag: Tag,
+    position: BurstPosition,
     ciphertext: Bytes,
     tokens: Tokens,
     /// Whom `tokens` wake, if the message can need a follow-up.
@@ -107,8 +111,9 @@ impl Sending {
             first_epoch: Epoch(0),
             class_index: get_class_index(entry.length),
             lacks_room: false,
-
             is_stale: false,
+            is_held: false,
+            hold_end_time: None,
         }
     }
 
@@ -124,6 +129,12 @@ impl Sending {
     /// Whether an id of `table` is bound to this message.
     pub fn has_id(&self, table: &SlotTable) -> bool {
         self.drafts.iter().flatten().any(|draft| table.slots.iter().any(|slot| slot.is_bound_to(&draft.x)))
+    }
+
+    /// Whether the stamp of its attempt makes receivers wait for its predecessor.
+    pub fn refers_to_predecessor(&self) -> bool {
+        let epoch = self.attempt.as_ref().map(Attempt::epoch);
+        self.drafts.iter().flatten().any(|draft| Some(draft.epoch) == epoch && draft.position.has_predecessor)
     }
 
     /// Returns the validators of a new message whose request has failed. They may turn out to have no quorum.
@@ -264,6 +275,10 @@ impl Sending {
         } else if pass.requests.connections.is_admitted() {
             let validators = roster.get_validators(&table.slots[index].nullifier);
             let groups = Groups::new(roster, validators, roster.get_stores(draft.tag.prefix()));
+            let draft = match !has_id && table.slots[index].rank_proof() == 0 {
+                true => self.update_draft(pass, draft)?,
+                false => draft,
+            };
             self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
             self.has_bound_id |= self.attempt.is_some();
             if self.attempt.is_none() && groups.is_strict && !is_in_backlog {
@@ -295,11 +310,32 @@ impl Sending {
         if let Some(draft) = cached.as_ref().filter(|draft| draft.epoch == epoch) {
             return Ok(draft.clone());
         }
-        let Outgoing { destination, content, .. } = &self.outgoing;
+        let Outgoing { sequence, destination, content, .. } = &self.outgoing;
+        let position = pass.context.store.derive_burst_position(*sequence, epoch)?;
+        let content = &Content { stamp: Some(Stamp { position, ..content.get_stamp(epoch) }), ..content.clone() };
         let (tag, ciphertext) = (destination.derive_tag(epoch), destination.encrypt_content(epoch, content)?);
         let (tokens, woken) = pass.context.store.create_tokens(&self.outgoing, &pass.view.directory, epoch)?;
         let x = Envelope::compute_signal_with_tokens(epoch, &tag, &ciphertext, &tokens);
-        Ok(cached.insert(Draft { epoch, tag, ciphertext, tokens, woken, x }).clone())
+        Ok(cached.insert(Draft { epoch, tag, position, ciphertext, tokens, woken, x }).clone())
+    }
+
+    /// Replaces `draft` if its predecessor has meanwhile got an id of another epoch.
+    fn update_draft(&mut self, pass: &Pass, draft: Draft) -> Result<Draft> {
+        let Outgoing { sequence, previous_sequence, .. } = self.outgoing;
+        if previous_sequence.is_some()
+            && pass.context.store.derive_burst_position(sequence, draft.epoch)? != draft.position
+        {
+            self.drafts[(draft.epoch.0 % 2) as usize] = None;
+        }
+        self.get_draft(pass, draft.epoch)
+    }
+
+    /// Durably notes that the first share is about to leave, in `epoch`. A draft of another epoch must then lose its burst position.
+    fn record_share(&mut self, store: &Store, epoch: Epoch) -> Result<()> {
+        self.outgoing.has_left = store.record_share(&self.outgoing, epoch)?;
+        self.is_stale = !self.outgoing.has_left;
+        self.drafts.iter_mut().for_each(|draft| _ = draft.take_if(|draft| draft.epoch != epoch));
+        Ok(())
     }
 
     /// Takes the chat's current destination. A contact that has moved may not read its former inbox any more.
@@ -325,7 +361,8 @@ impl Pass<'_> {
     /// Sends the next request of `sending` if it is due.
     pub fn advance_attempt(&mut self, sending: &mut Sending, latencies: &Latencies) -> Result<()> {
         let is_in_backlog = sending.is_in_backlog(self.context.now);
-        let Some(attempt) = &mut sending.attempt else { return Ok(()) };
+        let attempt = sending.attempt.as_ref().filter(|attempt| !(sending.is_held && attempt.has_share_next()));
+        let Some(attempt) = attempt else { return Ok(()) };
         let Some(turn) = attempt.get_due_turn(self.context, self.requests, self.backlog, is_in_backlog) else {
             return Ok(());
         };
@@ -334,10 +371,10 @@ impl Pass<'_> {
             return Ok(());
         }
         if !sending.outgoing.has_left && attempt.has_share_next() {
-            sending.outgoing.has_left = self.context.store.record_share(&sending.outgoing)?;
-            sending.is_stale = !sending.outgoing.has_left;
+            sending.record_share(&self.context.store, attempt.epoch())?;
         }
         if !sending.is_stale
+            && let Some(attempt) = &mut sending.attempt
             && attempt.send_next(self.context, self.requests, self.view, turn, latencies)?
             && turn == Turn::Paced
         {
@@ -442,14 +479,13 @@ impl Pass<'_> {
             _ => (ReservationState::SignalRequested, None),
         };
         let Some((claim, prepared)) = ProofJob::take_prepared(&mut slot.job) else { return Ok(None) };
-        let (store, outgoing) = (&self.context.store, &mut sending.outgoing);
+        let (store, uid) = (&self.context.store, sending.outgoing.uid);
         let is_bound = store.run_transaction(|| {
-            sending.is_stale = !store.is_current(outgoing)?;
-            let is_bound =
-                !sending.is_stale && store.bind_message_id(draft.epoch, slot.message_id, draft.x, outgoing.uid)?;
+            sending.is_stale = !store.is_current(&sending.outgoing)?;
+            let is_bound = !sending.is_stale && store.bind_message_id(draft.epoch, slot.message_id, draft.x, uid)?;
             // A prepared message then needs no second commit.
-            if is_bound && !reservation.is_requested() && !outgoing.has_left {
-                outgoing.has_left = store.record_share(outgoing)?;
+            if is_bound && !reservation.is_requested() && !sending.outgoing.has_left {
+                sending.record_share(store, draft.epoch)?;
             }
             Ok(is_bound)
         })?;

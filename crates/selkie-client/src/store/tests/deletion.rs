@@ -21,7 +21,7 @@ fn deleting_a_pending_message_stops_it_and_drops_a_late_echo() {
         let (store, channel) = create_store_with_channel();
         store.enqueue_message(UID, &channel.invite, b"text", TIME).unwrap();
         if has_left {
-            assert!(store.record_share(&store.load_pending()[0]).unwrap());
+            assert!(store.record_share(&store.load_pending()[0], TIME.epoch()).unwrap());
         }
         assert!(store.delete_message("friends", UID).unwrap());
         store.insert_delivery(&create_delivery(&channel, EPOCH, "text"), TIME).unwrap();

@@ -128,14 +128,16 @@ ALTER TABLE received ADD COLUMN tiebreak INTEGER NOT NULL DEFAULT 0;
 UPDATE received SET tiebreak = sequence;
 -- Whether two copies have claimed different times.
 ALTER TABLE received ADD COLUMN is_time_disputed INTEGER NOT NULL DEFAULT 0;
--- From the Stamp, until the predecessor has arrived or the wait for it has ended. Readers skip the text while it is held.
-ALTER TABLE received ADD COLUMN previous_hint INTEGER;
+-- From the Stamp of the copy with the lowest epoch.
+ALTER TABLE received ADD COLUMN burst_number INTEGER NOT NULL DEFAULT 0;
+-- That of the predecessor, until it has arrived or the wait for it has ended. Readers skip the text while it is held.
+ALTER TABLE received ADD COLUMN previous_number INTEGER;
 ALTER TABLE received ADD COLUMN is_held INTEGER NOT NULL DEFAULT 0;
 CREATE INDEX received_history ON received (channel_id, time_ms, tiebreak);
 CREATE INDEX received_epochs ON received (channel_id, epoch);
 CREATE INDEX unread_received ON received (time_ms, tiebreak) WHERE NOT is_read;
 CREATE INDEX unread_channel_received ON received (channel_id, time_ms, tiebreak) WHERE NOT is_read;
-CREATE INDEX early_received ON received (time_ms) WHERE previous_hint IS NOT NULL;
+CREATE INDEX early_received ON received (time_ms) WHERE previous_number IS NOT NULL;
 -- The silent items of applications. The payload is NULL once the item is read.
 CREATE TABLE received_items (
     sequence INTEGER PRIMARY KEY,
@@ -267,6 +269,11 @@ ALTER TABLE outbox ADD COLUMN tiebreak INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE outbox ADD COLUMN first_epoch INTEGER;
 -- The chat's previous text, if this one can overtake it.
 ALTER TABLE outbox ADD COLUMN previous_sequence INTEGER;
+-- The uid of the first text of its burst, unless it is that text, and its distance from that.
+ALTER TABLE outbox ADD COLUMN burst_uid BLOB;
+ALTER TABLE outbox ADD COLUMN burst_index INTEGER NOT NULL DEFAULT 0;
+-- The epoch in which this home has set has_left for a share of its own.
+ALTER TABLE outbox ADD COLUMN first_share_epoch INTEGER;
 UPDATE outbox SET has_left = epoch IS NOT NULL OR NOT is_pending AND rejection_code IS NULL, length = length(payload),
     tiebreak = sequence + (1 << 62);
 -- It covers the queries about all pending messages, because reading a later column of a row means reading its payload.
