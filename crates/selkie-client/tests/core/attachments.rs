@@ -569,8 +569,7 @@ fn file_arrives_intact_through_random_faults() {
 }
 
 #[test]
-#[should_panic(expected = "the proxy stores a part")]
-fn known_issue_proxy_of_a_reader_stores_none_of_its_parts() {
+fn proxy_of_a_reader_stores_none_of_its_parts() {
     let mut world = World::connect(20, 3);
     let file = world.send_file(6 * PART_BYTES);
     let attachment = world.receive_file(&file, 20);
@@ -579,5 +578,85 @@ fn known_issue_proxy_of_a_reader_stores_none_of_its_parts() {
     for seen in &world.relays.shard_reads {
         let (_, store_ids) = attachment.list_parts().find(|(part, _)| seen.content.name == part.name.0[..]).unwrap();
         assert!(!store_ids.contains(&seen.proxy), "the proxy stores a part");
+    }
+}
+
+/// Sends a file, and checks that the proxy of its last shard has no role in its message. Returns how long after that shard the
+/// message has left, and whether in the same epoch.
+fn send_separated_file(world: &mut World, channel: &str, byte_count: usize) -> (Duration, bool) {
+    let file = world.send_file_in(channel, byte_count);
+    world.receive_file(&file, 90);
+    let (write, publish) = (world.relays.shard_writes.last().unwrap(), world.relays.publishes.last().unwrap());
+    let (roster, envelope) = (world.relays.test.roster(), &publish.content.0);
+    let groups = [roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix())];
+    assert!(groups.iter().all(|group| !group.contains(write.proxy)));
+    // The other half of the relays are the epoch's fanouts and witnesses, for all phones.
+    let sorted = BTreeSet::from_iter(roster.relays().iter().map(|relay| (&relay.region, relay.id)));
+    assert!(sorted.iter().skip((envelope.epoch().0 % 2) as usize).step_by(2).any(|&(_, id)| id == write.proxy));
+    assert!(
+        world
+            .relays
+            .subscribes
+            .iter()
+            .all(|seen| (seen.content.epoch, seen.target) != (envelope.epoch().0, write.proxy))
+    );
+    (publish.time.duration_since(write.time), publish.time.epoch() == envelope.epoch())
+}
+
+#[test]
+fn proxy_of_the_last_shard_has_no_role_in_the_message_around_an_epoch_boundary() {
+    let mut late_count = 0;
+    for (seed, lead_ms) in (0..).zip([0, 200, 400, 600, 900, 1500, 3000, 5000]) {
+        // A part takes 4 s.
+        let mut world = World::connect(20, seed);
+        world.link = Link::with_rate(250);
+        world.run_until(world.time.epoch().end_time() - Duration::from_millis(lead_ms));
+        let (delay, is_in_own_epoch) = send_separated_file(&mut world, CHANNEL, PART_BYTES);
+        assert!(delay < Duration::from_secs(1), "{delay:?} with lead_ms = {lead_ms}");
+        late_count += usize::from(!is_in_own_epoch);
+    }
+    assert!(late_count >= 3, "{late_count}");
+}
+
+#[test]
+fn files_to_many_chats_and_one_that_takes_all_ids_avoid_their_proxies_without_a_delay() {
+    for seed in 0..4 {
+        let mut world = World::connect(20, seed);
+        for channel in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+            let invite = Invite::generate(&mut world.rng).with_start_time(world.time);
+            world.core.join_channel(world.time, channel, &invite).unwrap();
+            assert!(send_separated_file(&mut world, channel, 1000).0 < Duration::from_secs(1));
+        }
+        world.run_until(world.time.epoch().end_time());
+        assert!(send_separated_file(&mut world, CHANNEL, 15 * PART_BYTES).0 < Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn message_that_has_no_id_of_its_last_parts_epoch_waits_for_a_random_time() {
+    let mut world = World::connect(20, 1);
+    // A part takes 16 s.
+    world.link = Link::with_rate(64);
+    world.run_until(world.time.epoch().end_time() - Duration::from_secs(3));
+    let file = world.send_file(PART_BYTES);
+    world.receive_file(&file, 60);
+    let (write, publish) = (world.relays.shard_writes.last().unwrap(), world.relays.publishes.last().unwrap());
+    assert!(publish.time >= write.time + Duration::from_secs(10));
+}
+
+#[test]
+fn file_on_all_working_relays_is_read_through_several_proxies() {
+    let mut world = World::connect(20, 4);
+    world.run_until(world.time.epoch().end_time() - Duration::from_secs(2));
+    let file = world.send_file(18 * PART_BYTES);
+    let attachment = world.receive_file(&file, 70);
+    let store_ids = BTreeSet::from_iter(attachment.list_parts().flat_map(|(_, store_ids)| store_ids));
+    let other_ids = Vec::from_iter(world.relays.test.list_relay_ids().filter(|id| !store_ids.contains(id)));
+    other_ids.into_iter().for_each(|relay_id| world.kill_relay(relay_id));
+    world.expect_download(&file, &attachment, 10);
+    assert!(BTreeSet::from_iter(world.relays.shard_reads.iter().map(|seen| seen.proxy)).len() > 1);
+    for seen in &world.relays.shard_reads {
+        let (_, store_ids) = attachment.list_parts().find(|(part, _)| seen.content.name == part.name.0[..]).unwrap();
+        assert!(!store_ids.contains(&seen.proxy));
     }
 }

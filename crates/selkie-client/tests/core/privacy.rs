@@ -42,8 +42,7 @@ fn send_files(world: &mut World, channels: &[&str]) -> Vec<(RelayId, Envelope)> 
 
 /// The message follows the last shard's receipt at once, so such a store could match it with the phone's address.
 #[test]
-#[should_panic(expected = "known issue: the transfer proxy")]
-fn known_issue_transfer_proxy_can_be_a_store_of_the_message_of_a_file() {
+fn transfer_proxy_is_no_store_of_the_message_of_a_file() {
     let mut world = World::connect(20, 1);
     let invite = Invite::generate(&mut world.rng);
     world.core.join_channel(world.time, "other", &invite).unwrap();
@@ -51,19 +50,18 @@ fn known_issue_transfer_proxy_can_be_a_store_of_the_message_of_a_file() {
         // The second file finds a connection that was drawn for the first.
         for (proxy_id, envelope) in send_files(&mut world, &[CHANNEL, "other"]) {
             let stores = world.relays.test.roster().get_stores(envelope.tag().prefix());
-            assert!(!stores.contains(proxy_id), "known issue: the transfer proxy stores the message");
+            assert!(!stores.contains(proxy_id), "the transfer proxy stores the message");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the transfer proxy")]
-fn known_issue_transfer_proxy_can_be_a_validator_of_the_message_of_a_file() {
+fn transfer_proxy_is_no_validator_of_the_message_of_a_file() {
     let mut world = World::connect(20, 1);
     for _ in 0..20 {
         let (proxy_id, envelope) = send_files(&mut world, &[CHANNEL]).remove(0);
         let validators = world.relays.test.roster().get_validators(&envelope.ballot().nullifier);
-        assert!(!validators.contains(proxy_id), "known issue: the transfer proxy can coordinate the message");
+        assert!(!validators.contains(proxy_id), "the transfer proxy can coordinate the message");
     }
 }
 

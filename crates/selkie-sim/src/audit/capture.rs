@@ -22,7 +22,7 @@ pub enum Category {
     Watched,
     Registration,
     Publish,
-    ForwardedPublish,
+    ForwardedRequest,
     DirectRead,
     OtherRequest,
     Shard,
@@ -53,8 +53,8 @@ pub enum Content {
     Registration(Vec<u8>),
     /// The relay, as a store, received the write of the followed message with this nullifier.
     ReceivedWrite(Vec<u8>),
-    /// The relay, as a second hop, received a publish from the proxy with this id.
-    ForwardedPublish {
+    /// The relay, as a second hop, received a publish or a shard's read from the proxy with this id.
+    ForwardedRequest {
         proxy_id: u32,
         sealed_prefix: SealedPrefix,
     },
@@ -71,9 +71,9 @@ pub enum Content {
 pub type SealedPrefix = [u8; 8];
 
 impl Entry {
-    /// Returns a publish that the relay got as a second hop, and its proxy.
-    pub fn find_forwarded_publish(&self) -> Option<(SealedPrefix, RelayId)> {
-        let Content::ForwardedPublish { proxy_id, sealed_prefix } = self.content else { return None };
+    /// Returns a request that the relay got as a second hop, and its proxy.
+    pub fn find_forwarded_request(&self) -> Option<(SealedPrefix, RelayId)> {
+        let Content::ForwardedRequest { proxy_id, sealed_prefix } = self.content else { return None };
         Some((sealed_prefix, RelayId(proxy_id)))
     }
 

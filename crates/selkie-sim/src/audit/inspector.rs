@@ -42,8 +42,8 @@ pub struct Inspector<'a> {
     tags: TagIndex,
     binary_scanner: Scanner,
     text_scanner: Scanner,
-    /// The proxy of each publish that a second hop has received.
-    pub publish_proxies: HashMap<SealedPrefix, RelayId>,
+    /// The proxy of each publish and shard's read that a second hop has received.
+    pub origin_proxies: HashMap<SealedPrefix, RelayId>,
     /// The reads that a proxy has sent to their store itself.
     pub direct_reads: HashSet<SealedPrefix>,
     pub token_scanner: TokenScanner,
@@ -62,7 +62,7 @@ impl<'a> Inspector<'a> {
             tags: index_tags(channels, &subjects.epochs),
             binary_scanner,
             text_scanner,
-            publish_proxies: HashMap::new(),
+            origin_proxies: HashMap::new(),
             direct_reads: HashSet::new(),
             token_scanner: TokenScanner::default(),
         }
@@ -115,7 +115,7 @@ impl Inspection<'_> {
             }
             Content::SentFrame(bytes) => self.inspect_frame(bytes, time_ms),
             Content::Request { proxy_id, request } => _ = self.inspect_request(RelayId(*proxy_id), request, keys),
-            Content::ForwardedPublish { .. } | Content::DirectRead(_) => {}
+            Content::ForwardedRequest { .. } | Content::DirectRead(_) => {}
             Content::ReceivedWrite(nullifier) => {
                 if let Some(slot) = self.inspector.subjects.find_slot(nullifier) {
                     let relay = self.relay;
@@ -252,7 +252,7 @@ impl Inspection<'_> {
                 let nullifier = publish.envelope.map(|it| it.nullifier).or(publish.part.map(|it| it.nullifier));
                 if let Some(slot) = nullifier.and_then(|nullifier| subjects.find_slot(&nullifier)) {
                     self.record_fields(slot, "Publish", &plaintext);
-                    let origin_id = self.inspector.publish_proxies.get(request.sealed.first_chunk()?).copied();
+                    let origin_id = self.inspector.origin_proxies.get(request.sealed.first_chunk()?).copied();
                     let mentions = &mut self.get_trace(slot).mentions;
                     mentions.extend(subjects.find_relay(origin_id.unwrap_or(proxy_id)).map(Mention::Proxy));
                     mentions.extend(origin_id.and(subjects.find_relay(proxy_id)).map(Mention::SecondHop));
@@ -294,7 +294,13 @@ impl Inspection<'_> {
                 }
                 plaintext
             }
-            RequestKind::ShardRead => open_plaintext::<wire::ShardRead>(keys, &request)?.encode_to_vec(),
+            RequestKind::ShardRead => {
+                let read: wire::ShardRead = open_plaintext(keys, &request)?;
+                let origin_id = self.inspector.origin_proxies.get(request.sealed.first_chunk()?).copied();
+                let proxy = subjects.find_relay(origin_id.unwrap_or(proxy_id))?;
+                self.sample.shard_proxies.insert((get_part_id(&PartName::from_bytes(&read.name).ok()?), proxy));
+                read.encode_to_vec()
+            }
             RequestKind::Unspecified => return None,
         };
         self.inspect_data(Evidence::Frame, "a request that it decrypted", &[bytes, &plaintext].concat());

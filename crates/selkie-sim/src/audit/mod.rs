@@ -28,7 +28,7 @@
 //! - `private_inbox_reads`: a store gets a read of an inbox from the reader's proxy, or together with other tags.
 //! - `private_gateway`: a file of the gateway holds any of those values but a handle, or its log holds any.
 //! - `scattered_tokens`: among 20 relays or more, stores mostly pass a message's tokens to one forwarder, or to each other.
-//! - `separate_shard_proxies`: among 20 relays or more, the proxy of a shard's write stores a shard of that part. A reader's proxy may.
+//! - `separate_shard_proxies`: among 20 relays or more, the proxy of a shard's write or read stores a shard of that part.
 //! - `separate_shard_pools`: without faults and with enough relays, one stores parts of a file from two epochs.
 //! - `no_sender_beside`: a member's leaf index or address is beside most of its messages, and not beside as many of the
 //!   others of that time and size: in a frame, in a file as the nearest message on one side within 512 bytes, or in the
@@ -141,16 +141,16 @@ fn inspect_relays(testbed: &Testbed, subjects: &Subjects, metrics: Vec<Option<St
     let index_entries = |(relay, _): &(RelayIndex, _)| {
         let entries = load_entries(*relay)?;
         let ballots = Vec::from_iter(entries.iter().filter_map(Entry::find_ballot));
-        let publishes = Vec::from_iter(entries.iter().filter_map(Entry::find_forwarded_publish));
+        let forwarded = Vec::from_iter(entries.iter().filter_map(Entry::find_forwarded_request));
         let tokens = Vec::from_iter(entries.iter().filter_map(Entry::find_token));
-        anyhow::Ok(((ballots, tokens), (publishes, Vec::from_iter(entries.iter().filter_map(Entry::find_direct_read)))))
+        anyhow::Ok(((ballots, tokens), (forwarded, Vec::from_iter(entries.iter().filter_map(Entry::find_direct_read)))))
     };
-    let ((ballots, tokens), (publishes, direct_reads)): ((Vec<_>, Vec<_>), (Vec<_>, Vec<_>)) =
+    let ((ballots, tokens), (forwarded, direct_reads)): ((Vec<_>, Vec<_>), (Vec<_>, Vec<_>)) =
         relays.par_iter().map(index_entries).collect::<Result<_>>()?;
     let channels =
         (testbed.plan.topology.list_shared_channels()).map(|channel| (channel, testbed.keys.derive_invite(channel)));
     let mut inspector = Inspector::new(subjects, &Vec::from_iter(channels), ballots.into_iter().flatten());
-    inspector.publish_proxies.extend(publishes.into_iter().flatten());
+    inspector.origin_proxies.extend(forwarded.into_iter().flatten());
     inspector.direct_reads.extend(direct_reads.into_iter().flatten());
     inspector.token_scanner = TokenScanner::new(tokens.concat());
     let inspect_relay = |(relay, metrics): (RelayIndex, Option<String>)| {

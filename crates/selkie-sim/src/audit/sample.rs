@@ -118,7 +118,7 @@ pub struct Sample {
     pub(super) fanouts: BTreeMap<(u64, ChannelIndex), BTreeSet<(RelayIndex, RegionIndex)>>,
     /// For each captured catch-up request, the followed tags in it.
     pub(super) reads: Vec<BTreeSet<(ChannelIndex, u64)>>,
-    /// The parts of the captured writes of shards, each with its proxy.
+    /// The parts of the captured writes and reads of shards, each with its proxy.
     pub(super) shard_proxies: BTreeSet<(PartId, RelayIndex)>,
 }
 

@@ -223,11 +223,11 @@ impl Tap {
         state.hop_reads.extend(find_read(frame, true));
         let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return };
         if request.next_relay_id.is_some()
-            && request.kind() == RequestKind::Publish
+            && matches!(request.kind(), RequestKind::Publish | RequestKind::ShardRead)
             && let Some(&sealed_prefix) = request.sealed.first_chunk()
         {
-            let content = Content::ForwardedPublish { proxy_id: sender.0, sealed_prefix };
-            state.append_content(Category::ForwardedPublish, content);
+            let content = Content::ForwardedRequest { proxy_id: sender.0, sealed_prefix };
+            state.append_content(Category::ForwardedRequest, content);
         }
         if request.next_relay_id.is_none() && state.draw_sample(Source::Request(request.kind())) {
             let content = Content::Request { proxy_id: sender.0, request: request.encode_to_vec() };

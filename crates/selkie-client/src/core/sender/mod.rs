@@ -30,7 +30,7 @@ use self::backlog::Backlog;
 use self::parts::Parts;
 pub use self::placeholders::KeptPlaceholder;
 use self::queue::{Window, sort_entries};
-use self::sending::{BLOCKED_VIEW_INTERVAL, MAX_PROMPT_DELAY, Pass, Sending};
+use self::sending::{BLOCKED_VIEW_INTERVAL, MAX_PROMPT_DELAY, PREPARED_PROOF_GRACE, Pass, Sending, get_grace};
 use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
 use super::requests::{Reply, Requests};
@@ -43,8 +43,6 @@ use crate::{Membership, NetworkView, Result};
 
 /// How many silent messages are under way at once, apart from those that an outage holds up. This leaves texts a prover.
 const MAX_SILENT_MESSAGES: usize = 2;
-/// A proof that was prepared in one epoch is still used this far into the next.
-const PREPARED_PROOF_GRACE: Duration = Duration::from_secs(3);
 /// How long before an epoch a recent sender fetches its root, which is fixed 10 s before it.
 const ROOT_PREFETCH_LEAD: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(7);
 
@@ -152,7 +150,7 @@ impl Sender {
             || !uploads.is_empty()
             || self.parts.has_attempt()
         {
-            self.rotate_tables(context)?;
+            self.rotate_tables(context, uploads)?;
             self.load_outbox(context, requests)?;
             self.check_reservations(context, requests);
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
@@ -175,6 +173,7 @@ impl Sender {
                 refused_chats: &self.refused_chats,
                 release_time: current.epoch.end_time() - self.root_prefetch_lead,
                 full_channels: Default::default(),
+                last_proxies: uploads.list_last_proxies().to_vec(),
             };
             for table in self.previous.iter_mut().chain([&mut *current]).chain(&mut self.next) {
                 pass.check_placeholders(table)?;
@@ -220,6 +219,9 @@ impl Sender {
                 pass.prepare_fallback_id(current, suspect_cell)?;
             }
             self.parts.advance(pass, current, uploads, &self.latencies)?;
+            for destination in uploads.take_announcements() {
+                self.announcements.insert(pass.context.now, Some(destination));
+            }
             if let Some(next) = &mut self.next {
                 for tag in next.sort_tags(self.announcements.list_tags(next.epoch)) {
                     pass.reserve_early_id(next, tag)?;
@@ -280,10 +282,7 @@ impl Sender {
     ) -> Result<()> {
         if self.parts.has_request(&reply) {
             let (table, latencies) = (self.current.as_mut(), &mut self.latencies);
-            if let Some(chat) = self.parts.handle_reply((context, requests, roots), (uploads, latencies), table, reply)
-            {
-                self.handle_prepare(context.now, context.store.find_destination(&chat)?);
-            }
+            self.parts.handle_reply((context, requests, roots), (uploads, latencies), table, reply);
             return Ok(());
         }
         self.check_reservations(context, requests);
@@ -479,7 +478,7 @@ impl Sender {
         }
     }
 
-    fn rotate_tables(&mut self, context: &mut Context) -> Result<()> {
+    fn rotate_tables(&mut self, context: &mut Context, uploads: &Uploads) -> Result<()> {
         let network_time = context.get_network_time();
         let epoch = network_time.epoch();
         if self.current.as_ref().is_none_or(|table| table.epoch != epoch) {
@@ -490,7 +489,8 @@ impl Sender {
             self.root_prefetch_lead = context.draw_duration(ROOT_PREFETCH_LEAD);
         }
         self.previous.take_if(|table| {
-            table.epoch != epoch.previous() || network_time >= epoch.start_time() + PREPARED_PROOF_GRACE
+            let has_file = uploads.list_last_proxies().iter().any(|proxy| proxy.epoch == table.epoch);
+            table.epoch != epoch.previous() || network_time >= epoch.start_time() + get_grace(has_file)
         });
         // Validators open an epoch early. Otherwise all typing phones would reserve at its first instant, and those without
         // an id of this epoch would wait for that.

@@ -17,7 +17,7 @@ use crate::core::context::{Context, MAX_RUNNING_PROOFS, ProofJob};
 use crate::core::requests::{Reply, Requests};
 use crate::core::roots::Roots;
 use crate::core::transfers::Uploads;
-use crate::{Content, Invite, Result};
+use crate::{Content, Result};
 
 /// Parts leave this many unused ids of each epoch to messages. They also skip the first ones, so that all devices together do.
 const KEPT_ID_COUNT: u16 = 4;
@@ -113,16 +113,18 @@ impl Parts {
         self.attempts.iter().any(|part| part.attempt.has_request(reply.request_id))
     }
 
-    /// Returns the chat whose message is to follow the part that `reply` has certified.
     pub fn handle_reply(
         &mut self,
         (context, requests, roots): (&mut Context, &mut Requests, &mut Roots),
         (uploads, latencies): (&mut Uploads, &mut Latencies),
         table: Option<&mut SlotTable>,
         reply: Reply,
-    ) -> Option<Invite> {
-        let (index, request) = (self.attempts.iter_mut().enumerate())
-            .find_map(|(index, part)| Some((index, part.attempt.take_request(reply.request_id)?)))?;
+    ) {
+        let Some((index, request)) = (self.attempts.iter_mut().enumerate())
+            .find_map(|(index, part)| Some((index, part.attempt.take_request(reply.request_id)?)))
+        else {
+            return;
+        };
         let PartAttempt { name, attempt, is_deferred } = &mut self.attempts[index];
         let (name, epoch) = (*name, attempt.epoch());
         let certificate = match attempt.handle_reply(context, requests, &mut self.backlog, latencies, request, reply) {
@@ -145,23 +147,30 @@ impl Parts {
             }
             Outcome::Deferred => {
                 *is_deferred = true;
-                return None;
+                return;
             }
-            _ => return None,
+            _ => return,
         };
         self.attempts.remove(index).attempt.cancel_requests(context, requests);
-        let Some(certificate) = certificate else {
-            uploads.abandon_part(name);
-            return None;
-        };
-        uploads.record_certificate(name, certificate).cloned()
+        match certificate {
+            Some(certificate) => uploads.record_certificate(name, certificate),
+            None => uploads.abandon_part(name),
+        }
     }
 }
 
 impl Pass<'_> {
     /// Claims an id for the next part, and binds it once its proof is prepared. The binding is on disk before the share exists.
     fn start_part_attempt(&mut self, table: &mut SlotTable, uploads: &mut Uploads) -> Result<Option<PartAttempt>> {
-        let is_free = |slot: &Slot| matches!(slot.state, SlotState::Free) && slot.message_id >= KEPT_ID_COUNT;
+        let Some(proxy_id) = uploads.get_next_proxy() else { return Ok(None) };
+        // The file's message needs an id outside the proxy's cells.
+        let last_message_id = {
+            let mut slots =
+                table.list_unbound().filter(|slot| !slot.is_claimed && !self.is_validator(table.epoch, slot, proxy_id));
+            slots.next().filter(|_| slots.next().is_none()).map(|slot| slot.message_id)
+        };
+        let is_kept = |slot: &Slot| slot.message_id < KEPT_ID_COUNT || Some(slot.message_id) == last_message_id;
+        let is_free = |slot: &Slot| matches!(slot.state, SlotState::Free) && !is_kept(slot);
         if table.list_unbound().filter(|slot| !slot.is_claimed).count() <= KEPT_ID_COUNT.into() {
             return Ok(None);
         }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::push::{PushAddress, Tokens};
-use selkie_protocol::{Envelope, Epoch, Group, MESSAGE_LIMIT, Roster, Tag, Timestamp, WRITE_QUORUM};
+use selkie_protocol::{
+    Envelope, Epoch, Group, MESSAGE_LIMIT, MIN_SEPARATING_ROSTER, RelayId, Roster, Tag, Timestamp, WRITE_QUORUM,
+};
 use selkie_rln::{IdentitySecret, Signal};
 
 use super::attempt::{Attempt, Groups, Latencies, Message, Subject};
@@ -18,10 +20,11 @@ use super::slots::{Readiness, Slot, SlotState, SlotTable};
 use crate::core::context::{Context, ProofJob};
 use crate::core::requests::Requests;
 use crate::core::roots::Roots;
+use crate::core::transfers::{LastProxy, list_message_relays};
 use crate::destination::Destination;
 use crate::send_options::TEXT_ID_COUNT;
 use crate::store::{ChatKey, Outgoing, PendingEntry, Store};
-use crate::{BurstPosition, Content, NetworkView, Priority, Result, Stamp};
+use crate::{BurstPosition, Content, MessageUid, NetworkView, Priority, Result, Stamp};
 
 /// An attempt ends this long before validators close its epoch.
 const CLOSE_MARGIN: Duration = Duration::from_secs(3);
@@ -39,6 +42,16 @@ const FIRST_LARGE_CLASS_INDEX: usize = 3;
 const MAX_UNEXPLAINED_REFUSALS: u32 = 5;
 /// A message that has been queued for this long is part of the [`Backlog`].
 pub const MAX_PROMPT_DELAY: Duration = Duration::from_secs(3);
+
+/// A proof that was prepared in one epoch is still used this far into the next.
+pub const PREPARED_PROOF_GRACE: Duration = Duration::from_secs(3);
+/// The same for the message of a file whose last part is of that epoch. In the next, its transfer proxy can be a fanout.
+const FILE_PROOF_GRACE: Duration = Duration::from_secs(10);
+
+/// Returns how long after the end of an epoch a message can still take one of its prepared ids.
+pub fn get_grace(has_file: bool) -> Duration {
+    if has_file { FILE_PROOF_GRACE } else { PREPARED_PROOF_GRACE }
+}
 
 /// A pending message.
 pub struct Sending {
@@ -96,6 +109,7 @@ pub struct Pass<'a> {
     pub burst_size: usize,
     pub full_channels: FullChannels,
     pub refused_chats: &'a BTreeSet<ChatKey>,
+    pub last_proxies: Vec<LastProxy>,
 }
 
 impl Sending {
@@ -185,7 +199,10 @@ impl Sending {
         }
         // A silent message was allotted an id of the current epoch.
         let may_use_previous = self.attempt.is_none() && !self.outgoing.was_attempted && !self.outgoing.is_silent();
-        if let Some(previous) = previous.filter(|_| may_use_previous) {
+        if let Some(previous) = previous.filter(|_| may_use_previous)
+            && let has_file = pass.find_last_proxy(self.outgoing.uid).is_some_and(|(epoch, _)| epoch == previous.epoch)
+            && pass.context.get_network_time() < previous.epoch.end_time() + get_grace(has_file)
+        {
             self.start_attempt(pass, previous, true)?;
         }
         if self.attempt.is_none() && self.first_epoch <= current.epoch {
@@ -231,6 +248,11 @@ impl Sending {
         {
             return Ok(());
         }
+        let proxy_id = pass.find_last_proxy(self.outgoing.uid).map(|(_, proxy_id)| proxy_id);
+        let list_relays = || list_message_relays(&pass.view.directory, table.epoch, &self.outgoing.destination);
+        if proxy_id.is_some_and(|proxy_id| list_relays().contains(&proxy_id)) {
+            return Ok(());
+        }
         let draft = self.get_draft(pass, table.epoch)?;
         let roster = pass.view.get_roster(table.epoch).ok();
         let Some(roster) =
@@ -248,7 +270,9 @@ impl Sending {
             let is_ready = slot.rank_proof() == 0
                 && slot.rank_reservation(pass.context.now, &pass.requests.connections) <= Readiness::Free
                 && !matches!(slot.state, SlotState::PlaceholderRequested(_) | SlotState::PlaceholderMoving(..));
-            (slot.is_bound_to(&draft.x) || (can_take_id && slot.is_unbound())) && (is_ready || !is_prepared_only)
+            (slot.is_bound_to(&draft.x) || (can_take_id && slot.is_unbound()))
+                && (is_ready || !is_prepared_only)
+                && proxy_id.is_none_or(|proxy_id| !pass.is_validator(table.epoch, slot, proxy_id))
         };
         // A message in the backlog is late anyway, and leaves the ids that are prepared to new ones.
         let is_in_backlog = self.is_in_backlog(pass.context.now);
@@ -381,6 +405,20 @@ impl Pass<'_> {
             self.backlog.record_paced_request(self.context);
         }
         Ok(())
+    }
+
+    /// Returns the epoch and the transfer proxy of the last shard, if `uid` is a file's message and must still avoid that proxy.
+    fn find_last_proxy(&mut self, uid: MessageUid) -> Option<(Epoch, RelayId)> {
+        let proxy = self.last_proxies.iter().find(|proxy| proxy.uid == uid)?;
+        (!self.context.is_due(proxy.end_time?)).then_some((proxy.epoch, proxy.relay_id))
+    }
+
+    /// Whether the cell of `slot` rules out the transfer proxy `proxy_id`. That of a small roster never does.
+    pub fn is_validator(&self, epoch: Epoch, slot: &Slot, proxy_id: RelayId) -> bool {
+        self.view.get_roster(epoch).is_ok_and(|roster| {
+            roster.relays().len() >= MIN_SEPARATING_ROSTER
+                && roster.get_validators(&slot.nullifier).excludes_proxy(proxy_id)
+        })
     }
 
     fn wait_for_view(&mut self, outgoing: &Outgoing) {
@@ -561,6 +599,9 @@ impl Pass<'_> {
     /// Returns the index of the best unbound id outside `suspect_cell` for a message with `tag`.
     fn choose_spare_id(&self, table: &SlotTable, suspect_cell: Option<Group>, tag: Option<Tag>) -> Option<usize> {
         let roster = self.view.get_roster(table.epoch).ok()?;
+        let has_tag =
+            |proxy: &&LastProxy| proxy.epoch == table.epoch && Some(proxy.destination.derive_tag(table.epoch)) == tag;
+        let proxy_id = self.last_proxies.iter().rfind(has_tag).map(|proxy| proxy.relay_id);
         table.choose_slot(|slot| {
             let cell = slot.is_unbound().then(|| roster.get_validators(&slot.nullifier))?;
             let is_suspect = suspect_cell.is_some_and(|suspect| suspect.ids().eq(cell.ids()));
@@ -568,8 +609,10 @@ impl Pass<'_> {
                 Some(_) => Readiness::Requested,
                 None => slot.rank_reservation(self.context.now, &self.requests.connections),
             };
+            let has_proxy = proxy_id.is_some_and(|proxy_id| self.is_validator(table.epoch, slot, proxy_id));
             let is_prepared = readiness <= Readiness::Requested && tag.is_some() && slot.expected_tag == tag;
-            (!is_suspect && self.view.has_vote_quorum(cell)).then(|| (!is_prepared, readiness, slot.rank_proof()))
+            (!is_suspect && self.view.has_vote_quorum(cell))
+                .then(|| (has_proxy, !is_prepared, readiness, slot.rank_proof()))
         })
     }
 }

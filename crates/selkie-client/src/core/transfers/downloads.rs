@@ -4,10 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use selkie_protocol::{EPOCH_DURATION, hash_bytes};
+use selkie_protocol::{EPOCH_DURATION, RelayId, hash_bytes};
 
 use super::fetch::{Fetch, ReadState};
-use super::links::{Links, ShardReply};
+use super::links::{Conflict, Links, ShardReply};
 use crate::attachment::output::{publish_file, write_part};
 use crate::attachment::source::{has_content, read_part};
 use crate::attachment::{Attachment, DownloadState, count_content_bytes, get_part_range, hash_file};
@@ -22,6 +22,8 @@ const MAX_FETCHES: usize = 24;
 
 struct ActiveDownload {
     stored: PendingDownload,
+    /// Those of all parts.
+    store_ids: BTreeSet<RelayId>,
     /// The parts that an earlier process has written, and that have not been read back yet.
     unchecked_indices: Vec<usize>,
     unstarted_indices: BTreeSet<usize>,
@@ -40,7 +42,32 @@ impl ActiveDownload {
         let (unstarted, unchecked_indices): (Vec<_>, _) =
             (0..stored.part_hashes.len()).partition(|&index| stored.part_hashes[index] == MISSING_HASH);
         let unstarted_indices = unstarted.into_iter().collect();
-        Self { stored, unchecked_indices, unstarted_indices, fetches: Vec::new(), state: DownloadState::Pending }
+        let store_ids = stored.attachment.parts.iter().flat_map(|(_, location)| location.list_stores()).collect();
+        let (fetches, state) = (Vec::new(), DownloadState::Pending);
+        Self { stored, store_ids, unchecked_indices, unstarted_indices, fetches, state }
+    }
+
+    /// Sends the reads of the fetch at `index` through a proxy that stores no part of the file, or else not that part.
+    fn advance_fetch(
+        &mut self,
+        context: &mut Context,
+        (connections, view): (&Connections, &NetworkView),
+        (links, read_state): (&mut Links, &mut ReadState),
+        index: usize,
+    ) {
+        let find_conflict = |relay_id| Conflict {
+            stores_part: self.fetches[index].has_store(relay_id),
+            has_related_role: self.store_ids.contains(&relay_id),
+        };
+        let fetched = self.fetches[index..].iter().map(|fetch| fetch.part_index);
+        let next_indices = fetched.chain(self.unstarted_indices.iter().copied()).take(MAX_FETCHES);
+        let store_ids = next_indices.flat_map(|index| self.stored.attachment.parts[index].1.list_stores());
+        let epoch = context.get_network_time().epoch();
+        if let Some(link_index) = links.require_link(context, connections, epoch, find_conflict, store_ids)
+            && links.is_ready(context, link_index)
+        {
+            self.fetches[index].send_reads(context, &view.directory, (links, link_index), read_state);
+        }
     }
 
     /// Writes the part that `fetch` has completed.
@@ -143,31 +170,28 @@ impl Downloads {
             return Ok(());
         }
         self.downloads.sort_by_key(|download| download.unstarted_indices.len() + download.fetches.len());
-        let next_parts = self.downloads.iter().flat_map(|download| {
-            let fetched = download.fetches.iter().map(|fetch| fetch.part_index);
-            fetched
-                .chain(download.unstarted_indices.iter().copied())
-                .map(|index| &download.stored.attachment.parts[index].1)
-        });
-        let store_ids = next_parts.take(1).flat_map(|location| location.list_stores());
-        let epoch = context.get_network_time().epoch();
-        context.is_network_time_due(epoch.end_time());
-        let Some(link) = links.require_link(context, connections, epoch, store_ids) else { return Ok(()) };
+        context.is_network_time_due(context.get_network_time().epoch().end_time());
         let mut fetch_count: usize = self.downloads.iter().map(|download| download.fetches.len()).sum();
         for download in &mut self.downloads {
-            for fetch in &mut download.fetches {
-                fetch.send_reads(context, &view.directory, link, &mut self.read_state);
+            for index in 0..download.fetches.len() {
+                download.advance_fetch(context, (connections, view), (links, &mut self.read_state), index);
             }
-            while self.read_state.has_room(link)
+            while self.read_state.has_room(links)
                 && (fetch_count < MAX_FETCHES || download.fetches.is_empty())
-                && let Some(index) = download.unstarted_indices.pop_first()
+                && let Some(part_index) = download.unstarted_indices.pop_first()
             {
-                let mut fetch = Fetch::new(context, &view.directory, index, &download.stored.attachment.parts[index]);
-                fetch.send_reads(context, &view.directory, link, &mut self.read_state);
+                let fetch =
+                    Fetch::new(context, &view.directory, part_index, &download.stored.attachment.parts[part_index]);
                 if fetch.is_lost() {
                     context.wake_at(context.now);
                 }
                 download.fetches.push(fetch);
+                download.advance_fetch(
+                    context,
+                    (connections, view),
+                    (links, &mut self.read_state),
+                    download.fetches.len() - 1,
+                );
                 fetch_count += 1;
             }
         }

@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use selkie_protocol::wire::reply;
 use selkie_protocol::{Directory, Epoch, Part, RelayId, RequestKind, Timestamp};
 
-use super::links::{Link, MAX_OPEN_BYTES, ShardOutcome, ShardReply, ShardRequest};
+use super::links::{Link, Links, MAX_OPEN_BYTES, ShardOutcome, ShardReply, ShardRequest};
 use crate::attachment::coding::decode_shards;
 use crate::attachment::descriptor::PartLocation;
 use crate::core::RequestId;
@@ -49,8 +49,8 @@ impl Default for ReadState {
 }
 
 impl ReadState {
-    pub fn has_room(&self, link: &Link) -> bool {
-        link.has_room(RequestKind::ShardRead, self.window_bytes)
+    pub fn has_room(&self, links: &Links) -> bool {
+        links.has_room(RequestKind::ShardRead, self.window_bytes)
     }
 
     fn needs_second_hop(&self, now: Timestamp, store_id: RelayId, epoch: Epoch) -> bool {
@@ -113,6 +113,10 @@ impl Fetch {
         Self { part_index, part: *part, reads, shards: BTreeMap::new(), second_hop_time }
     }
 
+    pub fn has_store(&self, relay_id: RelayId) -> bool {
+        self.reads.iter().any(|read| read.store_id == relay_id)
+    }
+
     pub fn is_complete(&self) -> bool {
         self.shards.len() >= self.part.layout.data_shard_count()
     }
@@ -128,12 +132,12 @@ impl Fetch {
         decode_shards(self.part.layout, &self.shards)
     }
 
-    /// Asks the best stores for the shards that are neither here nor requested.
+    /// Asks the best stores for the shards that are neither here nor requested, through the link at `link_index`.
     pub fn send_reads(
         &mut self,
         context: &mut Context,
         directory: &Directory,
-        link: &mut Link,
+        (links, link_index): (&mut Links, usize),
         shared: &mut ReadState,
     ) {
         let open_count = self.reads.iter().filter(|read| matches!(read.state, StoreState::Open(_))).count();
@@ -146,6 +150,7 @@ impl Fetch {
         let needs_second_hop = |link: &Link, shared: &ReadState, store_id| {
             link.is_strict && shared.needs_second_hop(now, store_id, part.epoch)
         };
+        let link = &links[link_index];
         due.retain(|read| !link.excludes_store(read.store_id));
         due.sort_by_key(|&&mut StoreRead { store_id, failure_count, .. }| {
             let has_failed = shared.failure_times.get(&store_id).is_some_and(|&time| now < time + RETRY_DELAYS.end);
@@ -158,8 +163,9 @@ impl Fetch {
                 context.wake_at(now);
                 continue;
             };
+            let link = &links[link_index];
             let needs_second_hop = needs_second_hop(link, shared, store.id);
-            if !shared.has_room(link) || (needs_second_hop && !context.is_due(self.second_hop_time)) {
+            if !shared.has_room(links) || (needs_second_hop && !context.is_due(self.second_hop_time)) {
                 continue;
             }
             let rank_hop = |relay_id| {
@@ -176,7 +182,7 @@ impl Fetch {
             let (kind, shard_bytes) = (RequestKind::ShardRead, part.layout.shard_bytes());
             let timeout = compute_backoff(read.failure_count, READ_TIMEOUTS);
             let request = ShardRequest { kind, content: &part.create_read(), store, second_hop, shard_bytes, timeout };
-            read.state = StoreState::Open(link.send_request(context, request));
+            read.state = StoreState::Open(links[link_index].send_request(context, request));
         }
     }
 

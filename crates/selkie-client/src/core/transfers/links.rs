@@ -1,10 +1,10 @@
-//! The connections that carry shards. Each epoch has its own, to a *transfer proxy* that is drawn by weight alone.
+//! The connections that carry shards. Each epoch has its own, to *transfer proxies* that are drawn by weight.
 //!
-//! That proxy sees the phone's address, and the stores see the proxy. The draw depends on neither the phone's region nor its
-//! earlier proxies, so the stores learn nothing from it.
+//! Such a proxy sees the phone's address, and the stores see the proxy. The draw depends on neither the phone's region nor its
+//! earlier proxies, so the stores learn nothing from it. A part takes a link without a [`Conflict`], and dials one if there is none.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,8 +37,18 @@ const PROBE_DELAY: Duration = Duration::from_secs(2);
 const MAX_UNANSWERED_REQUESTS: u32 = 10;
 /// A failed proxy or store is drawn last for this long.
 pub const AVOIDANCE_PERIOD: Duration = Duration::from_secs(120);
-/// The shards under way on a link in each direction.
+/// The links of one epoch. Among 20 relays, each serves at least half of the parts.
+const MAX_LINKS: usize = 6;
+/// The shards under way in each direction.
 pub const MAX_OPEN_BYTES: usize = 3 << 20;
+
+/// What a relay could match with the phone's address, as the transfer proxy of a part. Less is better.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Conflict {
+    pub stores_part: bool,
+    /// Whether it gets another part of a download's file, or an upload's message.
+    pub has_related_role: bool,
+}
 
 /// How a request for a shard has ended.
 #[allow(clippy::large_enum_variant)]
@@ -78,6 +88,7 @@ struct OpenRequest {
 pub struct Link {
     requests: Requests,
     connection_id: ConnectionId,
+    pub epoch: Epoch,
     pub proxy_id: RelayId,
     /// Whether the roster is large enough that the proxy must not see a part's name.
     pub is_strict: bool,
@@ -92,7 +103,8 @@ pub struct Link {
 
 pub struct Links {
     secret: IdentitySecret,
-    links: BTreeMap<Epoch, Link>,
+    /// Oldest first.
+    links: Vec<Link>,
     replies: Vec<ShardReply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
     /// The links that have failed since a store last answered.
@@ -110,12 +122,6 @@ impl Link {
     /// Whether a request to `store_id` would show the proxy a part's name.
     pub fn excludes_store(&self, store_id: RelayId) -> bool {
         self.is_strict && store_id == self.proxy_id
-    }
-
-    /// Whether the open requests of `kind` are for fewer than `window_bytes`, and leave room for another.
-    pub fn has_room(&self, kind: RequestKind, window_bytes: usize) -> bool {
-        let sizes = self.open.values().filter(|request| request.kind == kind).map(|request| request.shard_bytes);
-        sizes.clone().count() < MAX_OPEN_SHARD_REQUESTS && sizes.sum::<usize>() < window_bytes
     }
 
     pub fn send_request(&mut self, context: &mut Context, request: ShardRequest<impl prost::Message>) -> RequestId {
@@ -172,6 +178,20 @@ impl Link {
     }
 }
 
+impl Index<usize> for Links {
+    type Output = Link;
+
+    fn index(&self, index: usize) -> &Link {
+        &self.links[index]
+    }
+}
+
+impl IndexMut<usize> for Links {
+    fn index_mut(&mut self, index: usize) -> &mut Link {
+        &mut self.links[index]
+    }
+}
+
 impl Links {
     pub fn new(secret: IdentitySecret) -> Self {
         let (links, replies, avoided_until, redial_time) = Default::default();
@@ -182,53 +202,86 @@ impl Links {
         self.links.is_empty()
     }
 
-    pub fn get_link(&self, epoch: Epoch) -> Option<&Link> {
-        self.links.get(&epoch)
+    pub fn list_links(&self) -> impl Iterator<Item = &Link> {
+        self.links.iter()
     }
 
-    /// Keeps or dials the link of `epoch`, if possible to none of `store_ids`, and returns it if it takes requests.
-    /// `connections` are those of the texts.
+    fn count_links(&self, epoch: Epoch) -> usize {
+        self.links.iter().filter(|link| link.epoch == epoch).count()
+    }
+
+    /// Whether the open requests of `kind` are for fewer than `window_bytes`, and leave room for another.
+    pub fn has_room(&self, kind: RequestKind, window_bytes: usize) -> bool {
+        let requests = self.links.iter().flat_map(|link| link.open.values());
+        let sizes = requests.filter(|request| request.kind == kind).map(|request| request.shard_bytes);
+        sizes.clone().count() < MAX_OPEN_SHARD_REQUESTS && sizes.sum::<usize>() < window_bytes
+    }
+
+    /// Whether the link at `index` takes requests.
+    pub fn is_ready(&self, context: &mut Context, index: usize) -> bool {
+        let link = &self.links[index];
+        !self.is_paused && link.connections().is_admitted() && context.is_due(link.resume_time)
+    }
+
+    /// Keeps or dials the link of `epoch` with the least conflict, and returns its index. `connections` are those of the texts.
+    ///
+    /// Among equal relays, a dial takes one that is the least often in `avoided_ids`, so that its link serves further parts.
     pub fn require_link(
         &mut self,
         context: &mut Context,
         connections: &Connections,
         epoch: Epoch,
-        store_ids: impl Iterator<Item = RelayId>,
-    ) -> Option<&mut Link> {
-        if !self.links.contains_key(&epoch) && context.is_due(self.redial_time) {
-            let (now, directory, store_ids) =
-                (context.now, connections.view.directory(), BTreeSet::from_iter(store_ids));
-            self.avoided_until.retain(|_, time| now < *time);
-            let relay = draw_relay(directory, epoch, &mut context.rng, |relay| {
-                let health = (connections.is_avoided(now, relay.id), self.avoided_until.get(&relay.id).copied());
-                Some((health, store_ids.contains(&relay.id)))
-            })?;
-            let is_strict =
-                directory.get_roster(epoch).is_some_and(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER);
-            let (proxy_id, timeout) = (relay.id, compute_backoff(self.failure_count, CONNECT_TIMEOUTS));
-            let view = ViewTracker::new(directory.clone(), None);
-            let (connections, connection_id) = Connections::for_transfers(context, view, relay, timeout);
-            let (requests, open) = (Requests::new(connections), BTreeMap::new());
-            let link = Link {
-                requests,
-                connection_id,
-                proxy_id,
-                is_strict,
-                open,
-                activity_time: now,
-                unanswered_count: 0,
-                resume_time: now,
-                is_needed: true,
-            };
-            self.links.insert(epoch, link);
+        find_conflict: impl Fn(RelayId) -> Conflict,
+        avoided_ids: impl Iterator<Item = RelayId>,
+    ) -> Option<usize> {
+        let (now, directory) = (context.now, connections.view.directory());
+        let is_strict =
+            directory.get_roster(epoch).is_some_and(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER);
+        let find_conflict = |relay_id| if is_strict { find_conflict(relay_id) } else { Conflict::default() };
+        // A store of the part is a worse proxy than a relay that has failed once.
+        let rank_relay = |relay_id| {
+            let failure_time = self.avoided_until.get(&relay_id).copied().filter(|&time| now < time);
+            let (conflict, health) = (find_conflict(relay_id), (connections.is_avoided(now, relay_id), failure_time));
+            (connections.is_unreachable(relay_id), conflict.stores_part, health, conflict.has_related_role)
+        };
+        let has_better_relay = |conflict: Conflict| {
+            let link_rank = (false, conflict.stores_part, (false, None), conflict.has_related_role);
+            conflict != Conflict::default()
+                && directory.relays().any(|relay| relay.is_active(epoch) && rank_relay(relay.id) < link_rank)
+        };
+        let links = self.links.iter().enumerate().filter(|(_, link)| link.epoch == epoch);
+        let best = links.map(|(index, link)| (find_conflict(link.proxy_id), index)).min();
+        if let Some((_, index)) = best.filter(|&(conflict, _)| !has_better_relay(conflict)) {
+            self.links[index].is_needed = true;
+            return Some(index);
         }
-        let link = self.links.get_mut(&epoch)?;
-        link.is_needed = true;
-        (!self.is_paused && link.connections().is_admitted() && context.is_due(link.resume_time)).then_some(link)
+        if self.count_links(epoch) >= MAX_LINKS || !context.is_due(self.redial_time) {
+            return None;
+        }
+        let mut avoided_counts = BTreeMap::<RelayId, usize>::new();
+        avoided_ids.for_each(|relay_id| *avoided_counts.entry(relay_id).or_default() += 1);
+        let rank = |relay: &RelayInfo| Some((rank_relay(relay.id), avoided_counts.get(&relay.id).copied()));
+        let relay = draw_relay(directory, epoch, &mut context.rng, rank)?;
+        let (proxy_id, timeout) = (relay.id, compute_backoff(self.failure_count, CONNECT_TIMEOUTS));
+        let view = ViewTracker::new(directory.clone(), None);
+        let (connections, connection_id) = Connections::for_transfers(context, view, relay, timeout);
+        self.links.push(Link {
+            requests: Requests::new(connections),
+            connection_id,
+            epoch,
+            proxy_id,
+            is_strict,
+            open: BTreeMap::new(),
+            activity_time: now,
+            unanswered_count: 0,
+            resume_time: now,
+            is_needed: true,
+        });
+        Some(self.links.len() - 1)
     }
 
     pub fn list_proof_jobs(&mut self) -> impl Iterator<Item = &mut ProofJob> {
-        self.links.values_mut().flat_map(|link| link.requests.connections.list_proof_jobs())
+        self.links.iter_mut().flat_map(|link| link.requests.connections.list_proof_jobs())
     }
 
     /// Handles `event` if it concerns a link, and otherwise returns it.
@@ -241,7 +294,7 @@ impl Links {
         else {
             return Ok(Some(event));
         };
-        let Some(link) = self.links.values_mut().find(|link| link.connection_id == id) else { return Ok(Some(event)) };
+        let Some(link) = self.links.iter_mut().find(|link| link.connection_id == id) else { return Ok(Some(event)) };
         link.activity_time = context.now;
         match event {
             Event::Frame(id, frame) => link.requests.handle_frame(context, Some(roots), id, frame).map(|()| None),
@@ -252,7 +305,7 @@ impl Links {
     /// Returns the requests that have ended, and notes how long the shards occupy the phone's link.
     pub(super) fn start_pass(&mut self, context: &mut Context) -> Vec<ShardReply> {
         context.transfer_busy_period = BusyPeriod::default();
-        for link in self.links.values_mut() {
+        for link in &mut self.links {
             link.take_replies(context, &mut self.replies);
             link.requests.start_pass(context);
             context.transfer_busy_period = context.busy_period;
@@ -265,8 +318,9 @@ impl Links {
 
     /// Replaces the links that have failed, and closes those of past epochs. It runs after the pass's requests.
     pub(super) fn advance(&mut self, context: &mut Context, roots: &mut Roots) -> Result<()> {
-        for epoch in Vec::from_iter(self.links.keys().copied()) {
-            let link = self.links.get_mut(&epoch).expect("the loop removes only its own epoch");
+        let mut index = 0;
+        while let Some(epoch) = self.links.get(index).map(|link| link.epoch) {
+            let (is_full, link) = (self.count_links(epoch) >= MAX_LINKS, &mut self.links[index]);
             link.requests.connections.advance_admissions(context, roots, &self.secret)?;
             link.requests.connections.advance(context)?;
             link.take_replies(context, &mut self.replies);
@@ -277,10 +331,15 @@ impl Links {
                 self.avoided_until.insert(link.proxy_id, context.now + AVOIDANCE_PERIOD);
                 self.failure_count += 1;
                 self.redial_time = context.get_retry_time(self.failure_count, REDIAL_DELAYS);
-                self.close_link(context, epoch);
+                self.close_link(context, index);
                 context.wake_at(context.now);
-            } else if is_idle && context.is_network_time_due(epoch.end_time()) {
-                self.close_link(context, epoch);
+            } else if is_idle && (is_full || context.is_network_time_due(epoch.end_time())) {
+                self.close_link(context, index);
+                if is_full {
+                    context.wake_at(context.now);
+                }
+            } else {
+                index += 1;
             }
         }
         if !self.replies.is_empty() {
@@ -290,15 +349,15 @@ impl Links {
     }
 
     pub fn close_all(&mut self, context: &mut Context) {
-        while let Some((&epoch, _)) = self.links.first_key_value() {
-            self.close_link(context, epoch);
+        while !self.links.is_empty() {
+            self.close_link(context, 0);
         }
         (self.failure_count, self.redial_time) = (0, context.now);
         context.transfer_busy_period = BusyPeriod::default();
     }
 
-    fn close_link(&mut self, context: &mut Context, epoch: Epoch) {
-        let Some(mut link) = self.links.remove(&epoch) else { return };
+    fn close_link(&mut self, context: &mut Context, index: usize) {
+        let mut link = self.links.remove(index);
         link.requests.close_all(context);
         let interrupt =
             |request_id| ShardReply { request_id, outcome: ShardOutcome::Interrupted, latency: Duration::ZERO };

@@ -4,6 +4,7 @@
 
 mod downloads;
 mod fetch;
+mod last_proxy;
 mod links;
 mod open_part;
 mod pools;
@@ -12,6 +13,7 @@ mod uploads;
 use std::time::Duration;
 
 use self::downloads::Downloads;
+pub use self::last_proxy::{LastProxy, list_message_relays};
 pub use self::links::Links;
 pub use self::uploads::Uploads;
 use super::connections::Connections;
@@ -63,11 +65,8 @@ impl Transfers {
     ) -> Result<bool> {
         let Some(view) = connections.get_view() else { return Ok(false) };
         // The texts' view can be minutes old, and a link's is from this epoch.
-        let link = self.links.get_link(context.get_network_time().epoch());
-        let view = link
-            .and_then(|link| link.connections().get_view())
-            .filter(|other| other.is_ahead_of(&view))
-            .unwrap_or(view);
+        let link_views = self.links.list_links().filter_map(|link| link.connections().get_view());
+        let view = link_views.fold(view, |view, other| if other.is_ahead_of(&view) { other } else { view });
         let mut silence_starts = connections.list_proxies().filter_map(|proxy| proxy.get_silence_start());
         self.links.is_paused = has_unsent_text || silence_starts.any(|time| context.now >= time + MAX_PROBE_DELAY);
         let has_queued = self.uploads.advance(context, connections, &view, &mut self.links)?;

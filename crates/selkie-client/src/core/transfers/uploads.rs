@@ -3,7 +3,7 @@
 //! One chat's files go in order. Among chats, the file with the fewest missing parts goes first. Only the parts with a quorum
 //! of receipts are saved, so after a restart each other part takes another id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,15 +13,17 @@ use selkie_protocol::{
 };
 use selkie_rln::Nullifier;
 
-use super::links::{AVOIDANCE_PERIOD, Links, MAX_OPEN_BYTES, ShardReply};
+use super::last_proxy::{EXCLUSION_PERIODS, LastProxy, list_message_relays};
+use super::links::{AVOIDANCE_PERIOD, Conflict, Links, MAX_OPEN_BYTES, ShardReply};
 use super::open_part::OpenPart;
 use super::pools::draw_stores;
 use crate::attachment::coding::{count_part_bytes, encode_shards};
 use crate::attachment::source::read_part;
 use crate::core::connections::Connections;
 use crate::core::context::Context;
+use crate::destination::Destination;
 use crate::store::PendingUpload;
-use crate::{Error, Invite, NetworkView, Result};
+use crate::{Error, NetworkView, Result};
 
 /// The most parts that wait for their certificate or for the uplink. Each takes 1 MB.
 const MAX_QUEUED_PARTS: usize = 4;
@@ -41,8 +43,15 @@ pub struct Uploads {
     resume_time: Timestamp,
     /// In bytes per second.
     uplink_rate: Option<usize>,
-    /// The transfer proxy of the current epoch, while a part may take an id.
+    /// The current epoch and the transfer proxy of the next part, while that may take an id.
     proxy: Option<(Epoch, RelayId)>,
+    /// The destination of each file's message, by its sequence number.
+    destinations: BTreeMap<i64, Destination>,
+    /// The results of [`list_message_relays`], by sequence number and epoch.
+    message_relays: BTreeMap<(i64, Epoch), BTreeSet<RelayId>>,
+    last_proxies: Vec<LastProxy>,
+    /// The destinations of the files whose last part has just started.
+    announcements: Vec<Destination>,
 }
 
 impl Uploads {
@@ -56,11 +65,30 @@ impl Uploads {
                 .map_or_else(|| context.store.load_pending_upload(sequence), |file| Ok(Some(file)))?;
             self.files.extend(file);
         }
+        (self.destinations, self.message_relays) = Default::default();
+        for file in &self.files {
+            let destination = context.store.find_destination(&file.chat)?;
+            self.destinations.extend(destination.map(|destination| (file.sequence, destination)));
+        }
         Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
         self.files.is_empty() && self.parts.is_empty()
+    }
+
+    pub fn list_last_proxies(&self) -> &[LastProxy] {
+        &self.last_proxies
+    }
+
+    /// Returns the transfer proxy of the part that [`Self::start_part`] would start.
+    pub fn get_next_proxy(&self) -> Option<RelayId> {
+        self.proxy.map(|(_, proxy_id)| proxy_id)
+    }
+
+    /// Returns the destinations for which the sender is to prepare an id, because a file's message will soon need it.
+    pub fn take_announcements(&mut self) -> Vec<Destination> {
+        std::mem::take(&mut self.announcements)
     }
 
     /// Returns how many parts could take an id of `epoch` now.
@@ -81,17 +109,13 @@ impl Uploads {
         roster: &Roster,
         (epoch, nullifier): (Epoch, Nullifier),
     ) -> Result<Option<Part>> {
-        let unfinished = self.files.iter().filter(|file| self.list_unstarted(file).next().is_some());
-        let heads = unfinished.clone().filter(|file| {
-            unfinished.clone().find(|other| other.chat == file.chat).is_some_and(|head| head.sequence == file.sequence)
-        });
-        let Some(file) = heads.min_by_key(|file| self.list_unstarted(file).count()) else { return Ok(None) };
+        let Some((file, proxy_id)) = self.find_next_file().zip(self.get_next_proxy()) else { return Ok(None) };
         let (sequence, unstarted) = (file.sequence, Vec::from_iter(self.list_unstarted(file)));
         let open = self.parts.iter().filter(|part| part.upload_sequence == sequence).map(|part| &part.location);
-        let (now, proxy_id) = (context.now, self.proxy.map(|(_, proxy_id)| proxy_id));
+        let now = context.now;
         let rank = |relay_id| {
             let has_failed = self.avoided_until.get(&relay_id).is_some_and(|&time| now < time);
-            (connections.is_unreachable(relay_id), Some(relay_id) == proxy_id, has_failed)
+            (connections.is_unreachable(relay_id), relay_id == proxy_id, has_failed)
         };
         let others = file.locations.iter().flatten().chain(open);
         let store_ids = draw_stores(roster, (epoch, unstarted.len() - 1), others, &mut context.rng, rank);
@@ -115,7 +139,31 @@ impl Uploads {
         };
         let shards = encode_shards(layout, file.key.encrypt_part(part_index, (epoch, &nullifier), &content));
         let built = Part::build(epoch, layout, &store_ids, shards);
+        if unstarted.len() == 1 {
+            self.record_proxy(sequence, epoch, proxy_id);
+            self.announcements.extend(self.destinations.get(&sequence).cloned());
+            // The next file can need another proxy.
+            self.proxy = None;
+            context.wake_at(now);
+        }
         Ok(Some(self.parts.push_mut(OpenPart::new((sequence, part_index), nullifier, built, &store_ids)).part))
+    }
+
+    fn find_next_file(&self) -> Option<&PendingUpload> {
+        let unfinished = self.files.iter().filter(|file| self.list_unstarted(file).next().is_some());
+        let heads = unfinished.clone().filter(|file| {
+            unfinished.clone().find(|other| other.chat == file.chat).is_some_and(|head| head.sequence == file.sequence)
+        });
+        heads.min_by_key(|file| self.list_unstarted(file).count())
+    }
+
+    /// Notes that `relay_id` carries the latest shard of the file `sequence`.
+    fn record_proxy(&mut self, sequence: i64, epoch: Epoch, relay_id: RelayId) {
+        let file = self.files.iter().find(|file| file.sequence == sequence);
+        if let Some((&PendingUpload { uid, .. }, destination)) = file.zip(self.destinations.get(&sequence).cloned()) {
+            self.last_proxies.retain(|proxy| proxy.uid != uid);
+            self.last_proxies.push(LastProxy { uid, destination, relay_id, epoch, end_time: None });
+        }
     }
 
     pub fn has_part(&self, name: PartName) -> bool {
@@ -127,15 +175,11 @@ impl Uploads {
         self.parts.retain(|part| part.part.name != name);
     }
 
-    /// Lets the shards of the part `name` leave. Returns the file's chat if its message is to follow this part.
-    pub fn record_certificate(&mut self, name: PartName, certificate: wire::Certificate) -> Option<&Invite> {
-        let part = self.parts.iter_mut().find(|part| part.part.name == name)?;
-        part.certificate = Some(certificate);
-        let sequence = part.upload_sequence;
-        let file = self.files.iter().find(|file| file.sequence == sequence)?;
-        let is_last = self.list_unstarted(file).next().is_none()
-            && self.parts.iter().all(|part| part.upload_sequence != sequence || part.certificate.is_some());
-        is_last.then_some(&file.chat)
+    /// Lets the shards of the part `name` leave.
+    pub fn record_certificate(&mut self, name: PartName, certificate: wire::Certificate) {
+        if let Some(part) = self.parts.iter_mut().find(|part| part.part.name == name) {
+            part.certificate = Some(certificate);
+        }
     }
 
     /// Handles `reply` if it concerns an upload, and otherwise returns it.
@@ -174,37 +218,75 @@ impl Uploads {
         view: &NetworkView,
         links: &mut Links,
     ) -> Result<bool> {
-        let mut epochs = Vec::from_iter(self.parts.iter().map(|part| part.part.epoch));
-        epochs.dedup();
-        for epoch in epochs {
-            self.send_shards(context, connections, links, epoch);
-        }
+        self.send_shards(context, connections, links);
         self.remove_ended_parts(context)?;
         let has_queued = self.finish_files(context, view)?;
 
         let epoch = context.get_network_time().epoch();
-        let has_unstarted = self.files.iter().any(|file| self.list_unstarted(file).next().is_some());
-        let needs_id = has_unstarted && context.is_due(self.resume_time);
-        if needs_id {
-            links.require_link(context, connections, epoch, self.list_stores(epoch));
+        self.message_relays.retain(|(_, other), _| *other >= epoch.previous());
+        let sequence = self.find_next_file().map(|file| file.sequence).filter(|_| context.is_due(self.resume_time));
+        let link_index = sequence.and_then(|sequence| {
             context.is_network_time_due(epoch.end_time());
-        }
-        self.proxy = links.get_link(epoch).filter(|_| needs_id).map(|link| (epoch, link.proxy_id));
+            self.require_link(context, connections, links, (sequence, epoch), &[])
+        });
+        self.proxy = link_index.map(|index| (epoch, links[index].proxy_id));
         Ok(has_queued)
     }
 
-    fn send_shards(&mut self, context: &mut Context, connections: &Connections, links: &mut Links, epoch: Epoch) {
-        let has_earlier_upload = links.get_link(epoch.previous()).is_some_and(|link| link.connections().is_uploading());
-        let Some(link) = links.require_link(context, connections, epoch, self.list_stores(epoch)) else { return };
-        self.uplink_rate = link.connections().estimate_uplink_rate().or(self.uplink_rate);
-        while !has_earlier_upload
-            && link.has_room(RequestKind::ShardWrite, MAX_OPEN_BYTES)
-            && link.connections().has_shard_window(context)
-        {
-            let parts = self.parts.iter_mut().filter(|part| part.part.epoch == epoch);
-            let due = parts.filter_map(|part| Some((part.find_due_shard(context)?, part)));
-            let Some(((_, index), part)) = due.min_by_key(|((rank, _), _)| *rank) else { return };
-            part.send_shard(context, connections.view.directory(), link, index);
+    /// Returns the index of the link for a part of the file `sequence` in `epoch`, which has `store_ids`.
+    fn require_link(
+        &mut self,
+        context: &mut Context,
+        connections: &Connections,
+        links: &mut Links,
+        (sequence, epoch): (i64, Epoch),
+        store_ids: &[RelayId],
+    ) -> Option<usize> {
+        let (directory, destination) = (connections.view.directory(), self.destinations.get(&sequence));
+        let message_relays = self.message_relays.entry((sequence, epoch)).or_insert_with(|| {
+            destination.map(|destination| list_message_relays(directory, epoch, destination)).unwrap_or_default()
+        });
+        let find_conflict =
+            |id| Conflict { stores_part: store_ids.contains(&id), has_related_role: message_relays.contains(&id) };
+        let open = self.parts.iter().filter(|part| part.part.epoch == epoch);
+        links.require_link(
+            context,
+            connections,
+            epoch,
+            find_conflict,
+            open.flat_map(|part| part.location.list_stores()),
+        )
+    }
+
+    fn send_shards(&mut self, context: &mut Context, connections: &Connections, links: &mut Links) {
+        // The index of each part whose link is ready, and that of the link.
+        let mut routes = Vec::new();
+        for index in 0..self.parts.len() {
+            let OpenPart { upload_sequence, part, ref location, .. } = self.parts[index];
+            let store_ids = Vec::from_iter(location.list_stores());
+            let link_index = self.require_link(context, connections, links, (upload_sequence, part.epoch), &store_ids);
+            routes.extend(
+                link_index.filter(|&index| links.is_ready(context, index)).map(|link_index| (index, link_index)),
+            );
+        }
+        while links.has_room(RequestKind::ShardWrite, MAX_OPEN_BYTES) {
+            let due = routes.iter().filter_map(|&(index, link_index)| {
+                let ((is_spare, failure_count), shard_index) = self.parts[index].find_due_shard(context)?;
+                Some(((is_spare, self.parts[index].part.epoch, failure_count), index, link_index, shard_index))
+            });
+            let Some(((is_spare, epoch, _), index, link_index, shard_index)) = due.min() else { return };
+            // Each link has a window of its own, so they take turns on the uplink.
+            let is_other_uploading = (links.list_links().enumerate())
+                .any(|(other_index, other)| other_index != link_index && other.connections().is_uploading());
+            let link = &mut links[link_index];
+            self.uplink_rate = link.connections().estimate_uplink_rate().or(self.uplink_rate);
+            if is_other_uploading || !link.connections().has_shard_window(context) {
+                return;
+            }
+            self.parts[index].send_shard(context, connections.view.directory(), link, shard_index);
+            if !is_spare {
+                self.record_proxy(self.parts[index].upload_sequence, epoch, link.proxy_id);
+            }
         }
     }
 
@@ -256,9 +338,16 @@ impl Uploads {
             match is_finished.then(finish_upload) {
                 // The outbox is full, and each message that leaves it causes a pass.
                 None | Some(Err(Error::LimitReached { .. })) => index += 1,
-                Some(result) => result.map(|()| drop(self.files.remove(index)))?,
+                Some(result) => {
+                    let uid = result.map(|()| self.files.remove(index).uid)?;
+                    for proxy in self.last_proxies.iter_mut().filter(|proxy| proxy.uid == uid) {
+                        proxy.end_time = Some(context.now + context.draw_duration(EXCLUSION_PERIODS));
+                    }
+                }
             }
         }
+        let is_pending = |uid| self.files.iter().any(|file| file.uid == uid);
+        self.last_proxies.retain(|proxy| proxy.end_time.map_or(is_pending(proxy.uid), |time| context.now < time));
         context.revision += (file_count - self.files.len()) as u64;
         Ok(self.files.len() < file_count)
     }
@@ -269,9 +358,5 @@ impl Uploads {
             file.locations[index].is_none()
                 && self.parts.iter().all(|part| (part.upload_sequence, part.part_index) != (file.sequence, index))
         })
-    }
-
-    fn list_stores(&self, epoch: Epoch) -> impl Iterator<Item = RelayId> {
-        self.parts.iter().filter(move |part| part.part.epoch == epoch).flat_map(|part| part.location.list_stores())
     }
 }

@@ -51,6 +51,15 @@ fn proxy_among_the_stores_and_store_of_two_epochs_are_found() {
 }
 
 #[test]
+fn reader_whose_proxy_is_among_the_stores_is_found() {
+    let mut model = plant_leak(|_| ());
+    for (proxy, finding_count) in [(10, 0), (9, 1)] {
+        model.record_request(proxy, 0, RequestKind::ShardRead, &create_part(0).create_read());
+        assert_eq!(list_findings(&model, [0, 10]).len(), finding_count);
+    }
+}
+
+#[test]
 fn shard_that_is_retried_with_the_same_ciphertext_is_found() {
     let mut model = plant_leak(|_| ());
     (0..2).for_each(|index| record_write(&mut model, &create_part(index), 5, &[7; 64]));
