@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use selkie_protocol::wire::{self, client_frame, proxy_frame, reply};
 use selkie_protocol::{
-    DELAY_NOTICE_VALIDITY, Rejection, RejectionCode, RelayId, RelayInfo, ReplyOpener, RequestKind, Ticket, Timestamp,
-    seal_request,
+    DELAY_NOTICE_VALIDITY, MAX_PART_BYTES, Rejection, RejectionCode, RelayId, RelayInfo, ReplyOpener, RequestKind,
+    Ticket, Timestamp, seal_request,
 };
 
 use super::connections::{Connections, MIN_UPLOAD_BYTES, Proxy};
@@ -20,6 +20,9 @@ use crate::draw::{draw_relay, draw_skipped_relays};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::timing::MAX_TIMEOUT_EXTENSION;
 use crate::view::list_spare_relays;
+
+/// In a small roster, a shard is as long as its part.
+const MAX_SHARD_REPLY_BYTES: usize = 2 * MAX_PART_BYTES;
 
 /// The top layer of the phone's network stack. It rests on [`Connections`], which rest on a [`ViewTracker`].
 pub struct Requests {
@@ -36,6 +39,8 @@ struct OpenRequest {
     second_hop: Option<RelayId>,
     kind: RequestKind,
     opener: ReplyOpener,
+    /// The pieces of a shard's reply that have arrived.
+    pieces: Vec<u8>,
     /// When the proxy first reported the request as delayed.
     first_delay_time: Option<Timestamp>,
 }
@@ -228,6 +233,7 @@ impl Requests {
                         second_hop,
                         kind,
                         opener,
+                        pieces: Vec::new(),
                         first_delay_time: None,
                     },
                 );
@@ -308,6 +314,15 @@ impl Requests {
         let is_delayed_upload = kind == RequestKind::Publish && request.first_delay_time.is_some();
         let is_sealed = matches!(body, proxy_frame::Body::Reply(_));
         let (opened, has_ended) = match body {
+            proxy_frame::Body::Reply(piece)
+                if kind == RequestKind::ShardRead && request.pieces.len() < MAX_SHARD_REPLY_BYTES =>
+            {
+                request.pieces.extend_from_slice(&piece.ciphertext);
+                if !piece.is_last {
+                    return;
+                }
+                (request.opener.open_reply(&std::mem::take(&mut request.pieces)).map_err(make_retryable), true)
+            }
             proxy_frame::Body::Reply(sealed) => {
                 (request.opener.open_reply(&sealed.ciphertext).map_err(make_retryable), sealed.is_last)
             }

@@ -11,7 +11,7 @@ use crate::{ClientAction, ConnectionId};
 impl Relay {
     pub(super) fn handle_bulk_fragment(&mut self, peer: RelayId, fragment: &wire::Fragment) -> Result<(), Rejection> {
         self.context.send(peer, Body::BulkAcknowledgement(fragment.sequence));
-        if let Some(body) = self.context.bulk.handle_fragment(peer, fragment)? {
+        if let Some(body) = self.context.bulk.handle_fragment(self.context.uptime, peer, fragment)? {
             self.handle_frame(peer, body);
         }
         Ok(())
@@ -29,6 +29,7 @@ impl Relay {
         for output in outputs {
             match output {
                 Output::Fragment(peer, fragment) => context.send(peer, Body::BulkFragment(fragment)),
+                Output::Read(target, open) => context.send(target, Body::StreamOpen(open)),
                 Output::Reply(connection, request_id, reply) => {
                     let frame = wire::ProxyFrame { request_id, body: Some(proxy_frame::Body::Reply(reply)) };
                     context.act_on_client(ClientAction::Send(ConnectionId(connection), frame));

@@ -1,15 +1,16 @@
 //! Sends shards with the bandwidth that all other frames leave.
 //!
 //! While shards wait, every frame of the relay draws on one budget of 80% of its bandwidth, and only shards wait for that.
-//! Between relays they travel in short fragments, so that no text queues behind a whole shard. Destinations take turns.
+//! They travel in short fragments, so that no text queues behind a whole shard. Destinations take turns.
 //! `journal/shards.md` has the measurements.
 
 mod link;
+mod reads;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,14 +21,20 @@ use selkie_protocol::{Directory, Rate, Reassembler, Rejection, RejectionCode, Re
 use selkie_transport::FrameLimits;
 
 use self::link::Link;
+use self::reads::Reads;
 use super::load_reporter::OwnLimits;
 
 /// The share of its bandwidth up to which a relay sends shards.
 const MAX_UTILIZATION: f64 = 0.8;
 /// The share of a peer's bandwidth at which it gets shards. The five stores of one read send at the same time.
 const MAX_PEER_UTILIZATION: f64 = 0.125;
-/// Shards run ahead of a rate by this much. It is two ticks of the timers.
-const BURST_DURATION: Duration = Duration::from_millis(20);
+/// The share of its bandwidth up to which a proxy asks for shards. Their replies arrive at uneven times.
+const MAX_INBOUND_UTILIZATION: f64 = 0.6;
+/// A piece of a reply to a phone takes this long at the relay's rate, within [`PIECE_BYTES`].
+const PIECE_DURATION: Duration = Duration::from_millis(4);
+const PIECE_BYTES: RangeInclusive<usize> = 4 << 10..=16 << 10;
+/// Shards run ahead of a rate by this much. It is one tick of the timers.
+const BURST_DURATION: Duration = Duration::from_millis(10);
 /// After other frames have exceeded the budget, shards resume within this long.
 const MAX_DEBT_DURATION: Duration = Duration::from_secs(2);
 /// Of all queues together. A destination can have as much as remains free.
@@ -51,7 +58,8 @@ pub(crate) enum Destination {
 /// What may leave now.
 pub(crate) enum Output {
     Fragment(RelayId, wire::Fragment),
-    /// The number of a connection, the phone's request id, and the reply.
+    Read(RelayId, wire::StreamOpen),
+    /// The number of a connection, the phone's request id, and a piece of the reply.
     Reply(u64, u64, wire::SealedReply),
 }
 
@@ -86,6 +94,7 @@ pub(crate) struct Bulk {
     is_metering: bool,
     lacks_spare_bytes: bool,
     reassembler: Reassembler<RelayId>,
+    reads: Reads,
 }
 
 fn create_bucket(bytes_per_second: f64) -> TokenBucket {
@@ -112,6 +121,7 @@ impl Bulk {
             is_metering: false,
             lacks_spare_bytes: false,
             reassembler: Reassembler::new(FrameLimits::PEER.max_inbound_frame_bytes),
+            reads: Reads::new(),
         };
         bulk.handle_timeout(Duration::ZERO, &directory, OwnLimits::default());
         bulk
@@ -124,6 +134,7 @@ impl Bulk {
         let bytes_per_second = MAX_UTILIZATION * self.get_bandwidth(self.own_id).min(configured);
         if std::mem::replace(&mut self.bytes_per_second, bytes_per_second) != bytes_per_second {
             self.budget = create_bucket(bytes_per_second);
+            self.reads.set_rate(bytes_per_second * MAX_INBOUND_UTILIZATION / MAX_UTILIZATION);
         }
         for destination in Vec::from_iter(self.queues.keys().copied()) {
             self.retain_frames(destination, |frame| uptime < frame.queue_time + MAX_QUEUE_DELAY);
@@ -164,8 +175,19 @@ impl Bulk {
 
     /// Queues the last reply to a phone's request. The caller has made [`Self::check_room`].
     pub fn queue_reply(&mut self, uptime: Duration, connection: u64, request_id: u64, ciphertext: &[u8]) {
+        self.reads.record_reply(ciphertext.len());
         // The copy lets go of the target's frame, which can be padded.
         self.push_frame(Destination::Phone(connection), request_id, Bytes::copy_from_slice(ciphertext), uptime);
+    }
+
+    /// Queues a phone's read of a shard until the downlink has room for the reply.
+    pub fn queue_read(&mut self, connection: u64, target: RelayId, open: wire::StreamOpen) {
+        self.reads.push_read(connection, target, open);
+    }
+
+    /// Notes `byte_count` bytes of a phone's upload, for which reads wait.
+    pub fn record_upload(&mut self, uptime: Duration, byte_count: usize) {
+        self.reads.record_arrival(uptime, byte_count);
     }
 
     fn push_frame(&mut self, destination: Destination, id: u64, data: Bytes, queue_time: Duration) {
@@ -188,6 +210,9 @@ impl Bulk {
     /// Drops the frames with `id`, even one of which fragments have left.
     pub fn cancel_frames(&mut self, destination: Destination, id: u64) {
         self.retain_frames(destination, |frame| frame.id != id);
+        if let Destination::Peer(peer) = destination {
+            self.reads.cancel_read(peer, id);
+        }
     }
 
     /// Forgets a link or a connection that is gone.
@@ -209,7 +234,9 @@ impl Bulk {
     /// Takes what the budget and the links allow now. Also returns the delay after which more may follow without an event.
     pub fn take_outputs(&mut self, uptime: Duration) -> (Vec<Output>, Option<Duration>) {
         self.is_metering = !self.queues.is_empty() || (self.is_metering && !self.budget.is_full(uptime));
-        let (mut outputs, mut balance) = (Vec::new(), self.budget.get_balance(uptime));
+        let reads = std::iter::from_fn(|| self.reads.take_read(uptime));
+        let mut outputs = Vec::from_iter(reads.map(|(target, open)| Output::Read(target, open)));
+        let mut balance = self.budget.get_balance(uptime);
         while balance >= 0.0
             && let Some(destination) = self.find_next_destination(uptime)
         {
@@ -222,7 +249,8 @@ impl Bulk {
             Destination::Phone(_) => Some(Duration::ZERO),
         };
         let budget_delay = Duration::from_secs_f64((-balance).max(0.0) / self.bytes_per_second);
-        (outputs, self.queues.keys().filter_map(get_delay).min().map(|delay| delay.max(budget_delay)))
+        let delay = self.queues.keys().filter_map(get_delay).min().map(|delay| delay.max(budget_delay));
+        (outputs, delay.into_iter().chain(self.reads.get_delay(uptime)).min())
     }
 
     fn find_next_destination(&self, uptime: Duration) -> Option<Destination> {
@@ -249,11 +277,13 @@ impl Bulk {
                 Output::Fragment(peer, wire::Fragment { sequence, data, is_first, is_last })
             }
             Destination::Phone(connection) => {
-                let ciphertext = std::mem::take(&mut frame.data);
+                let piece_bytes = (self.bytes_per_second * PIECE_DURATION.as_secs_f64()) as usize;
+                let piece_bytes = piece_bytes.clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
+                let ciphertext = frame.data.split_to(previous_bytes.min(piece_bytes));
                 Output::Reply(
                     connection,
                     frame.id,
-                    wire::SealedReply { ciphertext, is_last: true, is_deferrable: false },
+                    wire::SealedReply { ciphertext, is_last: frame.data.is_empty(), is_deferrable: false },
                 )
             }
         };
@@ -282,9 +312,18 @@ impl Bulk {
     }
 
     /// Returns the frame that `fragment` completes, if any.
-    pub fn handle_fragment(&mut self, peer: RelayId, fragment: &wire::Fragment) -> Result<Option<Body>, Rejection> {
+    pub fn handle_fragment(
+        &mut self,
+        uptime: Duration,
+        peer: RelayId,
+        fragment: &wire::Fragment,
+    ) -> Result<Option<Body>, Rejection> {
         match self.reassembler.add_fragment(peer, fragment)?.and_then(|frame| frame.body) {
-            body @ (None | Some(Body::StreamOpen(_) | Body::StreamReply(_))) => Ok(body),
+            Some(Body::StreamOpen(open)) => {
+                self.reads.record_arrival(uptime, open.sealed.len());
+                Ok(Some(Body::StreamOpen(open)))
+            }
+            body @ (None | Some(Body::StreamReply(_))) => Ok(body),
             Some(_) => Err(Rejection::malformed("bulk fragments carry a frame that belongs to no stream")),
         }
     }

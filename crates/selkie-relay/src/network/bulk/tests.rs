@@ -87,10 +87,51 @@ fn frame_after_a_cancelled_one_arrives_whole_and_only_streams_are_carried() {
     for uptime in (0..20).map(|index| index * TICK) {
         for output in sender.take_outputs(uptime).0 {
             let Output::Fragment(_, fragment) = output else { panic!("no reply was queued") };
-            results.extend(receiver.handle_fragment(peer, &fragment).map_err(|it| it.code).transpose());
+            results.extend(receiver.handle_fragment(uptime, peer, &fragment).map_err(|it| it.code).transpose());
             sender.handle_acknowledgement(uptime, peer, fragment.sequence, ROUND_TRIP);
         }
         sender.cancel_frames(Destination::Peer(peer), 0);
     }
     assert!(results == [Ok(create_frame(1, SHARD_BYTES)), Err(RejectionCode::Malformed)]);
+}
+
+/// Two connections keep reads queued for 10 s, beside uploads that take `upload_share` of the bandwidth. Returns the share that
+/// each one's replies take.
+fn run_reads(upload_share: f64) -> [f64; 2] {
+    let ((mut bulk, peers), mut shares) = (create_bulk(), [0.0; 2]);
+    (0..20).for_each(|_| bulk.reads.record_reply(SHARD_BYTES));
+    for stream_id in 0..2000 {
+        bulk.queue_read(stream_id / 1500, peers[0], wire::StreamOpen { stream_id, ..Default::default() });
+    }
+    bulk.cancel_frames(Destination::Peer(peers[0]), 1);
+    for uptime in (0..1000).map(|index| index * TICK) {
+        bulk.record_upload(uptime, (upload_share * DECLARED_BYTES_PER_SECOND * TICK.as_secs_f64()) as usize);
+        for output in bulk.take_outputs(uptime).0 {
+            let Output::Read(_, wire::StreamOpen { stream_id, .. }) = output else { panic!("only reads were queued") };
+            assert_ne!(stream_id, 1);
+            shares[stream_id as usize / 1500] += SHARD_BYTES as f64 / (10.0 * DECLARED_BYTES_PER_SECOND);
+        }
+    }
+    shares
+}
+
+#[test]
+fn reads_share_what_uploads_leave_of_60_percent() {
+    for (upload_share, expected_share) in [(0.0, 0.3), (0.4, 0.1), (0.7, 0.0)] {
+        let shares = run_reads(upload_share);
+        assert!(shares.iter().all(|share| (share - expected_share).abs() < 0.01), "{shares:?} beside {upload_share}");
+    }
+}
+
+#[test]
+fn reply_to_a_phone_leaves_in_pieces() {
+    let ((mut bulk, _), mut pieces) = (create_bulk(), Vec::new());
+    let ciphertext = Vec::from_iter((0..SHARD_BYTES).map(|index| (index % 251) as u8));
+    bulk.queue_reply(Duration::ZERO, 1, 2, &ciphertext);
+    for output in (0..3).flat_map(|index| bulk.take_outputs(index * TICK).0) {
+        let Output::Reply(1, 2, piece) = output else { panic!("only a reply was queued") };
+        pieces.push(piece);
+    }
+    assert_eq!(Vec::from_iter(pieces.iter().map(|piece| piece.is_last)), [&[false; 6][..], &[true]].concat());
+    assert!(pieces.iter().flat_map(|piece| &piece.ciphertext).eq(&ciphertext));
 }

@@ -118,16 +118,13 @@ impl Proxy {
     ) -> Result<(), Rejection> {
         let (kind, release_time) = (forward.kind(), Timestamp(forward.release_time_ms));
         if kind == RequestKind::ShardWrite {
+            context.bulk.record_upload(context.uptime, forward.sealed.len());
             forward.sealed = self.shard_pieces.finish_shard(id, &forward.sealed);
             check_shard_length(forward.sealed.len())?;
         }
         self.check_open_requests(id, kind)?;
-        if kind == RequestKind::ShardWrite
-            && let Some(proxy) = chain.get_directory().get_relay(context.id)
-            && let Some(rate) =
-                self.uploaders.record_shard(context.uptime, id, proxy, context.bulk.is_congested(context.uptime))
-        {
-            self.send_frame(context, id, 0, proxy_frame::Body::UploadRate(rate));
+        if kind == RequestKind::ShardWrite {
+            self.update_upload_rate(context, chain, id);
         }
         let is_held = kind == RequestKind::Subscribe && release_time > context.now;
         let path = get_path(context, &forward);
@@ -342,6 +339,16 @@ impl Proxy {
         Ok(())
     }
 
+    /// Counts the connection `id` as uploading, and tells it of a change of its rate.
+    pub(super) fn update_upload_rate(&mut self, context: &mut Context, chain: &Chain, id: ConnectionId) {
+        if let Some(proxy) = chain.get_directory().get_relay(context.id)
+            && let Some(rate) =
+                self.uploaders.record_shard(context.uptime, id, proxy, context.bulk.is_congested(context.uptime))
+        {
+            self.send_frame(context, id, 0, proxy_frame::Body::UploadRate(rate));
+        }
+    }
+
     fn open_stream(&mut self, context: &mut Context, id: ConnectionId, request_id: u64, forward: wire::Forward) {
         let (path @ [target, _], kind, stream_id) =
             (get_path(context, &forward), forward.kind(), context.rng.next_u64());
@@ -380,9 +387,12 @@ impl Proxy {
             is_retry,
             next_relay_id: (path[0] != path[1]).then_some(forward.relay_id),
         };
-        match peer_frame::Body::StreamOpen(open) {
-            body if kind == RequestKind::ShardWrite => context.send_shard(target, stream_id, body),
-            body => context.send_payload(target, Subject::Stream(stream_id), body),
+        match kind {
+            RequestKind::ShardWrite => context.send_shard(target, stream_id, peer_frame::Body::StreamOpen(open)),
+            RequestKind::ShardRead if open.sealed.len() < MIN_LARGE_BYTES => {
+                context.bulk.queue_read(id.0, target, open)
+            }
+            _ => context.send_payload(target, Subject::Stream(stream_id), peer_frame::Body::StreamOpen(open)),
         }
     }
 

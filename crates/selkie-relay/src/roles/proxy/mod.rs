@@ -155,6 +155,10 @@ impl Proxy {
             }
             Some(client_frame::Body::ShardPiece(piece)) if connection.member.is_some() => {
                 connection.send_frame(context, 0, proxy_frame::Body::Keepalive(wire::Keepalive {}));
+                context.bulk.record_upload(context.uptime, piece.len());
+                if !self.shard_pieces.has_piece(id) {
+                    self.update_upload_rate(context, chain, id);
+                }
                 let closed_ids = self.shard_pieces.add_piece(id, &piece);
                 return closed_ids.into_iter().for_each(|id| self.close_connection(context, id));
             }

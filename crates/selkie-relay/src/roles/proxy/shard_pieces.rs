@@ -40,6 +40,10 @@ impl ShardPieces {
         std::iter::from_fn(evict_oldest).collect()
     }
 
+    pub fn has_piece(&self, id: ConnectionId) -> bool {
+        self.shards.contains_key(&id)
+    }
+
     pub fn take_pieces(&mut self, id: ConnectionId) -> Vec<u8> {
         let (_, shard) = self.shards.remove(&id).unwrap_or_default();
         self.total_bytes -= shard.capacity();
