@@ -44,6 +44,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [The speed of a repair, and a lost provider](repair-speed.md)
 - [The work that a lost provider causes](recovery-work.md)
 - [The shards of attachments](shards.md)
+- [Which relays carry shards](transfer-proxies.md)
 
 ## The registry
 

@@ -79,8 +79,6 @@ Sixty seeds of `file_arrives_intact_through_random_faults` delivered every file 
 ## Mistakes
 
 - A download judged expiry by the checkpoint of the texts' connections, which an idle phone does not refresh for minutes. With silent stores it stayed pending.
-- The transfer proxy is drawn without regard to the chat, and this is still open. Among 20 relays, 7 are stores of the file's message, which follows the last receipt at once.
-  Commit d38d33ff avoids them. It was reverted because the texts' p99 at 20 Mbit/s and four times the files went from 619 to 629 ms in the one seed of the test, whose limit is 623.
-  Keeping an open link instead of replacing it gave 626. No other seed was measured, so this may be chance.
+- The transfer proxy was drawn without regard to the chat, and a reader's to all parts but the first. [Both leaked](transfer-proxies.md).
 - A file for an invited contact was uploaded at once, and could expire while its message waited for the acceptance.
 - A wrongly encoded file counted as a local failure, which leaves its message unread. Any sender could have stopped `listen --download-dir` for good.

@@ -64,4 +64,4 @@ No relay knows all stores of a part, so `--check` assumes that any three relays 
 Its first run reported one `Shard.path` in two epochs for eleven members. The value was the zeros that pad every tree of ten leaves, so the audit skips those.
 
 The check that no proxy is a store of its part failed for readers among 30 relays. A phone keeps one proxy for an epoch, and only does not ask that one for its shard. A new proxy for
-each such part would cost a connection and a proof for every second part among 20 relays, where 3 MB already take 14.8 of their 15 s. The check now covers senders, and the docs name the leak.
+each such part would cost a connection and a proof for every second part among 20 relays, where 3 MB already take 14.8 of their 15 s. The check was narrowed to senders. That estimate was wrong, and [it covers readers again](transfer-proxies.md#readers).

@@ -30,6 +30,9 @@ Phones of 0.2.0 draw fanouts from all relays. `known_issue_second_hop_can_be_a_f
 **The proxy** is not covered, because it outlasts the epochs. Preferring one among the epoch's second hops left 7 of about 60 messages with a proxy that was
 a fanout or witness, as before. It also raised the messages that a coordinator gets from their own proxy from 38 to 61 of 320.
 
+Both cases were reconsidered on paper with [the transfer proxies](../transfer-proxies.md), and left. Among 20 relays a message has two or three relays outside its groups in an epoch's half,
+so a phone would have to hold most of the roster as proxies, or dial for most messages. And once a half has no working relay, the only way to keep the roles apart is to send nothing.
+
 **Tests.** `second_hop_is_no_fanout_of_its_message` was an expected failure before. It did not run on real processes, which would need a modified relay.
 `known_issue_proxy_can_be_a_fanout_of_its_message` shows the rest.
 

@@ -53,13 +53,18 @@ fn shards_reach_a_phone_at_80_percent_of_the_bandwidth() {
     let (transfer, mut outputs) = (connect_transfer(&mut harness), Vec::new());
     for _ in 0..MAX_OPEN_SHARD_REQUESTS {
         outputs.extend(harness.forward_request(transfer, RequestKind::ShardRead));
+    }
+    assert_eq!(harness.opened_streams.len(), 2, "further reads wait for the downlink");
+    harness.run_for(Duration::from_millis(300));
+    for _ in 0..MAX_OPEN_SHARD_REQUESTS {
         let reply = wire::SealedReply { ciphertext: vec![0; SHARD_BYTES].into(), is_last: true, is_deferrable: false };
         harness.answer_stream(harness.get_target(), stream_reply::Body::Reply(reply));
+        harness.opened_streams.pop();
     }
     let counts = [0, 100, 300].map(|duration_ms| {
         harness.run_for(Duration::from_millis(duration_ms));
         outputs.extend(harness.take_outputs(transfer));
-        outputs.iter().filter(|output| matches!(output, Reply(_))).count()
+        outputs.iter().filter(|output| matches!(output, Reply(_))).count() / SHARD_BYTES.div_ceil(16 << 10)
     });
-    assert_eq!(counts, [2, 11, MAX_OPEN_SHARD_REQUESTS]);
+    assert_eq!(counts, [0, 9, MAX_OPEN_SHARD_REQUESTS]);
 }
