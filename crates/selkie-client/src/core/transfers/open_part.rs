@@ -19,6 +19,8 @@ const WRITE_TIMEOUTS: Range<Duration> = Duration::from_secs(4)..Duration::from_s
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(32);
 /// After this many failures a shard no longer counts toward the quorum that the attempt can reach.
 const MAX_PROMPT_FAILURES: u32 = 3;
+/// The same while other relays can replace its store. The last timeout alone is longer than the others together.
+const MAX_REPLACEABLE_FAILURES: u32 = 2;
 
 enum WriteState {
     Waiting { retry_time: Timestamp },
@@ -44,6 +46,8 @@ pub struct OpenPart {
     writes: Vec<ShardWrite>,
     /// The latest failure of a shard.
     pub refusal: Option<Rejection>,
+    /// The parts in a row that had failed when this one's stores were drawn.
+    pub earlier_failure_count: u32,
 }
 
 impl OpenPart {
@@ -52,6 +56,7 @@ impl OpenPart {
         nullifier: Nullifier,
         (part, shards): (Part, Vec<wire::Shard>),
         store_ids: &[RelayId],
+        earlier_failure_count: u32,
     ) -> Self {
         let create_write = |(&store_id, shard)| ShardWrite {
             store_id,
@@ -61,7 +66,17 @@ impl OpenPart {
         };
         let (location, writes) = (PartLocation::new(&part, store_ids), store_ids.iter().zip(shards).map(create_write));
         let (certificate, refusal) = (None, None);
-        Self { upload_sequence, part_index, part, location, nullifier, certificate, writes: writes.collect(), refusal }
+        Self {
+            upload_sequence,
+            part_index,
+            part,
+            location,
+            nullifier,
+            certificate,
+            writes: writes.collect(),
+            refusal,
+            earlier_failure_count,
+        }
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -70,9 +85,10 @@ impl OpenPart {
     }
 
     /// Whether too many shards have failed for a quorum, so that another id with other stores is faster.
-    pub fn has_failed(&self) -> bool {
+    pub fn has_failed(&self, has_other_stores: bool) -> bool {
+        let max_failures = if has_other_stores { MAX_REPLACEABLE_FAILURES } else { MAX_PROMPT_FAILURES };
         let possible = self.writes.iter().filter(|write| match write.state {
-            WriteState::Waiting { .. } | WriteState::Open(_) => write.failure_count < MAX_PROMPT_FAILURES,
+            WriteState::Waiting { .. } | WriteState::Open(_) => write.failure_count < max_failures,
             WriteState::Stored => true,
             WriteState::Refused => false,
         });

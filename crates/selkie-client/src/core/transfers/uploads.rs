@@ -146,7 +146,11 @@ impl Uploads {
             self.proxy = None;
             context.wake_at(now);
         }
-        Ok(Some(self.parts.push_mut(OpenPart::new((sequence, part_index), nullifier, built, &store_ids)).part))
+        Ok(Some(
+            self.parts
+                .push_mut(OpenPart::new((sequence, part_index), nullifier, built, &store_ids, self.failure_count))
+                .part,
+        ))
     }
 
     fn find_next_file(&self) -> Option<&PendingUpload> {
@@ -219,7 +223,7 @@ impl Uploads {
         links: &mut Links,
     ) -> Result<bool> {
         self.send_shards(context, connections, links);
-        self.remove_ended_parts(context)?;
+        self.remove_ended_parts(context, connections)?;
         let has_queued = self.finish_files(context, view)?;
 
         let epoch = context.get_network_time().epoch();
@@ -290,12 +294,24 @@ impl Uploads {
         }
     }
 
-    fn remove_ended_parts(&mut self, context: &mut Context) -> Result<()> {
+    fn remove_ended_parts(&mut self, context: &mut Context, connections: &Connections) -> Result<()> {
+        let now = context.now;
+        let is_working = |relay_id| {
+            !connections.is_unreachable(relay_id) && self.avoided_until.get(&relay_id).is_none_or(|&time| now >= time)
+        };
         let has_ended = |part: &mut OpenPart| {
-            part.is_settled() || part.has_failed() || context.is_network_time_due(part.part.epoch.freeze_time())
+            let relays =
+                connections.view.directory().get_roster(part.part.epoch).into_iter().flat_map(|roster| roster.relays());
+            // One more than a quorum, because the transfer proxy is no store.
+            let has_other_stores =
+                relays.filter(|relay| is_working(relay.id)).nth(part.part.layout.receipt_quorum()).is_some();
+            part.is_settled()
+                || part.has_failed(has_other_stores)
+                || context.is_network_time_due(part.part.epoch.freeze_time())
         };
         for part in Vec::from_iter(self.parts.extract_if(.., has_ended)).into_iter().filter(|part| !part.has_quorum()) {
-            if let Some(refusal) = part.refusal {
+            // Parts that were under way together show one failure.
+            if let Some(refusal) = part.refusal.filter(|_| part.earlier_failure_count >= self.failure_count) {
                 self.record_failure(context, part.upload_sequence, &refusal.to_string())?;
             }
         }
