@@ -1,0 +1,193 @@
+"""Checks of what apps send and receive."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from fault_check.checker.record import Receiver, Record
+from fault_check.checker.verdict import Verdict
+
+
+def list_due_deliveries(record: Record) -> Iterator[tuple[str, Receiver]]:
+    return ((key, receiver) for key in record.list_due_keys() for receiver in record.list_receivers(key))
+
+
+def check_delivery(record: Record, verdict: Verdict) -> None:
+    for key, receiver in list_due_deliveries(record):
+        verdict.add_case(
+            record.deliveries.get((receiver.device, key)), f"{receiver.device} lacks {record.describe_send(key)}"
+        )
+
+
+def check_live_delivery(record: Record, verdict: Verdict) -> None:
+    suspended_devices = {event["device"] for event in record.events["suspended"]}
+    load_start_time, live_end_time = record.find_time("load_start"), record.find_time("live_end")
+    for key, receiver in list_due_deliveries(record):
+        deliveries, send = record.deliveries.get((receiver.device, key)), record.sends[key]
+        if deliveries and receiver.device not in suspended_devices and send["time"] > load_start_time:
+            verdict.add_case(
+                deliveries[0]["time"] < live_end_time,
+                f"{receiver.device} got {record.describe_send(key)} only by a catch-up",
+            )
+            if key in record.acceptance_times and not record.is_copy(key, receiver.device):
+                verdict.samples.append(max(0, deliveries[0]["time"] - record.acceptance_times[key]))
+
+
+def check_single_delivery(record: Record, verdict: Verdict) -> None:
+    """Only a kill between a delivery and its read mark may repeat it."""
+    mark_times = {(event["device"], event["key"]): event["time"] for event in reversed(record.events["marked_read"])}
+    for (device, key), deliveries in record.deliveries.items():
+        is_repeated = len({event.get("pid") for event in deliveries}) < len(deliveries)
+        is_repeated |= deliveries[-1]["time"] > mark_times.get((device, key), deliveries[-1]["time"])
+        times = ", ".join(record.format_time(event["time"]) for event in deliveries)
+        verdict.add_case(not is_repeated, f"{device} got {key} at {times}")
+
+
+def check_content(record: Record, verdict: Verdict) -> None:
+    for event in record.events["delivery"]:
+        key, device = event["key"], event["device"]
+        send = record.sends.get(key)
+        if send is None:
+            verdict.add_case(False, f"{device} got {key}, which nobody has sent")
+            continue
+        is_own = record.members[send["device"]] == record.members[device]
+        is_addressed = record.find_receiver(key, device) == Receiver(device, event["chat"])
+        # A file's digest is that of its download. Release 0.3.0 does not print `is_own`.
+        is_intact = send["form"] == "file" or event["digest"] == send["digest"]
+        holds = (
+            is_addressed and is_intact and event["uid"] == record.uids[key] and event.get("is_own", is_own) == is_own
+        )
+        verdict.add_case(holds, f"{device} got {record.describe_send(key)} as {event}")
+
+
+def check_history(record: Record, verdict: Verdict) -> None:
+    for event in record.events["final_state"]:
+        device, counts = event["device"], Counter(key for _, key, _, _ in event["entries"])
+        for key, send in record.sends.items():
+            is_held = record.deliveries.get((device, key)) or (
+                send["device"] == device and key in record.acceptance_times
+            )
+            if counts[key] or (is_held and send["form"] not in ("silent", "request")):
+                verdict.add_case(
+                    counts[key] == 1, f"the history of {device} has {record.describe_send(key)} {counts[key]} times"
+                )
+
+
+def check_sort_keys(record: Record, verdict: Verdict) -> None:
+    sort_keys: dict[str, dict[str, str]] = defaultdict(dict)
+    for event in record.events["final_state"]:
+        for _, key, sort_key, _ in event["entries"]:
+            sort_keys[key][sort_key] = event["device"]
+    for event in record.events["delivery"]:
+        if "sort_key" in event:
+            sort_keys[event["key"]][event["sort_key"]] = event["device"]
+    for key, devices in sort_keys.items():
+        # Texts of release 0.3.0 have no time.
+        if key in record.sends and record.sends[key]["form"] not in ("former", "request"):
+            verdict.add_case(len(devices) == 1, f"{record.describe_send(key)} has the sort keys {devices}")
+
+
+def check_order(record: Record, verdict: Verdict) -> None:
+    for event in record.events["final_state"]:
+        previous_keys: dict[tuple[str, str], str] = {}
+        for chat, key, _, _ in sorted(event["entries"], key=lambda entry: entry[2]):
+            send = record.sends.get(key)
+            if send and send["form"] in ("text", "prepared", "cancelled"):
+                if previous_key := previous_keys.get((send["device"], chat)):
+                    description = f"{event['device']} sorts {record.describe_send(previous_key)} before {record.describe_send(key)}"
+                    verdict.add_case(record.sends[previous_key]["time"] < send["time"], description)
+                previous_keys[send["device"], chat] = key
+
+
+def check_settlement(record: Record, verdict: Verdict) -> None:
+    for event in record.events["final_state"]:
+        states = {key: state for _, key, _, state in event["entries"]}
+        for key in record.list_due_keys():
+            send = record.sends[key]
+            is_blocked = (record.members[send["device"]], send["chat"]) in record.ended_chats
+            if send["device"] == event["device"] and send["form"] != "silent" and not is_blocked:
+                verdict.add_case(
+                    states.get(key) == "accepted", f"{record.describe_send(key)} has ended as {states.get(key)}"
+                )
+
+
+def check_cancellation(record: Record, verdict: Verdict) -> None:
+    seen_uids = {event["uid"] for kind in ("stored", "delivery") for event in record.events[kind]}
+    for key in record.cancelled_keys:
+        verdict.add_case(
+            record.uids[key] not in seen_uids, f"{record.describe_send(key)} has left after its cancellation"
+        )
+
+
+def check_catch_up(record: Record, verdict: Verdict) -> None:
+    due_deliveries = [
+        (key, receiver)
+        for key, receiver in list_due_deliveries(record)
+        if key in record.acceptance_times and not record.is_copy(key, receiver.device)
+    ]
+    for event in record.events["catch_up"]:
+        if event["result"] in ("confirmed", "unconfirmed"):
+            device, held_keys = event["device"], set(event["keys"])
+            missing_keys = [
+                key
+                for key, receiver in due_deliveries
+                if receiver.device == device
+                and key not in held_keys
+                and max(record.acceptance_times[key], record.join_times[device, receiver.chat]) < event["start_time"]
+            ]
+            description = (
+                f"{device} was {event['result']} at {record.format_time(event['time'])} without {missing_keys}"
+            )
+            verdict.add_case(not missing_keys, description)
+            verdict.samples.append(event["time"] - event["start_time"])
+
+
+def check_completeness(record: Record, verdict: Verdict) -> None:
+    results = {event["device"]: event["result"] for event in record.events["catch_up"]}
+    for event in record.events["final_state"]:
+        result, missing_count = results[event["device"]], event["missing_epoch_count"]
+        description = (
+            f"{event['device']} is {result}, with {missing_count} missing epochs and is_rebuilt = {event['is_rebuilt']}"
+        )
+        verdict.add_case(result == "confirmed" and not missing_count and not event["is_rebuilt"], description)
+
+
+def check_exclusion(record: Record, verdict: Verdict) -> None:
+    for event in record.events["excluded"]:
+        devices = [device for device, member in record.members.items() if member == event["member"]]
+        for key, send in record.sends.items():
+            if (send["device"], send["chat"]) == (event["sender"], event["chat"]) and send["time"] > event["time"]:
+                is_read = any(record.deliveries.get((device, key)) for device in devices)
+                verdict.add_case(not is_read, f"{event['member']} got {record.describe_send(key)} after the rotation")
+
+
+def check_block(record: Record, verdict: Verdict) -> None:
+    for event in record.events["blocked"]:
+        device = event["device"]
+        for key, send in record.sends.items():
+            is_direct = (record.members[send["device"]], send["chat"]) == (event["member"], record.members[device])
+            if is_direct and send["time"] > event["time"]:
+                verdict.add_case(
+                    not record.deliveries.get((device, key)),
+                    f"{device} got {record.describe_send(key)} after its block",
+                )
+
+
+def check_files(record: Record, verdict: Verdict) -> None:
+    downloads = {(event["device"], event["key"]): event for event in record.events["download"]}
+    for key, receiver in list_due_deliveries(record):
+        send = record.sends[key]
+        if send["form"] == "file":
+            download = downloads.get((receiver.device, key), {})
+            lost_relays = {event["relay"] for event in record.events["disk_lost"] if event["time"] > send["time"]}
+            may_be_lost = len(lost_relays) > 3 and "lost" in download.get("error", "").lower()
+            description = f"{receiver.device} downloaded {record.describe_send(key)} as {download}"
+            verdict.add_case(download.get("digest") == send["digest"] or may_be_lost, description)
+
+
+def check_upgrade(record: Record, verdict: Verdict) -> None:
+    histories = {event["device"]: {entry[1] for entry in event["entries"]} for event in record.events["final_state"]}
+    for key, receiver in list_due_deliveries(record):
+        if record.sends[key]["form"] == "former":
+            verdict.add_case(
+                key in histories.get(receiver.device, ()), f"{receiver.device} lacks {record.describe_send(key)}"
+            )

@@ -1,0 +1,1 @@
+"""Runs real processes under faults, and writes a history. It judges nothing."""

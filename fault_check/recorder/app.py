@@ -1,0 +1,212 @@
+"""A chat app on the Python bindings, which records what it sends and receives. `Device` runs it as a worker.
+
+A request names a method of `App`, or else of the client.
+"""
+
+import asyncio
+import contextlib
+import inspect
+import json
+import os
+import re
+import sys
+import time
+from collections.abc import Coroutine
+from enum import Enum
+from pathlib import Path
+from typing import Any
+
+import selkie
+
+from fault_check.history import History
+from fault_check.recorder.payloads import build_payload, compute_digest, parse_key
+
+HISTORY_LIMIT = 100_000
+
+
+def get_variant_name(value: object) -> str:
+    """Return the name of an enum's variant. One of an enum with fields is the last word of its class's name."""
+    name: str = value.name if isinstance(value, Enum) else re.findall("[A-Z][a-z]*", type(value).__name__)[-1]
+    return name.lower()
+
+
+def find_key(payload: bytes) -> str:
+    attachment = selkie.parse_attachment(payload)
+    return parse_key(payload) if attachment is None else attachment.caption
+
+
+class App:
+    def __init__(self, history: History, device: str, directory: Path, client: selkie.Client) -> None:
+        self.history, self.device, self.directory, self.client = history, device, directory, client
+        self.tasks: set[asyncio.Task[None]] = set()
+
+    def record_event(self, kind: str, **fields: Any) -> None:
+        self.history.record_event(kind, device=self.device, pid=os.getpid(), **fields)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        async def run_task() -> None:
+            try:
+                await coroutine
+            except Exception as error:
+                self.record_event("app_error", task=coroutine.__qualname__, error=repr(error))
+
+        task = asyncio.create_task(run_task())
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+
+    async def answer_request(self, request: int, method: str, **arguments: Any) -> None:
+        try:
+            value = getattr(self if hasattr(self, method) else self.client, method)(**arguments)
+            reply = {"value": await value if inspect.isawaitable(value) else value}
+        except Exception as error:
+            reply = {"error": f"{method} on {self.device}: {error!r}"}
+        print(json.dumps({"request": request, **reply}, default=get_variant_name), flush=True)
+
+    def start_reading(self) -> None:
+        self.start_task(self.read_messages())
+        self.start_task(self.read_silent_items())
+        for _, entry in self.list_entries():
+            if entry.send_state is not None and get_variant_name(entry.send_state) == "pending":
+                self.start_task(self.watch_message(find_key(entry.payload), entry.id))
+
+    async def read_messages(self) -> None:
+        while True:
+            message = await self.client.peek(None)
+            key, attachment = find_key(message.payload), selkie.parse_attachment(message.payload)
+            digest = None if attachment else compute_digest(message.payload)
+            fields = {"chat": message.channel, "epoch": message.epoch, "is_own": message.is_own, "digest": digest}
+            self.record_event("delivery", key=key, uid=message.id.hex(), sort_key=message.sort_key, **fields)
+            if attachment:
+                self.start_download(attachment)
+            self.client.mark_read(message)
+            self.record_event("marked_read", key=key)
+
+    async def read_silent_items(self) -> None:
+        while True:
+            item = (await self.client.peek_silent_items(None, 1))[0]
+            key = parse_key(item.payload)
+            fields = {"chat": item.channel, "is_own": item.is_own, "digest": compute_digest(item.payload)}
+            self.record_event("delivery", key=key, uid=item.id.hex(), **fields)
+            self.client.mark_items_read([item])
+            self.record_event("marked_read", key=key)
+
+    def send_message(self, key: str, chat: str, form: str, byte_count: int) -> None:
+        """Send a "text", "prepared" text, "cancelled" text, "silent" item or "file"."""
+        payload = build_payload(key, byte_count)
+        self.record_event("send", key=key, chat=chat, form=form, digest=compute_digest(payload))
+        try:
+            if form == "file":
+                (self.directory / key).write_bytes(payload)
+                uid = self.client.send_file(chat, selkie.OutgoingFile(path=str(self.directory / key), caption=key))
+            elif form == "silent":
+                uid = self.client.send_silent(chat, payload, selkie.SendOptions())
+            else:
+                uid = self.client.send(chat, payload)
+        except Exception as error:
+            self.record_event("app_error", task=f"send {key} to {chat}", error=repr(error))
+            return
+        self.record_event("queued", key=key, uid=uid.hex())
+        if form == "cancelled" and self.client.cancel_message(uid):
+            self.record_event("cancelled", key=key)
+        elif form != "silent":
+            self.start_task(self.watch_message(key, uid, form == "file"))
+
+    async def watch_message(self, key: str, uid: bytes, is_file: bool = False) -> None:
+        if is_file:
+            await self.client.wait_for_upload(uid)
+        state = await self.client.wait_until_settled(uid)
+        self.record_event("settled", key=key, state=get_variant_name(state), epoch=getattr(state, "epoch", None))
+
+    def list_entries(self) -> list[tuple[str, selkie.HistoryEntry]]:
+        chats = self.client.list_channels() + [contact.name for contact in self.client.list_contacts()]
+        return [(chat, entry) for chat in chats for entry in self.client.list_history(chat, HISTORY_LIMIT)]
+
+    async def catch_up(self, timeout_s: float) -> str:
+        start_time, result = time.time(), "timeout"
+        with contextlib.suppress(TimeoutError):
+            result = get_variant_name(await asyncio.wait_for(self.client.wait_until_caught_up(), timeout_s))
+        keys = [find_key(entry.payload) for _, entry in self.list_entries()]
+        self.record_event("catch_up", start_time=start_time, result=result, keys=keys)
+        return result
+
+    async def register_push(self, gateway_name: str, url: str) -> None:
+        endpoint: Any = selkie.PushEndpoint.WEB_PUSH(url=url)
+        await self.client.enable_push(gateway_name, endpoint)
+
+    def get_push_state(self) -> str:
+        return get_variant_name(self.client.get_push_status().state)
+
+    async def receive_push(self, payload: str) -> None:
+        result = await self.client.handle_push(bytes.fromhex(payload))
+        keys = [find_key(message.payload) for message in result.messages]
+        self.record_event("push_result", keys=keys, is_complete=result.is_complete)
+
+    def accept_first_request(self, name: str) -> bool:
+        requests = self.client.list_contact_requests()
+        if requests:
+            self.client.accept_contact_request(requests[0].id, name)
+        return bool(requests)
+
+    def send_request(self, key: str, name: str, address: str) -> None:
+        payload = build_payload(key, 100)
+        self.record_event("send", key=key, chat=name, form="request", digest=compute_digest(payload))
+        self.client.request_contact(name, address, payload)
+
+    def list_contact_names(self) -> list[str]:
+        return [contact.name for contact in self.client.list_contacts() if get_variant_name(contact.state) == "active"]
+
+    def is_flushed(self) -> bool:
+        has_uploads = any(
+            get_variant_name(upload.state) in ("pending", "deferred") for upload in self.client.list_uploads()
+        )
+        return not (self.client.get_status().pending_count or has_uploads or self.client.has_unsent_changes())
+
+    def count_unread(self) -> int:
+        return self.client.get_status().unread_count + len(self.client.list_silent_items(None, 1))
+
+    def start_download(self, attachment: selkie.Attachment) -> int:
+        download = self.client.find_download(attachment, str(self.directory))
+        return self.client.start_download(attachment, str(self.directory)) if download is None else download.id
+
+    async def record_files(self, timeout_s: float) -> None:
+        async def record_file(attachment: selkie.Attachment) -> None:
+            try:
+                path = await asyncio.wait_for(self.client.wait_for_download(self.start_download(attachment)), timeout_s)
+                self.record_event("download", key=attachment.caption, digest=compute_digest(Path(path).read_bytes()))
+            except Exception as error:
+                self.record_event("download", key=attachment.caption, error=repr(error))
+
+        attachments = (selkie.parse_attachment(entry.payload) for _, entry in self.list_entries())
+        await asyncio.gather(*(record_file(attachment) for attachment in attachments if attachment))
+
+    async def record_final_state(self) -> None:
+        entries = [
+            [chat, find_key(entry.payload), entry.sort_key, entry.send_state and get_variant_name(entry.send_state)]
+            for chat, entry in self.list_entries()
+        ]
+        status = self.client.get_status()
+        missing_epoch_count = status.lost_epoch_count + status.expired_epoch_count + status.unknown_epoch_count
+        is_rebuilt = self.client.get_rebuild_report() is not None
+        self.record_event(
+            "final_state", entries=entries, missing_epoch_count=missing_epoch_count, is_rebuilt=is_rebuilt
+        )
+        start_time = time.time()
+        state = get_variant_name(await self.client.refresh_membership())
+        self.record_event("membership", start_time=start_time, state=state, is_final=True)
+
+
+async def run_app(history_file: str, device: str, home: str, network_file: str, mode: str) -> None:
+    client = await (
+        selkie.Client.open_offline(home, True) if mode == "offline" else selkie.Client.create(home, network_file)
+    )
+    file_directory = Path(f"{home}-files")
+    file_directory.mkdir(exist_ok=True)
+    app = App(History(Path(history_file)), device, file_directory, client)
+    reader = asyncio.StreamReader(limit=1 << 24)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), sys.stdin)
+    while line := await reader.readline():
+        app.start_task(app.answer_request(**json.loads(line)))
+
+
+if __name__ == "__main__":
+    asyncio.run(run_app(*sys.argv[1:]))

@@ -1,0 +1,78 @@
+"""Faults as context managers. Each records the interval in which it is active."""
+
+import contextlib
+import itertools
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+
+from fault_check.recorder.disks import DiskScanner
+from fault_check.recorder.network import Network
+from fault_check.recorder.tasks import map_concurrently
+
+
+class Faults:
+    def __init__(self, network: Network, scanner: DiskScanner) -> None:
+        self.network, self.scanner = network, scanner
+        self.numbers = itertools.count()
+        # The hosts that the active partition has cut off from the others.
+        self.isolated_hosts: list[str] = []
+        self.partition_end_time = 0.0
+
+    @contextlib.contextmanager
+    def record_fault(self, fault: str, targets: list[str]) -> Iterator[None]:
+        number = next(self.numbers)
+        self.network.history.record_event("fault_start", number=number, fault=fault, targets=targets)
+        yield
+        self.network.history.record_event("fault_end", number=number)
+
+    @contextlib.contextmanager
+    def stop_servers(self, *names: str, signal_number: int = signal.SIGKILL) -> Iterator[None]:
+        with self.record_fault("stop", list(names)):
+            map_concurrently(lambda name: self.network.servers[name].stop_process(signal_number), names)
+            yield
+            for name in names:
+                self.network.start_server(name)
+
+    @contextlib.contextmanager
+    def pause_servers(self, *names: str) -> Iterator[None]:
+        with self.record_fault("pause", list(names)):
+            for name in names:
+                self.network.servers[name].send_signal(signal.SIGSTOP)
+            yield
+            for name in names:
+                self.network.servers[name].send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def replace_disks(self, *relays: str, uses_snapshot: bool = False) -> Iterator[None]:
+        """Kill `relays`, and restart them on an empty data directory, or on the one that `snapshot_disk` has saved."""
+        with self.stop_servers(*relays):
+            self.scanner.scan_disks()
+            for relay in relays:
+                directory = self.network.directory / relay
+                shutil.rmtree(directory / "data")
+                shutil.rmtree(directory / "data-backup", ignore_errors=True)
+                if uses_snapshot:
+                    (directory / "snapshot").rename(directory / "data")
+                self.network.history.record_event("disk_lost", relay=relay, is_rollback=uses_snapshot)
+            yield
+
+    def snapshot_disk(self, relay: str) -> None:
+        with self.pause_servers(relay):
+            time.sleep(0.1)
+            shutil.copytree(self.network.directory / relay / "data", self.network.directory / relay / "snapshot")
+
+    @contextlib.contextmanager
+    def isolate_hosts(self, *hosts: str) -> Iterator[None]:
+        """Cut `hosts` off from all other hosts. They still reach each other."""
+        pairs = [
+            (inside, outside) for inside in hosts for outside in self.network.hosts.addresses if outside not in hosts
+        ]
+        with (
+            self.record_fault("partition", list(hosts)),
+            self.network.hosts.drop_packets(pairs + [(b, a) for a, b in pairs]),
+        ):
+            self.isolated_hosts = list(hosts)
+            yield
+        self.partition_end_time, self.isolated_hosts = time.time(), []

@@ -1,0 +1,86 @@
+"""One scenario's network, members and load."""
+
+import itertools
+import os
+import random
+import time
+from pathlib import Path
+
+from fault_check.recorder.disks import DiskScanner
+from fault_check.recorder.faults import Faults
+from fault_check.recorder.load import Load
+from fault_check.recorder.members import Members
+from fault_check.recorder.network import Layout, Network, Programs
+from fault_check.recorder.raw_members import BEHAVIORS, RawMember
+from fault_check.recorder.tasks import map_concurrently, start_thread, wait_until
+
+SCAN_INTERVAL_S = 2
+JOIN_INTERVAL_S = 30
+
+
+class Run:
+    def __init__(self, programs: Programs, directory: Path, layout: Layout, seed: int) -> None:
+        self.seed, self.rng = seed, random.Random(f"{seed} faults")
+        self.network = Network(programs, directory, layout)
+        self.history = self.network.history
+        self.network.start_network()
+        self.scanner = DiskScanner(self.network)
+        self.faults = Faults(self.network, self.scanner)
+        self.members = Members(self.network, self.scanner)
+        self.load = Load(self.members, seed)
+        self.raw_members: list[RawMember] = []
+        self.raw_member_numbers = itertools.count()
+        self.is_finished = False
+        start_thread(self.history, self.monitor_machine)
+
+    def monitor_machine(self) -> None:
+        while not self.is_finished:
+            self.scanner.scan_disks()
+            start_time = time.time()
+            time.sleep(SCAN_INTERVAL_S)
+            delay_s = time.time() - start_time - SCAN_INTERVAL_S
+            self.history.record_event("machine", load_average=os.getloadavg()[0], timer_delay_s=delay_s)
+
+    def set_up_members(self) -> None:
+        self.network.add_gateway()
+        self.members.register_members()
+        self.members.set_up_chats()
+
+    def start_load(self, procedure_period_s: float) -> None:
+        self.load.start_load(procedure_period_s)
+        self.load.start_loop("raw members", JOIN_INTERVAL_S, lambda _: self.start_raw_member())
+
+    def start_raw_member(self, behavior: str | None = None) -> None:
+        number = next(self.raw_member_numbers)
+        member = RawMember(self.faults, self.members.invites["#spam"], f"raw{number}", self.seed)
+        self.raw_members.append(member)
+        start_thread(self.history, member.run_behavior, behavior or BEHAVIORS[number % len(BEHAVIORS)])
+
+    def sleep_about(self, duration_s: float) -> None:
+        time.sleep(duration_s * self.rng.uniform(0.7, 1.3))
+
+    def draw_relays(self, count: int, *excluded: str) -> list[str]:
+        return self.rng.sample([relay for relay in self.network.relays if relay not in excluded], count)
+
+    def finish_run(self) -> None:
+        self.load.stop_load()
+        self.load.record_final_states()
+        map_concurrently(
+            lambda member: member.is_registered and member.record_membership(is_final=True), self.raw_members
+        )
+        for member in [member for member in self.raw_members if member.is_registered][:3]:
+            worker = self.network.start_raw_member("reuser")
+            self.history.record_event(
+                "credential_reuse", result=worker.try_method("register", credential=member.credential)
+            )
+            worker.stop_process()
+        check_arguments = ("network", "status", "--network", self.network.network_file, "--check", "--keep-disk")
+        wait_until(lambda: self.network.run_program(*check_arguments).returncode == 0, 120, 3)
+        result = self.network.run_program(*check_arguments)
+        self.history.record_event("network_check", status=result.returncode, output=result.stdout + result.stderr)
+        self.is_finished = True
+        for server in self.network.servers.values():
+            server.stop_process()
+        self.scanner.scan_disks(is_final=True)
+        self.scanner.search_private_values()
+        self.history.record_event("run_end")
