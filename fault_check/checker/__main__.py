@@ -29,8 +29,9 @@ def format_row(promise: Promise, verdicts: list[Verdict]) -> str:
 def describe_record(name: str, record: Record) -> str:
     duration_s = max(events[-1]["time"] for events in record.events.values() if events) - record.start_time
     load_average = max((event["load_average"] for event in record.events["machine"]), default=0)
+    core_count = sum(event.get("cpu_s", 0) for event in record.events["run_end"]) / duration_s
     counts = f"{len(record.sends)} sends, {len(record.events['delivery'])} deliveries, {len(record.faults)} faults"
-    return f"{name}: {duration_s:.0f} s, {counts}, {len(record.events['app_killed'])} kills of apps, load average up to {load_average:.0f}"
+    return f"{name}: {duration_s:.0f} s on {core_count:.1f} cores, {counts}, {len(record.events['app_killed'])} kills of apps, load average up to {load_average:.0f}"
 
 
 def main() -> None:

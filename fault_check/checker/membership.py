@@ -34,9 +34,10 @@ def collect_offense_times(record: Record) -> dict[str, float]:
         )
         if event["result"] in SHARE_RESULTS and not send["is_forged"] and not may_be_lost:
             shares[event["device"], send["epoch"], send["message_id"]].append(event)
-    return collect_first_times(
-        sorted((events[1] for events in shares.values() if len(events) > 1), key=lambda event: event["time"])
-    )
+    offenses = [events[1] for events in shares.values() if len(events) > 1]
+    # The block closes the offender's connections, so the other share's answer is often lost.
+    offenses += [event for event in record.events["publish"] if event["result"] == "nullifier_used"]
+    return collect_first_times(sorted(offenses, key=lambda event: event["time"]))
 
 
 def is_block_due(record: Record, offense_time: float, time: float) -> bool:

@@ -50,7 +50,7 @@ PROMISES = [
     Promise("G.invalid", "An invalid proof is never stored or delivered", membership.check_forged_proofs),
     Promise("G.files", "An accepted attachment is readable after three lost disks", delivery.check_files),
     Promise("G.liar", "The promises hold with one lying relay"),
-    Promise("G.faults", "They hold through full disks, lost unsynced writes, wrong clocks and floods"),
+    Promise("G.faults", "They hold through phones' full disks, lost unsynced writes, wrong clocks and floods"),
     Promise(
         "G.retention",
         "Messages last for the retention and files for three days, and readers are told of an expiry or loss",
@@ -77,6 +77,7 @@ PROMISES = [
     Promise("C.refund", "A withdrawn stake is refunded once"),
     # docs/push.md
     Promise("W.woken", "A push returns each text, unless two relays fail", push.check_wakeup, "s after acceptance"),
+    Promise("W.rest", "After an incomplete result, a later push fetches the rest", push.check_incomplete_results),
     Promise("W.once", "Pushes return each text once, and no silent item", push.check_push_results),
     Promise("W.size", "All pushes have one size", push.check_push_size),
     Promise("W.other", "Muted chats wake nobody, and APNs and FCM work"),

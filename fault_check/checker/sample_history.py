@@ -53,7 +53,7 @@ class SampleHistory:
             self.add_event("settled", key=key, state="accepted")
             self.add_copies(key)
             self.add_event("push", device="bob-1", byte_count=306)
-            self.add_event("push_result", device="bob-1", keys=[key])
+            self.add_event("push_result", device="bob-1", keys=[key], is_complete=False)
             for device in ("alice-1", "bob-1"):
                 self.add_delivery(key, device, "#main")
                 self.add_event("download", device=device, key=key, digest=key)
@@ -85,6 +85,7 @@ def build_sample_history() -> list[Event]:
     history.add_event("replicas", relays=RELAYS)
     keys = history.add_members()
     history.add_raw_members()
+    history.add_event("push_result", device="bob-1", keys=[], is_complete=True)
     history.add_event("live_end")
     for device, state in (("alice-1", "accepted"), ("bob-1", None)):
         history.add_event("catch_up", device=device, result="confirmed", keys=keys)

@@ -196,9 +196,12 @@ class App:
 
 
 async def run_app(history_file: str, device: str, home: str, network_file: str, mode: str) -> None:
-    client = await (
-        selkie.Client.open_offline(home, True) if mode == "offline" else selkie.Client.create(home, network_file)
-    )
+    # Second devices have an encrypted home, and Frank's wake-ups may not prove, like those of a notification extension.
+    options = selkie.HomeOptions(key=bytes(range(32)) if device.endswith("-2") else None)
+    if mode == "offline":
+        client = await selkie.Client.open_offline(home, device != "frank-1", options)
+    else:
+        client = await selkie.Client.create(home, network_file, options)
     file_directory = Path(f"{home}-files")
     file_directory.mkdir(exist_ok=True)
     app = App(History(Path(history_file)), device, file_directory, client)

@@ -4,12 +4,19 @@ import contextlib
 import itertools
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from fault_check.recorder.disks import DiskScanner
 from fault_check.recorder.network import Network
 from fault_check.recorder.tasks import map_concurrently
+
+
+def resize_disk(directory: Path, byte_count: int) -> int:
+    """Return the exit status of `mount`."""
+    return subprocess.run(["mount", "--options", f"remount,size={byte_count}", directory], check=False).returncode
 
 
 class Faults:
@@ -57,6 +64,26 @@ class Faults:
                     (directory / "snapshot").rename(directory / "data")
                 self.network.history.record_event("disk_lost", relay=relay, is_rollback=uses_snapshot)
             yield
+
+    @contextlib.contextmanager
+    def fill_disks(self, *relays: str) -> Iterator[None]:
+        """Move the directory of each of `relays` to a file system of its own, and leave no free space there."""
+        directories = [self.network.directory / relay for relay in relays]
+        with self.stop_servers(*relays), self.scanner.lock:
+            for directory in directories:
+                former_directory = directory.rename(directory.with_suffix(".before-full-disk"))
+                directory.mkdir()
+                subprocess.run(["mount", "--types", "tmpfs", "--options", "size=1T", "tmpfs", directory], check=True)
+                shutil.copytree(former_directory, directory, dirs_exist_ok=True)
+        time.sleep(10)
+        with self.record_fault("full_disk", list(relays)):
+            for directory in directories:
+                # The kernel refuses a size below the used bytes, which a write can have raised meanwhile.
+                while resize_disk(directory, shutil.disk_usage(directory).used):
+                    time.sleep(0.01)
+            yield
+            for directory in directories:
+                resize_disk(directory, 1 << 40)
 
     def snapshot_disk(self, relay: str) -> None:
         with self.pause_servers(relay):

@@ -7,11 +7,11 @@ from collections.abc import Callable
 from functools import partial
 
 from fault_check.recorder.device import Device
-from fault_check.recorder.members import Members
+from fault_check.recorder.members import PUSH_DEVICES, Members
 from fault_check.recorder.tasks import map_concurrently, start_thread, wait_until
 
 # Per member and minute. The rest of the quota of 20 is for files' parts and the copies for other devices.
-MESSAGE_RATES = {"alice": 11, "bob": 11, "carol": 12, "dave": 14, "grace": 23}
+MESSAGE_RATES = {"alice": 11, "bob": 11, "carol": 12, "dave": 14, "erin": 5, "grace": 23, "heidi": 5}
 FORM_WEIGHTS = {"text": 10, "prepared": 7, "silent": 2, "cancelled": 1}
 BYTE_COUNT_WEIGHTS = {100: 30, 900: 6, 3_000: 2, 15_000: 1, 60_000: 1}
 FILE_BYTE_COUNTS = (20_000, 300_000, 700_000, 1_200_000)
@@ -44,11 +44,12 @@ class Load:
         self.start_loop("catch-ups", 20, self.run_catch_up)
         members, rng = self.members, random.Random(f"{self.seed} procedures")
         # The procedures of one list change what the next one reads, so they run in order.
-        sequences: list[list[Callable[[], None]]] = [
+        sequences: list[list[Callable[[], object]]] = [
             [partial(members.import_device, "alice-3", True), partial(members.invite_contact, "alice-2", "dave-1")],
             [partial(members.import_device, "bob-3"), members.block_contact],
             [partial(members.request_contact, "dave-1", "carol-1")],
-            [partial(members.change_inbox, "alice-1")],
+            [partial(map_concurrently, members.change_inbox, ["alice-1", "alice-2"])],
+            [partial(members.change_inbox, "erin-2"), partial(members.invite_contact, "carol-1", "erin-2")],
             [partial(members.change_inbox, "bob-2")],
             [partial(members.change_inbox, "dave-1")],
             [members.rotate_channel],
@@ -58,7 +59,7 @@ class Load:
             self.threads.append(start_thread(self.history, run_procedures, delays_s, procedures))
 
     def send_message(self, member: str, rng: random.Random) -> None:
-        device = rng.choice(self.members.list_devices(member))
+        device = rng.choice([device for device in self.members.list_devices(member) if device.name not in PUSH_DEVICES])
         form = rng.choices(list(FORM_WEIGHTS), list(FORM_WEIGHTS.values()))[0]
         byte_count = rng.choices(list(BYTE_COUNT_WEIGHTS), list(BYTE_COUNT_WEIGHTS.values()))[0]
         chat = rng.choice([chat for chat in device.writable_chats if chat != "#files"])
@@ -88,6 +89,7 @@ class Load:
     def record_final_states(self) -> None:
         """Give the online devices time to finish without a catch-up, and then read every home."""
         devices = list(self.members.devices.values())
+        resume_device(self.members.devices["heidi-1"])
         online_devices = [device for device in devices if not device.is_suspended]
         for device in online_devices:
             for chat in {"#push", "erin", "frank"}.intersection(device.writable_chats):
@@ -102,7 +104,7 @@ class Load:
         map_concurrently(record_device, devices)
 
 
-def run_procedures(delays_s: list[float], procedures: list[Callable[[], None]]) -> None:
+def run_procedures(delays_s: list[float], procedures: list[Callable[[], object]]) -> None:
     for delay_s, procedure in zip(delays_s, procedures):
         time.sleep(delay_s)
         procedure()

@@ -10,13 +10,12 @@ from fault_check.recorder.network import GATEWAY_NAME, PHONE_HOSTS, Network
 from fault_check.recorder.push_service import get_endpoint_url, start_push_service
 from fault_check.recorder.tasks import map_concurrently, wait_until
 
-# Alice and Bob have several devices. Erin and Frank are woken by pushes. Grace's two devices together want more than the
+# Alice, Bob and Erin have several devices. Erin's first and Frank's are woken by pushes. Grace's two devices together want more than the
 # quota. Heidi is online only for catch-ups, and Ivan only at the end.
 FIRST_DEVICES = [
     f"{member}-1" for member in ("alice", "bob", "carol", "dave", "erin", "frank", "grace", "heidi", "ivan")
 ]
 PUSH_DEVICES = ("erin-1", "frank-1")
-READ_ONLY_MEMBERS = ("erin", "frank", "heidi", "ivan")
 CHANNEL_MEMBERS = {
     "#main": ("alice", "bob", "carol", "dave", "grace", "heidi", "ivan"),
     "#files": ("alice", "bob", "carol", "ivan"),
@@ -73,15 +72,13 @@ class Members:
                         "join_channel", name=channel, invite_code=self.invites[channel]
                     )
             for member in members:
-                is_writable = (
-                    member not in READ_ONLY_MEMBERS and channel != "#spam" and (member, channel) != ("dave", "#rotated")
-                )
+                is_writable = channel != "#spam" and (member, channel) != ("dave", "#rotated")
                 self.devices[f"{member}-1"].record_chat(channel, is_writable)
         map_concurrently(lambda pair: self.invite_contact(f"{pair[0]}-1", f"{pair[1]}-1"), CONTACT_PAIRS)
         for name in FIRST_DEVICES:
             if name not in PUSH_DEVICES:
                 self.devices[name].start_reading()
-        map_concurrently(self.import_device, ["alice-2", "bob-2", "grace-2"])
+        map_concurrently(self.import_device, ["alice-2", "bob-2", "erin-2", "grace-2"])
         map_concurrently(self.enable_push, PUSH_DEVICES)
         map_concurrently(lambda device: device.call_method("catch_up", timeout_s=60), list(self.devices.values()))
         for name in (*PUSH_DEVICES, "heidi-1", "ivan-1"):
@@ -110,7 +107,7 @@ class Members:
         def wait_on_device(pair: tuple[Device, str]) -> None:
             device, contact = pair
             self.require_step(f"{device.name} has {contact}", lambda: contact in device.run_call("list_contact_names"))
-            device.record_chat(contact, device.member not in READ_ONLY_MEMBERS)
+            device.record_chat(contact)
 
         sides = ((first.member, second.member), (second.member, first.member))
         map_concurrently(
@@ -179,3 +176,4 @@ class Members:
     def change_inbox(self, name: str) -> None:
         self.devices[name].run_call("change_inbox")
         self.history.record_event("inbox_changed", device=name)
+        self.devices[name].restart_app()

@@ -31,7 +31,10 @@ class Server:
     def start_process(self) -> None:
         with self.log_file.open("a") as log:
             stdin, stdout = (subprocess.PIPE, subprocess.PIPE) if self.has_pipes else (subprocess.DEVNULL, log.fileno())
-            self.process = subprocess.Popen(self.command, stdin=stdin, stdout=stdout, stderr=log, env=ENVIRONMENT)
+            # Linux shares the CPU among sessions, so a process's low-priority threads then compete only with its own.
+            self.process = subprocess.Popen(
+                self.command, stdin=stdin, stdout=stdout, stderr=log, env=ENVIRONMENT, start_new_session=True
+            )
         start_thread(self.history, self.watch_process, self.process)
 
     def watch_process(self, process: subprocess.Popen[bytes]) -> None:

@@ -5,6 +5,7 @@ import random
 import time
 from typing import Any
 
+from fault_check.history import EPOCH_S
 from fault_check.recorder.faults import Faults
 from fault_check.recorder.payloads import build_payload, compute_digest
 from fault_check.recorder.processes import CallError
@@ -35,7 +36,7 @@ class RawMember:
         self.history.record_event(kind, device=self.name, start_time=start_time, result=result, **arguments, **fields)
         return result
 
-    def register_member(self) -> bool:
+    def register_member(self, relays: list[str] | None = None) -> bool:
         """Register, and ask some relays for an admission once their deadline has passed."""
         arguments = {"credential": self.credential}
         self.is_registered = wait_until(lambda: self.record_call("registration", "register", arguments) == "ok", 120)
@@ -43,17 +44,18 @@ class RawMember:
         if not self.is_registered or not self.fetch_path():
             return False
         sleep_until(deadline)
-        self.probe_relays()
+        self.probe_relays(relays)
         return bool(self.proxies)
 
-    def fetch_path(self) -> bool:
-        return wait_until(lambda: self.record_call("path", "fetch_path", {}) == "ok", 60)
+    def fetch_path(self, relay: str | None = None, timeout_s: float = 60) -> bool:
+        return wait_until(lambda: self.record_call("path", "fetch_path", {"relay": relay}) == "ok", timeout_s)
 
-    def probe_relays(self) -> None:
-        """Try a sample of the relays, which has some from each side of a partition."""
-        relays = self.rng.sample(self.network.relays, len(self.network.relays))
-        relays = [relay for relay in relays if relay in self.faults.isolated_hosts][:2] + relays
-        relays = list(dict.fromkeys(relays))[:PROBED_RELAY_COUNT]
+    def probe_relays(self, relays: list[str] | None = None) -> None:
+        """Try `relays`, or a sample that has some from each side of a partition."""
+        if relays is None:
+            relays = self.rng.sample(self.network.relays, len(self.network.relays))
+            relays = [relay for relay in relays if relay in self.faults.isolated_hosts][:2] + relays
+            relays = list(dict.fromkeys(relays))[:PROBED_RELAY_COUNT]
         results = map_concurrently(lambda relay: self.record_call("admission", "admit", {"relay": relay}), relays)
         self.proxies = [relay for relay, result in zip(relays, results) if result == "ok"] or self.proxies
 
@@ -78,9 +80,10 @@ class RawMember:
         return self.record_call("publish", "publish", arguments, key=message["key"])
 
     def select_epoch(self, needed_s: float) -> int:
-        """Return an epoch that stays open for `needed_s`, after waiting for its start if necessary."""
+        """Wait for an epoch that stays open for `needed_s`, fetch a root that it accepts, and return it."""
         epoch = get_epoch(time.time() + needed_s - 10)
-        sleep_until(epoch * 60)
+        sleep_until(epoch * EPOCH_S)
+        self.fetch_path(timeout_s=0)
         return epoch
 
     def run_behavior(self, behavior: str) -> None:
@@ -102,6 +105,16 @@ class RawMember:
         messages = [self.prove_message(epoch, id_count - 1) for _ in range(max(2, len(self.proxies)))]
         self.history.record_event("misbehavior", device=self.name, behavior="reused_id")
         map_concurrently(lambda pair: self.publish_message(*pair), zip(messages, itertools.cycle(self.proxies)))
+
+    def signal_across_partition(self) -> None:
+        """Give each proxy's side one share of an id, under that side's root, so that the shares meet only after the heal."""
+        epoch, messages = self.select_epoch(15), []
+        for proxy in self.proxies:
+            self.fetch_path(proxy, timeout_s=0)
+            messages.append(self.prove_message(epoch, 0))
+        self.history.record_event("misbehavior", device=self.name, behavior="reused_id")
+        map_concurrently(lambda pair: self.publish_message(*pair), zip(messages, self.proxies))
+        self.observe_removal()
 
     def observe_removal(self) -> None:
         """Poll the membership until the deadline of the block, and then try to connect and to send."""

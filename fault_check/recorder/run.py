@@ -1,9 +1,11 @@
 """One scenario's network, members and load."""
 
+import contextlib
 import itertools
 import os
 import random
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from fault_check.recorder.disks import DiskScanner
@@ -48,13 +50,29 @@ class Run:
 
     def start_load(self, procedure_period_s: float) -> None:
         self.load.start_load(procedure_period_s)
-        self.load.start_loop("raw members", JOIN_INTERVAL_S, lambda _: self.start_raw_member())
+        behaviors = itertools.cycle(BEHAVIORS)
+        self.load.start_loop(
+            "raw members",
+            JOIN_INTERVAL_S,
+            lambda _: start_thread(self.history, self.create_raw_member().run_behavior, next(behaviors)),
+        )
 
-    def start_raw_member(self, behavior: str | None = None) -> None:
-        number = next(self.raw_member_numbers)
-        member = RawMember(self.faults, self.members.invites["#spam"], f"raw{number}", self.seed)
+    def create_raw_member(self) -> RawMember:
+        name = f"raw{next(self.raw_member_numbers)}"
+        member = RawMember(self.faults, self.members.invites["#spam"], name, self.seed)
         self.raw_members.append(member)
-        start_thread(self.history, member.run_behavior, behavior or BEHAVIORS[number % len(BEHAVIORS)])
+        return member
+
+    @contextlib.contextmanager
+    def split_network(self, *hosts: str) -> Iterator[None]:
+        """Cut `hosts` off, of which the first is a relay. An offender connects to both sides before, and signals meanwhile."""
+        offender = self.create_raw_member()
+        is_connected = offender.register_member([hosts[0], *self.draw_relays(1, *hosts)])
+        with self.faults.isolate_hosts(*hosts):
+            time.sleep(3)
+            if is_connected:
+                start_thread(self.history, offender.signal_across_partition)
+            yield
 
     def sleep_about(self, duration_s: float) -> None:
         time.sleep(duration_s * self.rng.uniform(0.7, 1.3))
@@ -83,4 +101,6 @@ class Run:
             server.stop_process()
         self.scanner.scan_disks(is_final=True)
         self.scanner.search_private_values()
-        self.history.record_event("run_end")
+        for worker in [*self.members.devices.values(), *(member.worker for member in self.raw_members)]:
+            worker.stop_process()
+        self.history.record_event("run_end", cpu_s=sum(os.times()[:4]))

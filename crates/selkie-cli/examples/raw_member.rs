@@ -33,8 +33,8 @@ enum Command {
     RefreshMembership,
     /// Withdraws the stake.
     Withdraw,
-    /// Fetches the directory, and the path against which all later proofs are made.
-    FetchPath,
+    /// Fetches the directory, and the path against which all later proofs are made. A `relay` must have admitted the member.
+    FetchPath { relay: Option<String> },
     /// Opens a member connection to `relay`.
     Admit { relay: String },
     /// Proves a message, and returns its uid and the names of its validators. With `is_forged`, the proof is another message's.
@@ -64,10 +64,14 @@ impl Member {
             Command::Register { credential } => self.client.register(Some(&credential)).await?,
             Command::RefreshMembership => return Ok(self.client.refresh_membership().await?.name().into()),
             Command::Withdraw => return Ok(self.client.withdraw().await?.name().into()),
-            Command::FetchPath => {
-                let session = Session::connect_any(&self.environment).await?;
+            Command::FetchPath { relay } => {
+                let session = match relay {
+                    Some(relay) => self.get_session(&relay)?,
+                    None => Arc::new(Session::connect_any(&self.environment).await?),
+                };
+                let directory = session.refresh_view().await?.directory;
                 let path = session.fetch_path(self.client.get_identity()?.1, None).await?;
-                self.lock_state().tree = Some((path, session.get_view().directory));
+                self.lock_state().tree = Some((path, directory));
             }
             Command::Admit { relay } => {
                 let (path, directory) = self.get_tree()?;
@@ -81,9 +85,8 @@ impl Member {
             }
             Command::Publish { uid, relay, coordinator } => {
                 let publish = self.lock_state().messages.get(&uid).cloned().context("uid has not been proved")?;
-                let session = self.lock_state().sessions.get(&relay).cloned().context("relay has not admitted")?;
                 let coordinator = coordinator.map(|name| self.find_relay(&name)).transpose()?;
-                session.publish(&publish, coordinator.map(|relay| relay.id)).await?;
+                self.get_session(&relay)?.publish(&publish, coordinator.map(|relay| relay.id)).await?;
             }
             Command::Decrypt { invites, epoch, payload } => {
                 let payload = HEXLOWER.decode(payload.as_bytes())?;
@@ -125,6 +128,10 @@ impl Member {
     fn find_relay(&self, name: &str) -> Result<Arc<RelayInfo>> {
         let relay = self.get_tree()?.1.relays().find(|relay| relay.name == name).cloned();
         relay.with_context(|| format!("the directory has no relay named {name}"))
+    }
+
+    fn get_session(&self, relay: &str) -> Result<Arc<Session>> {
+        self.lock_state().sessions.get(relay).cloned().with_context(|| format!("{relay} has not admitted the member"))
     }
 
     fn get_tree(&self) -> Result<(MemberPath, Arc<Directory>)> {

@@ -1,4 +1,4 @@
-"""Kills, pauses, lost and old disks, in a seeded order, among enough relays for the second hop."""
+"""Kills, pauses, lost, old and full disks, in a seeded order, among enough relays for the second hop."""
 
 import signal
 from collections.abc import Callable
@@ -34,6 +34,12 @@ def roll_back_relay(run: Run) -> None:
         run.sleep_about(5)
 
 
+def fill_disks(run: Run) -> None:
+    leader = run.network.fetch_leader()
+    with run.faults.fill_disks(leader, *run.draw_relays(2, *run.network.replicas)):
+        run.sleep_about(30)
+
+
 def restart_relays_in_turn(run: Run) -> None:
     for relay in run.draw_relays(6):
         with run.faults.stop_servers(relay, signal_number=run.rng.choice([signal.SIGTERM, signal.SIGKILL])):
@@ -59,6 +65,7 @@ def run_scenario(run: Run) -> None:
         pause_leader,
         wipe_leader,
         roll_back_relay,
+        fill_disks,
         restart_relays_in_turn,
         kill_gateway,
         kill_all_servers,

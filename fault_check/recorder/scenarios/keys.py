@@ -51,7 +51,7 @@ def run_scenario(run: Run) -> None:
     # A replica and some phones miss three rotations.
     leader = network.fetch_leader()
     absent_replica = run.rng.choice([relay for relay in network.replicas if relay != leader])
-    with faults.isolate_hosts(absent_replica, run.rng.choice(PHONE_HOSTS)):
+    with run.split_network(absent_replica, run.rng.choice(PHONE_HOSTS)):
         rotate_root_key(run)
         rotate_relay_key(run, leader)
         run.sleep_about(10)

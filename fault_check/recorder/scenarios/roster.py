@@ -51,7 +51,7 @@ def run_scenario(run: Run) -> None:
     with faults.replace_disks(wiped_relay), faults.stop_servers(leaver):
         run.sleep_about(15)
     run.sleep_about(20)
-    with faults.isolate_hosts(new_relay, old_replica):
+    with run.split_network(old_replica, new_relay):
         run.sleep_about(30)
     for relay in network.spares:
         wait_for_handover(run, relay)

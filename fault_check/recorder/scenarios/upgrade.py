@@ -93,7 +93,7 @@ def run_scenario(run: Run) -> None:
     with faults.replace_disks(wiped_relay, run.rng.choice(network.replicas[:5])):
         rotate_root_key(run)
     run.sleep_about(60)
-    with faults.isolate_hosts(*run.draw_relays(3), "phones-0"):
+    with run.split_network(*run.draw_relays(3), "phones-0"):
         run.sleep_about(40)
     run.sleep_about(30)
     with faults.stop_servers(network.fetch_leader(), late_relay):
