@@ -9,7 +9,7 @@ from fault_check.recorder.scenarios import crashes, keys, partitions, provider, 
 SCENARIOS: dict[str, tuple[Layout, Callable[[Run], None]]] = {
     "crashes": (Layout(20), crashes.run_scenario),
     "partitions": (Layout(12), partitions.run_scenario),
-    "provider": (Layout(15, provider_count=5, lease_s=60), provider.run_scenario),
+    "provider": (Layout(15, provider_count=5, lease_s=30), provider.run_scenario),
     "keys": (Layout(10, lease_s=60), keys.run_scenario),
     "roster": (Layout(10, spare_count=2, lease_s=60), roster.run_scenario),
     "restore": (Layout(10, lease_s=600), restore.run_scenario),

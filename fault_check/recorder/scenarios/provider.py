@@ -5,9 +5,11 @@ import time
 from fault_check.recorder.run import Run
 from fault_check.recorder.tasks import map_concurrently, sleep_until, start_thread
 
-# From docs/relay.md and docs/operations.md, each with a lease of 60 s, an epoch and 30 s to spare.
-SUSPENSION_TIMEOUT_S = 300 + 150
-RETURN_TIMEOUT_S = 600 + 150
+# The periods of docs/relay.md, each with 30 s to spare.
+SUSPENSION_TIMEOUT_S = 300 + 30
+RETURN_TIMEOUT_S = 600 + 30
+# A lease of under a minute ends with the next epoch.
+LEASE_END_TIMEOUT_S = 120 + 5
 
 
 def run_scenario(run: Run) -> None:
@@ -18,7 +20,8 @@ def run_scenario(run: Run) -> None:
 
     def wait_for_return(relay: str) -> None:
         with faults.record_fault("suspension", [relay]):
-            network.wait_for_status(relay, "roster", "active", RETURN_TIMEOUT_S)
+            network.wait_for_status(relay, "roster", "returning", RETURN_TIMEOUT_S)
+            network.wait_for_status(relay, "roster", "active", LEASE_END_TIMEOUT_S)
         network.wait_for_status(relay, "state", "ready", 120)
 
     def suspend_relay() -> None:
@@ -45,6 +48,5 @@ def run_scenario(run: Run) -> None:
     run.sleep_about(40)
     with faults.pause_servers(*run.draw_relays(2, silent_relay, *lost_relays)):
         run.sleep_about(20)
-    sleep_until(start_time + 960)
-    run.load.stop_event.set()
     suspension.join()
+    run.sleep_about(30)
