@@ -40,18 +40,26 @@ impl Store {
     ///
     /// Among the copies of a message, that with the lowest epoch and then time counts. Subscribers therefore agree in whichever
     /// order they get them, and no replay moves a message whose epoch has closed.
+    ///
+    /// Copies with different times dispute the time, unless the sender has signed two uploads of one file. A home and its
+    /// copy do that, and each dates the message at the end of its own upload.
     pub(super) fn insert_received(&self, delivery: &Delivery, is_own: bool, stamp: Stamp) -> Result<()> {
         let Delivery { channel_id, uid, epoch, payload } = delivery;
         let digest = compute_digest(uid, payload);
         let (SortKey { time, tiebreak }, digest) = (SortKey::new(stamp.time, &digest), &digest[..DIGEST_BYTES]);
         let (number, previous_number) = (stamp.position.number, stamp.position.get_previous_number());
+        let is_file = find_signed_prefix(payload).is_some();
         self.run_transaction(|| {
+            if is_file {
+                let sql = "UPDATE received SET has_other_upload = TRUE WHERE channel_id = ? AND digest = ? AND payload != ?";
+                self.execute(sql, (channel_id.0, digest, payload))?;
+            }
             self.execute(
                 "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, payload, is_own, tiebreak, burst_number, previous_number)
                  SELECT id, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10 FROM channels
                  WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = ?2)
-                 ON CONFLICT DO UPDATE SET is_time_disputed = is_time_disputed OR time_ms != ?5, epoch = min(epoch, ?4),
-                     burst_number = iif(?4 < epoch, ?9, burst_number),
+                 ON CONFLICT DO UPDATE SET is_time_disputed = is_time_disputed OR (time_ms != ?5 AND NOT has_other_upload),
+                     epoch = min(epoch, ?4), burst_number = iif(?4 < epoch, ?9, burst_number),
                      time_ms = iif((?4, ?5) < (epoch, time_ms), ?5, time_ms) WHERE time_ms != ?5 OR epoch > ?4",
                 (channel_id.0, digest, uid.0, epoch.0, time.0, payload, is_own, tiebreak, number, previous_number),
             )?;

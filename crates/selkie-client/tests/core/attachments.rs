@@ -8,14 +8,15 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use selkie_client::{
-    Attachment, DownloadId, DownloadState, Invite, MessageUid, OutgoingFile, SendState, SourceFile, StopReason,
-    UploadState,
+    Attachment, Content, DownloadId, DownloadState, Invite, MessageUid, OutgoingFile, SendState, SourceFile,
+    StopReason, UploadState,
 };
 use selkie_protocol::{Epoch, RejectionCode, RelayId};
 use tempfile::TempDir;
 
 use crate::contacts::Phones;
 use crate::frames::Input;
+use crate::order::publish_content;
 use crate::rotation::call_client;
 use crate::slow_link::Link;
 use crate::world::{CHANNEL, World};
@@ -469,8 +470,7 @@ fn message_that_outlasts_its_parts_in_the_outbox_expires() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the file is backdated")]
-fn known_issue_file_that_a_home_and_its_copy_both_send_is_backdated() {
+fn file_that_a_home_and_its_copy_both_send_is_not_backdated() {
     let mut world = World::connect(12, 21);
     let (mut reader, file) = (world.import_into_new_home(), world.send_file(1000));
     let mut copy = world.copy_home();
@@ -481,7 +481,18 @@ fn known_issue_file_that_a_home_and_its_copy_both_send_is_backdated() {
     }
     world.run_for(Duration::from_secs(5));
     let message = world.core.take_message(None).unwrap().unwrap();
-    assert!(!message.is_backdated, "known issue: the file is backdated");
+    assert!(!message.is_backdated && world.core.take_message(None).unwrap().is_none());
+}
+
+#[test]
+fn replay_of_a_file_with_another_time_is_backdated() {
+    let mut world = World::connect(12, 22);
+    let file = world.send_file(1000);
+    world.wait_until(10, |world| world.core.peek_message(None).unwrap().is_some());
+    let message = world.core.peek_message(None).unwrap().unwrap();
+    let stamp = Some((message.sort_key.time - Duration::from_secs(5)).into());
+    publish_content(&mut world, message.epoch, &Content { stamp, ..Content::from_text(file.id, &message.payload) });
+    assert!(!message.is_backdated && world.core.take_message(None).unwrap().unwrap().is_backdated);
 }
 
 #[test]

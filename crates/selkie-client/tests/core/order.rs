@@ -50,7 +50,11 @@ fn receive_texts(world: &World) -> Vec<String> {
 fn publish_dated(world: &mut World, epoch: Epoch, text: &str, time: Timestamp) {
     let content =
         Content { stamp: Some(Stamp::from(time)), ..Content::from_text(MessageUid([1; 16]), text.as_bytes()) };
-    let payload = world.invite.encrypt_content(epoch, &content).unwrap();
+    publish_content(world, epoch, &content);
+}
+
+pub fn publish_content(world: &mut World, epoch: Epoch, content: &Content) {
+    let payload = world.invite.encrypt_content(epoch, content).unwrap();
     let nullifier = Nullifier::from_bytes(&[&world.rng.random::<[u8; 31]>()[..], &[1]].concat()).unwrap();
     let envelope = Envelope::new(epoch, world.invite.derive_tag(epoch), payload, nullifier).unwrap();
     world.relays.store_message(world.relays.test.certify(envelope).to_wire(), true);

@@ -128,6 +128,8 @@ ALTER TABLE received ADD COLUMN tiebreak INTEGER NOT NULL DEFAULT 0;
 UPDATE received SET tiebreak = sequence;
 -- Whether two copies have claimed different times.
 ALTER TABLE received ADD COLUMN is_time_disputed INTEGER NOT NULL DEFAULT 0;
+-- Whether a copy has named another upload of the message's file. Each upload has its own time.
+ALTER TABLE received ADD COLUMN has_other_upload INTEGER NOT NULL DEFAULT 0;
 -- From the Stamp of the copy with the lowest epoch.
 ALTER TABLE received ADD COLUMN burst_number INTEGER NOT NULL DEFAULT 0;
 -- That of the predecessor, until it has arrived or the wait for it has ended. Readers skip the text while it is held.
