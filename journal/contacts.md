@@ -79,11 +79,9 @@ A home that is copied before its first contact has no reason to read that channe
 
 | Option | Result |
 |---|---|
-| Every member's home reads it | Built and withdrawn. An idle hour with churn took 44.3 KB against a budget of 40, a catch-up of one channel 8 reads instead of 5, and each copy an id to announce itself. |
+| **Every member's home reads it** | At first withdrawn: an idle hour with churn took 44.3 KB against a budget of 40, and each copy an id to announce itself. [Both costs had other causes](bugs/copy-before-the-first-contact.md). |
 | The first invite is announced in a group | The contact could tell by the time that the member is in that group. |
-| **A home reads it from its first call about contacts, back to its registration** | An app with channels alone pays nothing. The program makes that call for any unknown name. |
-
-An app that never lists contacts, although its copy gains some, remains a known issue.
+| A home reads it from its first call about contacts, back to its registration | An app with channels alone paid nothing, but missed the contacts and rotations of its copy. |
 
 ## Changing the inbox
 

@@ -167,8 +167,7 @@ pub async fn report_missing_acceptance(client: &Client, name: &str) -> selkie_cl
     let is_waiting = |contact: &Contact| {
         contact.name == name && matches!(contact.state, ContactState::Invited | ContactState::Requested)
     };
-    // Listing the contacts would cost a user of channels alone a subscription.
-    if client.get_invite(name).is_err() && client.list_contacts()?.iter().any(is_waiting) {
+    if client.list_contacts()?.iter().any(is_waiting) {
         client.wait_until_caught_up().await?;
         if client.list_contacts()?.iter().any(is_waiting) {
             print_notice(format_args!("The message leaves once {name} has accepted; waiting"));
@@ -179,8 +178,6 @@ pub async fn report_missing_acceptance(client: &Client, name: &str) -> selkie_cl
 
 /// Reads the inboxes and the changes from the member's other devices, as far as the network allows.
 async fn refresh_contacts(client: &Client) -> Result<()> {
-    // This starts to read them in a home that has no contacts yet.
-    client.list_contacts()?;
     let has_source = client.get_status()?.membership.can_send();
     let catch_up = async { client.wait_until_caught_up().await.map(drop) };
     if has_source && !matches!(wait_for_network(client, Duration::ZERO, catch_up).await, Ok(true)) {

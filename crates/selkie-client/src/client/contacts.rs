@@ -4,7 +4,7 @@ use selkie_protocol::{InboxKey, Timestamp};
 
 use super::Client;
 use crate::home::ownership::Request;
-use crate::{ClientCore, Contact, ContactRequest, EstablishedContact, MessageUid, Result, Store};
+use crate::{Contact, ContactRequest, EstablishedContact, MessageUid, Result, Store};
 
 impl Client {
     /// Creates the contact `name`, and returns a secret code for one person to [accept](Self::accept_contact). Until
@@ -29,20 +29,8 @@ impl Client {
     }
 
     /// Returns the contacts in the order of their creation, including open invites and blocked ones.
-    ///
-    /// From its first call on, a home also receives the contacts that a copy of it has gained, and their texts.
     pub fn list_contacts(&self) -> Result<Vec<Contact>> {
-        self.read_contacts(Store::list_contacts)
-    }
-
-    /// Calls `read`, and makes the home read the devices' channel, whose subscription a user of channels alone does not need.
-    fn read_contacts<T>(&self, read: fn(&Store) -> Result<T>) -> Result<T> {
-        if self.read_store(Store::lacks_device_channel)? {
-            // A full disk must not fail the read. The next call tries again.
-            _ = self.update_core(Request::Reload, ClientCore::follow_devices);
-            self.update_state(|state, _| state.connectivity.is_subscribed = false);
-        }
-        self.read_store(read)
+        self.read_store(Store::list_contacts)
     }
 
     /// Drops the contact's further messages, for good. It is not told. Pending texts to it become unconfirmed, and an open
@@ -69,7 +57,7 @@ impl Client {
 
     /// Returns the result of [`Self::publish_address`], unless there is none or it is withdrawn.
     pub fn get_published_address(&self) -> Result<Option<String>> {
-        self.read_contacts(Store::find_published_address)
+        self.read_store(Store::find_published_address)
     }
 
     /// Stops reading the published address, for good. The contacts and the requests that have arrived stay.
@@ -79,7 +67,7 @@ impl Client {
 
     /// Returns the requests that have arrived, oldest first.
     pub fn list_contact_requests(&self) -> Result<Vec<ContactRequest>> {
-        self.read_contacts(Store::list_contact_requests)
+        self.read_store(Store::list_contact_requests)
     }
 
     /// Makes the sender of the request `id` the contact `name`, and tells it the inbox's address.

@@ -434,7 +434,11 @@ impl Client {
     ///
     /// To restore the backup, copy it into a home as `client.sqlite`. The next opening imports and deletes that file.
     pub fn write_backup(&self, path: &Path) -> Result<()> {
-        self.read_store(|store| store.write_backup(path))
+        self.update_core(Request::Reload, |core, now| {
+            // A client in memory can have a copy from now on.
+            core.reload(now);
+            core.store().write_backup(path)
+        })
     }
 
     /// Returns the report of the last rebuild of a damaged database, until [`Self::dismiss_rebuild_report`].

@@ -38,12 +38,6 @@ impl ClientCore {
         self.enqueue_message(now, add_contact, text, &Default::default(), false)
     }
 
-    /// Starts to read the changes that the member's other devices make to the contacts, as the first invite does. Nothing tells
-    /// a home that it was copied, so call it before the contacts are first listed.
-    pub fn follow_devices(&mut self, now: Timestamp) -> Result<()> {
-        self.update_store(now, |store| store.follow_devices(now))
-    }
-
     /// Returns the contacts, including open invites and blocked ones.
     pub fn list_contacts(&self) -> Result<Vec<Contact>> {
         self.store().list_contacts()

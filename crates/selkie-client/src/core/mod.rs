@@ -182,7 +182,7 @@ impl ClientCore {
     /// Creates a phone that goes online as soon as it has an identity and something to do.
     pub fn new(store: Store, environment: Environment, seed: [u8; 32], now: Timestamp) -> Result<Self> {
         // A full disk must not keep the home from opening. `load_state` tries again before anything is sent.
-        _ = store.recover_rotations(now);
+        _ = store.follow_copies(now);
         let genesis = &environment.network.genesis;
         let cached_view = store.load_cached::<wire::View>(CacheKey::View)?;
         let verified_view = cached_view.as_ref().and_then(|view| NetworkView::verify(&environment, view, genesis).ok());
@@ -473,7 +473,7 @@ impl ClientCore {
     }
 
     fn load_state(&mut self) -> Result<()> {
-        self.store().recover_rotations(self.context.now)?;
+        self.store().follow_copies(self.context.now)?;
         self.context.clock_offset = self.context.store.load_clock_offset()?;
         self.context.preparation_goal.is_continuous =
             self.context.store.load_number(DeviceNumber::PreparesAdmissions)?;

@@ -58,15 +58,12 @@ impl Store {
         if !self.insert_rotation(&mut channel, first_epoch, invite)? {
             return Ok(());
         }
-        // Nothing tells a home that it was copied, and the copy would continue to write to the removed members.
-        if self.may_have_copy() && self.lacks_device_channel()? {
-            self.follow_devices(now)?;
-        }
+        self.follow_devices(now)?;
         self.share_channel(&channel)
     }
 
-    /// Gives a copy or a restored backup the rotations of the database that it has replaced, and lets it read its original's.
-    pub(crate) fn recover_rotations(&self, now: Timestamp) -> Result<()> {
+    /// Gives a restored backup the rotations of the database that it has replaced, and lets any home read those of its copies.
+    pub(crate) fn follow_copies(&self, now: Timestamp) -> Result<()> {
         let read_records = || {
             self.query_rows("SELECT secret, rotations FROM replaced_rotations", [], |row| {
                 Ok(ChannelRecord { first_secret: row.get(0)?, rotations: row.get(1)?, archive_count: 0 })
@@ -78,15 +75,7 @@ impl Store {
                 self.execute("DELETE FROM replaced_rotations", [])
             })?;
         }
-        let sql = "SELECT needs_linking AND EXISTS (SELECT 1 FROM channels) FROM device";
-        if self.query_value(sql, [])? && self.lacks_device_channel()? {
-            self.run_transaction(|| {
-                self.follow_devices(now)?;
-                // It spends no id on linking until it reads an update of another device.
-                self.execute("UPDATE device SET needs_linking = FALSE", [])
-            })?;
-        }
-        Ok(())
+        self.follow_devices(now)
     }
 
     pub(super) fn check_first_epoch(&self, first_epoch: Epoch, now: Timestamp) -> Result<()> {

@@ -466,7 +466,9 @@ fn message_that_outlasts_its_parts_in_the_outbox_expires() {
     world.core.resume(world.time);
     world.run_for(Duration::from_secs(10));
     assert_eq!(world.core.get_stop_reason(file.id).unwrap(), Some(StopReason::Expired));
-    assert!(world.relays.publishes.is_empty());
+    // After an absence beyond the retention, the phone writes to the devices' channel.
+    let mut envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
+    assert!(envelopes.all(|envelope| envelope.tag() != world.invite.derive_tag(envelope.epoch())));
 }
 
 #[test]

@@ -137,7 +137,8 @@ fn request_stays_pending_until_a_store_of_every_write_quorum_has_answered() {
         world.core.resume(world.time);
         world.core.request_catch_up(world.time);
         assert!(!run_until_caught_up(&mut world, 30 * SECOND), "{offline_time:?}, is_detected = {is_detected}");
-        assert!(world.relays.reads.len() <= 60, "{} reads", world.relays.reads.len());
+        let read_count = world.list_channel_reads().count();
+        assert!(read_count <= 60, "{read_count} reads");
 
         world.relays.dead.remove(&stores[3]);
         world.relays.paused.remove(&stores[3]);
@@ -171,7 +172,8 @@ fn only_a_request_reads_the_open_epoch_and_later_messages_still_arrive() {
     world.run_for(SECOND);
     world.core.resume(world.time);
     world.run_for(10 * SECOND);
-    let query_count = world.relays.reads.iter().filter(|seen| seen.list_epochs().contains(&world.time.epoch())).count();
+    let query_count =
+        world.list_channel_reads().filter(|seen| seen.list_epochs().contains(&world.time.epoch())).count();
     assert_eq!((query_count, world.take_texts()), (5, vec!["later".into(), "missed".into()]));
 }
 

@@ -97,6 +97,17 @@ impl Phones {
 }
 
 #[test]
+fn home_without_any_chat_gets_the_contact_of_its_copy() {
+    let mut phones = Phones::new();
+    let copy = phones.open("alice").copy_home();
+    phones.homes.insert("copy", copy);
+    phones.connect("copy", "bob");
+    phones.send("bob", "copy", "hello");
+    phones.run(&["bob"]);
+    assert_eq!(phones.receive("alice"), ["bob: hello"]);
+}
+
+#[test]
 fn texts_from_before_the_acceptance_arrive_once_in_both_directions() {
     let mut phones = Phones::new();
     let code = phones.invite("alice", "bob");

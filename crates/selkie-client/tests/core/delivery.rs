@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use selkie_client::Invite;
-use selkie_protocol::{EPOCH_DURATION, Epoch};
+use selkie_protocol::{EPOCH_DURATION, Epoch, Tag, TagPrefix};
 
 use crate::world::{Costs, World};
 
@@ -189,7 +189,9 @@ fn create_idle_world(relay_count: usize) -> World {
 fn idle_phone_reads_from_no_store_between_reconnections() {
     let mut world = create_idle_world(20);
     world.run_for(HOUR);
-    assert!(world.costs.wake_up_count <= 13 && world.costs.frame_bytes <= 33_000, "{:?}", world.costs);
+    // In each epoch, the devices' channel adds a tag for the fanout and a prefix for the witness.
+    let max_bytes = 33_000 + 60 * (Tag::BYTES + TagPrefix::BYTES);
+    assert!(world.costs.wake_up_count <= 13 && world.costs.frame_bytes <= max_bytes, "{:?}", world.costs);
     assert_eq!(world.relays.reads.len(), 0);
 }
 

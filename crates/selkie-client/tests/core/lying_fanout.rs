@@ -105,7 +105,7 @@ fn invalid_certificates_displace_no_message_and_cause_few_requests() {
     // The phone has every message, so its witness agrees. It reads the frozen epoch all the same.
     world.relays.hiding.clear();
     world.run_until(epoch.freeze_time() + COMPLETION_TIME);
-    let late_reads = world.relays.reads.iter().filter(|seen| seen.time > epoch.freeze_time());
+    let late_reads = world.list_channel_reads().filter(|seen| seen.time > epoch.freeze_time());
     assert_eq!(Vec::from_iter(late_reads.map(|seen| seen.list_epochs()[0])), [epoch; 2]);
     assert_eq!((world.take_texts().len(), world.core.get_status(world.time).unwrap().missing_epoch_count), (0, 0));
 }

@@ -106,7 +106,8 @@ fn gaps_that_lack_stores_are_read_rarely_until_the_stores_return() {
         world.publish_text("keeps the phone active");
         world.run_for(EPOCH_DURATION);
     }
-    assert!((1..60).contains(&world.relays.reads.len()), "{} reads", world.relays.reads.len());
+    let read_count = world.list_channel_reads().count();
+    assert!((1..60).contains(&read_count), "{read_count} reads");
 
     world.relays.dead.clear();
     world.relays.other_side_envelope = None;

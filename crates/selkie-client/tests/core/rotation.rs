@@ -168,7 +168,12 @@ fn archived_channel_keeps_its_history_sends_what_is_queued_and_catches_up_on_a_r
     world.relays.subscribes.clear();
     publish_text(&mut world, &invite, "meanwhile");
     world.run_for(2 * EPOCH_DURATION);
-    assert_eq!((world.list_accepted(&[id]).len(), world.relays.subscribes.len()), (1, 0));
+    let is_subscribed = world.relays.subscribes.iter().any(|seen| {
+        let prefix = invite.derive_tag(Epoch(seen.content.epoch)).prefix();
+        let fields = [&seen.content.tags, &seen.content.witness_prefixes];
+        fields.iter().any(|field| field.as_chunks().0.contains(prefix.as_bytes()))
+    });
+    assert_eq!((world.list_accepted(&[id]).len(), is_subscribed), (1, false));
     let history = world.core.list_history(CHANNEL, 9).unwrap();
     assert!(history.iter().map(|entry| &entry.payload[..]).eq([&b"hello"[..], b"goodbye"]));
     let lists =
@@ -206,8 +211,7 @@ fn backup_from_before_a_rotation_follows_it_in_a_new_home_and_at_once_in_the_sam
 }
 
 #[test]
-#[should_panic(expected = "known issue: the original has the former secret")]
-fn known_issue_home_that_never_lists_contacts_misses_the_rotation_of_its_copy() {
+fn home_without_contacts_follows_the_rotation_of_its_copy() {
     let mut world = World::connect(9, 9);
     let mut other_home = world.copy_home();
     world.swap_home(&mut other_home);
@@ -216,5 +220,5 @@ fn known_issue_home_that_never_lists_contacts_misses_the_rotation_of_its_copy() 
     world.swap_home(&mut other_home);
     world.run_for(5 * SECOND);
     let invite = call_client(&world, |client| client.get_invite(CHANNEL)).unwrap();
-    assert!(invite == new, "known issue: the original has the former secret");
+    assert!(invite == new, "the original has the former secret");
 }

@@ -12,14 +12,16 @@ use selkie_client::{
     ProofSource, Result, SendState, Store, TlsExporter,
 };
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::{Envelope, Epoch, NetworkFile, RelayId, Timestamp, UPLOAD_REPORT_BYTES, hash_parts, wire};
+use selkie_protocol::{
+    Envelope, Epoch, NetworkFile, RelayId, TagPrefix, Timestamp, UPLOAD_REPORT_BYTES, hash_parts, wire,
+};
 use selkie_rln::{IdentitySecret, Nullifier, PROOF_BYTES, Proof, PublicInputs, Witness};
 use tempfile::TempDir;
 
 use crate::chain::Chain;
 use crate::channels::FixedClock;
 use crate::cluster::Cluster;
-use crate::relays::Relays;
+use crate::relays::{Relays, Seen};
 use crate::slow_link::{Link, PACKET_BYTES};
 
 pub const CHANNEL: &str = "friends";
@@ -217,6 +219,12 @@ impl World {
 
     pub fn get_remaining_quota(&self) -> u16 {
         self.core.get_quota(self.get_phone_time()).unwrap().remaining
+    }
+
+    /// Returns the reads that name the channel, without those that name only the devices' channel.
+    pub fn list_channel_reads(&self) -> impl Iterator<Item = &Seen<wire::Read>> {
+        let is_channel = |&(epoch, prefix): &(Epoch, TagPrefix)| prefix == self.invite.derive_tag(epoch).prefix();
+        self.relays.reads.iter().filter(move |seen| seen.list_queries().iter().any(is_channel))
     }
 
     /// Returns the unread texts, sorted.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Epoch, Group, InboxKey, InboxSignature, Rejection, RejectionCode, RelayId, RequestKind, Tag, TagPrefix, Timestamp,
-    compute_epoch_digest, hash_message_ids,
+    Epoch, Group, InboxKey, InboxSignature, MAX_SUBSCRIBE_TAGS, Rejection, RejectionCode, RelayId, RequestKind, Tag,
+    TagPrefix, Timestamp, compute_epoch_digest, hash_message_ids,
 };
 
 use super::targets::{Exclusions, UsedRelays, draw_fanout, draw_witness, has_spare_fanout};
@@ -21,7 +21,7 @@ use crate::core::receive_state::ReceiveState;
 use crate::core::requests::{Reply, Requests, Schedule};
 use crate::core::second_hops::list_second_hops;
 use crate::error::reject_unexpected_reply;
-use crate::store::{Channel, ChannelId};
+use crate::store::{Channel, ChannelId, ChannelKind};
 use crate::timing::compute_backoff;
 use crate::view::verify_message;
 use crate::{NetworkView, ReaderKey};
@@ -30,7 +30,7 @@ use crate::{NetworkView, ReaderKey};
 const FANOUT_RELEASE_LEAD: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(30);
 /// How long before the freeze the witness gets its request.
 const WITNESS_RELEASE_LEAD: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(70);
-/// The fewest tags in a request. Above it, the number is a power of two.
+/// The fewest tags in a request.
 const MIN_TAG_COUNT: usize = 4;
 /// Added to the round trips before a fanout that has not confirmed is replaced. It doubles with each timeout.
 const CONFIRMATION_MARGIN: Duration = Duration::from_secs(1);
@@ -113,22 +113,37 @@ impl Request {
     }
 }
 
+/// Returns how many tags a request for `count` channels has. Above [`MIN_TAG_COUNT`], that is a power of two from 8 on, and one
+/// more for the devices' channel.
+fn pad_tag_count(count: usize) -> usize {
+    match count {
+        ..=MIN_TAG_COUNT => MIN_TAG_COUNT,
+        _ => ((count - 1).next_power_of_two().max(2 * MIN_TAG_COUNT) + 1).min(MAX_SUBSCRIBE_TAGS),
+    }
+}
+
 impl Subscription {
     /// At most one of `members` can be an inbox.
     pub fn new(context: &mut Context, epoch: Epoch, members: &[&Channel], is_alone: bool) -> Self {
-        let (mut channels, mut padded_tags, mut inbox) = (BTreeMap::new(), Vec::new(), None);
+        let (mut channels, mut padded_tags, mut device_tag, mut inbox) = (BTreeMap::new(), Vec::new(), None, None);
         for channel in members {
             let key = channel.get_reader_key(epoch);
             let tag = key.derive_tag(epoch);
             channels.insert(tag, channel.id);
             match key {
+                ReaderKey::Channel(_) if matches!(channel.kind, ChannelKind::Devices) && device_tag.is_none() => {
+                    device_tag = Some(tag)
+                }
                 ReaderKey::Channel(_) => padded_tags.push(tag),
                 ReaderKey::Inbox(key) | ReaderKey::PublishedInbox(key) => inbox = Some((tag, key)),
             }
         }
-        padded_tags.resize_with(padded_tags.len().next_power_of_two().max(MIN_TAG_COUNT), || {
-            context.rng.random::<[u8; Tag::BYTES]>().into()
-        });
+        let tag_count = pad_tag_count(padded_tags.len() + usize::from(device_tag.is_some()));
+        padded_tags.resize_with(tag_count, || context.rng.random::<[u8; Tag::BYTES]>().into());
+        // It replaces a random tag, so that one seed gives a home and a client in memory the same draws.
+        if let Some(tag) = device_tag {
+            padded_tags[tag_count - 1] = tag;
+        }
         padded_tags.sort_unstable();
         let [fanout, witness] =
             [(epoch.start_time(), FANOUT_RELEASE_LEAD), (epoch.freeze_time(), WITNESS_RELEASE_LEAD)]

@@ -1,8 +1,8 @@
 //! Keeps the contacts of a member's devices equal.
 //!
-//! The devices share a hidden channel, which a home reads from its first use of contacts on and writes its changes to, because nothing
-//! tells a home that it was copied. Unlike an inbox it never changes, so a device that was absent for any time finds the others
-//! there, and no contact can flood it or see when it is used. Only the copies of sent texts wait until another device is known.
+//! The devices share a hidden channel. Every home reads it and writes its changes to it, because nothing tells a home that it was
+//! copied. Unlike an inbox it never changes, so a device that was absent for any time finds the others there, and no contact can
+//! flood it or see when it is used. Only the copies of sent texts wait until another device is known.
 
 use prost::Message;
 use rangemap::RangeSet;
@@ -76,15 +76,14 @@ impl Store {
         Ok(self.execute("UPDATE device SET has_other_devices = TRUE WHERE NOT has_other_devices", [])? > 0)
     }
 
-    /// Whether this is a member's home that does not read the devices' channel.
-    pub(crate) fn lacks_device_channel(&self) -> Result<bool> {
-        Ok(self.find_device_channel()?.is_none() && self.load_registered_member().is_ok())
-    }
-
-    /// Makes this home read the devices' channel from its first use of the network on, when it can have been copied.
+    /// Adds the devices' channel to a member's database that may have a copy. It is read from the first use of the network on.
     pub(crate) fn follow_devices(&self, now: Timestamp) -> Result<()> {
+        if !self.may_have_copy() || self.find_device_channel()?.is_some() || self.load_registered_member().is_err() {
+            return Ok(());
+        }
         let first_time: Option<u64> = self.query_value("SELECT first_verified_time_ms FROM device", [])?;
-        self.add_device_channel(InviteDate::new(first_time.map(Timestamp), self.estimate_network_time(now)?)).map(drop)
+        let date = InviteDate::new(first_time.map(Timestamp), self.estimate_network_time(now)?);
+        self.run_transaction(|| self.add_device_channel(date).map(drop))
     }
 
     /// The secret is derived, so that every copy of a home finds the others.

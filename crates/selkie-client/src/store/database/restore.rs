@@ -24,10 +24,11 @@ const STAGING_NAME: &str = "database";
 /// Earlier versions exist only as backups, which an import migrates.
 const FIRST_WORKING_VERSION: u32 = 7;
 /// The original of a backup or of a copied database can still be in use, as another device, and can have sent what is pending.
+/// A home without contacts or other devices spends no id on linking until it reads an update of another device.
 const RECORD_COPY: &str = "UPDATE outbox SET has_left = TRUE WHERE is_pending;
                            UPDATE uploads SET has_left = TRUE WHERE is_pending;
                            UPDATE outbox_items SET has_left = TRUE WHERE message_sequence IS NULL;
-                           UPDATE device SET needs_linking = TRUE";
+                           UPDATE device SET needs_linking = TRUE WHERE has_other_devices OR EXISTS (SELECT 1 FROM inboxes)";
 
 /// Returns the path of the working database of `home` and a connection to it. A home without any content gets an empty
 /// database for `network_id`, and otherwise fails with [`Error::HomeReplaced`].
@@ -169,7 +170,8 @@ fn rebuild_database(home: &Home, defect: &str) -> Result<PathBuf> {
         migrate_schema(connection)?;
         // The lost database can have used any root so far, also if this clock is a minute slow.
         let sql = "UPDATE device SET rebuild_time_ms = unixepoch() * 1000, rebuild_cause = ?,
-                   needs_linking = TRUE, late_root_time_ms = (unixepoch() + 60) * 1000";
+                   needs_linking = has_other_devices OR EXISTS (SELECT 1 FROM inboxes),
+                   late_root_time_ms = (unixepoch() + 60) * 1000";
         Ok(connection.execute(sql, [defect]).map(drop)?)
     })
 }

@@ -5,6 +5,7 @@ use super::*;
 impl Phones {
     /// Adds a device with the state of `source`. Like a snapshot of a virtual machine, neither can tell that it is a copy.
     fn clone_device(&mut self, source: Device) -> Device {
+        self.stores[source].has_backup.set(true);
         let mut connection = rusqlite::Connection::open_in_memory().unwrap();
         let source = self.stores[source].database.connect().unwrap();
         let backup = rusqlite::backup::Backup::new(source, &mut connection).unwrap();
@@ -84,7 +85,7 @@ fn home_whose_snapshot_was_exported_is_linked_by_the_import() {
 }
 
 #[test]
-fn home_that_was_copied_before_its_first_contact_gets_those_of_the_copy_once_it_lists_contacts() {
+fn home_that_was_copied_before_its_first_contact_gets_those_of_the_copy() {
     // After the retention, only the copy's answer has them.
     for absence in [Duration::ZERO, NETWORK.parameters().retention() * 2] {
         let mut phones = Phones::new(1);
@@ -94,34 +95,7 @@ fn home_that_was_copied_before_its_first_contact_gets_those_of_the_copy_once_it_
         phones.skip_time(absence);
         phones.send(bob, "alice", "hello");
         phones.run(&[bob, copy]);
-        phones.stores[alice].follow_devices(phones.time).unwrap();
         phones.run(&[alice, copy, alice]);
         assert_eq!(phones.take_lines(alice), ["bob: hello"]);
     }
-}
-
-/// Returns Alice's original home, which was copied before her first contact, and that contact Bob, who has written to her.
-fn create_early_copy() -> (Phones, [Device; 2]) {
-    let mut phones = Phones::new(1);
-    let [alice, bob] = [(); 2].map(|()| phones.add_member());
-    let copy = phones.clone_device(alice);
-    phones.connect((copy, "alice"), (bob, "bob"));
-    phones.send(bob, "alice", "hello");
-    phones.run(&[bob, copy, alice, copy, alice]);
-    (phones, [alice, copy])
-}
-
-#[test]
-#[should_panic(expected = "known issue: the original lacks the contact")]
-fn known_issue_home_that_never_lists_contacts_misses_those_of_its_copy() {
-    let (phones, [alice, _]) = create_early_copy();
-    assert!(phones.take_lines(alice) == ["bob: hello"], "known issue: the original lacks the contact");
-}
-
-#[test]
-fn first_invite_of_such_a_home_fetches_the_contacts_of_its_copy() {
-    let (mut phones, [alice, copy]) = create_early_copy();
-    phones.invite(alice, "carol");
-    phones.run(&[alice, copy, alice]);
-    assert_eq!(phones.take_lines(alice), ["bob: hello"]);
 }

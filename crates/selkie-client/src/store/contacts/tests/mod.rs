@@ -136,6 +136,7 @@ impl Phones {
     fn read(&mut self, device: Device, share: f64) -> bool {
         let (store, time) = (&self.stores[device], self.time);
         store.record_verified_time(time).unwrap();
+        store.follow_copies(time).unwrap();
         store.reopen_skipped_epochs().unwrap();
         let (mut channels, first_epoch) = (store.load_channels().unwrap(), get_oldest_retained_epoch(&NETWORK, time));
         let mut found = Vec::new();

@@ -173,9 +173,9 @@ CREATE INDEX rotated_channels ON channels (id) WHERE rotations != x'';
 ALTER TABLE device ADD COLUMN has_other_devices INTEGER NOT NULL DEFAULT 0;
 -- Whether this home is a copy, was rebuilt or has found another device, and has yet to exchange all records with the others.
 ALTER TABLE device ADD COLUMN needs_linking INTEGER NOT NULL DEFAULT 0;
--- No copy of this home has used contacts before it.
+-- No copy of this home has written to the devices' channel before it.
 ALTER TABLE device ADD COLUMN first_verified_time_ms INTEGER;
-UPDATE device SET first_verified_time_ms = 0 WHERE verified_time_ms IS NOT NULL;
+UPDATE device SET first_verified_time_ms = verified_time_ms;
 -- Whether the pending message waits for its contact's address.
 ALTER TABLE outbox ADD COLUMN is_waiting INTEGER NOT NULL DEFAULT 0;
 -- For an accepted text to a contact, the inbox that it went to. Empty for a request, and NULL once the payload is erased.
