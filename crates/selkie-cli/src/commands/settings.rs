@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use selkie_client::Socks5Proxy;
 use serde_json::json;
 
@@ -18,7 +18,7 @@ pub struct Arguments {
     #[arg(long, conflicts_with = "proxy")]
     no_proxy: bool,
     /// Delete read and settled messages at this age, such as 12h or 7d. Older ones are deleted at once
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = parse_retention)]
     keep_history: Option<Duration>,
     /// Never delete them
     #[arg(long, conflicts_with = "keep_history")]
@@ -43,10 +43,30 @@ pub fn update_settings(arguments: Arguments, home: &Home, output: Output) -> Res
     Ok(output.print_result(text, json)?)
 }
 
+/// A user who means months by `6m` would lose all but six minutes of the history.
+fn parse_retention(text: &str) -> Result<Duration> {
+    let units =
+        Vec::from_iter(text.split(|character: char| !character.is_alphabetic()).filter(|unit| !unit.is_empty()));
+    ensure!(units != ["m"], "the unit `m` is ambiguous: write `min` or `months`");
+    Ok(humantime::parse_duration(text)?)
+}
+
 /// humantime would print 37 days as a month and a remainder.
 fn format_retention(retention: Duration) -> String {
     match retention.as_secs() {
         seconds @ 1.. if seconds % 86_400 == 0 => format!("{}d", seconds / 86_400),
         _ => humantime::format_duration(retention).to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retention_in_minutes_needs_an_unambiguous_unit() {
+        assert!(parse_retention("6m").unwrap_err().to_string().contains("ambiguous"));
+        let seconds = ["6min", "1h30m", "1month"].map(|text| parse_retention(text).unwrap().as_secs());
+        assert_eq!(seconds, [360, 5400, 2_630_016]);
     }
 }
