@@ -27,7 +27,7 @@ pub struct Message {
     pub epoch: u64,
     /// The decrypted content.
     pub payload: Vec<u8>,
-    /// Whether this phone sent it.
+    /// Whether this member sent it, from any of its devices.
     pub is_own: bool,
     /// Names the message among those that this home has received.
     #[uniffi(default = 0)]
@@ -35,9 +35,12 @@ pub struct Message {
     /// Its position in the chat, which is the same for every subscriber. Compare keys as strings.
     #[uniffi(default = "")]
     pub sort_key: String,
-    /// Whether relays cannot vouch for the time in `sort_key`, as for a message that was written offline.
+    /// Whether relays cannot vouch for `time`, as for a message that was written offline.
     #[uniffi(default = false)]
     pub is_backdated: bool,
+    /// When its sender claims to have written it. The library always sets it.
+    #[uniffi(default = None)]
+    pub time: Option<SystemTime>,
 }
 
 impl From<client::Message> for Message {
@@ -52,6 +55,7 @@ impl From<client::Message> for Message {
             sequence,
             sort_key: sort_key.to_string(),
             is_backdated,
+            time: Some(convert_time(sort_key.time.0)),
         }
     }
 }

@@ -332,7 +332,8 @@ async def check_outbox(directory: str, network_file: str) -> None:
     alice.go_online()
     message = await bob.receive("team")
     assert [alice.get_stop_reason(message_id) for message_id in ids] == [StopReason.REPLACED, None, StopReason.CANCELLED, StopReason.EXPIRED]
-    assert (message.sort_key, message.is_backdated) == (alice.list_history("team", 9)[0].sort_key, False)
+    entry = alice.list_history("team", 9)[0]
+    assert (message.sort_key, message.time, message.is_backdated) == (entry.sort_key, entry.time, False)
 
     receipt_id = bob.send_silent("team", message.id, SendOptions())
     [item] = await alice.peek_silent_items("team", 9)
