@@ -8,10 +8,9 @@ use std::path::{Path, PathBuf};
 use super::file_name::list_numbered_names;
 use crate::{Error, Result};
 
-/// Creates an empty partial file of `file_bytes` in `directory`, and that directory if it is missing.
+/// Creates an empty partial file of `file_bytes` in `directory`.
 pub fn create_partial_file(directory: &Path, file_bytes: u64) -> Result<PathBuf> {
     let create = || {
-        std::fs::create_dir_all(directory)?;
         let file = tempfile::Builder::new().prefix(".selkie-").suffix(".partial").tempfile_in(directory)?;
         file.as_file().set_len(file_bytes)?;
         io::Result::Ok(file.keep()?.1)

@@ -46,7 +46,7 @@ impl Client {
         .await
     }
 
-    /// Starts to fetch `attachment` into `directory`, which it creates if necessary. That continues after a restart.
+    /// Starts to fetch `attachment` into `directory`, which it creates if necessary, and which must not be the home. That continues after a restart.
     ///
     /// The file appears only when it is complete and checked, under [`Attachment::file_name`] or, if that is taken, a numbered
     /// variant. Repeating the call returns the same download while that is pending or its file is unchanged.

@@ -287,7 +287,7 @@ impl Client {
         self.update_core(Request::Reload, |core, now| core.try_send(now, channel, payload))
     }
 
-    /// Like [`Self::send`], for a channel that this phone need not have joined.
+    /// Like [`Self::send`], for a channel that this phone need not have joined. Any secret of a joined one stands for its latest.
     pub fn send_to(&self, invite: &Invite, payload: &[u8]) -> Result<MessageUid> {
         self.update_core(Request::Reload, |core, now| core.send_to(now, invite, payload))
     }

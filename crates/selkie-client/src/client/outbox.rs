@@ -30,7 +30,7 @@ impl Client {
     }
 
     /// Returns the oldest `limit` unread silent items of `channel`, or of all chats. They stay unread until
-    /// [`Self::mark_items_read`], or until the messages of their time are deleted.
+    /// [`Self::mark_items_read`], or for [`HISTORY_RETENTION`](crate::HISTORY_RETENTION) beyond the network's retention.
     pub fn list_silent_items(&self, channel: Option<&str>, limit: usize) -> Result<Vec<SilentItem>> {
         self.read_store(|store| store.list_unread_items(channel, limit))
     }

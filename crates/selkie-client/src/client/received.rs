@@ -33,7 +33,9 @@ impl Client {
     /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read. The phone's own
     /// messages arrive too. Cancelling the call loses nothing. It waits while the client is [suspended](Self::suspend).
     pub async fn receive(&self, channel: Option<&str>) -> Result<Message> {
-        Ok(self.wait_for_claim(channel, |state, message| state.core.mark_read(message)).await?.message)
+        let claimed = self.wait_for_claim(channel, |state, message| state.core.mark_read(message)).await?;
+        self.announce_read_marks(true);
+        Ok(claimed.message)
     }
 
     /// Like [`Self::receive`], but the message stays unread until [`Self::mark_read`], and so survives a crash. Concurrent
@@ -105,11 +107,18 @@ impl Client {
     /// Marks `entries` of the history of `channel` as read, for an app that displays the history.
     pub fn mark_entries_read(&self, channel: &str, entries: &[HistoryEntry]) -> Result<()> {
         self.read_store(|store| store.mark_entries_read(channel, entries, self.environment().keeps_history))
+            .map(|had_unread| self.announce_read_marks(had_unread))
     }
 
     /// Marks a message that [`Self::peek`] returned as read.
     pub fn mark_read(&self, message: &Message) -> Result<()> {
-        self.shared.lock_state().core.mark_read(message).map(drop)
+        let was_unread = self.shared.lock_state().core.mark_read(message);
+        was_unread.map(|was_unread| self.announce_read_marks(was_unread))
+    }
+
+    /// An app that marks the visible entries at each notification would loop if one without a change were sent.
+    fn announce_read_marks(&self, has_changed: bool) {
+        self.shared.changes.send_if_modified(|()| has_changed);
     }
 
     /// Puts a message that [`Self::receive`] returned back, so that the next call returns it again.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use selkie_protocol::Timestamp;
 
 use super::ClientCore;
+use crate::Result;
 
 /// How long [`ActivityMode::Push`] stays disconnected. A fixed interval would link a phone's returns.
 const POLL_INTERVALS: Range<Duration> = Duration::from_secs(45 * 60)..Duration::from_secs(60 * 60);
@@ -60,6 +61,13 @@ impl ClientCore {
         self.context.is_catch_up_requested
             || !matches!(self.context.store.count_sendable(), Ok(0))
             || !matches!(self.context.store.has_transfer(), Ok(false))
+            || self.find_item_send_time().map_or(true, |time| time.is_some_and(|time| time <= self.context.now))
+    }
+
+    /// Returns the phone's time at which a waiting item of the application may take an id.
+    pub(super) fn find_item_send_time(&self) -> Result<Option<Timestamp>> {
+        let plan = self.context.store.plan_application_message(self.context.get_network_time())?;
+        Ok(plan.map(|(_, send_time)| self.context.clock_offset.to_local_time(send_time)))
     }
 
     /// Returns whether the phone is to stay disconnected in this pass, and disconnects it if it has just become so.
@@ -68,6 +76,7 @@ impl ClientCore {
             return false;
         }
         let (has_work, is_finished) = (self.has_requested_work(), self.is_poll_finished());
+        let item_send_time = self.find_item_send_time().unwrap_or_default();
         let context = &mut self.context;
         self.poll_state = match self.poll_state {
             _ if has_work => PollState::Working,
@@ -87,7 +96,7 @@ impl ClientCore {
             PollState::Working => {}
             PollState::Lingering { end_time } => context.wake_at(end_time.max(context.get_idle_time())),
             PollState::Disconnected { poll_time } => {
-                context.wake_at(poll_time);
+                context.wake_at(item_send_time.map_or(poll_time, |time| time.min(poll_time)));
                 self.go_offline();
                 return true;
             }

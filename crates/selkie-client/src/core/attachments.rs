@@ -20,7 +20,7 @@ impl ClientCore {
 
     /// Queues a file for any channel.
     pub fn send_file_to(&mut self, now: Timestamp, invite: &Invite, file: SourceFile) -> Result<MessageUid> {
-        self.enqueue_file(now, |_| Ok(invite.clone()), file)
+        self.enqueue_file(now, |store| store.resolve_invite(invite), file)
     }
 
     /// Returns the progress of a file that this home sends or has sent.

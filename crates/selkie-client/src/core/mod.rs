@@ -304,7 +304,11 @@ impl ClientCore {
             && !self.context.store.has_transfer()?;
         let online = self.online.as_ref().filter(|online| is_quiet && online.requests.connections.is_settled());
         let plan_time = online.and_then(|online| online.subscriber.get_plan_time());
-        Ok(plan_time.map(|time| self.context.clock_offset.to_local_time(time)).or(self.context.deadline))
+        let Some(plan_time) = plan_time.map(|time| self.context.clock_offset.to_local_time(time)) else {
+            return Ok(self.context.deadline);
+        };
+        let item_send_time = self.find_item_send_time()?.filter(|&time| time > self.context.now);
+        Ok(Some(item_send_time.map_or(plan_time, |time| time.min(plan_time))))
     }
 
     /// Returns a number that grows whenever a message, a send state or the connectivity may have changed.
@@ -445,6 +449,7 @@ impl ClientCore {
             && (self.is_connection_requested
                 || self.context.store.has_readable_channel()?
                 || self.context.store.find_item_due_time()?.is_some()
+                || self.context.store.plan_application_message(self.context.get_network_time())?.is_some()
                 || self.context.store.count_pending()? > 0
                 || self.context.store.has_transfer()?)
         {

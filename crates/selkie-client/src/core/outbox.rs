@@ -19,7 +19,7 @@ impl ClientCore {
 
     /// Queues a message for any channel.
     pub fn send_to(&mut self, now: Timestamp, invite: &Invite, payload: &[u8]) -> Result<MessageUid> {
-        self.enqueue_message(now, |_| Ok(invite.clone()), payload, &SendOptions::default(), false)
+        self.enqueue_message(now, |store| store.resolve_invite(invite), payload, &SendOptions::default(), false)
     }
 
     /// Queues a message only if the current epoch has quota for it.

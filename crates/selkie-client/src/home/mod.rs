@@ -67,6 +67,12 @@ impl Home {
         self.key.as_ref()
     }
 
+    /// Whether `path` leads to this directory, also through a link or another mount.
+    pub fn is_at(&self, path: &Path) -> bool {
+        let identify = |path: &Path| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+        identify(path).is_some_and(|id| Some(id) == identify(&self.directory))
+    }
+
     pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
         self.directory.join(name)
     }

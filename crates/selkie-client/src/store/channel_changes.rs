@@ -91,6 +91,13 @@ impl Store {
             "UPDATE channels SET rotations = ? WHERE id = ?",
             (&channel.rotations.encode()[..], channel.id.0),
         )?;
+        // `send_to` can have used the secret before this phone knew its channel.
+        let secrets = (channel.invite.expose_secret(), invite.expose_secret());
+        self.execute(
+            "UPDATE outbox SET channel_secret = ?1, first_epoch = NULL WHERE channel_secret = ?2 AND ?1 != ?2",
+            secrets,
+        )?;
+        self.execute("UPDATE uploads SET channel_secret = ? WHERE channel_secret = ?", secrets)?;
         let sql = "UPDATE outbox SET revision = revision + 1 WHERE is_pending AND channel_secret = ?";
         self.execute(sql, [channel.invite.expose_secret()])?;
         if has_other_secret {
@@ -118,10 +125,9 @@ impl Store {
         let accepted = "outbox WHERE channel_secret = ?1 AND NOT is_pending AND rejection_code IS NULL AND epoch >= ?2 AND epoch < ?3";
         let parameters = (channel.invite.expose_secret(), epochs.start, epochs.end);
         let is_kept = "silent_length IS NULL AND length(payload) = length";
-        let sql = format!(
-            "DELETE FROM outbox_items WHERE message_sequence IN (SELECT sequence FROM {accepted} AND {is_kept})"
-        );
-        self.execute(&sql, parameters)?;
+        let is_in_kept_text = format!("message_sequence IN (SELECT sequence FROM {accepted} AND {is_kept})");
+        self.abandon_items(&is_in_kept_text, parameters)?;
+        self.execute(&format!("DELETE FROM outbox_items WHERE {is_in_kept_text}"), parameters)?;
         self.execute(
             &format!("DELETE FROM push_wakes WHERE text_sequence IN (SELECT sequence FROM {accepted})"),
             parameters,
@@ -190,6 +196,12 @@ impl Store {
                          UNION ALL SELECT id FROM channels WHERE rotations != x'' AND instr(rotations, ?1))";
         let channels = self.query_channels(condition, [secret])?;
         Ok(channels.into_iter().find(|channel| matches!(channel.kind, ChannelKind::Channel | ChannelKind::Archived)))
+    }
+
+    /// Returns the key of the channel that has or has had the secret of `invite`, or else `invite`.
+    pub(crate) fn resolve_invite(&self, invite: &Invite) -> Result<Invite> {
+        let channel = self.find_by_secret(invite.expose_secret())?.filter(|channel| channel.invite != *invite);
+        Ok(channel.map_or_else(|| invite.clone(), |channel| channel.invite))
     }
 
     /// Returns the secret under which this phone writes to `chat`.

@@ -23,9 +23,13 @@ impl Store {
             let chat = self.find_channel(name)?;
             let (sent_key, received_key) = ((uid.0, chat.invite.expose_secret()), (uid.0, chat.id.0));
             let sent_rows = "outbox WHERE uid = ? AND channel_secret = ? AND silent_length IS NULL";
-            let received_rows = "received WHERE uid = ? AND channel_id = ?";
+            let received_rows = "received INDEXED BY received_epochs WHERE uid = ? AND channel_id = ?";
             self.delete_downloads_of(sent_rows, sent_key)?;
             self.delete_downloads_of(received_rows, received_key)?;
+            // The cause of a failed upload names its file.
+            let sql = "UPDATE uploads SET detail = 'it was deleted'
+                       WHERE uid = ? AND channel_secret = ? AND NOT is_pending AND detail IS NOT NULL";
+            self.execute(sql, sent_key)?;
             let sent = self.query_rows(&format!("SELECT sequence FROM {sent_rows}"), sent_key, |row| row.get(0))?;
             let had_received =
                 self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM {received_rows})"), received_key)?;

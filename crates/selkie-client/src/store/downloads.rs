@@ -1,6 +1,7 @@
 //! Files that are being received.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -49,6 +50,11 @@ impl Store {
         }
         if self.list_pending_downloads()?.len() >= MAX_TRANSFERS {
             return Err(Error::LimitReached { name: "MAX_TRANSFERS", limit: MAX_TRANSFERS });
+        }
+        std::fs::create_dir_all(&directory).map_err(|error| Error::from_io(&directory, error))?;
+        if self.home().is_some_and(|home| home.is_at(&directory)) {
+            let detail = "a download's directory must not be the home, in which a sender's file name could damage it";
+            return Err(Error::from_io(&directory, io::Error::new(io::ErrorKind::InvalidInput, detail)));
         }
         let partial_path = create_partial_file(&directory, attachment.byte_count)?;
         let sql =
@@ -125,9 +131,13 @@ impl Store {
         if downloads.is_empty() {
             return Ok(());
         }
-        let hash_payload = |row: &Row| Ok(hash_bytes(row.get_ref(0)?.as_blob()?));
-        let hashes =
-            BTreeSet::from_iter(self.query_rows(&format!("SELECT payload FROM {rows}"), parameters, hash_payload)?);
+        let hash_payload = |row: &Row| {
+            let erased_hash: Option<Hash> = row.get(1)?;
+            Ok(erased_hash.unwrap_or(hash_bytes(row.get_ref(0)?.as_blob()?)))
+        };
+        let hash_column = if rows.starts_with("received") { "payload_hash" } else { "NULL" };
+        let sql = format!("SELECT payload, {hash_column} FROM {rows}");
+        let hashes = BTreeSet::from_iter(self.query_rows(&sql, parameters, hash_payload)?);
         let mut matching = downloads.into_iter().filter(|(_, payload_hash)| hashes.contains(payload_hash));
         matching.try_for_each(|(id, _)| self.delete_download(DownloadId(id)))
     }

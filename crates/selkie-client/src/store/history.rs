@@ -7,8 +7,10 @@ use super::Store;
 use super::outbox::read_send_state;
 use crate::{HistoryCursor, HistoryEntry, MessageUid, Result, SendState, SortKey};
 
-const EARLIER_PENDING: &str = "outbox WHERE is_pending AND NOT is_waiting AND silent_length IS NULL
-                               AND (?1 IS NULL OR sequence < (SELECT sequence FROM outbox WHERE uid = ?1))";
+/// A file that is being uploaded, and an item that waits for a message, follow all pending texts.
+const EARLIER_PENDING: &str =
+    "outbox WHERE is_pending AND NOT is_waiting AND silent_length IS NULL AND sequence < coalesce(
+    (SELECT sequence FROM outbox WHERE uid = ?1), (SELECT message_sequence FROM outbox_items WHERE uid = ?1), 1 << 62)";
 
 impl Store {
     /// Counts the pending messages that were queued before `end_uid`, or all, and those of them that are bound in `epoch`.

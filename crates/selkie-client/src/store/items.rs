@@ -1,6 +1,6 @@
 //! Silent items. A queued item leaves with its chat's next text if that has room, or else in a *silent message* once it is due.
 
-use rusqlite::Row;
+use rusqlite::{Params, Row};
 use selkie_protocol::{Epoch, Timestamp, hash_parts, take_prefix};
 
 use super::contacts::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND, COPY_KIND, UPDATE_KIND, URGENT_UPDATE_KIND};
@@ -120,6 +120,27 @@ impl Store {
             self.execute(sql, (content.compute_payload_length(), sequence))?;
         }
         Ok(())
+    }
+
+    /// Erases the items of the accepted message `uid`. An application's item to a contact may have to be
+    /// [repeated](Self::repeat_items), and stays until [`Self::erase_direct_texts`] or the end of its lifetime.
+    pub(super) fn accept_items(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
+        let condition = "message_sequence = (SELECT sequence FROM outbox WHERE uid = ?1)";
+        if !self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM outbox_items WHERE {condition})"), [uid.0])? {
+            return Ok(());
+        }
+        let sql = format!(
+            "UPDATE outbox_items SET accepted_epoch = ?2, replacement_key = iif(kind = ?3, NULL, replacement_key),
+             inbox_location = iif(kind = ?3 AND uid NOT IN (SELECT uid FROM outbox), ?4, NULL) WHERE {condition}"
+        );
+        self.execute(&sql, (uid.0, epoch.0, APPLICATION_KIND.0, self.find_inbox_location(uid)?))?;
+        self.erase_items(&format!("{condition} AND inbox_location IS NULL"), [uid.0])
+    }
+
+    /// Erases the contents of the accepted items that meet `condition`. Their send states remain.
+    pub(super) fn erase_items(&self, condition: &str, parameters: impl Params) -> Result<()> {
+        let sql = "UPDATE outbox_items SET content = x'', expiry_time_ms = NULL, inbox_location = NULL";
+        self.execute(&format!("{sql} WHERE {condition}"), parameters).map(drop)
     }
 
     /// Returns the items of the outbox's message `sequence`.

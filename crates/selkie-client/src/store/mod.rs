@@ -65,6 +65,9 @@ use crate::{Error, Result};
 
 /// SQLite keeps the former content of each page that one statement changes in memory.
 const DELETE_BATCH_ROWS: usize = 500;
+/// The page cache of a deletion with several batches. It holds the indexes of hashes for 100,000 rows, of which each row would
+/// otherwise read and write a page.
+const DELETE_CACHE_KIB: usize = 6 << 10;
 
 /// A phone's keys, channels, outbox, received messages and `message_id` bindings.
 pub struct Store {
@@ -149,8 +152,15 @@ impl Store {
         let (table, _) = rows.split_once(' ').expect("rows has a condition");
         let sql = format!("DELETE FROM {table} WHERE rowid IN (SELECT rowid FROM {rows} LIMIT {DELETE_BATCH_ROWS})");
         self.run_transaction(|| {
-            while self.execute(&sql, parameters)? == DELETE_BATCH_ROWS {}
-            Ok(())
+            if self.execute(&sql, parameters)? < DELETE_BATCH_ROWS {
+                return Ok(());
+            }
+            let cache_size: i64 = self.query_value("SELECT * FROM pragma_cache_size", [])?;
+            self.execute_batch(&format!("PRAGMA cache_size = -{DELETE_CACHE_KIB}"))?;
+            let last_batch = std::iter::repeat_with(|| self.execute(&sql, parameters))
+                .find(|result| !matches!(result, Ok(DELETE_BATCH_ROWS)));
+            self.execute_batch(&format!("PRAGMA cache_size = {cache_size}"))?;
+            last_batch.transpose().map(drop)
         })
     }
 

@@ -7,7 +7,6 @@ use zeroize::Zeroizing;
 
 use super::received::compute_digest;
 use super::{Delivery, Store};
-use crate::content::APPLICATION_KIND;
 use crate::destination::Destination;
 use crate::identity::{derive_uid, derive_uid_key};
 use crate::rotation::Rotations;
@@ -237,6 +236,7 @@ impl Store {
     /// Without `keeps_payload`, it erases a channel's text. [`Self::erase_direct_texts`] erases one to a contact.
     pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {
         let sql = "UPDATE outbox SET is_pending = FALSE, has_left = TRUE, stop_reason = NULL, epoch = ?1, awaits_erasure = NOT ?2 AND location IS NOT NULL,
+                   replacement_key = NULL,
                    payload = iif(?2 OR location IS NOT NULL, payload, x'') WHERE uid = ?3";
         self.run_transaction(|| {
             self.copy_to_devices(uid, epoch)?;
@@ -244,9 +244,7 @@ impl Store {
             self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
             self.announce_shared_inbox(uid, epoch)?;
             self.delete_withdrawal(uid)?;
-            let sql = "UPDATE outbox_items SET content = x'', expiry_time_ms = NULL, replacement_key = iif(kind = ?, NULL, replacement_key)
-                       WHERE message_sequence = (SELECT sequence FROM outbox WHERE uid = ?)";
-            self.execute(sql, (APPLICATION_KIND.0, uid.0)).map(drop)
+            self.accept_items(uid, epoch)
         })
     }
 
@@ -274,7 +272,9 @@ impl Store {
         if upload_count > 0 {
             self.stop_uploads("TRUE", [], crate::StopReason::UploadFailed, &rejection.detail)?;
         }
+        let item_count = if can_return { 0 } else { self.abandon_items("message_sequence IS NULL", [])? };
         Ok(upload_count
+            + item_count
             + self.execute(sql, (self.may_have_copy(), can_return, rejection.code as i32, &rejection.detail))?)
     }
 

@@ -1,6 +1,6 @@
 //! Received messages. The unique key of this table makes delivery exactly-once.
 
-use selkie_protocol::{Epoch, Timestamp, hash_parts};
+use selkie_protocol::{Epoch, Timestamp, hash_bytes, hash_parts};
 
 use super::{ChannelId, Store};
 use crate::attachment::descriptor::find_signed_prefix;
@@ -128,22 +128,39 @@ impl Store {
 
     /// Returns whether `message` was unread until this call.
     pub(crate) fn mark_read(&self, message: &Message, keeps_payload: bool) -> Result<bool> {
-        let sql = "UPDATE received SET is_read = TRUE, payload = iif(?, payload, x'')
-                   WHERE sequence = ? AND uid = ? AND NOT is_read";
-        Ok(self.execute(sql, (keeps_payload, message.sequence, message.id.0))? == 1)
+        self.mark_row_read(
+            "sequence = ? AND uid = ?",
+            (message.sequence, &message.id.0),
+            &message.payload,
+            keeps_payload,
+        )
     }
 
-    /// Marks the received messages among `entries` of `channel` as read, including the echoes of sent ones.
-    pub(crate) fn mark_entries_read(&self, channel: &str, entries: &[HistoryEntry], keeps_payload: bool) -> Result<()> {
-        let sql = "UPDATE received SET is_read = TRUE, payload = iif(?, payload, x'')
-                   WHERE channel_id = ? AND digest = ? AND NOT is_read";
+    /// Marks the received messages among `entries` of `channel` as read, including the echoes of sent ones. Returns whether any
+    /// was unread.
+    pub(crate) fn mark_entries_read(
+        &self,
+        channel: &str,
+        entries: &[HistoryEntry],
+        keeps_payload: bool,
+    ) -> Result<bool> {
         self.run_transaction(|| {
             let channel_id = self.find_channel(channel)?.id;
-            entries.iter().try_for_each(|entry| {
-                let digest = compute_digest(&entry.id, &entry.payload);
-                self.execute(sql, (keeps_payload, channel_id.0, &digest[..DIGEST_BYTES])).map(drop)
+            entries.iter().try_fold(false, |had_unread, entry| {
+                let key = (channel_id.0, &compute_digest(&entry.id, &entry.payload)[..DIGEST_BYTES]);
+                Ok(self.mark_row_read("channel_id = ? AND digest = ?", key, &entry.payload, keeps_payload)?
+                    || had_unread)
             })
         })
+    }
+
+    /// `key` has the parameters of `condition`. Returns whether the message was unread.
+    fn mark_row_read(&self, condition: &str, key: (i64, &[u8]), payload: &[u8], keeps_payload: bool) -> Result<bool> {
+        let payload_hash = (!keeps_payload && find_signed_prefix(payload).is_some()).then(|| hash_bytes(payload));
+        let sql = format!(
+            "UPDATE received SET is_read = TRUE, payload = iif(?, payload, x''), payload_hash = ? WHERE {condition} AND NOT is_read"
+        );
+        Ok(self.execute(&sql, (keeps_payload, payload_hash, key.0, key.1))? == 1)
     }
 
     /// Undoes [`Self::mark_read`], which may have dropped the payload.

@@ -72,6 +72,7 @@ impl Store {
         self.run_transaction(|| {
             self.stop_messages("expiry_time_ms <= ?", [now.0], StopReason::Expired)?;
             self.stop_items("item.expiry_time_ms <= ?", [now.0], StopReason::Expired)?;
+            self.erase_items("expiry_time_ms <= ? AND inbox_location IS NOT NULL", [now.0])?;
             self.execute("UPDATE outbox_items SET expiry_time_ms = NULL WHERE expiry_time_ms <= ?", [now.0]).map(drop)
         })
     }
@@ -122,6 +123,20 @@ impl Store {
         Ok(())
     }
 
+    /// Replaces the application's items that meet `condition` with tombstones, and returns their number. Each is accepted if it
+    /// has an `accepted_epoch`, and otherwise unconfirmed.
+    pub(super) fn abandon_items(&self, condition: &str, parameters: impl Params + Copy) -> Result<usize> {
+        let rows = format!("outbox_items WHERE kind = {} AND {condition}", APPLICATION_KIND.0);
+        let sql = format!(
+            "INSERT OR IGNORE INTO outbox (uid, channel_secret, time_ms, silent_length, payload, is_pending, has_left, epoch)
+             SELECT uid, channel_secret, queue_time_ms, 0, x'', FALSE, TRUE, accepted_epoch FROM {rows}"
+        );
+        self.run_transaction(|| {
+            self.execute(&sql, parameters)?;
+            self.execute(&format!("DELETE FROM {rows}"), parameters)
+        })
+    }
+
     pub(super) fn settle_row(&self, sequence: i64, reason: StopReason) -> Result<()> {
         let code = match reason {
             _ if self.may_have_copy() => None,
@@ -131,7 +146,7 @@ impl Store {
                 Some(RejectionCode::Unspecified as i32)
             }
         };
-        let sql = "UPDATE outbox SET is_pending = FALSE, is_waiting = FALSE, epoch = NULL, stop_reason = ?,
+        let sql = "UPDATE outbox SET is_pending = FALSE, is_waiting = FALSE, epoch = NULL, replacement_key = NULL, stop_reason = ?,
                    rejection_code = ?, rejection_detail = ? WHERE sequence = ?";
         self.execute(sql, (reason as i32, code, code.map(|_| reason.name()), sequence)).map(drop)
     }

@@ -526,6 +526,37 @@ fn leaving_a_channel_forgets_its_saved_and_pending_downloads() {
 }
 
 #[test]
+fn deletion_erases_the_name_of_a_failed_upload_and_of_a_download_without_history() {
+    let mut world = World::connect(12, 20);
+    world.environment.keeps_history = false;
+    world.restart_phone();
+    let [downloaded, failed] = [(); 2].map(|()| world.send_file(1000));
+    fs::remove_file(failed.get_path()).unwrap();
+    let attachment = world.receive_file(&downloaded, 10);
+    world.expect_download(&downloaded, &attachment, 10);
+    for file in [downloaded, failed] {
+        let directory = file.directory.path().to_str().unwrap();
+        assert!(world.has_stored_text(directory));
+        call_client(&world, |client| client.delete_message(CHANNEL, file.id)).unwrap();
+        assert!(!world.has_stored_text(directory));
+    }
+}
+
+/// The sender could name its file `client.sqlite`, after which the home does not open.
+#[test]
+fn download_into_the_home_is_refused() {
+    let mut world = World::connect(12, 20);
+    let file = world.send_file(1000);
+    let (attachment, link) = (world.receive_file(&file, 5), file.directory.path().join("link"));
+    std::os::unix::fs::symlink(world.home.path(), &link).unwrap();
+    for directory in [link.clone(), link.join("missing/..")] {
+        let error = world.core.start_download(world.time, &attachment, &directory).unwrap_err();
+        assert!(error.to_string().contains("must not be the home"), "{error}");
+    }
+    world.core.start_download(world.time, &attachment, &link.join("downloads")).unwrap();
+}
+
+#[test]
 fn parts_that_do_not_match_the_descriptor_are_never_saved() {
     let mut world = World::connect(12, 17);
     let file = world.send_file(1000);

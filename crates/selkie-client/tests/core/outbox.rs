@@ -3,11 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use rand::RngExt;
-use selkie_client::{ClientCore, Error, Invite, MessageUid, Priority, SendOptions, SendState, StopReason, Store};
+use selkie_client::{
+    ActivityMode, ClientCore, Error, Invite, Membership, MessageUid, Priority, SendOptions, SendState, StopReason,
+    Store,
+};
 use selkie_protocol::{EPOCH_DURATION, RejectionCode, Timestamp};
 
 use crate::relays::Verdict;
+use crate::rotation::call_client;
 use crate::world::{CHANNEL, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -382,4 +387,76 @@ fn text_waits_for_few_large_messages_on_a_link_of_1_mbit_per_s() {
     }
     println!("delays and accepted large messages: {delays:?}");
     assert!(delays.iter().all(|&(delay, _)| delay < 2 * SECOND), "{delays:?}");
+}
+
+#[test]
+fn end_of_the_membership_leaves_a_waiting_item_unconfirmed() {
+    let mut world = World::connect(9, 1);
+    world.relays.chain.end_membership(Membership::Leaving);
+    world.run_for(EPOCH_DURATION);
+    world.send("too late");
+    let id = send_silent(&mut world, "receipt", &create_options(Priority::Low));
+    world.run_for(2 * SECOND);
+    assert_eq!(get_outcome(&world, id), (SendState::Unconfirmed, None));
+}
+
+#[test]
+fn item_that_has_to_wait_wakes_a_sleeping_phone_and_reconnects_one_with_push() {
+    for mode in [ActivityMode::Background, ActivityMode::Push] {
+        let mut world = World::connect(9, 1);
+        world.core.set_activity_mode(world.time, mode);
+        world.run_for(EPOCH_DURATION);
+        let (id, due_time) =
+            (send_silent(&mut world, "receipt", &create_options(Priority::Low)), world.time + EPOCH_DURATION);
+        world.run_for(EPOCH_DURATION / 2);
+        assert!(world.core.get_sleep_deadline().unwrap().unwrap() <= due_time + SECOND, "{mode:?}");
+        world.run_until(due_time + 5 * SECOND);
+        assert_eq!(world.list_accepted(&[id]).len(), 1, "{mode:?}");
+        world.run_for(EPOCH_DURATION);
+        assert_eq!(world.relays.proxies.is_empty(), mode == ActivityMode::Push);
+    }
+}
+
+#[test]
+fn texts_count_as_earlier_than_an_item_that_is_queued_after_them() {
+    let mut world = World::connect(9, 1);
+    world.core.suspend(world.time);
+    world.send("first");
+    let carried_id = send_silent(&mut world, "carried", &Default::default());
+    world.send("second");
+    let waiting_id = send_silent(&mut world, "waiting", &Default::default());
+    let counts =
+        call_client(&world, |client| [carried_id, waiting_id].map(|id| client.count_pending(Some(id)).unwrap()));
+    assert_eq!(counts, [1, 2]);
+}
+
+#[test]
+fn replacement_key_is_erased_once_its_text_is_settled() {
+    let mut world = World::connect(9, 1);
+    let options = SendOptions { replacement_key: Some(b"private key".into()), ..Default::default() };
+    let ids = ["replaced", "accepted"].map(|text| send_with(&mut world, text, &options));
+    world.run_for(2 * SECOND);
+    assert_eq!(world.list_accepted(&ids).len(), 1);
+    assert!(!world.has_stored_text("private key"));
+}
+
+#[test]
+fn read_marks_notify_a_watcher_only_if_they_change_something() {
+    let mut world = World::connect(9, 1);
+    ["first", "second", "third"].into_iter().for_each(|text| world.publish_text(text));
+    world.run_for(SECOND);
+    call_client(&world, |client| {
+        let mut changes = client.watch_changes();
+        let mut take_notification = || changes.borrow_and_update().has_changed();
+        client.receive(None).now_or_never().unwrap().unwrap();
+        assert!(take_notification());
+        let (message, entries) =
+            (world.core.peek_message(None).unwrap().unwrap(), client.list_history(CHANNEL, 9).unwrap());
+        for is_expected in [true, false] {
+            client.mark_read(&message).unwrap();
+            assert_eq!(take_notification(), is_expected);
+            client.mark_entries_read(CHANNEL, &entries).unwrap();
+            assert_eq!(take_notification(), is_expected);
+        }
+    });
 }

@@ -88,6 +88,32 @@ fn member_that_learns_of_a_rotation_late_loses_no_text_in_either_direction() {
 }
 
 #[test]
+fn late_rotation_leaves_the_item_of_a_repeated_text_unconfirmed() {
+    let mut world = World::connect(9, 2);
+    let item_id = world.core.send_silent(world.time, CHANNEL, b"receipt", &Default::default()).unwrap();
+    let id = world.send("unaware");
+    world.run_for(SECOND);
+    world.core.apply_rotation(world.time, CHANNEL, &create_rotation(7, world.time.epoch())).unwrap();
+    let states = [id, item_id].map(|id| world.core.get_send_state(id).unwrap());
+    assert_eq!(states, [SendState::Pending, SendState::Unconfirmed]);
+}
+
+#[test]
+fn message_to_any_secret_of_a_channel_is_in_its_history_and_leaves_under_the_latest() {
+    let mut world = World::connect(9, 2);
+    let [first, second] =
+        [(7, world.time.epoch()), (8, world.time.epoch().next())].map(|(byte, epoch)| create_rotation(byte, epoch));
+    world.core.suspend(world.time);
+    let early_id = world.core.send_to(world.time, &first, b"before its rotation").unwrap();
+    [&first, &second].into_iter().for_each(|invite| world.core.apply_rotation(world.time, CHANNEL, invite).unwrap());
+    let late_id = world.core.send_to(world.time, &first, b"after the next").unwrap();
+    world.restart_phone();
+    world.run_for(EPOCH_DURATION + 2 * SECOND);
+    assert_eq!((list_readable(&world, &first).len(), list_readable(&world, &second).len()), (0, 2));
+    assert!(world.core.list_history(CHANNEL, 9).unwrap().iter().map(|entry| entry.id).eq([early_id, late_id]));
+}
+
+#[test]
 fn rotation_by_another_process_outdates_a_message_that_is_under_way() {
     let mut world = World::connect(9, 3);
     let (id, new) = (world.send("racing"), create_rotation(7, world.time.epoch()));

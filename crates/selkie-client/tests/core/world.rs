@@ -256,6 +256,13 @@ impl World {
     }
 
     /// The phone's first choice: the proxy of the current epoch's subscription, or else the oldest.
+    /// Whether any file of the home contains `text`.
+    pub fn has_stored_text(&self, text: &str) -> bool {
+        let mut contents =
+            std::fs::read_dir(self.home.path()).unwrap().map(|entry| std::fs::read(entry.unwrap().path()).unwrap());
+        contents.any(|content| content.windows(text.len()).any(|window| window == text.as_bytes()))
+    }
+
     pub fn get_first_proxy(&self) -> RelayId {
         let subscribe = self.relays.subscribes.iter().rfind(|seen| seen.content.epoch == self.time.epoch().0);
         *self.relays.proxies.values().min_by_key(|&&proxy| subscribe.is_none_or(|seen| seen.proxy != proxy)).unwrap()

@@ -96,19 +96,27 @@ impl Store {
 
     /// Notes which inbox the accepted message `uid` has gone to, if it is a text to a contact.
     pub(in crate::store) fn record_location(&self, uid: MessageUid) -> Result<()> {
-        let sql = "SELECT channel_secret FROM outbox WHERE uid = ? AND silent_length IS NULL";
-        let chat = self.query_optional(sql, [uid.0], |row| row.get(0).map(Invite::from_bytes))?;
-        let Some(record) = chat.map(|chat| self.find_chat_contact(&chat)).transpose()?.flatten() else { return Ok(()) };
-        let location = record.get_location().map_or(Vec::new(), |location| location.0.into());
-        self.execute("UPDATE outbox SET location = ? WHERE uid = ?", (location, uid.0)).map(drop)
+        let Some(location) = self.find_inbox_location(uid)? else { return Ok(()) };
+        let sql = "UPDATE outbox SET location = ? WHERE uid = ? AND silent_length IS NULL";
+        self.execute(sql, (location, uid.0)).map(drop)
     }
 
-    /// Erases the accepted texts of a home without history that [`Self::redirect_messages`] will not have to repeat.
+    /// Returns the inbox that the message `uid` goes to, which is empty for a request, or `None` unless its chat is a contact.
+    pub(in crate::store) fn find_inbox_location(&self, uid: MessageUid) -> Result<Option<Vec<u8>>> {
+        let sql = "SELECT channel_secret FROM outbox WHERE uid = ?";
+        let chat = self.query_optional(sql, [uid.0], |row| row.get(0).map(Invite::from_bytes))?;
+        let record = chat.map(|chat| self.find_chat_contact(&chat)).transpose()?.flatten();
+        Ok(record.map(|record| record.get_location().map_or(Vec::new(), |location| location.0.into())))
+    }
+
+    /// Erases the accepted items, and the texts of a home without history, that [`Self::redirect_messages`] will not have to repeat.
     ///
     /// An inbox stays open for more than an epoch after its successor's announcement. So a text has reached an open one if the
     /// phone has read all up to two epochs before it.
     pub(crate) fn erase_direct_texts(&self, network: &Network, now: Timestamp) -> Result<()> {
-        if !self.query_value::<bool>("SELECT EXISTS (SELECT 1 FROM outbox WHERE awaits_erasure)", [])? {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE awaits_erasure)
+                   OR EXISTS (SELECT 1 FROM outbox_items WHERE inbox_location IS NOT NULL)";
+        if !self.query_value::<bool>(sql, [])? {
             return Ok(());
         }
         let mut time = self.estimate_network_time(now)?;
@@ -121,7 +129,9 @@ impl Store {
         let gap_starts = sources.iter().flat_map(|source| source.list_unread_gaps(epochs.clone())).map(|gap| gap.start);
         let sql = "UPDATE outbox SET payload = x'', location = NULL, awaits_erasure = FALSE
                    WHERE awaits_erasure AND epoch <= ? + 1 AND location > x''";
-        self.execute(sql, [gap_starts.min()]).map(drop)
+        let gap_start = gap_starts.min();
+        self.execute(sql, [gap_start])?;
+        self.erase_items("inbox_location IS NOT NULL AND accepted_epoch <= ? + 1 AND inbox_location > x''", [gap_start])
     }
 
     /// Releases the messages that have waited for the contact's address, and repeats those that it may not have read:
@@ -135,9 +145,22 @@ impl Store {
         self.execute(sql, (&record.secret, record.get_location().is_some())).map(drop)
     }
 
-    /// Makes the accepted texts of the chat `?1` that meet `condition` pending again, without their items.
+    /// Makes the application's accepted items of the chat `?1` that meet `condition` wait for another message.
+    pub(in crate::store) fn repeat_items(&self, condition: &str, parameters: impl Params) -> Result<()> {
+        let sql = format!(
+            "UPDATE outbox_items SET message_sequence = NULL, accepted_epoch = NULL, inbox_location = NULL, has_left = TRUE
+             WHERE sequence IN (SELECT sequence FROM (
+                 SELECT sequence, inbox_location AS location, accepted_epoch AS epoch, has_left AS was_resupplied
+                 FROM outbox_items WHERE channel_secret = ?1) WHERE {condition})"
+        );
+        self.execute(&sql, parameters).map(drop)
+    }
+
+    /// Makes the accepted texts and items of the chat `?1` that meet `condition` pending again, each by itself.
     fn repeat_texts(&self, condition: &str, is_resupply: bool, parameters: impl Params + Copy) -> Result<()> {
         let sequences = format!("SELECT sequence FROM outbox WHERE channel_secret = ?1 AND {condition}");
+        self.repeat_items(condition, parameters)?;
+        self.abandon_items(&format!("message_sequence IN ({sequences})"), parameters)?;
         self.execute(&format!("DELETE FROM outbox_items WHERE message_sequence IN ({sequences})"), parameters)?;
         let sql = format!(
             "UPDATE outbox SET is_pending = TRUE, has_receipt = FALSE, is_deferred = FALSE, epoch = 0, location = NULL,

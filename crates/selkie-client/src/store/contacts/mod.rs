@@ -293,8 +293,10 @@ impl Store {
         let sql = "UPDATE outbox SET payload = x'', location = NULL, awaits_erasure = FALSE
                    WHERE awaits_erasure AND channel_secret = ?";
         self.execute(sql, [chat.expose_secret()])?;
-        let sql = "DELETE FROM outbox_items WHERE channel_secret = ? AND message_sequence IS NULL";
-        self.execute(sql, [chat.expose_secret()]).map(drop)
+        self.erase_items("channel_secret = ? AND inbox_location IS NOT NULL", [chat.expose_secret()])?;
+        let is_waiting = "channel_secret = ? AND message_sequence IS NULL";
+        self.abandon_items(is_waiting, [chat.expose_secret()])?;
+        self.execute(&format!("DELETE FROM outbox_items WHERE {is_waiting}"), [chat.expose_secret()]).map(drop)
     }
 
     /// Queues an item that is due at once.

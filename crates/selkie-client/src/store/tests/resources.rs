@@ -90,6 +90,27 @@ fn leaving_reads_and_writes_as_much_beside_a_long_history_as_beside_a_short_one(
     assert!(long_bytes < 2 * short_bytes, "leaving took {short_bytes} and {long_bytes} bytes");
 }
 
+#[test]
+fn deletions_read_and_write_less_than_a_page_per_row() {
+    const ROW_COUNT: u64 = 100_000;
+    let (_home, store) = create_home(1);
+    let sql = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < ?)
+               INSERT INTO received (channel_id, digest, uid, epoch, time_ms, is_own, is_read, payload)
+               SELECT id, CAST(printf('%016x', n * 2654435761 % 4294967296) AS BLOB), zeroblob(16), n, n, 0, 1, zeroblob(100)
+               FROM numbers, channels WHERE name = 'room'";
+    store.execute(sql, [ROW_COUNT]).unwrap();
+    let count_row_bytes = |delete: &dyn Fn() -> Result<()>| {
+        let count_bytes =
+            || ["rchar:", "wchar:"].map(|key| read_statistic("/proc/thread-self/io", key)).iter().sum::<u64>();
+        let start_bytes = count_bytes();
+        delete().unwrap();
+        (count_bytes() - start_bytes) / ROW_COUNT
+    };
+    let single_bytes = count_row_bytes(&|| store.delete_message("room", crate::MessageUid([1; 16])).map(drop));
+    let channel_bytes = count_row_bytes(&|| store.remove_channel("room"));
+    assert!(single_bytes < 200 && channel_bytes < 4096, "per row: {single_bytes} and {channel_bytes} bytes");
+}
+
 fn read_statistic(path: &str, key: &str) -> u64 {
     fs::read_to_string(path)
         .unwrap()

@@ -126,6 +126,51 @@ fn text_between_two_changes_of_an_inbox_is_repeated_whichever_announcement_is_re
 }
 
 #[test]
+fn items_to_a_closed_inbox_are_repeated_and_then_erased() {
+    let (mut phones, [alice, bob, carol]) = create_triangle();
+    let laptop = phones.add_device(bob);
+    phones.change_inbox(alice).unwrap();
+    phones.run(&[alice, bob, carol, alice, alice, alice, alice, alice]);
+    let chat = phones.stores[laptop].find_writable_chat("alice").unwrap();
+    let send_item = |phones: &Phones, content: &[u8]| {
+        phones.stores[laptop]
+            .enqueue_application_item(&chat, content, Default::default(), phones.time, [0; 16])
+            .unwrap()
+    };
+    let flush_items = |phones: &mut Phones| {
+        phones.stores[laptop].pack_items(&chat, phones.time).unwrap();
+        phones.flush(laptop);
+    };
+    let first_id = send_item(&phones, b"with a text");
+    phones.send(laptop, "alice", "text");
+    let ids = [first_id, send_item(&phones, b"alone")];
+    flush_items(&mut phones);
+    phones.run(&[alice]);
+    assert_eq!(phones.stores[alice].list_unread_items(None, 9).unwrap(), []);
+
+    phones.run(&[laptop]);
+    flush_items(&mut phones);
+    phones.run(&[alice]);
+    assert!(phones.stores[alice].list_unread_items(None, 9).unwrap().iter().map(|item| item.id).eq(ids));
+    outlast_retention(&mut phones, &[laptop]);
+    let store = &phones.stores[laptop];
+    assert!(ids.iter().all(|&id| matches!(store.get_send_state(id), Ok(SendState::Accepted { .. }))));
+    assert_eq!(
+        store.query_value::<u64>("SELECT sum(length(content)) FROM outbox_items WHERE kind = 3", []).unwrap(),
+        0
+    );
+}
+
+#[test]
+fn block_leaves_a_waiting_item_unconfirmed() {
+    let (phones, [alice, ..]) = create_triangle();
+    let (store, chat) = (&phones.stores[alice], phones.stores[alice].find_writable_chat("bob").unwrap());
+    let id = store.enqueue_application_item(&chat, b"receipt", Default::default(), phones.time, [0; 16]).unwrap();
+    store.end_contact("bob", Standing::Blocked).unwrap();
+    assert_eq!(store.get_send_state(id).unwrap(), SendState::Unconfirmed);
+}
+
+#[test]
 fn home_without_history_keeps_a_text_until_it_knows_that_the_inbox_was_open() {
     for is_announcement_expired in [false, true] {
         let (mut phones, [alice, bob, carol]) = create_triangle();

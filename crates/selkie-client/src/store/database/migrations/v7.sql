@@ -32,11 +32,16 @@ CREATE TABLE outbox_items (
     expiry_time_ms INTEGER,
     has_left INTEGER NOT NULL DEFAULT 0,
     queue_time_ms INTEGER NOT NULL DEFAULT 0,
+    -- The epoch in which its message was accepted.
+    accepted_epoch INTEGER,
+    -- As in the outbox, for an application's item to a contact. The content is kept while this is set.
+    inbox_location BLOB,
     -- The message that carries the item. Once that has left it keeps its items, so that every retry has the same bytes.
     message_sequence INTEGER REFERENCES outbox ON DELETE CASCADE
 ) STRICT;
 CREATE INDEX message_items ON outbox_items (message_sequence, due_time_ms);
 CREATE INDEX channel_items ON outbox_items (channel_secret, message_sequence);
+CREATE INDEX repeatable_items ON outbox_items (accepted_epoch) WHERE inbox_location IS NOT NULL;
 CREATE INDEX expiring_items ON outbox_items (expiry_time_ms) WHERE expiry_time_ms IS NOT NULL;
 CREATE INDEX replaceable_items ON outbox_items (channel_secret, replacement_key) WHERE replacement_key IS NOT NULL;
 ALTER TABLE bindings ADD COLUMN is_silent INTEGER NOT NULL DEFAULT 0;
@@ -135,8 +140,11 @@ ALTER TABLE received ADD COLUMN burst_number INTEGER NOT NULL DEFAULT 0;
 -- That of the predecessor, until it has arrived or the wait for it has ended. Readers skip the text while it is held.
 ALTER TABLE received ADD COLUMN previous_number INTEGER;
 ALTER TABLE received ADD COLUMN is_held INTEGER NOT NULL DEFAULT 0;
+-- Set when the payload of a file is erased, so that the deletion of the message still finds its downloads.
+ALTER TABLE received ADD COLUMN payload_hash BLOB;
 CREATE INDEX received_history ON received (channel_id, time_ms, tiebreak);
-CREATE INDEX received_epochs ON received (channel_id, epoch);
+-- The deletion of one message scans it for the uid. An index of uids would cost each insertion and deletion another page.
+CREATE INDEX received_epochs ON received (channel_id, epoch, uid);
 CREATE INDEX unread_received ON received (time_ms, tiebreak) WHERE NOT is_read;
 CREATE INDEX unread_channel_received ON received (channel_id, time_ms, tiebreak) WHERE NOT is_read;
 CREATE INDEX early_received ON received (time_ms) WHERE previous_number IS NOT NULL;
