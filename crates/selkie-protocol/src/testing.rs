@@ -186,13 +186,14 @@ impl TestNetwork {
 
     /// A frame with one checkpoint that leases every roster of `directory`. Its tree is empty.
     pub fn make_snapshot(&self, directory: &Directory) -> wire::PeerFrame {
-        self.make_leased_snapshot(directory, Epoch(u32::MAX.into()))
+        self.make_leased_snapshot(directory, 1, Epoch(u32::MAX.into()))
     }
 
-    /// Like [`Self::make_snapshot`], with a lease that ends before `lease_end_epoch`.
-    pub fn make_leased_snapshot(&self, directory: &Directory, lease_end_epoch: Epoch) -> wire::PeerFrame {
+    /// Like [`Self::make_snapshot`], at `height` and with a lease that ends before `lease_end_epoch`.
+    pub fn make_leased_snapshot(&self, directory: &Directory, height: u64, lease_end_epoch: Epoch) -> wire::PeerFrame {
         let checkpoint = wire::Checkpoint {
-            height: 1,
+            height,
+            time_ms: height - 1,
             previous_hash: self.network.id.0.to_vec().into(),
             root: UpperTree::new().get_root().as_bytes().to_vec().into(),
             directory_hash: directory.hash().to_vec().into(),

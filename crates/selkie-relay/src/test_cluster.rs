@@ -61,6 +61,8 @@ impl Downlink {
 pub struct Cluster {
     pub network: TestNetwork,
     pub directory: Directory,
+    /// The height of the checkpoint that publishes `directory`. These checkpoints are not linked, so consecutive heights conflict.
+    pub chain_height: u64,
     lease_end_epoch: Epoch,
     pub disks: BTreeMap<RelayId, Arc<MemoryDisk>>,
     pub disk_budget_bytes: u64,
@@ -172,6 +174,7 @@ impl Cluster {
         harness.paces_reads = false;
         let mut cluster = Self {
             directory,
+            chain_height: 1,
             disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
             network,
             lease_end_epoch: plan.lease_end_epoch,
@@ -234,11 +237,15 @@ impl Cluster {
         let services = Services { storage, verifier: Box::new(FirstByteVerifier(1)) };
         self.apply_skews();
         self.harness.start_relay(create_setup(&self.network, index, seed), services).unwrap();
-        let snapshot = self.network.make_leased_snapshot(&self.directory, self.lease_end_epoch);
-        self.harness.push_event(index, Event::Frame(relay_id, snapshot));
+        self.publish_directory(relay_id);
         for peer in [TESTER].into_iter().chain(peers) {
             self.connect_link(relay_id, peer);
         }
+    }
+
+    pub fn publish_directory(&mut self, relay_id: RelayId) {
+        let snapshot = self.network.make_leased_snapshot(&self.directory, self.chain_height, self.lease_end_epoch);
+        self.harness.push_event(self.get_index(relay_id), Event::Frame(relay_id, snapshot));
     }
 
     /// Cuts the relay's power: it loses its memory, its links and whatever it has not synced.

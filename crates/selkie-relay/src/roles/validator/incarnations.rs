@@ -41,10 +41,12 @@ pub(crate) fn has_only_foreign_claims(storage: &Storage, network_id: &NetworkId,
     !records.is_empty() && !records.into_iter().any(|(_, bytes)| wire::Incarnation::decode(bytes).is_ok_and(is_own))
 }
 
-/// What [`Incarnations::merge_claim`] did to this relay's own number.
-#[derive(PartialEq, Eq)]
+/// The result of [`Incarnations::merge_claim`].
 pub enum ClaimOutcome {
+    /// The claim is adopted, old or forged. This relay keeps its own number.
     NumberKept,
+    /// The claim is newer, but the directory lacks the key that would sign it.
+    UnknownKey,
     /// An earlier start of this relay used its current number or a higher one. It has taken a new number.
     Renumbered,
 }
@@ -140,13 +142,12 @@ impl Incarnations {
             claim.number > known.number
                 || (is_own && claim.number == known.number && claim.boot_nonce != known.boot_nonce)
         });
-        let is_signed = || {
-            let digest = hash_claim(&context.network.id, claim);
-            let key =
-                directory.get_relay(relay_id).and_then(|relay| relay.list_keys().nth(get_key_index(claim.number)));
-            key.is_some_and(|key| key.has_signed(&digest, &claim.signature))
-        };
-        if !is_newer || !is_signed() {
+        if !is_newer {
+            return ClaimOutcome::NumberKept;
+        }
+        let key = directory.get_relay(relay_id).and_then(|relay| relay.list_keys().nth(get_key_index(claim.number)));
+        let Some(key) = key else { return ClaimOutcome::UnknownKey };
+        if !key.has_signed(&hash_claim(&context.network.id, claim), &claim.signature) {
             return ClaimOutcome::NumberKept;
         }
         if is_own {

@@ -217,11 +217,16 @@ impl Recovery {
         let epoch = Epoch(request.epoch);
         self.merges.get(&(epoch, peer)).filter(|merge| merge.unanswered_count > 0)?;
         let find_claim = |relay_id: RelayId| page.incarnations.iter().find(|claim| claim.relay_id == relay_id.0);
+        let mut has_unknown_key = false;
         for claim in neighbors.iter().copied().chain([context.id]).filter_map(find_claim) {
-            if self.incarnations.merge_claim(context, chain.get_directory(), claim) == ClaimOutcome::Renumbered {
-                self.merges.clear();
-                self.informed_peers.clear();
-                return None;
+            match self.incarnations.merge_claim(context, chain.get_directory(), claim) {
+                ClaimOutcome::NumberKept => {}
+                ClaimOutcome::UnknownKey => has_unknown_key = true,
+                ClaimOutcome::Renumbered => {
+                    self.merges.clear();
+                    self.informed_peers.clear();
+                    return None;
+                }
             }
         }
         let own_claim = self.incarnations.get_claim(context.id)?;
@@ -229,7 +234,10 @@ impl Recovery {
             return None;
         }
         self.informed_peers.insert(peer);
-        if self.new_record_counts.get(&peer).is_some_and(|&count| count > self.max_new_record_count) {
+        // Without that claim, this validator's votes would not outdate those of its relay's earlier starts. The request is
+        // repeated until the directory has the key.
+        if has_unknown_key || self.new_record_counts.get(&peer).is_some_and(|&count| count > self.max_new_record_count)
+        {
             return None;
         }
 

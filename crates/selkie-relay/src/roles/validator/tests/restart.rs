@@ -1,10 +1,12 @@
 //! How soon validators vote again after all of them have restarted.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use selkie_protocol::RelayId;
+use selkie_protocol::{RelayId, wire};
 use selkie_rln::{Nullifier, Share};
-use selkie_storage::{Disk as _, DiskFault};
+use selkie_storage::{Disk as _, DiskFault, MemoryDisk};
 
 use super::{Body, Record, RecordLog, RejectionCode, Validation, count_frames, list_validators, make_message, publish};
 use crate::test_cluster::{Cluster, EPOCH};
@@ -66,6 +68,47 @@ fn merge_of_twenty_seconds_at_the_peak_takes_one_round_trip() {
     }
     cluster.run_for(Duration::from_secs(1));
     assert_eq!((publish(&mut cluster, &message, 0), continued_count.get()), (Ok(()), 0));
+}
+
+#[test]
+fn wiped_validator_with_an_old_directory_names_the_incarnation_of_a_rotated_key() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"hello");
+    let [_, wiped_id, rotated_id, ..] = list_validators(&cluster, &message)[..] else { unreachable!() };
+    let key_index = cluster.network.list_relay_ids().position(|relay_id| relay_id == rotated_id).unwrap();
+    let (keys, directory) = cluster.network.rotate_relay_key(key_index, EPOCH.next());
+    cluster.network.relay_keys[key_index] = keys;
+    let old_directory = std::mem::replace(&mut cluster.directory, directory);
+    cluster.chain_height = 3;
+    cluster.list_relays().into_iter().for_each(|relay_id| cluster.publish_directory(relay_id));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.kill_relay(rotated_id);
+    cluster.start_relay(rotated_id);
+    cluster.run_for(Duration::from_secs(3));
+
+    cluster.filter = Box::new(move |_, to, body| to != wiped_id || !matches!(body, Body::Chain(_)));
+    let directory = std::mem::replace(&mut cluster.directory, old_directory);
+    cluster.chain_height = 1;
+    cluster.replace_disk(wiped_id, MemoryDisk::new());
+    cluster.run_for(Duration::from_secs(3));
+    (cluster.directory, cluster.chain_height) = (directory, 3);
+    cluster.publish_directory(wiped_id);
+    cluster.run_for(Duration::from_secs(10));
+
+    // The five validators that remain must all vote.
+    list_validators(&cluster, &message)[5..].iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    cluster.run_for(Duration::from_secs(3));
+    let votes = Rc::new(RefCell::new(Vec::new()));
+    let recorded_votes = votes.clone();
+    cluster.filter = Box::new(move |from, _, body| {
+        if let Body::Validation(wire::ValidationMessage { body: Some(Validation::Vote(answer)) }) = body {
+            recorded_votes.borrow_mut().extend(answer.vote.iter().map(|vote| (from, vote.incarnations[2])));
+        }
+        true
+    });
+    assert_eq!(publish(&mut cluster, &message, 0), Ok(()));
+    let find_number = |relay_id| votes.borrow().iter().find(|(from, _)| *from == relay_id).unwrap().1;
+    assert_eq!([wiped_id, rotated_id].map(find_number), [1 << 28; 2]);
 }
 
 /// Returns a leaver with an uncertified share, a stopped leaver that lacks it, and a relay that stays, as the first two depart.
