@@ -41,12 +41,12 @@ async fn replicas_that_stopped_before_their_first_snapshot_accept_a_corrected_ne
 #[tokio::test]
 async fn file_that_an_earlier_release_has_stored_is_selected_before_the_first_checkpoint_is_stored() {
     let cluster = Cluster::create(Ipv4Addr::new(127, 77, 1, 7));
-    let (original, data_directory) = (&cluster.network.network, &cluster.configs[0].data_directory);
-    let mut relays = cluster.start_relays().await;
-    // The snapshot shows that the log holds a committed cut.
-    relays[0].wait_until(|_| data_directory.join(SNAPSHOT_FILE).exists()).await;
-    stop_relays(relays);
+    stop_relays(cluster.start_relays().await);
     remove_data_files(&cluster, SNAPSHOT_FILE);
+    // A majority has a log with the first cut. A replica that has missed it downloads a snapshot before it writes a log.
+    let mut data_directories = cluster.configs.iter().map(|config| &config.data_directory);
+    let data_directory = data_directories.find(|directory| directory.join("registry-log-0.seg").exists()).unwrap();
+    let original = &cluster.network.network;
 
     let mut file = original.file.clone();
     file.first_directory = None;
