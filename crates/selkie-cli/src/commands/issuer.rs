@@ -50,7 +50,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "FILE")]
     former_key: Vec<PathBuf>,
     /// Serve beside the issuer at this URL, which has the same key and names this one. Both must run
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = parse_http_url)]
     partner: Option<Url>,
     /// Continue without the partner, which then issues nothing. Never pass it to both
     #[arg(long, conflicts_with = "partner")]
@@ -66,11 +66,17 @@ pub struct RunArguments {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
     /// Instead of checking invitation codes, POST {"credential": "..."} here, and issue on a 2xx status
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = parse_http_url)]
     hook: Option<Url>,
     /// Give a voucher to anyone. Stake is then free, and nothing limits a spammer's memberships
     #[arg(long, conflicts_with = "hook")]
     open: bool,
+}
+
+/// `host:port` alone is a valid URL, with the scheme `host`.
+fn parse_http_url(text: &str) -> Result<Url> {
+    ensure!(text.starts_with("http://") || text.starts_with("https://"), "it must start with http:// or https://");
+    Ok(text.parse()?)
 }
 
 pub async fn run_command(command: Command, output: Output) -> Result<()> {
@@ -143,6 +149,12 @@ fn read_issuer_key(path: &Path) -> Result<IssuerSecretKey> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn url_without_a_scheme_is_refused() {
+        assert!(parse_http_url("issuer-b.example.org:7480").is_err());
+        assert!(parse_http_url("https://issuer-b.example.org:7480").is_ok());
+    }
 
     #[test]
     fn default_mirror_is_in_the_data_directory_only_if_it_cannot_be_beside_the_key() {

@@ -36,7 +36,7 @@ pub use invitation::InvitationKey;
 use keys::SigningKeys;
 use ledger::{ClaimLedger, Pairing, Record};
 pub use ledger::{LedgerStorage, repair_ledger};
-use partner::{PARTNER_PATH, Partner};
+use partner::{PARTNER_PATH, Partner, SpendError};
 pub use reqwest::Url;
 
 use crate::{run_blocking, serve_http};
@@ -101,7 +101,10 @@ pub enum OpenError {
     #[error("this issuer has a partner: pass --partner, or --take-over on only one of the two")]
     MissingPartner,
     /// It could honor a credential that the partner has spent.
-    #[error("--take-over needs a ledger that has been merged with the partner's, and this one never was")]
+    #[error(
+        "--take-over needs a ledger that has been merged with the partner's, and this one never was. If no partner has \
+         ever issued, pair this issuer once with one that has an empty ledger"
+    )]
     UnmergedLedger,
     /// Without its ledger, it could honor a credential twice.
     #[error("cannot open the issuer's ledger in {name}: {cause}")]
@@ -299,14 +302,16 @@ impl Issuer {
         let ledger = self.ledger.clone();
         let result = match &self.partner {
             Some(partner) => partner.spend_claim(record).await,
-            None => run_blocking(move || ledger.spend_claim(record)).await,
+            None => run_blocking(move || ledger.spend_claim(record)).await.map_err(SpendError::Ledger),
         };
         match result {
             Ok(true) => Ok(()),
             Ok(false) => Err(Failure::new(StatusCode::CONFLICT, "the credential or refund is already used")),
             Err(error) => {
-                tracing::error!(%error, "cannot write the issuer's ledger");
-                Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "the issuer cannot write its ledger"))
+                if let SpendError::Ledger(error) = &error {
+                    tracing::error!(%error, "cannot write the issuer's ledger");
+                }
+                Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))
             }
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::Url;
+use reqwest::{StatusCode, Url};
 use selkie_protocol::{Hash, hash_parts};
 use selkie_voucher::IssuerSecretKey;
 use serde::de::DeserializeOwned;
@@ -52,6 +52,15 @@ struct Response {
     records: Vec<Record>,
     /// The result of [`Action::Spend`], or `None` until the ledger has been merged with that of the sender's run.
     is_spent: Option<bool>,
+}
+
+/// Why a claim is not recorded. Phones get this text.
+#[derive(Debug, thiserror::Error)]
+pub enum SpendError {
+    #[error("the issuer cannot write its ledger")]
+    Ledger(#[from] io::Error),
+    #[error("no voucher is issued until the issuer's partner answers")]
+    Partner,
 }
 
 /// The other issuer.
@@ -129,12 +138,13 @@ impl Partner {
     }
 
     /// Adds `record` to both ledgers. Returns false if one has spent its claim on another message.
-    pub async fn spend_claim(&self, record: Record) -> io::Result<bool> {
-        let to_error = || io::Error::other("the two issuers have not merged their ledgers yet");
-        let run_id = self.merged_run_id.lock().ok_or_else(to_error)?;
+    pub async fn spend_claim(&self, record: Record) -> Result<bool, SpendError> {
+        let run_id = self.merged_run_id.lock().ok_or(SpendError::Partner)?;
         let spend_remotely = async {
-            let response = self.send_request(Action::Spend(record), REQUEST_TIMEOUT).await?;
-            response.is_spent.filter(|_| response.run_id == run_id).ok_or_else(to_error)
+            let response = self.send_request(Action::Spend(record), REQUEST_TIMEOUT).await;
+            let response = response.inspect_err(|error| tracing::warn!(%error, "--partner has not recorded a claim"));
+            let response = response.ok().filter(|response| response.run_id == run_id);
+            response.and_then(|response| response.is_spent).ok_or(SpendError::Partner)
         };
         // Both start with the same ledger, so that one of two concurrent requests for a claim wins.
         if self.own_run_id < run_id {
@@ -171,7 +181,7 @@ impl Partner {
             let builder = self.client.post(self.url.clone()).timeout(timeout).body(request.clone());
             builder.send().await?.error_for_status()?.bytes().await
         };
-        let body: Bytes = exchange.await.map_err(|error| io::Error::other(error.without_url()))?;
+        let body: Bytes = exchange.await.map_err(describe_http_error)?;
         let response: Response = self.open_message(&request, &body)?;
         if response.run_id == self.own_run_id {
             return Err(io::Error::other("--partner leads to this issuer itself"));
@@ -196,4 +206,14 @@ impl Partner {
     fn compute_mac(&self, request: &[u8], encoded: &[u8]) -> blake3::Hash {
         blake3::keyed_hash(&self.mac_key, &hash_parts("selkie issuer partner message v1", &[request, encoded]))
     }
+}
+
+fn describe_http_error(error: reqwest::Error) -> io::Error {
+    let error = error.without_url();
+    let root_cause = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source()).last();
+    io::Error::other(match error.status() {
+        Some(StatusCode::GONE) => "the other issuer runs without --partner, so never take over on this one".into(),
+        Some(StatusCode::FORBIDDEN) => "status 403: the partner has another --key, or its proxy refuses".into(),
+        _ => root_cause.unwrap_or(&error).to_string(),
+    })
 }

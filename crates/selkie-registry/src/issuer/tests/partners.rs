@@ -41,10 +41,13 @@ impl Host {
         Ok(())
     }
 
-    async fn request_voucher(&self, seed: u8, code: &str) -> u16 {
+    fn create_client(&self) -> IssuerClient {
         let (network, url) = (make_network(5).network, format!("http://{}", self.address));
-        let client = IssuerClient::new(&url, &network.file.issuer.public_key, &network.id.0).unwrap();
-        get_status(client.request_voucher(&make_key(seed), Some(code)).await)
+        IssuerClient::new(&url, &network.file.issuer.public_key, &network.id.0).unwrap()
+    }
+
+    async fn request_voucher(&self, seed: u8, code: &str) -> u16 {
+        get_status(self.create_client().request_voucher(&make_key(seed), Some(code)).await)
     }
 
     async fn fetch_health(&self) -> u16 {
@@ -105,6 +108,8 @@ async fn takeover_stops_the_former_partner_and_keeps_every_spent_code_in_both_di
     assert_eq!(second.request_voucher(1, &codes[2]).await, 200);
     assert_eq!(second.request_voucher(1, &codes[3]).await, 200);
     assert_eq!(first.request_voucher(2, &codes[3]).await, 503);
+    let error = first.create_client().request_voucher(&make_key(2), Some(&codes[3])).await.err().unwrap();
+    assert!(error.to_string().contains("until the issuer's partner answers"), "{error}");
     for code in &codes {
         assert_eq!(second.request_voucher(2, code).await, 409);
     }
