@@ -10,9 +10,10 @@ use prost::Message;
 
 use crate::{Hash, PublicKey, Rejection, RejectionCode, RelayKeys, RootChain, hash_parts, require_field, wire};
 
-/// These three limits keep a [`wire::KeyChange`] within the size of a request.
+/// These four limits keep a [`wire::KeyChange`] within the size of a request.
 const MAX_DELEGATE_COUNT: usize = 8;
 const MAX_SENT_ROOT_COUNT: usize = 3;
+const MAX_ANCESTOR_COUNT: usize = 16;
 /// The issuer's current key and two former ones.
 pub const MAX_ISSUER_KEY_COUNT: usize = 3;
 
@@ -98,6 +99,17 @@ impl KeyList {
         self.roots.extends(&other.roots) && get_position(self) > get_position(other)
     }
 
+    /// Whether this list is `other`, or the result of up to 16 edits of it. An edited outdated copy can supersede a list
+    /// without descending from it, and then undoes its revocations.
+    pub fn descends_from(&self, other: &Self) -> bool {
+        self == other || other.get_id().is_none_or(|id| self.grants.ancestor_ids.contains(&id))
+    }
+
+    /// `None` for the empty list.
+    fn get_id(&self) -> Option<u32> {
+        self.signature.first_chunk().copied().map(u32::from_le_bytes)
+    }
+
     /// Returns the list after `edit`, signed by `root_keys`.
     pub fn edit_grants(&self, root_keys: &RelayKeys, edit: impl FnOnce(&mut wire::Grants)) -> Result<Self, Rejection> {
         let mut grants = wire::Grants { serial: self.grants.serial.saturating_add(1), ..self.grants.clone() };
@@ -141,6 +153,9 @@ impl KeyList {
     }
 
     fn sign_grants(&self, root_keys: &RelayKeys, roots: &RootChain, grants: &wire::Grants) -> Result<Self, Rejection> {
+        let mut grants = grants.clone();
+        grants.ancestor_ids.extend(self.get_id());
+        grants.ancestor_ids.drain(..grants.ancestor_ids.len().saturating_sub(MAX_ANCESTOR_COUNT));
         let grants = Bytes::from(grants.encode_to_vec());
         let signature = root_keys.sign_digest(&hash_grants(roots, &grants));
         self.verify_successor(0, &wire::KeyList { roots: roots.records().to_vec(), grants, signature })

@@ -51,7 +51,13 @@ pub enum Command {
         revoke: bool,
     },
     /// Send the keys in the network file to the registry. This needs no private key
-    Publish(registry::Arguments),
+    Publish {
+        #[command(flatten)]
+        arguments: registry::Arguments,
+        /// Discard the registry's changes that the file lacks, such as a thief's
+        #[arg(long)]
+        discard_published: bool,
+    },
     /// Replace the keys in the network file with the registry's
     Fetch {
         #[command(flatten)]
@@ -85,7 +91,9 @@ pub async fn run_command(command: Command, output: Output) -> Result<()> {
     const NEXT_STEP: &str = "The change takes effect with `selkie keys publish`.";
     let (network, summary) = match command {
         Command::Show { network } => (Network::load(&network)?, "The network file has these keys."),
-        Command::Publish(arguments) => (registry::publish_keys(&arguments).await?, "The registry has these keys."),
+        Command::Publish { arguments, discard_published } => {
+            (registry::publish_keys(&arguments, discard_published).await?, "The registry has these keys.")
+        }
         Command::Fetch { arguments, discard_unpublished } => {
             (registry::fetch_keys(&arguments, discard_unpublished).await?, "The network file has the registry's keys.")
         }

@@ -1,5 +1,7 @@
 //! "Replace a key" in `docs/operations.md`.
 
+use serde_json::json;
+
 use super::*;
 
 const ROOT: &str = "--network net/network.toml --key net/operator.key";
@@ -38,6 +40,12 @@ async fn successor_recovers_the_network_from_a_thiefs_restore_with_a_backup_from
     workspace.run(PUBLISH).await;
     workspace.expect_failure(&format!("roster remove new {delegate}"), 1, "revoked").await;
     workspace.expect_failure("keys publish --network net/first.toml", 1, "outdated").await;
+    // An edited old copy still has the revoked keys, and a later position than the registry's list.
+    fs::write(workspace.join("net/old.toml"), &first_file).unwrap();
+    workspace.run("keys delegate --new-key unpublished.key --network net/old.toml --key net/operator.key").await;
+    workspace.expect_failure("keys fetch --network net/old.toml", 1, "--discard-unpublished").await;
+    workspace.run("keys rotate-root --new-key unused.key --network net/old.toml --key net/successor.key").await;
+    workspace.expect_failure("keys publish --network net/old.toml", 1, "could bring back a revoked key").await;
     workspace.expect_failure(&format!("{issuer_options} --key net/issuer.pem"), 1, "does not match").await;
 
     // The thief has operator.key, and the relays follow its restore.
@@ -53,6 +61,7 @@ async fn successor_recovers_the_network_from_a_thiefs_restore_with_a_backup_from
     deployment.workspace.run(&format!("keys rotate-root --new-key net/successor-2.key {SUCCESSOR}")).await;
     deployment.workspace.expect_failure(PUBLISH, 1, "restore the registry").await;
     deployment.stop_relays(&REPLICA_NAMES).await;
+    fs::write(deployment.workspace.join("net/offline.toml"), read_file(&deployment)).unwrap();
     let restore = format!("network restore --backup backup --without-chain --dir restored {REPLICAS}");
     deployment.workspace.expect_failure(&format!("{restore} {ROOT}"), 1, "not the network's root key").await;
     deployment.workspace.run(&format!("{restore} {SUCCESSOR}")).await;
@@ -73,11 +82,24 @@ async fn successor_recovers_the_network_from_a_thiefs_restore_with_a_backup_from
     }
     workspace.run(&format!("roster remove new {SUCCESSOR}")).await;
 
+    workspace.run("keys delegate --new-key offline.key --network net/offline.toml --key net/successor.key").await;
+    workspace.expect_failure("keys publish --network net/offline.toml", 1, "lacks the registry's restore").await;
+
     // A planned rotation follows a restore.
     workspace
         .run("keys rotate-root --new-key net/successor-3.key --network net/network.toml --key net/successor-2.key")
         .await;
     workspace.run(PUBLISH).await;
+
+    // A thief of that root key adds a delegate, which the next rotation removes.
+    fs::copy(workspace.join("net/network.toml"), workspace.join("net/thief.toml")).unwrap();
+    workspace.run("keys delegate --new-key thief.key --network net/thief.toml --key net/successor-2.key").await;
+    workspace.run("keys publish --network net/thief.toml").await;
+    workspace
+        .run("keys rotate-root --new-key net/successor-4.key --network net/network.toml --key net/successor-3.key")
+        .await;
+    workspace.expect_failure(PUBLISH, 1, "--discard-published").await;
+    assert_eq!(workspace.run_json(&format!("{PUBLISH} --discard-published")).await["delegates"], json!([]));
     workspace.run("--home alice withdraw").await;
 }
 
@@ -102,6 +124,7 @@ async fn replica_and_relay_rotate_their_keys_while_another_relay_is_offline() {
     for (command, expected) in [
         ("rotate-key g f/entry.toml", "the entry belongs to relay"),
         ("admit f/entry.toml", "roster rotate-key"),
+        ("declare f a --cores 2", "only f has the declaration"),
         ("rotate-key a a/entry.toml --allow-unreachable", "needs the root key"),
     ] {
         workspace.expect_failure(&format!("roster {command} {delegate}"), 1, expected).await;
