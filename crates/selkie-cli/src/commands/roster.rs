@@ -36,6 +36,8 @@ use crate::commands::relay::read_entry_file;
 use crate::output::{Output, describe_epoch, start_spinner};
 use crate::timeout::{apply_timeout, parse_seconds};
 
+const FORCE_RECOVERY_ADVICE: &str = "some replicas have not resumed, and their logs give the cause. If none has the \
+                                     registry's state, run `selkie network restore`";
 const FORCE_RECOVERY_INTERVAL: Duration = Duration::from_secs(2);
 /// While the registry has no leader, a forced recovery waits this long for replicas that the status has not listed as recovering.
 const LATE_REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
@@ -209,6 +211,7 @@ pub async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
         Command::ReplaceReplica { old, new, .. } => Some(replacement::describe_timeout(old, new)),
         Command::AddReplica { relay, .. } => Some(CountChange::Add.describe_timeout(relay)),
         Command::RemoveReplica { relay, .. } => Some(CountChange::Remove.describe_timeout(relay)),
+        Command::ForceRecovery { .. } => Some(FORCE_RECOVERY_ADVICE.into()),
         _ => None,
     };
     let result = apply_timeout(Some(arguments.timeout), execute_command(arguments.command)).await;
@@ -314,9 +317,14 @@ impl CommandSigner {
     async fn declare_relays(&self, labels: &[String], declaration: wire::Declaration) -> Result<Summary> {
         let directory = self.client.fetch_directory().await?;
         let relays = labels.iter().map(|label| resolve_label(&directory, label)).collect::<Result<Vec<_>>>()?;
-        for relay in &relays {
+        for (index, relay) in relays.iter().enumerate() {
             let public_key = relay.public_key.as_bytes().to_vec().into();
-            self.submit_action(Action::Declare(wire::Declaration { public_key, ..declaration.clone() })).await?;
+            let result =
+                self.submit_action(Action::Declare(wire::Declaration { public_key, ..declaration.clone() })).await;
+            match index {
+                0 => result?,
+                _ => result.with_context(|| format!("only {} has the declaration", labels[..index].join(", ")))?,
+            };
         }
         let lease_end_epoch = Epoch(self.client.fetch_current_status().await?.lease_end_epoch);
         let is_declared = |relay: &Arc<RelayInfo>| {

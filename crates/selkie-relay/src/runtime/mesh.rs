@@ -191,7 +191,7 @@ impl Mesh {
             && !self.shared.endpoint.select_key(own_entry.public_key.as_bytes())
         {
             error!(
-                "the directory has a key for this relay that key_file lacks; restart after `selkie relay rotate-key`"
+                "the directory has a newer key for this relay than key_file had at the start; restart with the newest key_file"
             );
         }
         let mut events = Vec::new();
