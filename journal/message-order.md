@@ -41,7 +41,7 @@ A text first named its predecessor by 14 bits of that one's tiebreak, in every c
 Only the last was built. Subscribers recognize a retry by its uid, so one with a number would join the bursts of two epochs. A text therefore has a number only in the epoch of its first share.
 
 Where no number gives the order, the sender does: the share waits for the predecessor's acceptance, for up to 3 s from when that may leave. The id, the proof and the reservation do not wait,
-so a later text cannot take the id. A burst that is retried as a whole goes one text at a time. The times of writing still show texts that were queued together.
+so a later text cannot take the id. A burst that is retried as a whole goes one text at a time. A silent item that has left with an expired text would link a group's next text to that, so it waits for a silent message. The times of writing still show texts that were queued together.
 
 Three queries had used a message's time in place of its epoch: pruning, and two for push. A text written offline would have been deleted early, or not shown.
 

@@ -102,14 +102,15 @@ impl Store {
     /// Adds the waiting items of `invite` that fit into `content` to the outbox's message `sequence`.
     pub(super) fn attach_items(&self, sequence: i64, invite: &Invite, mut content: Content) -> Result<()> {
         let sql = format!(
-            "{SELECT_ITEMS} WHERE channel_secret = ? AND message_sequence IS NULL
+            "{SELECT_ITEMS} WHERE channel_secret = ? AND message_sequence IS NULL AND NOT (? AND has_left)
              ORDER BY kind != {}, priority DESC, due_time_ms, sequence LIMIT {MAX_ITEMS}",
             URGENT_UPDATE_KIND.0
         );
-        // A push record names a device, so it would show a group who has written the text.
+        // A push record names a device, so it would show a group who has written the text. An item that has left with an
+        // expired text would link this one to that.
         let group_sql = "SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ? AND kind = 'channel')";
         let is_group_text = content.text.is_some() && self.query_value(group_sql, [invite.expose_secret()])?;
-        for item in self.query_rows(&sql, [invite.expose_secret()], read_item)? {
+        for item in self.query_rows(&sql, (invite.expose_secret(), is_group_text), read_item)? {
             let uid = item.uid;
             if !(is_group_text && item.kind == RECORD_KIND) && content.try_add_item(item) {
                 self.execute("UPDATE outbox_items SET message_sequence = ? WHERE uid = ?", (sequence, uid.0))?;

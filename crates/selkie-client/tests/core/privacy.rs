@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use prost::Message;
-use selkie_client::{BurstPosition, Invite, OutgoingFile, SourceFile};
+use selkie_client::{BurstPosition, Invite, OutgoingFile, Priority, SendOptions, SourceFile};
 use selkie_protocol::{
     COORDINATOR_SEATS, CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Envelope, Epoch, Group, GroupId, MESSAGE_LIMIT,
     RejectionCode, RelayId, Tag, ZoneSection, wire,
@@ -117,6 +117,28 @@ fn retry_in_a_later_epoch_has_no_position_and_no_successor() {
         }
         assert!(retry_count > 10, "{retry_count}");
     }
+}
+
+#[test]
+fn item_that_has_left_with_an_expired_text_joins_no_other_text() {
+    let (mut world, second) = (World::connect(9, 1), Duration::from_secs(1));
+    world.relays.default_verdict = Verdict::Refuse(RejectionCode::NoQuorum);
+    let item_options = SendOptions { priority: Priority::Low, ..Default::default() };
+    let item_id = world.core.send_silent(world.time, CHANNEL, b"item", &item_options).unwrap();
+    let text_options = SendOptions { lifetime: Some(second), ..Default::default() };
+    world.core.send_with(world.time, CHANNEL, b"first", &text_options).unwrap();
+    world.run_for(2 * second);
+    world.relays.default_verdict = Verdict::Accept;
+    let text_id = world.send("second");
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!(world.list_accepted(&[item_id, text_id]).len(), 2);
+    let envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
+    let contents =
+        envelopes.map(|envelope| world.invite.decrypt_content(envelope.epoch(), envelope.payload()).unwrap());
+    let texts = BTreeSet::from_iter(
+        contents.filter(|content| !content.items.is_empty()).map(|content| content.text.map(|(_, text)| text)),
+    );
+    assert_eq!(texts, [None, Some(b"first".to_vec())].into());
 }
 
 #[test]
