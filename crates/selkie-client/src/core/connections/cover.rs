@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use fixedbitset::FixedBitSet;
 use selkie_protocol::{Group, RelayId, Roster};
 
 /// The share of messages that may have to wait for a new proxy. It is well below what the 99th percentile shows.
@@ -26,6 +27,13 @@ pub struct Candidate {
     pub is_in_other_region: bool,
 }
 
+impl Candidate {
+    /// Less is cheaper.
+    fn get_rank(&self) -> impl Ord + use<> {
+        (self.is_light, self.needs_proof, self.distance)
+    }
+}
+
 /// A message's validators and stores.
 #[derive(Clone, Copy)]
 struct GroupPair<'a>([Group<'a>; 2]);
@@ -45,6 +53,18 @@ struct Cost {
     proxy_count: usize,
     proof_count: usize,
     total_distance: Duration,
+}
+
+impl Cost {
+    fn new(excess_count: usize, chosen: &[Candidate]) -> Self {
+        Self {
+            excess_count,
+            light_count: chosen.iter().filter(|candidate| candidate.is_light).count(),
+            proxy_count: chosen.len(),
+            proof_count: chosen.iter().filter(|candidate| candidate.needs_proof).count(),
+            total_distance: chosen.iter().map(|candidate| candidate.distance).sum(),
+        }
+    }
 }
 
 /// The group pairs that exclude every proxy that a phone holds.
@@ -79,68 +99,109 @@ impl<'a> BlockedPairs<'a> {
 
     /// Returns at most `max_count` of `candidates`: the cheapest set that the search finds. Earlier ones win ties.
     pub fn find_cover(&self, candidates: &[Candidate], max_count: usize) -> Vec<Candidate> {
-        let (candidates, mut best) = (&select_shortlist(candidates)[..], (self.compute_cost(&[]), Vec::new()));
+        let choices = self.list_choices(&select_shortlist(candidates));
+        let node = Node { blocked: (0..self.pairs.len()).collect(), needs_other_region: self.needs_other_region };
+        let mut search = Search {
+            allowed_count: self.allowed_count,
+            choices: Vec::new(),
+            unblockable: FixedBitSet::new(),
+            chosen: Vec::new(),
+            best: (Cost::new(self.count_excess(), &[]), Vec::new()),
+        };
         // A larger set without a light relay or a new proof is better than a smaller one with it.
-        let heavy: Vec<_> = candidates.iter().copied().filter(|candidate| !candidate.is_light).collect();
-        let proven: Vec<_> = heavy.iter().copied().filter(|candidate| !candidate.needs_proof).collect();
-        for candidates in [&proven[..], &heavy, if heavy.len() < candidates.len() { candidates } else { &[] }] {
+        let filters: [fn(&Candidate) -> bool; 3] =
+            [|next| !next.is_light && !next.needs_proof, |next| !next.is_light, |_| true];
+        for filter in filters {
+            let choices = Vec::from_iter(choices.iter().filter(|choice| filter(&choice.candidate)));
+            if choices.len() == search.choices.len() {
+                continue;
+            }
+            let is_unblockable = |&index: &usize| choices.iter().any(|choice| !choice.excluding.contains(index));
+            search.unblockable = (0..self.pairs.len()).filter(is_unblockable).collect();
+            search.choices = choices;
             for depth in 1..=max_count {
-                if best.0.excess_count > 0 {
-                    self.search_cover(candidates, depth, &mut Vec::new(), &mut best);
+                if search.best.0.excess_count > 0 {
+                    search.extend_set(&node, depth);
                 }
             }
         }
-        best.1
+        search.best.1
     }
 
-    /// Extends `chosen` in each way that unblocks the first pair that can be unblocked.
-    fn search_cover(
-        &self,
-        candidates: &[Candidate],
-        depth: usize,
-        chosen: &mut Vec<Candidate>,
-        best: &mut (Cost, Vec<Candidate>),
-    ) {
-        let cost = self.compute_cost(chosen);
-        if cost < best.0 {
-            *best = (cost, chosen.clone());
-        }
-        if chosen.len() == depth {
-            return;
-        }
-        let list_outside =
-            |pair: GroupPair<'a>| candidates.iter().filter(move |candidate| !pair.excludes_proxy(candidate.id));
-        let pair = self.pairs.iter().find(|&&pair| list_outside(pair).next().is_some());
-        let is_useful = |candidate: &&Candidate| match pair {
-            Some(pair) => !pair.excludes_proxy(candidate.id),
-            None => self.needs_other_region && candidate.is_in_other_region,
+    /// Keeps only the cheapest of the candidates that have the same effect, as the relays of one owner do.
+    fn list_choices(&self, candidates: &[Candidate]) -> Vec<Choice> {
+        let create_choice = |&candidate: &Candidate| {
+            let indices = (0..self.pairs.len()).filter(|&index| self.pairs[index].excludes_proxy(candidate.id));
+            Choice { candidate, excluding: indices.collect() }
         };
-        for &candidate in candidates.iter().filter(is_useful) {
-            chosen.push(candidate);
-            // Further proxies lower only the excess.
-            if (Cost { excess_count: 0, ..self.compute_cost(chosen) }) < best.0 {
-                self.add_proxy(candidate).search_cover(candidates, depth, chosen, best);
+        let mut choices = Vec::<Choice>::new();
+        for choice in candidates.iter().map(create_choice) {
+            let has_same_effect = |other: &Choice| {
+                other.excluding == choice.excluding
+                    && other.candidate.is_in_other_region == choice.candidate.is_in_other_region
+            };
+            match choices.iter().position(has_same_effect) {
+                Some(index) if choices[index].candidate.get_rank() <= choice.candidate.get_rank() => continue,
+                Some(index) => _ = choices.remove(index),
+                None => {}
             }
-            chosen.pop();
+            choices.push(choice);
         }
-    }
-
-    fn add_proxy(&self, candidate: Candidate) -> Self {
-        let pairs = self.pairs.iter().copied().filter(|pair| pair.excludes_proxy(candidate.id)).collect();
-        Self { pairs, needs_other_region: self.needs_other_region && !candidate.is_in_other_region, ..*self }
+        choices
     }
 
     fn count_excess(&self) -> usize {
         self.pairs.len().saturating_sub(self.allowed_count) + usize::from(self.needs_other_region)
     }
+}
 
-    fn compute_cost(&self, chosen: &[Candidate]) -> Cost {
-        Cost {
-            excess_count: self.count_excess(),
-            light_count: chosen.iter().filter(|candidate| candidate.is_light).count(),
-            proxy_count: chosen.len(),
-            proof_count: chosen.iter().filter(|candidate| candidate.needs_proof).count(),
-            total_distance: chosen.iter().map(|candidate| candidate.distance).sum(),
+/// A candidate, and the indices of the blocked pairs that exclude it too.
+struct Choice {
+    candidate: Candidate,
+    excluding: FixedBitSet,
+}
+
+/// What the chosen candidates leave undone.
+struct Node {
+    blocked: FixedBitSet,
+    needs_other_region: bool,
+}
+
+/// A depth-first search. It visits up to 100,000 sets among 20 owners, so each costs only an intersection of bit sets.
+struct Search<'a> {
+    allowed_count: usize,
+    choices: Vec<&'a Choice>,
+    /// The pairs that allow one of `choices`.
+    unblockable: FixedBitSet,
+    chosen: Vec<Candidate>,
+    best: (Cost, Vec<Candidate>),
+}
+
+impl Search<'_> {
+    /// Adds up to `depth` candidates to `chosen`, in each way that unblocks the first pair that can be unblocked.
+    fn extend_set(&mut self, node: &Node, depth: usize) {
+        let pair_index = node.blocked.intersection(&self.unblockable).next();
+        for choice_index in 0..self.choices.len() {
+            let Choice { candidate, excluding } = self.choices[choice_index];
+            let is_useful = match pair_index {
+                Some(index) => !excluding.contains(index),
+                None => node.needs_other_region && candidate.is_in_other_region,
+            };
+            self.chosen.push(*candidate);
+            // Further proxies lower only the excess.
+            let least_cost = Cost::new(0, &self.chosen);
+            if is_useful && least_cost < self.best.0 {
+                let needs_other_region = node.needs_other_region && !candidate.is_in_other_region;
+                let excess_count = node.blocked.intersection_count(excluding).saturating_sub(self.allowed_count);
+                let cost = Cost { excess_count: excess_count + usize::from(needs_other_region), ..least_cost };
+                if cost < self.best.0 {
+                    self.best = (cost, self.chosen.clone());
+                }
+                if depth > 1 {
+                    self.extend_set(&Node { blocked: &node.blocked & excluding, needs_other_region }, depth - 1);
+                }
+            }
+            self.chosen.pop();
         }
     }
 }
@@ -148,7 +209,7 @@ impl<'a> BlockedPairs<'a> {
 /// Returns the cheapest candidates inside and outside the oldest proxy's region, in their given order.
 fn select_shortlist(candidates: &[Candidate]) -> Vec<Candidate> {
     let mut ranking = Vec::from_iter(candidates.iter().enumerate());
-    ranking.sort_by_key(|(_, candidate)| (candidate.is_light, candidate.needs_proof, candidate.distance));
+    ranking.sort_by_key(|(_, candidate)| candidate.get_rank());
     let (mut inside, mut outside): (Vec<_>, Vec<_>) =
         ranking.into_iter().partition(|(_, next)| !next.is_in_other_region);
     inside.truncate(SHORTLIST_LENGTH);
@@ -234,6 +295,16 @@ mod tests {
         candidates[399].needs_proof = false;
         let positions = select_shortlist(&candidates).into_iter().map(|candidate| candidate.distance.as_millis());
         assert_eq!(Vec::from_iter(positions), Vec::from_iter((0..24).chain(50..73).chain([399])));
+    }
+
+    #[test]
+    fn only_the_cheapest_of_the_candidates_with_one_effect_is_searched() {
+        let test = create_ring(20);
+        let [first, second] = [10, 11].map(|position| list_candidates(test.roster())[position]);
+        let (near, far) = (Duration::from_millis(1), Duration::from_millis(99));
+        let candidates = [first, second, Candidate { distance: near, ..first }, Candidate { distance: far, ..second }];
+        let choices = find_blocked_pairs(test.roster(), &[0, 1]).list_choices(&candidates);
+        assert_eq!(Vec::from_iter(choices.iter().map(|choice| choice.candidate.distance.as_millis())), [11, 1]);
     }
 
     #[test]
