@@ -611,6 +611,40 @@ fn contact_that_the_laptop_has_added_wakes_the_phone_until_that_mutes_it() {
 }
 
 #[test]
+fn text_that_overtakes_the_update_with_its_contact_is_shown_with_a_later_push() {
+    for is_update_announced in [false, true] {
+        let mut all = PushPhones::new(&["alice"]);
+        all.phones.add_device("alice", "laptop");
+        let code = all.phones.invite("bob", "alice");
+        all.phones.accept("laptop", "bob", &code);
+        all.phones.run(&["laptop", "bob"]);
+        let update_wakes = list_wakes(&all.phones.world, all.handles["alice"]);
+        all.phones.send("bob", "alice", "first");
+        all.phones.run(&["bob"]);
+        let world = all.phones.open("alice");
+        world.core.suspend(world.time);
+        let mut text_wakes = list_wakes(world, all.handles["alice"]);
+        text_wakes.retain(|wake| !update_wakes.contains(wake));
+
+        // The phone either has the update's push and cannot read it, or gets that push after the text's.
+        let mut wakes = if is_update_announced { [&update_wakes[..], &text_wakes].concat() } else { text_wakes };
+        world.relays.hiding.extend(world.relays.test.list_relay_ids());
+        if is_update_announced {
+            // The answers of the other four do not show that the update was never accepted.
+            let epoch = update_wakes[0].epoch;
+            let stores = world.relays.test.directory.get_roster(epoch).unwrap().relays().to_vec();
+            world.relays.paused.extend(stores[..5].iter().map(|store| store.id));
+        }
+        let result = handle_push(world, &wakes);
+        assert_eq!((result.messages.len(), result.is_complete), (0, !is_update_announced));
+        (world.relays.hiding, world.relays.paused) = Default::default();
+        wakes.extend(update_wakes.iter().filter(|_| !is_update_announced));
+        assert_eq!(receive_push(world, &wakes), ["first"], "is_update_announced = {is_update_announced}");
+        assert_eq!((receive_push(world, &wakes).len(), world.costs.frame_bytes), (0, 0));
+    }
+}
+
+#[test]
 fn address_that_the_laptop_has_published_wakes_the_phone() {
     let mut all = PushPhones::new(&["alice"]);
     all.phones.add_device("alice", "laptop");

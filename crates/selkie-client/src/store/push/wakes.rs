@@ -54,6 +54,11 @@ pub(crate) struct Target {
 }
 
 impl Target {
+    /// Whether it is another device's urgent update.
+    pub(super) fn is_update(&self) -> bool {
+        matches!(self.source, Source::Device(_))
+    }
+
     /// Whether the wake-up's hint was made for `uid`.
     fn has_uid(&self, uid: &[u8; 16]) -> bool {
         self.hint_key.create_hint(self.wake.epoch, uid, &self.handle) == self.wake.hint
@@ -66,7 +71,9 @@ pub(crate) struct WakePlan {
     pub targets: Vec<Target>,
     /// Those that earlier pushes have left, also if they no longer match a chat.
     pub(super) pending_wakes: Vec<Wake>,
-    /// The slots of the wake-ups that match no unmuted chat.
+    /// The new and pending wake-ups that match no unmuted chat, oldest first.
+    pub(super) unmatched_wakes: Vec<Wake>,
+    /// The slots of the new ones among them.
     unwanted_slots: Vec<u8>,
     /// If the device has missed wake-ups, the first epoch that they can name.
     gap_epoch: Option<Epoch>,
@@ -108,6 +115,7 @@ impl Store {
             let found =
                 channel_sources.chain(sources.iter().cloned()).find(|(_, key)| key.has_created(wake.epoch, &wake.hint));
             let Some(((source, hint_key), &handle)) = found.zip(handles.get(&wake.slot)) else {
+                plan.unmatched_wakes.push(wake);
                 plan.unwanted_slots.extend((!is_pending).then_some(wake.slot));
                 continue;
             };
@@ -181,14 +189,13 @@ impl Store {
         Ok(())
     }
 
-    /// Adds the targets of `list` whose contacts have come with an urgent update of `plan`. Returns whether there are any.
+    /// Adds the targets of `list` whose contacts or secrets have come with an urgent update of `plan`. Returns whether there are any.
     pub(crate) fn extend_plan(&self, plan: &mut WakePlan, list: &WakeList) -> Result<bool> {
-        if plan.unwanted_slots.is_empty()
-            || !plan.targets.iter().any(|target| matches!(target.source, Source::Device(_)))
-        {
+        if plan.unmatched_wakes.is_empty() || !plan.targets.iter().any(Target::is_update) {
             return Ok(false);
         }
-        let mut targets = self.plan_wakes(list)?.targets;
+        let WakePlan { mut targets, unmatched_wakes, .. } = self.plan_wakes(list)?;
+        plan.unmatched_wakes = unmatched_wakes;
         targets.retain(|target| plan.targets.iter().all(|planned| planned.wake != target.wake));
         let has_new_targets = !targets.is_empty();
         plan.targets.extend(targets);
