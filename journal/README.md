@@ -30,6 +30,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Failover with reservations](faster-failover.md)
 - [Placeholders that outlast their connection](lost-placeholders.md)
 - [The tail of the peak's deliveries](delivery-tail.md)
+- [Relays on machines that stall](noisy-machines.md)
 - [Batched reservations, aggregated signatures and early votes](message-cost.md)
 
 ## Storage and placement

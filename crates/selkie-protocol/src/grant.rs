@@ -115,6 +115,7 @@ impl wire::Reserved {
             signer_mask: get_signer_mask(grants.iter().map(|grant| &grant.vote)),
             grants: listed.map(|grant| grant.to_wire(group)).collect(),
             signature: aggregate_signatures(&Vec::from_iter(grants.iter().map(|grant| grant.to_claim(group)))),
+            substitute_id: None,
         }
     }
 

@@ -21,6 +21,7 @@ use crate::common::clock_records::ClockRecords;
 use crate::common::context::Context;
 use crate::common::precomputer::Precomputer;
 use crate::common::read_pacer::ReadPacer;
+use crate::common::stall_meter::StallMeter;
 use crate::common::stream::{SealedRequest, StreamKey};
 use crate::common::timers::{Timer, find_slot};
 use crate::network::bulk::Destination;
@@ -60,6 +61,7 @@ pub struct Relay {
     clock_records: ClockRecords,
     local_time: Now,
     read_pacer: ReadPacer,
+    stall_meter: StallMeter,
     flush_scope: FlushScope,
     load_reporter: LoadReporter,
     /// As of the last flush.
@@ -112,6 +114,7 @@ impl Relay {
             clock_records,
             local_time: now,
             read_pacer: ReadPacer::default(),
+            stall_meter: StallMeter::default(),
             flush_scope: FlushScope::default(),
             load_reporter: LoadReporter::default(),
             conditions: Conditions::default(),
@@ -240,6 +243,9 @@ impl Relay {
     /// Takes the `duration` of the driver's work since it last woke, and returns the uptime until which it lets frames
     /// accumulate, so that they share a wake-up, and their answers a packet. That is never after [`Relay::poll_timeout`].
     pub fn finish_round(&mut self, duration: Duration) -> Duration {
+        // The round goes on after its last flush, to write to the sockets, but for no longer than `duration`.
+        let round_end_time = self.context.uptime + duration;
+        self.stall_meter.record_sleep(self.poll_timeout().max(round_end_time));
         let slot = self.read_pacer.record_round(self.context.uptime, duration);
         self.context.is_busy = self.read_pacer.is_busy();
         let Context { id, uptime, cpu_loads, .. } = &mut self.context;
@@ -382,6 +388,9 @@ impl Relay {
 
     fn set_time(&mut self, now: Now) {
         self.local_time = now;
+        if let Some(mean_wait) = self.stall_meter.record_wake_up(now.uptime) {
+            self.context.peers.get_writable().own_heartbeat.mean_wait_ms = mean_wait.as_millis() as u32;
+        }
         self.context.pauses.record_interval(self.context.uptime, now.uptime, self.context.timers.resolution);
         self.context.uptime = now.uptime;
         self.context.now = self.clock.read_time(now);
@@ -544,6 +553,7 @@ impl Relay {
             disk_shortfall_mb: self.store.capacity.get_shortfall_mb(),
             has_unloaded_shares: self.validator.has_unloaded_shares(),
             is_undialable: self.status.is_undialable,
+            mean_wait_ms: self.get_heartbeat().mean_wait_ms,
             ..wire::Heartbeat::default()
         };
     }

@@ -136,6 +136,20 @@ fn refused_hedge_defers_nothing() {
 }
 
 #[test]
+fn refusal_beside_an_open_hedge_defers_nothing() {
+    let mut world = World::connect(9, 5);
+    world.relays.verdicts = vec![Verdict::RefuseEarlier, Verdict::StoreWithoutAnswer];
+    let id = world.send("hello");
+    while world.relays.publishes.len() < 2 {
+        world.run_for(ONE_WAY_DELAY);
+    }
+    world.run_for(4 * ONE_WAY_DELAY);
+    assert_eq!((world.relays.publishes.len(), world.core.is_deferred(id).unwrap()), (2, false));
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+}
+
+#[test]
 fn large_messages_without_room_hold_up_no_text_and_leave_once_there_is_room() {
     let mut world = World::connect(9, 1);
     world.relays.default_verdict = Verdict::AcceptTexts;

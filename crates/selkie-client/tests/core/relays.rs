@@ -34,6 +34,8 @@ pub enum Verdict {
     /// Refuses the messages under these tags, and accepts all others.
     RefuseTags([Tag; 2], RejectionCode),
     StoreWithoutAnswer,
+    /// Does not answer, and has the earlier requests without an answer refused as overload.
+    RefuseEarlier,
     /// Claims acceptance with three receipts, and stores nothing.
     ForgeAcceptance,
     /// Returns the receipt of one store, and stores nothing.
@@ -486,6 +488,14 @@ impl Relays {
             Verdict::SignAlone => reply::Body::PartlyStored(wire::PartlyStored {
                 receipts: self.test.sign_receipts(&envelope, 1).receipts,
             }),
+            Verdict::RefuseEarlier => {
+                let muted = self.streams.iter().filter(|(_, stream)| stream.is_muted);
+                for stream_id in Vec::from_iter(muted.map(|(&stream_id, _)| stream_id)) {
+                    self.send_reply(stream_id, make_refusal(RejectionCode::Overloaded));
+                }
+                self.reseal_request(open, &publish).is_muted = true;
+                return;
+            }
             Verdict::Accept
             | Verdict::AcceptTexts
             | Verdict::LackRoom(_)

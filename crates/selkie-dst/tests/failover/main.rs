@@ -3,6 +3,7 @@
 mod attachments;
 mod bottlenecks;
 mod network;
+mod noisy_machines;
 mod recovery;
 mod reservations;
 mod scripted_faults;

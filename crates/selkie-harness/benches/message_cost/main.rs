@@ -10,6 +10,7 @@
 //! once. `--scale 1` needs up to 40 GB and half an hour of CPU time, on all cores.
 
 mod costs;
+mod noise;
 mod phones;
 mod shard;
 mod timeline;
@@ -62,6 +63,12 @@ struct Options {
     /// Sends messages for a few seconds instead of a whole epoch, and extrapolates their cost.
     #[arg(long)]
     short: bool,
+    /// Stalls the relays' machines for this share of their time on average, and gives fsyncs a long tail.
+    #[arg(long, default_value_t = 0.0)]
+    stolen_share: f64,
+    /// Decides which machines lose how much of their time, and when.
+    #[arg(long, default_value_t = 0)]
+    noise_seed: u64,
     /// Writes the departures of all messages' frames to this file, for `scripts/message_hops.py`.
     #[arg(long)]
     trace_file: Option<PathBuf>,
@@ -123,13 +130,13 @@ fn main() -> Result<()> {
     ensure!(rate > 0.0, "the first phase of {} has no messages", options.workload.display());
     println!("{} relays, {} phones, {rate} messages/s", workload.network.relays, workload.members.online);
 
+    ensure!((0.0..=0.3).contains(&options.stolen_share), "--stolen-share must be from 0 to 0.3");
+
     let timeline = Timeline::new(options.short);
     let setup = create_setup(workload, rate, &timeline, &options);
     ensure!(!options.lose_provider || !setup.lost_relays.is_empty(), "--lose-provider needs network.provider_shares");
-    let mut shards: Vec<_> = (0..setup.mailboxes.len())
-        .into_par_iter()
-        .map(|index| Shard::new(&setup, index, options.trace_file.is_some()))
-        .collect();
+    let mut shards: Vec<_> =
+        (0..setup.mailboxes.len()).into_par_iter().map(|index| Shard::new(&setup, index, &options)).collect();
     let (mut total, mut background) = (Costs::default(), Costs::default());
     for second in 0..END_S {
         for _ in 0..1000 / LOOKAHEAD.as_millis() {

@@ -44,6 +44,7 @@ pub struct Outcomes {
     delivery_latencies: Vec<Duration>,
     acceptance_latencies: Vec<Duration>,
     sent_count: usize,
+    deferred_uids: HashSet<MessageUid>,
     /// Indices of messages and phones.
     missing_deliveries: HashSet<(usize, usize)>,
     /// The same for the copies of direct texts, which a sender's other device gets up to an epoch later.
@@ -183,6 +184,8 @@ impl<'a> Phones<'a> {
         if phone.core.get_revision() == revision {
             return;
         }
+        let deferred = pending.iter().filter(|(uid, _)| matches!(phone.core.is_deferred(*uid), Ok(true)));
+        outcomes.deferred_uids.extend(deferred.map(|&(uid, _)| uid));
         let accepted = pending
             .extract_if(.., |(uid, _)| matches!(phone.core.get_send_state(*uid), Ok(SendState::Accepted { .. })));
         outcomes.acceptance_latencies.extend(accepted.map(|(_, send_time)| now - send_time));
@@ -212,6 +215,7 @@ pub fn report_outcomes(shards: &[&Outcomes]) -> Result<()> {
     let acceptances = Vec::from_iter(shards.iter().flat_map(|outcomes| &outcomes.acceptance_latencies));
     let pending_count = shards.iter().map(|outcomes| outcomes.sent_count).sum::<usize>() - acceptances.len();
     let missing_count: usize = shards.iter().map(|outcomes| outcomes.missing_deliveries.len()).sum();
+    println!("{} deferred messages", shards.iter().map(|outcomes| outcomes.deferred_uids.len()).sum::<usize>());
     let copies = Vec::from_iter(shards.iter().flat_map(|outcomes| &outcomes.copy_latencies));
     let copies = (!copies.is_empty()).then_some(("copies", copies));
     for (name, mut latencies) in [("deliveries", deliveries), ("acceptances", acceptances)].into_iter().chain(copies) {

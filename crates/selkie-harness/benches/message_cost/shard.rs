@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use prost::Message;
-use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use selkie_harness::{
     ConnectionNumber, Harness, HashVerifier, Model, Node, Packet, PhoneEvent, Registry, Route, Work, create_setup,
@@ -18,10 +19,11 @@ use selkie_sim::plan::derive_rng;
 use selkie_sim::world::get_regions;
 use selkie_storage::{MemoryDisk, Storage};
 
-use crate::Setup;
 use crate::costs::{Costs, PROOF_US, Row, name_packet, price_work};
+use crate::noise::{Stalls, draw_fsync_duration, draw_stolen_shares};
 use crate::phones::{Phones, Step};
-use crate::timeline::{LOSS_S, get_wall_time};
+use crate::timeline::{LOSS_S, WORKLOAD_START_S, get_wall_time};
+use crate::{Options, Setup};
 
 /// The relays start within this time, so their pings are out of phase.
 const START_PERIOD: Duration = Duration::from_millis(25);
@@ -38,6 +40,7 @@ pub enum Timer {
     LinkRelays,
     LoseRelays,
     Checkpoint,
+    Stall(usize, Stalls, StdRng),
     Arrival(Route, Packet),
     Phone(PhoneEvent),
     Step(usize, Step),
@@ -78,6 +81,8 @@ pub struct Shard<'a> {
     harness: Harness<Timer>,
     registry: Option<Registry>,
     verifier: HashVerifier,
+    /// Draws the durations of fsyncs on noisy machines.
+    fsync_rng: Option<StdRng>,
     /// For each route between a local relay and a remote phone, its number in the receiver's shard.
     route_numbers: HashMap<Route, ConnectionNumber>,
     /// The row of the running work, its price, and the thread's CPU time at its start.
@@ -93,10 +98,16 @@ fn get_thread_cpu_time() -> Duration {
 }
 
 impl<'a> Shard<'a> {
-    pub fn new(setup: &'a Setup, index: usize, has_trace: bool) -> Self {
+    pub fn new(setup: &'a Setup, index: usize, options: &Options) -> Self {
         let (mut harness, relay_count) =
             (Harness::new(setup.test.list_relay_ids(), get_wall_time(0)), setup.test.relay_keys.len());
+        let (stolen_shares, is_noisy) = (draw_stolen_shares(relay_count, options), options.stolen_share > 0.0);
+        let create_rng = |label, index| StdRng::from_rng(&mut derive_rng(options.noise_seed, label, index as u64));
         for relay in (0..relay_count).filter(|&relay| setup.find_shard(Node::Relay(relay)) == index) {
+            if is_noisy {
+                let timer = Timer::Stall(relay, Stalls::new(stolen_shares[relay]), create_rng("stalls", relay));
+                harness.schedule_at(Duration::from_secs(WORKLOAD_START_S.into()) / 2, timer);
+            }
             harness.schedule_at(START_PERIOD * relay as u32 / relay_count as u32, Timer::StartRelay(relay));
         }
         harness.schedule_at(START_PERIOD, Timer::LinkRelays);
@@ -111,9 +122,10 @@ impl<'a> Shard<'a> {
             || Registry::new(&setup.test, &Vec::from_iter(setup.plan.members.online.clone().map(derive_secret)));
         Self {
             costs: Costs::default(),
-            phones: Phones::new(setup, index, &mut harness, has_trace),
+            phones: Phones::new(setup, index, &mut harness, options.trace_file.is_some()),
             registry: (index == 0).then(create_registry),
             verifier: HashVerifier::default(),
+            fsync_rng: is_noisy.then(|| create_rng("fsyncs", index)),
             route_numbers: HashMap::new(),
             work: Default::default(),
             packet_cpu_times: vec![Duration::ZERO; relay_count],
@@ -213,6 +225,11 @@ impl Model for Shard<'_> {
             Timer::LinkRelays => self.link_relays(),
             Timer::LoseRelays => self.setup.lost_relays.iter().for_each(|&relay| self.harness.set_paused(relay, true)),
             Timer::Checkpoint => self.publish_checkpoint(),
+            Timer::Stall(relay, mut stalls, mut rng) => {
+                let (duration, interval) = stalls.draw_stall(&mut rng);
+                self.harness.stall_relay(relay, duration);
+                self.harness.schedule_after(interval, Timer::Stall(relay, stalls, rng));
+            }
             Timer::Arrival(route, packet) => self.import_packet(route, packet),
             Timer::Phone(PhoneEvent { phone, event }) => {
                 self.phones.update_phone(&mut self.harness, phone, |phone, harness| phone.handle_event(harness, event));
@@ -264,7 +281,10 @@ impl Model for Shard<'_> {
     }
 
     fn get_task_duration(&mut self, lane: Lane) -> Duration {
-        if matches!(lane, Lane::Records | Lane::Messages) { FSYNC_WAIT } else { Duration::ZERO }
+        match lane {
+            Lane::Records | Lane::Messages => self.fsync_rng.as_mut().map_or(FSYNC_WAIT, draw_fsync_duration),
+            _ => Duration::ZERO,
+        }
     }
 
     fn start_work(&mut self, work: Work<'_>) {

@@ -12,6 +12,7 @@ pub(crate) mod pacer;
 pub(crate) mod pauses;
 pub(crate) mod precomputer;
 pub(crate) mod read_pacer;
+pub(crate) mod stall_meter;
 pub(crate) mod stream;
 pub(crate) mod tag_limiter;
 pub(crate) mod task;

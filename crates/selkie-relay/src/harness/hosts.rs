@@ -110,6 +110,12 @@ impl<T> Harness<T> {
         self.schedule_wake_up(relay);
     }
 
+    /// Takes the core away from `relay` for `duration`, as the host of a virtual machine does.
+    pub fn stall_relay(&mut self, relay: usize, duration: Duration) {
+        self.hosts[relay].cpu_idle_time = self.get_cpu_idle_time(relay) + duration;
+        self.schedule_wake_up(relay);
+    }
+
     /// Sets how far the wall clock of `relay` is ahead.
     pub fn set_skew(&mut self, relay: usize, skew_ms: i64) {
         self.hosts[relay].skew_ms = skew_ms;

@@ -52,7 +52,7 @@ impl Relay {
         self.context.flow.notices.record_queue_delay(self.context.uptime, peer, queue_delay);
         let subjects = decode_notice(notice);
         self.context.flow.notices.record_received(self.context.uptime, peer, &subjects);
-        self.handle_delays(peer, &subjects);
+        self.handle_delays(peer, queue_delay, &subjects);
     }
 
     /// Sends what the links' windows allow, and reports what has to wait.
@@ -65,7 +65,7 @@ impl Relay {
         }
         for (peer, subjects) in self.context.flow.report_delays(self.context.uptime) {
             self.store.handle_delays(&mut self.context, &subjects);
-            self.handle_delays(peer, &subjects);
+            self.handle_delays(peer, self.context.flow.get_queue_delay(self.context.uptime, peer), &subjects);
         }
         for (relay_id, notice) in self.context.flow.notices.take_unsent() {
             let queue_delay_ms = self.context.flow.get_queue_delay(self.context.uptime, relay_id).as_millis() as u64;
@@ -77,8 +77,8 @@ impl Relay {
 
     /// Postpones the timeouts that wait for `subjects` on the link to `peer`, in either direction. If few links are slow,
     /// the timeouts stay: another relay is then faster, or `peer` lies.
-    fn handle_delays(&mut self, peer: RelayId, subjects: &[Subject]) {
-        self.context.peers.get_writable().record_delayed_frame(peer, self.context.uptime);
+    fn handle_delays(&mut self, peer: RelayId, queue_delay: Duration, subjects: &[Subject]) {
+        self.context.peers.get_writable().record_delayed_frame(peer, queue_delay, self.context.uptime);
         if !self.context.peers.are_links_slow() {
             return;
         }

@@ -306,7 +306,7 @@ impl Sender {
             sending.end_attempt(context, requests);
         }
         match outcome {
-            Outcome::Undecided | Outcome::PlaceholderGranted(_) | Outcome::Certified(_) => {}
+            Outcome::Undecided | Outcome::PlaceholderGranted(..) | Outcome::Certified(_) => {}
             Outcome::PartlyStored if sending.outgoing.has_receipt => {}
             Outcome::PartlyStored => {
                 context.store.record_receipt(sending.outgoing.uid)?;

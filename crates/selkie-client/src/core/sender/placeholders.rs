@@ -233,10 +233,9 @@ impl SlotTable {
         for slot in &mut self.slots {
             let SlotState::PlaceholderRequested(attempt) = &mut slot.state else { continue };
             let Some(request) = attempt.take_request(reply.request_id) else { continue };
-            let coordinator_id = reply.target;
             match attempt.handle_reply(context, requests, backlog, latencies, request, reply) {
                 Outcome::Undecided => {}
-                Outcome::PlaceholderGranted(placeholder) => {
+                Outcome::PlaceholderGranted(placeholder, coordinator_id) => {
                     slot.state = SlotState::PlaceholderHeld(placeholder, coordinator_id);
                 }
                 Outcome::Conflict => {

@@ -63,6 +63,11 @@ pub(crate) const SLOW_LINK_SLACK: Duration = Duration::from_secs(2);
 /// One slow link in this many shows that the relay's own connection or much of the network is slow.
 const SLOW_LINK_DIVISOR: usize = 5;
 
+/// A machine's longer stalls take about this many times the mean wait that they cause.
+const MAX_STALL_FACTOR: u32 = 20;
+/// A relay's part of a message takes two or three wake-ups, and the slowest messages wait longer than the mean at each.
+const STALL_DISTANCE_FACTOR: u32 = 5;
+
 /// Whether something at the sender waits for the receiver of `body`.
 fn is_request(receiver: RelayId, body: &Body) -> bool {
     match body {
@@ -188,18 +193,19 @@ impl Peers {
         if self.are_links_slow() { SLOW_LINK_SLACK } else { Duration::ZERO }
     }
 
-    /// Notes that the link to `relay_id` is holding up a large frame, in either direction. A single slow pong on another
-    /// link is then more likely the same queue than a lost packet.
-    pub fn record_delayed_frame(&mut self, relay_id: RelayId, uptime: Duration) {
+    /// Notes that the link to `relay_id` has held up a large frame for `delay`, in either direction. A single slow pong on
+    /// another link is then more likely the same queue than a lost packet.
+    pub fn record_delayed_frame(&mut self, relay_id: RelayId, delay: Duration, uptime: Duration) {
         // A failed peer holds up frames too.
         if self.linked.get(&relay_id).is_some_and(|peer| peer.has_fallen_silent(uptime)) && !self.are_links_slow() {
             return;
         }
-        self.record_slow_link(relay_id, uptime + DELAYED_FRAME_MEMORY);
+        self.record_slow_link(relay_id, delay, uptime + DELAYED_FRAME_MEMORY);
         if !self.are_links_slow() {
             let suspects = self.linked.iter().filter(|(_, peer)| peer.has_slow_pong());
-            for relay_id in Vec::from_iter(suspects.map(|(&relay_id, _)| relay_id)) {
-                self.record_slow_link(relay_id, uptime + SLOW_PONG_MEMORY);
+            for (relay_id, delay) in Vec::from_iter(suspects.map(|(&relay_id, peer)| (relay_id, peer.get_pong_delay())))
+            {
+                self.record_slow_link(relay_id, delay, uptime + SLOW_PONG_MEMORY);
             }
         }
         self.extend_pong_timeout(relay_id);
@@ -210,8 +216,9 @@ impl Peers {
         self.linked.update_peer(relay_id, Peer::extend_pong_timeout);
     }
 
-    fn record_slow_link(&mut self, relay_id: RelayId, end_time: Duration) {
-        if relay_id != self.own_id && self.is_reachable(relay_id) {
+    /// A `delay` that the stalls of the two machines explain says nothing about their link.
+    fn record_slow_link(&mut self, relay_id: RelayId, delay: Duration, end_time: Duration) {
+        if relay_id != self.own_id && self.is_reachable(relay_id) && delay >= self.get_max_stall(relay_id) {
             self.slow_link_times.entry(relay_id).and_modify(|time| *time = end_time.max(*time)).or_insert(end_time);
         }
     }
@@ -263,6 +270,22 @@ impl Peers {
         self.linked.get(&relay_id).and_then(Peer::get_round_trip).unwrap_or(UNKNOWN_ROUND_TRIP)
     }
 
+    /// How long frames wait for the event loop of `relay_id`, on its own word. A lie can only shed its work, or keep it.
+    fn get_mean_wait(&self, relay_id: RelayId) -> Duration {
+        Duration::from_millis(self.get_heartbeat(relay_id).map_or(0, |heartbeat| heartbeat.mean_wait_ms).into())
+    }
+
+    /// For how long the stalls of this machine and that of `relay_id` can delay an answer. Zero if neither stalls.
+    pub fn get_max_stall(&self, relay_id: RelayId) -> Duration {
+        let mean_wait = self.get_mean_wait(self.own_id) + self.get_mean_wait(relay_id);
+        (mean_wait * MAX_STALL_FACTOR).min(MAX_STANDING_DELAY)
+    }
+
+    /// What a choice of `relay_id` costs the slowest messages: its round trip, and more if its machine stalls.
+    pub fn get_distance(&self, relay_id: RelayId) -> Duration {
+        self.get_round_trip(relay_id) + self.get_mean_wait(relay_id) * STALL_DISTANCE_FACTOR
+    }
+
     pub fn list_clock_samples(&self) -> impl Iterator<Item = ClockSample> {
         self.linked.values().filter(|peer| peer.is_reachable).filter_map(|peer| peer.clock_sample)
     }
@@ -298,8 +321,8 @@ impl Peers {
             (self.last_frame_time, self.isolation_time) = (uptime, None);
             self.ping_round.record_frame(relay_id);
         }
-        if standing_delay > Some(Duration::ZERO) {
-            self.record_slow_link(relay_id, uptime + SLOW_PONG_MEMORY);
+        if let Some(delay) = standing_delay.filter(|delay| !delay.is_zero()) {
+            self.record_slow_link(relay_id, delay, uptime + SLOW_PONG_MEMORY);
         }
     }
 

@@ -252,9 +252,13 @@ impl Peer {
         true
     }
 
-    /// Whether either of the last two pongs was slow.
+    /// The longer delay of the last two pongs.
+    pub fn get_pong_delay(&self) -> Duration {
+        self.pong_delays[0].max(self.pong_delays[1])
+    }
+
     pub fn has_slow_pong(&self) -> bool {
-        self.pong_delays.iter().any(|&delay| delay > SLOW_PONG_DELAY)
+        self.get_pong_delay() > SLOW_PONG_DELAY
     }
 
     /// Whether no frame has just arrived from a peer whose pongs were fast.

@@ -142,12 +142,26 @@ fn peer_that_owes_an_answer_is_detected_without_a_report() {
 }
 
 #[test]
+fn delay_that_stalls_explain_makes_no_link_slow() {
+    for (mean_wait_ms, delay_ms, expected) in [(0, 200, true), (20, 200, false), (20, 500, true), (5000, 1000, true)] {
+        let mut network = Network::start(3);
+        let peers = &mut network.relays[0];
+        peers.own_heartbeat.mean_wait_ms = mean_wait_ms;
+        for relay_id in [1, 2].map(RelayId) {
+            peers.record_frame(relay_id, network.uptime);
+            peers.record_delayed_frame(relay_id, Duration::from_millis(delay_ms), network.uptime);
+        }
+        assert_eq!(peers.are_links_slow(), expected, "mean_wait_ms = {mean_wait_ms}, delay_ms = {delay_ms}");
+    }
+}
+
+#[test]
 fn large_frames_for_failed_peers_do_not_delay_their_detection() {
     let mut network = Network { traffic: Some((0, 10)), ..Network::start(20) };
     network.isolated_ids.extend(10..20);
     network.run_for(SECOND / 4);
     for relay_id in (10..20).map(RelayId) {
-        network.relays[0].record_delayed_frame(relay_id, network.uptime);
+        network.relays[0].record_delayed_frame(relay_id, SECOND, network.uptime);
     }
     network.run_for(NEIGHBOR_INTERVAL + PING_TIMEOUT);
     assert!(!network.relays[0].is_reachable(RelayId(10)) && !network.relays[0].are_links_slow());

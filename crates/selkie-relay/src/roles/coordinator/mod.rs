@@ -218,7 +218,12 @@ impl Coordinator {
             latency = attempt.handle_answer(context, voter, answer)
         });
         if let Some(latency) = latency {
-            self.windows.record_vote(voter, latency, context.peers.get_round_trip(voter));
+            self.windows.record_vote(
+                voter,
+                latency,
+                context.peers.get_round_trip(voter),
+                context.peers.get_max_stall(voter),
+            );
         }
         Ok(())
     }
@@ -336,14 +341,6 @@ impl Role for Coordinator {
         if let Ok(roster) = chain.get_roster(context.now.epoch()) {
             self.tag_limiter.advance_time(uptime, roster.relays().len(), roster.count_coordinators());
         }
-        for ((queue, empty_time), priority) in self.queues.iter_mut().zip(self.empty_times).zip(Priority::ALL) {
-            let (max_delay, duration) = priority.get_burst_limits();
-            let get_deadline =
-                |time: Duration| (time + max_delay).min(empty_time + duration).max(time + MAX_QUEUE_DELAY);
-            for request in queue.take_expired(|request| context.is_due(get_deadline(request.arrival_time))) {
-                request.refuse(context, reject_overload());
-            }
-        }
         for (request, _) in
             self.large_queue.take_expired(|(request, _)| uptime > request.arrival_time + MAX_LARGE_QUEUE_DELAY)
         {
@@ -380,6 +377,15 @@ impl Role for Coordinator {
             self.update_attempt(context, message_id, |_, _| {});
             // An attempt that has ended makes room for a queued request.
             context.trigger_timer(Timer::Flush);
+        }
+        // This follows `start_attempts`, so that a stall refuses no request for which a window has room.
+        for ((queue, empty_time), priority) in self.queues.iter_mut().zip(self.empty_times).zip(Priority::ALL) {
+            let (max_delay, duration) = priority.get_burst_limits();
+            let get_deadline =
+                |time: Duration| (time + max_delay).min(empty_time + duration).max(time + MAX_QUEUE_DELAY);
+            for request in queue.take_expired(|request| context.is_due(get_deadline(request.arrival_time))) {
+                request.refuse(context, reject_overload());
+            }
         }
         self.reservations.flush(context);
         self.windows.are_links_slow = context.peers.are_links_slow();

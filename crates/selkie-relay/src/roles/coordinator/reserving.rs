@@ -7,16 +7,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use selkie_protocol::wire::reply;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Grant, Group, Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, wire};
+use selkie_protocol::{
+    COORDINATOR_SEATS, Grant, Group, Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, wire,
+};
 
 use super::window::Windows;
 use crate::common::context::Context;
 use crate::common::stream::Responder;
+use crate::network::peers::Duty;
 use crate::roles::shared::forwarding::Priority;
 use crate::roles::shared::stores::compute_attempt_timeout;
 use crate::roles::shared::vote_request::send_validation;
+
+/// A smaller difference of two distances is not worth an uneven load.
+const MIN_SUBSTITUTE_GAIN: Duration = Duration::from_millis(25);
 
 /// A phone that waits for the grants of its reservation.
 pub struct Requester {
@@ -43,12 +50,26 @@ impl Requester {
         if quorum.is_some() || !self.other_digests.is_empty() {
             let other_digests = ReservationDigest::encode_list(self.other_digests);
             let grants = quorum.unwrap_or_else(|| self.grants.iter().collect());
-            self.responder.finish(context, reply::Body::Reserved(wire::Reserved::new(other_digests, grants, cell)));
+            let substitute_id = draw_substitute(context, cell).map(|relay_id| relay_id.0);
+            let reserved = wire::Reserved { substitute_id, ..wire::Reserved::new(other_digests, grants, cell) };
+            self.responder.finish(context, reply::Body::Reserved(reserved));
         } else {
             let rejection = Rejection::new(RejectionCode::NoQuorum, "too few validators have taken the reservation");
             self.responder.refuse(context, rejection);
         }
     }
+}
+
+/// Returns another coordinator of `cell` for a reserved id's message, if this relay's machine stalls much more than that one's.
+/// Each is drawn for an equal share of the messages, so that none gets more than twice its own load.
+fn draw_substitute(context: &mut Context, cell: Group) -> Option<RelayId> {
+    let max_distance = context.peers.get_distance(context.id).checked_sub(MIN_SUBSTITUTE_GAIN)?;
+    let other_ids = cell.ids().take(COORDINATOR_SEATS).filter(|&relay_id| relay_id != context.id);
+    other_ids.choose(&mut context.rng).filter(|&relay_id| {
+        context.peers.get_heartbeat(relay_id).is_some_and(|heartbeat| heartbeat.is_voting)
+            && context.peers.get_distance(relay_id) < max_distance
+            && !context.is_demoted(relay_id, Duty::Voter)
+    })
 }
 
 struct Round {
@@ -169,7 +190,7 @@ impl ReservationRounds {
         let cell = roster.get_validators(batch[0].0.key.locator());
         let mut unasked_ids = Vec::from_iter(cell.ids().filter(|&relay_id| context.peers.is_reachable(relay_id)));
         unasked_ids.sort_by_key(|&relay_id| {
-            (relay_id != context.id, context.marked_ids.contains(&relay_id), context.peers.get_round_trip(relay_id))
+            (relay_id != context.id, context.marked_ids.contains(&relay_id), context.peers.get_distance(relay_id))
         });
         // An id is in eight frames, so it is short. The signatures show an answer to another round.
         let mut request_ids = std::iter::repeat_with(|| u64::from(context.rng.next_u32()));
@@ -195,9 +216,10 @@ impl ReservationRounds {
             && let Some(request_time) = round.request_times.remove(&validator)
         {
             // An answer without a grant has waited for no fsync.
-            let round_trip = context.peers.get_round_trip(validator);
+            let (round_trip, max_stall) =
+                (context.peers.get_round_trip(validator), context.peers.get_max_stall(validator));
             for _ in round.reservations.iter().filter(|_| !answer.signature.is_empty()) {
-                windows.record_vote(validator, context.uptime - request_time, round_trip);
+                windows.record_vote(validator, context.uptime - request_time, round_trip, max_stall);
             }
             round.handle_answer(context, windows, validator, &answer);
         }

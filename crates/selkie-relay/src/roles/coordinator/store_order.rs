@@ -59,7 +59,7 @@ pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, b
             false => context.flow.notices.count_announced(context.uptime, id),
         };
         let backlog_distance = peers.get_standing_delay(id) + DISTANCE_PER_DELAYED_FRAME * frame_count as u32;
-        peers.get_round_trip(id) + load_distance + backlog_distance + bias.tolerance.mul_f32(context.rng.random())
+        peers.get_distance(id) + load_distance + backlog_distance + bias.tolerance.mul_f32(context.rng.random())
     });
     // The entry store sends several times as much as another, so a light one yields even to a distant one.
     let scale = roster.get_weight_scale(Role::Forwarder);

@@ -134,16 +134,17 @@ impl Windows {
         self.attempt_counts[priority as usize] -= 1;
     }
 
-    /// Notes a vote that came `latency` after its request, over a link with the given `round_trip`.
+    /// Notes a vote that came `latency` after its request, over a link with the given `round_trip`. Stalls of the two
+    /// machines explain a delay of `max_stall`, which fewer attempts would not shorten.
     ///
     /// Each vote has the same bounded weight, so a minority of slow or lying validators cannot close a window.
-    pub fn record_vote(&mut self, voter: RelayId, latency: Duration, round_trip: Duration) {
+    pub fn record_vote(&mut self, voter: RelayId, latency: Duration, round_trip: Duration, max_stall: Duration) {
         self.processing_delay.record_sample(latency.saturating_sub(round_trip));
         let [current, previous] = &mut self.min_latencies;
         let current_min = *current.entry(voter).and_modify(|min| *min = latency.min(*min)).or_insert(latency);
         let baseline = previous.get(&voter).map_or(current_min, |&previous_min| previous_min.min(current_min));
         // A vote on a slow disk waits for the running fsync before its own, whatever the load.
-        let (delay, tolerance) = (latency - baseline, baseline.saturating_sub(round_trip));
+        let (delay, tolerance) = (latency - baseline, baseline.saturating_sub(round_trip) + max_stall);
         self.late_share += (f64::from(delay > CONGESTION_DELAY + tolerance) - self.late_share) * SMOOTHING_FACTOR;
         let max_weight = if self.are_links_slow && self.are_votes_late() { MAX_LATE_VOTE_WEIGHT } else { 1.0 };
         let compute_step =
@@ -182,13 +183,27 @@ mod tests {
     /// Offers `demands` attempts of each class in every round trip of `duration`, after one attempt alone, and returns
     /// how many were last under way. `get_delay` gives a voter's delay from their total.
     fn offer_attempts(duration: Duration, demands: [u32; 3], get_delay: impl Fn(u32, u32) -> Duration) -> [u32; 3] {
+        offer_attempts_with_stalls(duration, demands, Duration::ZERO, get_delay)
+    }
+
+    fn offer_attempts_with_stalls(
+        duration: Duration,
+        demands: [u32; 3],
+        max_stall: Duration,
+        get_delay: impl Fn(u32, u32) -> Duration,
+    ) -> [u32; 3] {
         let mut windows = Windows::default();
         for round in 0..duration.div_duration_f64(ROUND_TRIP) as u32 {
             let admit = |priority| demands[priority as usize].min(windows.get_size(priority) as u32);
             windows.attempt_counts = if round == 0 { [1, 0, 0] } else { Priority::ALL.map(admit) };
             let attempt_count = windows.attempt_counts.iter().sum();
             for voter in (0..attempt_count).flat_map(|_| 0..5) {
-                windows.record_vote(RelayId(voter), ROUND_TRIP + get_delay(voter, attempt_count), ROUND_TRIP);
+                windows.record_vote(
+                    RelayId(voter),
+                    ROUND_TRIP + get_delay(voter, attempt_count),
+                    ROUND_TRIP,
+                    max_stall,
+                );
             }
             windows.advance_time(ROUND_TRIP * round);
         }
@@ -231,6 +246,15 @@ mod tests {
     fn two_stalling_voters_of_five_leave_the_windows_open() {
         let get_delay = |voter, count| Duration::from_secs(u64::from(voter < 2 && count > 1) * 2);
         assert_eq!(offer_attempts(BASELINE_PERIOD, [u32::MAX; 3], get_delay), [MAX_SIZE; 3]);
+    }
+
+    #[test]
+    fn stalls_raise_the_target_delay_and_an_overload_still_reaches_it() {
+        let get_delay = |_, count| Duration::from_millis(2 * u64::from(count) + if count > 1 { 200 } else { 0 });
+        let counts = [0, 400]
+            .map(Duration::from_millis)
+            .map(|max_stall| offer_attempts_with_stalls(BASELINE_PERIOD, [u32::MAX, 0, 0], max_stall, get_delay)[0]);
+        assert!(counts[0] == 8 && counts[1].abs_diff(160) <= 3, "{counts:?}");
     }
 
     #[test]

@@ -22,7 +22,8 @@ const STORAGE_FULL_DELAYS: Range<Duration> = Duration::from_millis(500)..Duratio
 /// What a reply means for the message.
 pub enum Outcome {
     Undecided,
-    PlaceholderGranted(Placeholder),
+    /// With the coordinator for its message.
+    PlaceholderGranted(Placeholder, RelayId),
     Accepted,
     /// The attempt is a part's.
     Certified(wire::Certificate),
@@ -65,12 +66,16 @@ impl Attempt {
         match self.decide_reservation(context, &reply) {
             Some(ReservationOutcome::Granted) => {
                 latencies.reservation.record_sample(latency);
-                self.restart_requests(context, requests, reply.target);
+                let coordinator_id = match &reply.body {
+                    Ok(reply::Body::Reserved(reserved)) => reserved.substitute_id.map_or(reply.target, RelayId),
+                    _ => reply.target,
+                };
+                self.restart_requests(context, requests, coordinator_id);
                 (self.reservation_connection_id, self.reservation_hop) = (Some(connection_id), second_hop);
                 backlog.record_reservation(context.now, turn);
                 if let ReservationState::PlaceholderRequested(placeholder) = self.reservation {
                     self.reservation = ReservationState::PlaceholderHeld(placeholder);
-                    return Outcome::PlaceholderGranted(placeholder);
+                    return Outcome::PlaceholderGranted(placeholder, coordinator_id);
                 }
                 self.reservation = ReservationState::Granted;
                 return Outcome::Undecided;
@@ -151,7 +156,7 @@ impl Attempt {
         self.id.check_grants(self.build_reservation()?, &self.roster, checker, reserved)
     }
 
-    /// Makes the next request a first one, to `coordinator_id`, which has granted the reservation.
+    /// Makes the next request a first one, to `coordinator_id`.
     fn restart_requests(&mut self, context: &mut Context, requests: &mut Requests, coordinator_id: RelayId) {
         self.cancel_requests(context, requests);
         self.set_coordinator(coordinator_id);
@@ -187,8 +192,12 @@ impl Attempt {
     fn handle_overload(&mut self, context: &mut Context, backlog: &mut Backlog, turn: Turn) -> Outcome {
         // A refusal that takes longer than an acceptance should has waited in other queues too.
         let is_prompt = self.request_count == 1 && context.now < self.next_send_time;
-        if turn == Turn::First && is_prompt && backlog.take_diversion(context) {
-            (self.next_send_time, self.planned_turn) = (Timestamp(0), Some(Turn::Diversion));
+        // Or its coordinator has stalled, and the open hedge serves as the diversion.
+        let has_hedge = !self.requests.is_empty();
+        if turn == Turn::First && (is_prompt || has_hedge) && backlog.take_diversion(context) {
+            if !has_hedge {
+                (self.next_send_time, self.planned_turn) = (Timestamp(0), Some(Turn::Diversion));
+            }
             return Outcome::Undecided;
         }
         if self.requests.is_empty() {
