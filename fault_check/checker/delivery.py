@@ -101,10 +101,11 @@ def check_order(record: Record, verdict: Verdict) -> None:
 def check_settlement(record: Record, verdict: Verdict) -> None:
     for event in record.events["final_state"]:
         states = {key: state for _, key, _, state in event["entries"]}
+        states.update((item["key"], item["state"]) for item in record.events["item_state"])
         for key in record.list_due_keys():
             send = record.sends[key]
             is_blocked = (record.members[send["device"]], send["chat"]) in record.ended_chats
-            if send["device"] == event["device"] and send["form"] != "silent" and not is_blocked:
+            if send["device"] == event["device"] and not is_blocked:
                 verdict.add_case(
                     states.get(key) == "accepted", f"{record.describe_send(key)} has ended as {states.get(key)}"
                 )

@@ -74,11 +74,15 @@ class Record:
 
     def list_due_keys(self) -> list[str]:
         """Return the messages that must arrive: those accepted, and those that an honest device has queued for good."""
+        # A device that learns of a rotation late repeats its texts, but reports its silent items as unconfirmed.
+        rotated_chats = {event["chat"] for event in self.events["excluded"]}
+        unconfirmed_keys = {event["key"] for event in self.events["item_state"] if event["state"] == "unconfirmed"}
         return [
             key
             for key, send in self.sends.items()
             if send["form"] != "request"
             and (key in self.acceptance_times or (key in self.queued_keys and send["form"] != "cancelled"))
+            and not (key in unconfirmed_keys and send["chat"] in rotated_chats)
         ]
 
     def find_receiver(self, key: str, device: str) -> Receiver | None:

@@ -41,6 +41,7 @@ class SampleHistory:
             self.add_event("device", device=device, member=device[:-2])
         for device in ("alice-1", "bob-1"):
             self.add_event("chat_joined", device=device, chat="#main")
+        self.add_event("chat_joined", device="bob-1", chat="alice")
         self.add_event("push_enabled", device="bob-1")
         self.add_event("suspended", device="bob-1")
         self.add_event("excluded", sender="alice-1", member="dave", chat="#main")
@@ -57,6 +58,8 @@ class SampleHistory:
             for device in ("alice-1", "bob-1"):
                 self.add_delivery(key, device, "#main")
                 self.add_event("download", device=device, key=key, digest=key)
+        self.add_send("alice-1.21", "#main", "silent")
+        self.add_event("item_state", key="alice-1.21", state="unconfirmed")
         self.add_send("dave-1.0", "bob", "text")
         self.add_send("alice-1.20", "#main", "cancelled")
         self.add_event("cancelled", key="alice-1.20")

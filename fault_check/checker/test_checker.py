@@ -49,6 +49,8 @@ PLANTED_FAULTS = [
     ("P4.copies", Edit("disk_scan", {"holders": {KEY: RELAYS[:3]}}, {"holders": {KEY: RELAYS[:2]}})),
     ("P4.kept", Edit("disk_scan", {}, {"holders": {key: RELAYS[:2] for key in [*KEYS, "offender.0"]}})),
     ("P4.delivered", Edit("delivery", {"key": KEY}, REMOVED)),
+    ("P4.delivered", Edit("item_state", {}, {"state": "accepted"})),
+    ("P4.delivered", Edit("send", {"form": "silent"}, {"chat": "bob"})),
     ("P4.live", Edit("delivery", {"key": KEY, "device": "alice-1"}, {"time": 1000})),
     ("P4.once", Edit("delivery", {}, {"pid": 2}, is_copy=True)),
     ("P4.intact", Edit("delivery", {}, {"digest": "other"})),

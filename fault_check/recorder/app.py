@@ -18,7 +18,7 @@ from typing import Any
 
 import selkie
 
-from fault_check.history import History
+from fault_check.history import History, load_events
 from fault_check.recorder.payloads import build_payload, compute_digest, parse_key
 
 HISTORY_LIMIT = 100_000
@@ -179,7 +179,17 @@ class App:
         attachments = (selkie.parse_attachment(entry.payload) for _, entry in self.list_entries())
         await asyncio.gather(*(record_file(attachment) for attachment in attachments if attachment))
 
+    def record_item_states(self) -> None:
+        """Silent items are not in the history of a chat, so their ids come from the recorded events."""
+        events = [event for event in load_events(self.history.path) if event.get("device") == self.device]
+        keys = {event["key"] for event in events if event["kind"] == "send" and event["form"] == "silent"}
+        for event in events:
+            if event["kind"] == "queued" and event["key"] in keys:
+                state = get_variant_name(self.client.get_send_state(bytes.fromhex(event["uid"])))
+                self.record_event("item_state", key=event["key"], state=state)
+
     async def record_final_state(self) -> None:
+        self.record_item_states()
         entries = [
             [chat, find_key(entry.payload), entry.sort_key, entry.send_state and get_variant_name(entry.send_state)]
             for chat, entry in self.list_entries()
