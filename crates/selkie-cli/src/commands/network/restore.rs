@@ -93,6 +93,11 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
         (Storage::open(input_directory.path())?, Storage::open(staging_directory.path())?);
     let (chain, restored) =
         selkie_relay::restore_registry(&order, &input_storage, arguments.chain.is_some(), output_storage).await?;
+    ensure!(
+        arguments.without_chain || network.select_keys(&chain.directory).descends_from(chain.directory.keys()),
+        "--network is an edited outdated file, and could bring back a revoked key: use the last published one. If a thief \
+         has changed the chain's keys, pass --without-chain"
+    );
     let relay_count = if arguments.without_chain { 0 } else { confirm_chain(&environment, &chain, arguments).await? };
     let network = make_next_network(&network, &restored)?;
     fs_err::write(staging_directory.path().join("network.toml"), network.to_toml())?;

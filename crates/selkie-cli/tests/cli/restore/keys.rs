@@ -1,4 +1,4 @@
-//! "Replace a key" in `docs/operations.md`.
+//! The procedures of `docs/keys.md`.
 
 use serde_json::json;
 
@@ -53,6 +53,8 @@ async fn successor_recovers_the_network_from_a_thiefs_restore_with_a_backup_from
     workspace.expect_failure(&format!("keys commit-successor --new-key thief.key {thief}"), 1, "has a successor").await;
     deployment.stop_relays(&names[1..]).await;
     let inputs = "--backup backup --allow-unconfirmed-chain --discard-later-checkpoints";
+    let outdated = "network restore --network net/old.toml --key net/successor.key --chain f/data --dir outdated";
+    deployment.workspace.expect_failure(&format!("{outdated} {inputs} {REPLICAS}"), 1, "revoked key").await;
     deployment.workspace.run(&format!("network restore {thief} {inputs} --chain f/data --dir stolen {REPLICAS}")).await;
     names.iter().for_each(|name| deployment.copy_segments("stolen", &format!("{name}/data")));
     deployment.start_relays(&names);
