@@ -1,4 +1,4 @@
-//! `selkie network restore`, as `docs/operations.md` describes it.
+//! `selkie network restore`, as `docs/restore.md` describes it.
 
 mod keys;
 

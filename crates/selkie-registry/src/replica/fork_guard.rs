@@ -64,7 +64,7 @@ impl ForkGuard {
         if !self.has_conflict.send_replace(true) {
             tracing::error!(
                 height,
-                "the registry has two chains; this relay's replica signs nothing. See \"Restore the registry\" in docs/operations.md"
+                "the registry has two chains; this relay's replica signs nothing. See \"Two chains\" in docs/restore.md"
             );
         }
     }

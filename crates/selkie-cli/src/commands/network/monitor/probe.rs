@@ -14,7 +14,7 @@ use super::snapshot::Snapshot;
 use crate::timeout::apply_timeout;
 
 const CHANNEL_NAME: &str = "selkie-monitor-probe";
-/// Uses at most 4 of an epoch's 20 messages, which also fits the half that remains without the registry.
+/// Uses at most 4 of an epoch's 20 messages.
 const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time between [`Client::prepare_for`] and the send, in which a user would type.
