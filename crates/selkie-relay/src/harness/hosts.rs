@@ -9,10 +9,10 @@ use selkie_transport::FrameClass;
 
 use super::scheduler::ItemKey;
 use super::{ConnectionNumber, Harness, Item, Model, Node, Packet, Work};
-use crate::runtime::classify_received_frame;
+use crate::runtime::{classify_received_frame, is_reader_frame};
 use crate::{Action, ClientAction, Event, Lane, Now, Relay, RelaySetup, Services, Task};
 
-/// What one burst spends on phones' events, and on data frames. Further ones wait for the next.
+/// What one burst spends on phones' events, on readers' frames and on other data frames. Further ones wait for the next.
 const MAX_CLASS_DURATION: Duration = Duration::from_millis(10);
 
 struct Process {
@@ -191,8 +191,14 @@ pub(super) fn wake_relay(model: &mut impl Model, relay: usize) {
 }
 
 fn run_burst(model: &mut impl Model, relay: usize) {
-    let (mut durations, mut backlog) = ([Duration::ZERO; 2], Vec::new());
+    let (mut durations, mut backlog) = ([Duration::ZERO; 3], Vec::new());
     for event in std::mem::take(&mut model.get_harness().get_process(relay).input_queue) {
+        // No data frame overtakes a change of a link, or is overtaken by one.
+        if matches!(event, Event::LinkUp(_) | Event::LinkDown(_))
+            && durations[1].max(durations[2]) >= MAX_CLASS_DURATION
+        {
+            durations[1..].fill(MAX_CLASS_DURATION);
+        }
         let class_index = find_limited_class(&event);
         if class_index.is_some_and(|index| durations[index] >= MAX_CLASS_DURATION) {
             backlog.push(event);
@@ -217,11 +223,12 @@ fn run_burst(model: &mut impl Model, relay: usize) {
     process.sleep_end_time = process.relay.finish_round(duration) * u32::from(!has_backlog);
 }
 
-/// Returns 0 for a phone's event and 1 for a link's, unless it overtakes those as in the runtime.
+/// Returns 0 for a phone's event, 2 for a reader's frame and 1 for a link's other events, unless it overtakes those as in the runtime.
 fn find_limited_class(event: &Event) -> Option<usize> {
     match event {
         Event::Client(_) => Some(0),
         Event::Frame(_, frame) if classify_received_frame(frame) == FrameClass::Control => None,
+        Event::Frame(_, frame) if is_reader_frame(frame) => Some(2),
         Event::Frame(..) | Event::LinkUp(_) | Event::LinkDown(_) => Some(1),
         _ => None,
     }

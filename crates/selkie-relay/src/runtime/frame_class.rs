@@ -1,7 +1,9 @@
 //! Which frames between relays overtake message traffic, in send queues and in the input queue.
 
 use selkie_protocol::RequestKind;
-use selkie_protocol::wire::{PeerFrame, chain_message, peer_frame::Body, registry_message, registry_response};
+use selkie_protocol::wire::{
+    PeerFrame, chain_message, peer_frame::Body, registry_message, registry_response, store_message,
+};
 use selkie_transport::FrameClass;
 
 /// Failure detection, the checkpoint chain and the registry are control traffic: their deadlines hold at any load, and
@@ -27,6 +29,18 @@ pub(crate) fn classify_received_frame(frame: &PeerFrame) -> FrameClass {
             FrameClass::Control
         }
         _ => classify_frame(frame),
+    }
+}
+
+/// Whether a data frame starts or ends a subscription or a read. A fault brings thousands of those at once, so in a backlog
+/// they share the relay's time with the other data frames instead of preceding them.
+pub(crate) fn is_reader_frame(frame: &PeerFrame) -> bool {
+    match &frame.body {
+        Some(Body::StreamOpen(open)) => matches!(open.kind(), RequestKind::Subscribe | RequestKind::Read),
+        // It must not overtake those requests. Any other that it overtakes runs to its end.
+        Some(Body::StreamCancel(_)) => true,
+        Some(Body::Store(message)) => matches!(message.body, Some(store_message::Body::Register(_))),
+        _ => false,
     }
 }
 

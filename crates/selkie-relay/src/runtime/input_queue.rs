@@ -14,7 +14,7 @@ use tokio::task::coop::{consume_budget, has_budget_remaining};
 use tokio::time::Instant;
 
 use super::event_loop::LoopHandle;
-use super::frame_class::classify_received_frame;
+use super::frame_class::{classify_received_frame, is_reader_frame};
 use crate::chain::Probe;
 use crate::common::fair_queue::FairQueue;
 use crate::{Completion, ConnectionId, Lane};
@@ -159,8 +159,51 @@ pub(super) struct Receivers {
     queues: Arc<InputQueues>,
     /// The current burst.
     taken: Inputs,
-    /// The data frames that did not fit into their burst. Relays take turns, so that one's backlog delays no other.
-    data_backlog: FairQueue<RelayId, QueuedFrame>,
+    data_backlog: DataBacklog,
+}
+
+/// The data frames that did not fit into their burst. Relays take turns, so that one's backlog delays no other.
+struct DataBacklog {
+    /// The second has the frames for which [`is_reader_frame`] holds.
+    queues: [FairQueue<RelayId, QueuedFrame>; 2],
+    /// The time that has been spent on each queue.
+    durations: [Duration; 2],
+    /// The queue of the burst's last frame, and when that was taken.
+    last_pop: Option<(usize, Instant)>,
+}
+
+impl DataBacklog {
+    fn new() -> Self {
+        Self { queues: [(); 2].map(|()| FairQueue::new(usize::MAX)), durations: Default::default(), last_pop: None }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.len() == 0)
+    }
+
+    fn take_frames(&mut self, frames: &mut VecDeque<QueuedFrame>) {
+        for frame in frames.drain(..) {
+            let is_reader = matches!(&frame.2, Input::PeerFrame { frame, .. } if is_reader_frame(frame));
+            _ = self.queues[usize::from(is_reader)].push(frame.0, frame);
+        }
+        frames.shrink_to(2 * MAX_DATA_BURST);
+    }
+
+    /// Takes a frame of the queue that has had less time, so that each gets half of it if it needs that.
+    fn pop_frame(&mut self, now: Instant) -> Option<QueuedFrame> {
+        self.charge_last_frame(now);
+        let index = (0..2).filter(|&index| self.queues[index].len() > 0).min_by_key(|&index| self.durations[index])?;
+        self.last_pop = Some((index, now));
+        self.queues[index].pop()
+    }
+
+    fn charge_last_frame(&mut self, now: Instant) {
+        if let Some((index, time)) = self.last_pop.take() {
+            // A queue that has had the relay to itself owes at most one burst.
+            self.durations[index] =
+                (self.durations[index] + (now - time)).min(self.durations[1 - index] + MAX_DATA_DURATION);
+        }
+    }
 }
 
 pub(super) fn create_input_queues() -> (Arc<InputQueues>, Receivers) {
@@ -170,7 +213,7 @@ pub(super) fn create_input_queues() -> (Arc<InputQueues>, Receivers) {
         permits: [MAX_CONTROL_INPUTS, MAX_MEMBER_INPUTS, MAX_UNAUTHENTICATED_INPUTS].map(Semaphore::new),
         data_memory: Semaphore::new(MAX_QUEUED_DATA_BYTES),
     });
-    (queues.clone(), Receivers { queues, taken: Inputs::default(), data_backlog: FairQueue::new(usize::MAX) })
+    (queues.clone(), Receivers { queues, taken: Inputs::default(), data_backlog: DataBacklog::new() })
 }
 
 impl Receivers {
@@ -188,8 +231,8 @@ impl Receivers {
         std::mem::swap(taken, &mut queues.inputs.lock());
         let Inputs { local, limited, data } = taken;
         queues.permits.iter().zip(&*limited).for_each(|(permits, inputs)| permits.add_permits(inputs.len()));
-        if data_backlog.len() > 0 {
-            extend_backlog(data_backlog, data);
+        if !data_backlog.is_empty() {
+            data_backlog.take_frames(data);
         }
         // The time counts from the first data frame, so that other inputs cannot starve those.
         let (mut deadline, mut frame_count, mut taken_bytes) = (None, 0, 0);
@@ -197,12 +240,13 @@ impl Receivers {
             let now = Instant::now();
             if frame_count < MAX_DATA_BURST
                 && now < *deadline.get_or_insert(now + MAX_DATA_DURATION)
-                && let Some((_, charged_bytes, input)) = data.pop_front().or_else(|| data_backlog.pop())
+                && let Some((_, charged_bytes, input)) = data.pop_front().or_else(|| data_backlog.pop_frame(now))
             {
                 (frame_count, taken_bytes) = (frame_count + 1, taken_bytes + charged_bytes);
                 return Some(input);
             }
-            extend_backlog(data_backlog, data);
+            data_backlog.charge_last_frame(now);
+            data_backlog.take_frames(data);
             queues.data_memory.add_permits(std::mem::take(&mut taken_bytes));
             None
         };
@@ -214,13 +258,8 @@ impl Receivers {
 
     /// Whether data frames are left over from the last burst.
     pub(super) fn has_backlog(&self) -> bool {
-        self.data_backlog.len() > 0
+        !self.data_backlog.is_empty()
     }
-}
-
-fn extend_backlog(backlog: &mut FairQueue<RelayId, QueuedFrame>, frames: &mut VecDeque<QueuedFrame>) {
-    frames.drain(..).for_each(|frame| _ = backlog.push(frame.0, frame));
-    frames.shrink_to(2 * MAX_DATA_BURST);
 }
 
 /// What the driver tells an unauthenticated connection's task about each frame that the proxy sends on it.
@@ -233,7 +272,8 @@ pub(super) struct Answer {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use selkie_protocol::wire::{Heartbeat, Write, peer_frame::Body};
+    use selkie_protocol::RequestKind;
+    use selkie_protocol::wire::{Heartbeat, StreamOpen, Write, peer_frame::Body};
     use tokio::task::unconstrained;
 
     use super::*;
@@ -270,6 +310,27 @@ mod tests {
             tokio::time::advance(MAX_DATA_DURATION / 2).await;
         }
         assert_eq!((frame_count, receivers.has_backlog()), (2, true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlogs_of_subscriptions_and_writes_each_get_half_of_the_time() {
+        let (input_queues, mut receivers) = create_input_queues();
+        let subscribe = Body::StreamOpen(StreamOpen { kind: RequestKind::Subscribe.into(), ..Default::default() });
+        for body in [subscribe, Body::Write(Write::default())] {
+            assert!((0..200).all(|_| try_send_frame(&input_queues, body.clone(), 500)));
+        }
+        let mut durations_ms = [0; 2];
+        for _ in 0..11 {
+            for input in receivers.take_burst() {
+                let is_write =
+                    matches!(input, Input::PeerFrame { frame: PeerFrame { body: Some(Body::Write(_)) }, .. });
+                let duration_ms = if is_write { 1 } else { 5 };
+                durations_ms[usize::from(is_write)] += duration_ms;
+                tokio::time::advance(Duration::from_millis(duration_ms)).await;
+            }
+        }
+        // The first burst has no backlog, and takes its frames in order.
+        assert_eq!(durations_ms, [60, 50]);
     }
 
     #[tokio::test(start_paused = true)]

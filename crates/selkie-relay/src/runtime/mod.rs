@@ -57,7 +57,7 @@ use tracing::{info, warn};
 use self::driver::Driver;
 use self::first_start::FirstStartFile;
 #[cfg(any(test, feature = "testing"))]
-pub(crate) use self::frame_class::classify_received_frame;
+pub(crate) use self::frame_class::{classify_received_frame, is_reader_frame};
 use self::input_queue::{Input, create_input_queues};
 use self::lanes::Lanes;
 use self::registry::RegistryHost;
