@@ -17,7 +17,7 @@ const CONVERSATION_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A conversation lasts this long after the last sent or received message.
 const CONVERSATION_TIMEOUT: Duration = Duration::from_secs(4);
 /// Apart from retries, an epoch's messages are delivered within this time of it.
-const EPOCH_MARGIN: Duration = Duration::from_secs(2);
+pub const EPOCH_MARGIN: Duration = Duration::from_secs(2);
 
 impl Connections {
     /// Replaces the open requests to fanouts, each of which has the epoch beside it.

@@ -27,6 +27,7 @@ use selkie_protocol::{Epoch, Rejection, RelayId, RelayInfo, Timestamp};
 use selkie_rln::IdentitySecret;
 
 pub use self::admission::AdmissionJob;
+pub use self::liveness::EPOCH_MARGIN;
 use self::minority::MajoritySearch;
 use self::outage::Outage;
 pub use self::proxy::Proxy;

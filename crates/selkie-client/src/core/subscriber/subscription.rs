@@ -15,7 +15,7 @@ use selkie_protocol::{
 
 use super::targets::{Exclusions, UsedRelays, draw_fanout, draw_witness, has_spare_fanout};
 use crate::core::RequestId;
-use crate::core::connections::Proxy;
+use crate::core::connections::{EPOCH_MARGIN, Proxy};
 use crate::core::context::Context;
 use crate::core::receive_state::ReceiveState;
 use crate::core::requests::{Reply, Requests, Schedule};
@@ -50,6 +50,9 @@ const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 /// No delivery waits for a witness or a closed epoch's fanout, so their replacements are spread over this period, or half of the
 /// time until the freeze.
 const MAX_RETRY_SPREAD: Duration = Duration::from_secs(10);
+/// From [`EPOCH_MARGIN`] after an epoch's end, only retries and a few prepared messages wait for its fanout. The first
+/// replacements are then spread over this period, so that those of the current epoch are done first.
+const ENDED_EPOCH_SPREAD: Duration = Duration::from_secs(6);
 /// How many fanouts that lack stores are replaced although every proxy lacks them too. In a partition none reaches them.
 const MAX_DEGRADED_FANOUTS: usize = 4;
 const ROLES: [Role; 2] = [Role::Fanout, Role::Witness];
@@ -299,6 +302,9 @@ impl Subscription {
         let last_release_time = self.epoch.start_time() - FANOUT_RELEASE_LEAD.start;
         if role == Role::Witness || self.was_served_until_close {
             Some(MAX_RETRY_SPREAD.min(self.epoch.freeze_time().duration_since(network_time) / 2))
+        } else if network_time >= self.epoch.end_time() + EPOCH_MARGIN {
+            (self.fanout.failure_count == 0 && !self.has_fanout_lacked_stores && network_time < self.epoch.close_time())
+                .then(|| ENDED_EPOCH_SPREAD.min(self.epoch.close_time().duration_since(network_time)))
         } else {
             (self.fanout.release_time..last_release_time)
                 .contains(&network_time)
