@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
+use rayon::prelude::*;
 use selkie_client::Invite;
 use selkie_harness::Model;
 use selkie_protocol::{EPOCH_DURATION, InboxKey, Timestamp, wire};
@@ -24,8 +25,10 @@ const LARGE_RELAY_RANKS: Range<usize> = 1..3;
 const QUIET_CHANNEL_COUNT: usize = 12;
 /// For the tests that only count.
 const PHONE_COUNT: usize = 200;
-/// The load is that of `volunteers.toml` among 30 relays divided by this, and so are the relays' cores and links.
-const LOAD_DIVISOR: u32 = 40;
+/// The load is that of `volunteers.toml` among 30 relays divided by one of these, and so are the relays' cores and links. A
+/// larger divisor is more pessimistic, because batches are smaller and each frame takes longer.
+const COARSE_DIVISOR: u32 = 40;
+const FINE_DIVISOR: u32 = 10;
 /// What a returning phone reads.
 const ABSENCE: Duration = Duration::from_secs(10 * 60);
 /// The messages start this long before a fault.
@@ -110,6 +113,34 @@ fn lost_relays_cause_at_once_only_the_work_that_deliveries_wait_for() {
     assert!(connection_count <= 5 && (40..=70).contains(&subscription_count), "{counts:?}");
 }
 
+/// Two epochs are open in second 5, and the earlier one has few messages.
+#[test]
+fn lost_relays_move_the_subscriptions_of_an_ended_epoch_later() {
+    let mut scenario = start_quiet_scenario(65);
+    scenario.lose_large_relays();
+    let counts @ [first_count, later_count] =
+        [SECOND, 6 * SECOND].map(|duration| scenario.count_work(duration, [WorkKind::Subscribe])[0]);
+    println!("{counts:?}");
+    assert!((30..=70).contains(&first_count) && later_count >= first_count, "{counts:?}");
+}
+
+/// A mark would move that relay's phones too.
+#[test]
+fn relay_that_is_overloaded_just_after_a_loss_is_marked_only_if_that_lasts() {
+    let mut scenario = start_quiet_scenario(40);
+    scenario.lose_large_relays();
+    let (relay, network) = (scenario.rank_relays()[0], &mut scenario.network);
+    network.advance_time(2 * SECOND);
+    let mark_counts = [(); 10].map(|()| {
+        let (relay_id, report) =
+            (network.harness.get_relay_id(relay), wire::LoadReport { is_overloaded: true, ..Default::default() });
+        network.load_reports.record_report(network.harness.now(), network.test.roster(), relay_id, report);
+        network.advance_time(SECOND);
+        network.registry.marked_relay_ids.len()
+    });
+    assert_eq!((mark_counts[5], mark_counts[9]), (0, 1), "{mark_counts:?}");
+}
+
 #[test]
 fn briefly_silent_proxy_loses_only_the_subscriptions_of_open_epochs() {
     let mut scenario = start_quiet_scenario(50);
@@ -139,25 +170,25 @@ fn mark_costs_each_phone_one_view_and_is_spread_over_seconds() {
 }
 
 /// Loses two relays in `epoch_second`, under a load that takes CPU time. Returns the p99 of each second since then.
-fn measure_recovery(seed: u64, epoch_second: u32) -> Vec<u128> {
-    let (phone_count, duration_s) = (33_000 / LOAD_DIVISOR as usize / CHANNEL_SIZE * CHANNEL_SIZE, LEAD_S + 20);
+fn measure_recovery(seed: u64, epoch_second: u32, load_divisor: u32) -> Vec<u128> {
+    let (phone_count, duration_s) = (33_000 / load_divisor as usize / CHANNEL_SIZE * CHANNEL_SIZE, LEAD_S + 20);
     let mut scenario = Scenario::start(seed, phone_count, ABSENCE, epoch_second - LEAD_S - 1);
-    let (divisor, start_time) = (f64::from(LOAD_DIVISOR), scenario.join_time - ABSENCE + EPOCH_DURATION);
+    let (divisor, start_time) = (f64::from(load_divisor), scenario.join_time - ABSENCE + EPOCH_DURATION);
     scenario.get_meter().price_factors = scenario.resources.iter().map(|(cores, _)| divisor / cores).collect();
     let network = &mut scenario.network;
     network.bottlenecks = Bottlenecks::limit_each_link(scenario.resources.iter().map(|(_, mbit_s)| mbit_s / divisor));
     (network.preparation, network.payload_lengths) = (Preparation::ForOwnChannel, vec![200]);
-    network.start_traffic(0..phone_count / 2, 900 / LOAD_DIVISOR, duration_s);
-    let mut returning_phones = (0..phone_count).rev();
+    network.start_traffic(0..phone_count / 2, 900 / load_divisor, duration_s);
+    let (mut returning_phones, return_rate) = ((0..phone_count).rev(), 160 / load_divisor);
     for second in 0..duration_s {
         if second == LEAD_S {
             scenario.lose_large_relays();
         }
-        for phone in returning_phones.by_ref().take(4) {
+        for phone in returning_phones.by_ref().take(return_rate as usize) {
             scenario.network.update_phone(phone, |core, now| core.suspend(now));
             join_chats(&mut scenario.network, phone, start_time);
             scenario.network.update_phone(phone, |core, now| core.resume(now));
-            scenario.network.advance_time(SECOND / 4);
+            scenario.network.advance_time(SECOND / return_rate);
         }
         let counts: BTreeMap<_, _> = std::mem::take(&mut scenario.get_meter().counts);
         println!("second {second}: {counts:?}");
@@ -175,15 +206,26 @@ fn has_recovered(p99s: &[u128]) -> bool {
 
 #[test]
 fn p99_is_under_a_second_ten_seconds_after_a_loss_late_in_an_epoch() {
-    let p99s = measure_recovery(1, 50);
+    let p99s = measure_recovery(1, 50, COARSE_DIVISOR);
     println!("{p99s:?}");
     assert!(has_recovered(&p99s), "{p99s:?}");
+}
+
+#[test]
+#[ignore = "takes a quarter of an hour of CPU time"]
+#[should_panic(expected = "known issue: some losses")]
+fn known_issue_losses_in_some_parts_of_an_epoch_delay_messages_for_over_ten_seconds() {
+    let cases = Vec::from_iter([1, 2].into_iter().flat_map(|seed| [20, 35, 50, 65].map(|second| (seed, second))));
+    let measure = |(seed, second)| (seed, second % 60, measure_recovery(seed, second, FINE_DIVISOR));
+    let results: Vec<_> = cases.into_par_iter().with_max_len(1).map(measure).collect();
+    results.iter().for_each(|result| println!("seed, second and p99s: {result:?}"));
+    assert!(results.iter().all(|(.., p99s)| has_recovered(p99s)), "known issue: some losses take longer");
 }
 
 /// Two epochs are open then, so twice as many subscriptions have to move at once.
 #[test]
 #[should_panic(expected = "known issue: a loss early in an epoch")]
 fn known_issue_loss_early_in_an_epoch_delays_messages_for_over_ten_seconds() {
-    let p99s = measure_recovery(1, 65);
+    let p99s = measure_recovery(1, 65, COARSE_DIVISOR);
     assert!(has_recovered(&p99s), "known issue: a loss early in an epoch gives {p99s:?}");
 }

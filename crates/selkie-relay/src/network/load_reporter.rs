@@ -15,6 +15,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(900);
 const FLAPPING_PERIOD: Duration = Duration::from_secs(180);
 /// A slow peer is named for this long, so that the reports of relays that ping it rarely overlap.
 const SLOW_PEER_MEMORY: Duration = Duration::from_secs(3);
+/// The loss of one relay in this many, and of at least [`MIN_MANY_LOSSES`], counts as an overload of the network.
+const MANY_LOSSES_DIVISOR: usize = 20;
+const MIN_MANY_LOSSES: usize = 2;
 /// Samples in a row with a full queue of proofs that make the relay overloaded.
 const MIN_BACKLOG_SAMPLES: u32 = 3;
 /// Large messages are refused below this pressure, so only a disk that is too small for its texts reaches it.
@@ -24,6 +27,8 @@ const OVERLOAD_PRESSURE: u32 = PRESSURE_LIMITS[1];
 struct PeerRecord {
     was_reachable: bool,
     loss_time: Option<Duration>,
+    /// Whether that loss came within [`FLAPPING_PERIOD`] of the previous one.
+    is_flapping: bool,
     /// It is named until this uptime.
     end_time: Duration,
 }
@@ -65,7 +70,8 @@ impl LoadReporter {
         self.next_sample_time = uptime + SAMPLE_INTERVAL;
         self.backlog_sample_count = if has_proof_backlog { self.backlog_sample_count.saturating_add(1) } else { 0 };
         let mut slow_relay_ids = self.sample_peers(uptime, own_entry.id, roster, peers);
-        let has_many_slow_peers = slow_relay_ids.len() > count_markable_relays(roster);
+        let has_many_slow_peers =
+            slow_relay_ids.len() > count_markable_relays(roster) || self.has_lost_many_peers(uptime, roster);
         slow_relay_ids.retain(|_| !has_many_slow_peers);
         let own_limit = self.own_limits.capacity.map(|capacity| own_entry.clamp_own_limit(capacity));
         let report = wire::LoadReport {
@@ -83,6 +89,15 @@ impl LoadReporter {
         Some(report)
     }
 
+    /// Whether so many peers have just become unreachable that their phones' moves fill small links for a moment. A mark would
+    /// then move further phones. Flapping peers do not count, so that they cannot prevent their own marks.
+    fn has_lost_many_peers(&self, uptime: Duration, roster: &Roster) -> bool {
+        let losses = self.peers.values().filter(|record| {
+            !record.is_flapping && record.loss_time.is_some_and(|time| uptime < time + SLOW_PEER_MEMORY)
+        });
+        losses.count() >= MIN_MANY_LOSSES.max(roster.relays().len() / MANY_LOSSES_DIVISOR)
+    }
+
     /// Returns the peers to name.
     fn sample_peers(&mut self, uptime: Duration, own_id: RelayId, roster: &Roster, peers: &Peers) -> Vec<u32> {
         self.peers.retain(|&relay_id, _| roster.contains(relay_id));
@@ -92,6 +107,7 @@ impl LoadReporter {
                 && !is_reachable
                 && let Some(previous_time) = record.loss_time.replace(uptime)
             {
+                record.is_flapping = uptime < previous_time + FLAPPING_PERIOD;
                 record.end_time = record.end_time.max(previous_time + FLAPPING_PERIOD);
             }
             if is_reachable && peers.get_standing_delay(*relay_id) > Duration::ZERO {
