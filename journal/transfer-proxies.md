@@ -41,3 +41,15 @@ These runs have 30 relays of 20 Mbit/s and four times the files, in virtual time
 | The same with 40% | 576, 577 | 298, 298 | 0, 0 | 65, 64 |
 
 The proxy cannot see a read's size, so it charges the mean of its recent replies. One download through a proxy of 100 Mbit/s now has a ceiling of 60 Mbit/s instead of 80.
+
+These are the rises of the p99 at 030e30ab, in percent, by seed:
+
+| Relays and files | Before | After |
+|---|---|---|
+| 20 Mbit/s, 1× | | 1, 1, 1 |
+| 20 Mbit/s, 4× | | 3, 5, 6 |
+| Unequal, 1× | | 0, 4, 3 |
+| Unequal, 4× | 5, 9, 8, 22, 10, 2, 2, 2 | 3, 12, 10, 37, 7, 1, 1, 1 |
+
+So the last case has not improved, and its worst seed is worse. A tenth of its relays declare ten times their bandwidth, and every budget follows the declaration. Uploads now use half of the
+relays at a time, which probably loads such a relay more. That seed was not traced. A proxy that only reads has no signal of its own congestion, which is the next thing to build.
