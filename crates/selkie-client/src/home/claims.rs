@@ -46,9 +46,9 @@ impl ClaimKey {
 }
 
 impl From<&Message> for ClaimKey {
-    /// The `sequence` alone is used again after a channel was left.
+    /// The `sequence` is used again after a channel was left, and changes if a text is repeated after a rotation.
     fn from(message: &Message) -> Self {
-        let hash = hash_parts("selkie claim key v1", &[&message.sequence.to_le_bytes(), &message.id.0]);
+        let hash = hash_parts("selkie claim key v1", &[&message.sort_key.tiebreak.to_le_bytes(), &message.id.0]);
         Self(u64::from_le_bytes(take_prefix(&hash)))
     }
 }

@@ -115,9 +115,8 @@ impl Store {
             cursor.remove(epochs.clone());
         }
         self.save_cursor(channel)?;
-        for rows in
-            ["received WHERE NOT is_read AND", "received_items WHERE payload IS NOT NULL AND", "known_ids WHERE"]
-        {
+        self.discard_unread_texts(channel.id, &epochs)?;
+        for rows in ["received_items WHERE payload IS NOT NULL AND", "known_ids WHERE"] {
             let rows = format!("{rows} channel_id = ? AND epoch >= ? AND epoch < ?");
             self.delete_in_batches(&rows, (channel.id.0, epochs.start, epochs.end))?;
         }

@@ -243,7 +243,7 @@ impl Store {
         for table in ["outbox_items", "outbox", "uploads"] {
             self.delete_in_batches(&format!("{table} WHERE channel_secret = ?"), [invite.expose_secret()])?;
         }
-        for table in ["received", "received_items", "pruned_digests", "known_ids"] {
+        for table in ["received", "received_items", "discarded_texts", "pruned_digests", "known_ids"] {
             self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [id.0])?;
         }
         self.execute("DELETE FROM channels WHERE id = ?", [id.0]).map(drop)

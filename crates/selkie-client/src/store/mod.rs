@@ -15,6 +15,7 @@ mod contacts;
 mod database;
 mod deletion;
 mod device;
+mod discarded_texts;
 mod downloads;
 mod expiry;
 mod history;

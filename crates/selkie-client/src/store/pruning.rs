@@ -49,7 +49,7 @@ impl Store {
             let sql = "DELETE FROM pruned_digests WHERE sequence <= (SELECT max(sequence) FROM pruned_digests) - ?";
             self.execute(sql, [MAX_PRUNED_DIGESTS])?;
             self.delete_in_batches(PRUNABLE_OUTBOX, [text_cutoff_time.0, cutoff_time.0])?;
-            for table in ["held_messages WHERE request_id IS NULL AND", "copy_parts WHERE", "received_items WHERE"] {
+            for table in ["held_messages WHERE request_id IS NULL AND", "copy_parts WHERE", "received_items WHERE", "discarded_texts WHERE"] {
                 self.execute(&format!("DELETE FROM {table} epoch < ?"), [cutoff_time.epoch().0])?;
             }
             self.prune_transfers(cutoff_time)?;

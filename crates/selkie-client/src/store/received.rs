@@ -63,6 +63,7 @@ impl Store {
                      time_ms = iif((?4, ?5) < (epoch, time_ms), ?5, time_ms) WHERE time_ms != ?5 OR epoch > ?4",
                 (channel_id.0, digest, uid.0, epoch.0, time.0, payload, is_own, tiebreak, number, previous_number),
             )?;
+            self.inherit_marks(*channel_id, digest, payload)?;
             if !is_own {
                 return Ok(());
             }
@@ -128,7 +129,7 @@ impl Store {
 
     /// Returns whether `message` was unread until this call.
     pub(crate) fn mark_read(&self, message: &Message, keeps_payload: bool) -> Result<bool> {
-        self.mark_row_read(
+        self.mark_text_read(
             "sequence = ? AND uid = ?",
             (message.sequence, &message.id.0),
             &message.payload,
@@ -148,14 +149,26 @@ impl Store {
             let channel_id = self.find_channel(channel)?.id;
             entries.iter().try_fold(false, |had_unread, entry| {
                 let key = (channel_id.0, &compute_digest(&entry.id, &entry.payload)[..DIGEST_BYTES]);
-                Ok(self.mark_row_read("channel_id = ? AND digest = ?", key, &entry.payload, keeps_payload)?
+                Ok(self.mark_text_read("channel_id = ? AND digest = ?", key, &entry.payload, keeps_payload)?
                     || had_unread)
             })
         })
     }
 
+    /// Like [`Self::mark_row_read`], also for a text that a rotation has dropped since the app got it.
+    fn mark_text_read(&self, condition: &str, key: (i64, &[u8]), payload: &[u8], keeps_payload: bool) -> Result<bool> {
+        Ok(self.mark_row_read(condition, key, payload, keeps_payload)?
+            || self.mark_discarded_read(condition, key, payload, keeps_payload)?)
+    }
+
     /// `key` has the parameters of `condition`. Returns whether the message was unread.
-    fn mark_row_read(&self, condition: &str, key: (i64, &[u8]), payload: &[u8], keeps_payload: bool) -> Result<bool> {
+    pub(super) fn mark_row_read(
+        &self,
+        condition: &str,
+        key: (i64, &[u8]),
+        payload: &[u8],
+        keeps_payload: bool,
+    ) -> Result<bool> {
         let payload_hash = (!keeps_payload && find_signed_prefix(payload).is_some()).then(|| hash_bytes(payload));
         let sql = format!(
             "UPDATE received SET is_read = TRUE, payload = iif(?, payload, x''), payload_hash = ? WHERE {condition} AND NOT is_read"

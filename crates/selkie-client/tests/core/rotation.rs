@@ -88,6 +88,29 @@ fn member_that_learns_of_a_rotation_late_loses_no_text_in_either_direction() {
 }
 
 #[test]
+fn text_that_the_app_is_handling_during_a_late_rotation_is_not_delivered_again() {
+    // The app's read mark comes before or after the repeat.
+    for handling_duration in [Duration::ZERO, 3 * SECOND] {
+        let mut world = World::connect(9, 2);
+        let new = create_rotation(7, world.time.epoch().next());
+        world.run_for(EPOCH_DURATION);
+        world.send("unaware");
+        world.run_for(SECOND);
+        let message = world.core.peek_message(None).unwrap().unwrap();
+        world.core.apply_rotation(world.time, CHANNEL, &new).unwrap();
+        // It takes the dropped text's sequence number, so that the repeat has another.
+        let other_message = world.certify_text(&new, world.time.epoch(), "other");
+        world.relays.store_message(other_message, true);
+        world.run_for(handling_duration);
+        assert!(world.core.mark_read(&message).unwrap());
+        assert!(!world.core.mark_read(&message).unwrap());
+        world.run_for(3 * SECOND);
+        assert_eq!(list_readable(&world, &new), [("unaware".into(), world.time.epoch())]);
+        assert_eq!(world.take_texts(), ["other"], "handling_duration = {handling_duration:?}");
+    }
+}
+
+#[test]
 fn late_rotation_leaves_the_item_of_a_repeated_text_unconfirmed() {
     let mut world = World::connect(9, 2);
     let item_id = world.core.send_silent(world.time, CHANNEL, b"receipt", &Default::default()).unwrap();

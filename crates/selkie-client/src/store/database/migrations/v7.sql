@@ -377,6 +377,19 @@ CREATE TABLE push_wakes (
 
 -- The rotations that the home had before it imported this database as a backup, until they are merged into its channels.
 CREATE TABLE replaced_rotations (secret BLOB NOT NULL, rotations BLOB NOT NULL) STRICT;
+-- The unread texts that a late rotation has dropped from received. The sequence is the one that they had there.
+CREATE TABLE discarded_texts (
+    channel_id INTEGER NOT NULL REFERENCES channels ON DELETE CASCADE,
+    digest BLOB NOT NULL,
+    sequence INTEGER NOT NULL,
+    uid BLOB NOT NULL,
+    epoch INTEGER NOT NULL,
+    is_notified INTEGER NOT NULL,
+    is_read INTEGER NOT NULL DEFAULT 0,
+    -- Whether the home kept a history when the text was marked as read.
+    keeps_payload INTEGER NOT NULL DEFAULT 1,
+    UNIQUE (channel_id, digest)
+) STRICT;
 
 -- Attachments.
 
