@@ -22,6 +22,8 @@ from fault_check.history import History, load_events
 from fault_check.recorder.payloads import build_payload, compute_digest, parse_key
 
 HISTORY_LIMIT = 100_000
+# A quarter of the texts stay unread for this long after their delivery, so that kills and other events fall in between.
+HANDLING_DURATION_S = 0.5
 
 
 def get_variant_name(value: object) -> str:
@@ -78,6 +80,8 @@ class App:
             self.record_event("delivery", key=key, uid=message.id.hex(), sort_key=message.sort_key, **fields)
             if attachment:
                 self.start_download(attachment)
+            if message.id[0] % 4 == 0:
+                await asyncio.sleep(HANDLING_DURATION_S)
             self.client.mark_read(message)
             self.record_event("marked_read", key=key)
 

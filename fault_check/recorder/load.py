@@ -15,6 +15,8 @@ MESSAGE_RATES = {"alice": 11, "bob": 11, "carol": 12, "dave": 14, "erin": 5, "gr
 FORM_WEIGHTS = {"text": 10, "prepared": 7, "silent": 2, "cancelled": 1}
 BYTE_COUNT_WEIGHTS = {100: 30, 900: 6, 3_000: 2, 15_000: 1, 60_000: 1}
 FILE_BYTE_COUNTS = (20_000, 300_000, 700_000, 1_200_000)
+# A member whose rate is above the quota stops after this long, so that its backlog has left by the end of any scenario.
+EXCESS_DURATION_S = 480
 FLUSH_TIMEOUT_S = 240
 # A copy for the sender's other devices takes up to a minute.
 DELIVERY_TIMEOUT_S = 70
@@ -23,6 +25,7 @@ DELIVERY_TIMEOUT_S = 70
 class Load:
     def __init__(self, members: Members, seed: int) -> None:
         self.members, self.seed, self.history = members, seed, members.history
+        self.start_time = 0.0
         self.stop_event = threading.Event()
         self.threads: list[threading.Thread] = []
 
@@ -37,6 +40,7 @@ class Load:
     def start_load(self, procedure_period_s: float) -> None:
         """Start the traffic, and each of the members' procedures at a seeded time within `procedure_period_s`."""
         self.history.record_event("load_start")
+        self.start_time = time.time()
         for member, rate in MESSAGE_RATES.items():
             self.start_loop(member, 60 / rate, partial(self.send_message, member))
         self.start_loop("files", 40, self.send_file)
@@ -46,19 +50,21 @@ class Load:
         # The procedures of one list change what the next one reads, so they run in order.
         sequences: list[list[Callable[[], object]]] = [
             [partial(members.import_device, "alice-3", True), partial(members.invite_contact, "alice-2", "dave-1")],
-            [partial(members.import_device, "bob-3"), members.block_contact],
+            [partial(members.import_device, "bob-3"), members.archive_channel, members.block_contact],
             [partial(members.request_contact, "dave-1", "carol-1")],
             [partial(map_concurrently, members.change_inbox, ["alice-1", "alice-2"])],
             [partial(members.change_inbox, "erin-2"), partial(members.invite_contact, "carol-1", "erin-2")],
             [partial(members.change_inbox, "bob-2")],
             [partial(members.change_inbox, "dave-1")],
-            [members.rotate_channel],
+            [partial(members.rotate_channel, "carol-1"), partial(members.rotate_channel, "bob-1")],
         ]
         for procedures in sequences:
             delays_s = [rng.uniform(10, procedure_period_s / len(procedures)) for _ in procedures]
             self.threads.append(start_thread(self.history, run_procedures, delays_s, procedures))
 
     def send_message(self, member: str, rng: random.Random) -> None:
+        if MESSAGE_RATES[member] > 20 and time.time() > self.start_time + EXCESS_DURATION_S:
+            return
         device = rng.choice([device for device in self.members.list_devices(member) if device.name not in PUSH_DEVICES])
         form = rng.choices(list(FORM_WEIGHTS), list(FORM_WEIGHTS.values()))[0]
         byte_count = rng.choices(list(BYTE_COUNT_WEIGHTS), list(BYTE_COUNT_WEIGHTS.values()))[0]
@@ -71,7 +77,8 @@ class Load:
 
     def send_file(self, rng: random.Random) -> None:
         device = self.members.devices[rng.choice(["alice-1", "bob-2", "carol-1"])]
-        device.send_message("#files", "file", rng.choice(FILE_BYTE_COUNTS))
+        chat = rng.choice(["#files", rng.choice(device.writable_chats)])
+        device.send_message(chat, "file", rng.choice(FILE_BYTE_COUNTS))
 
     def run_catch_up(self, _: random.Random) -> None:
         device = self.members.devices["heidi-1"]

@@ -152,16 +152,33 @@ class Members:
             device.record_chat(chat)
         self.devices[name] = device
 
-    def rotate_channel(self) -> None:
-        """Remove Dave from #rotated. Second devices learn that from the first ones, and Ivan gets the code while he is offline."""
+    def rotate_channel(self, rotator: str) -> None:
+        """Remove Dave from #rotated. The other first devices get the code in turn, Ivan's offline, and tell their siblings."""
         self.history.record_event("chat_ending", member="dave", chat="#rotated")
         with self.scanner.lock:
-            self.add_invite("#rotated", self.devices["carol-1"].run_call("rotate_channel", name="#rotated"))
-        self.history.record_event("excluded", sender="carol-1", member="dave", chat="#rotated")
-        for name in ("alice-1", "ivan-1", "bob-1"):
-            self.devices[name].run_call("apply_rotation", name="#rotated", invite_code=self.invites["#rotated"])
-            self.history.record_event("excluded", sender=name, member="dave", chat="#rotated")
-            time.sleep(15)
+            self.add_invite("#rotated", self.devices[rotator].run_call("rotate_channel", name="#rotated"))
+        self.history.record_event("excluded", sender=rotator, member="dave", chat="#rotated")
+        for name in ("alice-1", "ivan-1", "bob-1", "carol-1"):
+            if name != rotator:
+                self.devices[name].run_call("apply_rotation", name="#rotated", invite_code=self.invites["#rotated"])
+                self.history.record_event("excluded", sender=name, member="dave", chat="#rotated")
+                time.sleep(20)
+
+    def archive_channel(self) -> None:
+        """One of Bob's devices archives #main and returns to it. The others follow, and none may miss a message."""
+        devices = self.list_devices("bob")
+        for device in devices:
+            device.writable_chats.remove("#main")
+        time.sleep(2)
+        devices[1].run_call("archive_channel", name="#main")
+        self.require_step("bob-1 archives #main", lambda: "#main" not in devices[0].run_call("list_channels"))
+        time.sleep(30)
+        devices[0].run_call("join_channel", name="#main", invite_code=self.invites["#main"])
+        self.require_step(
+            "Bob returns to #main", lambda: all("#main" in it.run_call("list_channels") for it in devices)
+        )
+        for device in devices:
+            device.record_chat("#main")
 
     def block_contact(self) -> None:
         """Bob blocks Dave, who keeps writing to him."""
