@@ -124,6 +124,17 @@ fn lost_relays_move_the_subscriptions_of_an_ended_epoch_later() {
     assert!((30..=70).contains(&first_count) && later_count >= first_count, "{counts:?}");
 }
 
+/// In second 35 the last epoch is frozen and not yet complete, so a lost witness can only be replaced by reads.
+#[test]
+fn lost_witnesses_cause_most_of_their_reads_later() {
+    let mut scenario = start_quiet_scenario(95);
+    scenario.lose_large_relays();
+    let counts @ [first_count, later_count] =
+        [4 * SECOND, 30 * SECOND].map(|duration| scenario.count_work(duration, [WorkKind::Read])[0]);
+    println!("{counts:?}");
+    assert!(5 * first_count <= later_count && later_count >= 200, "{counts:?}");
+}
+
 /// A mark would move that relay's phones too.
 #[test]
 fn relay_that_is_overloaded_just_after_a_loss_is_marked_only_if_that_lasts() {

@@ -53,6 +53,8 @@ const MAX_RETRY_SPREAD: Duration = Duration::from_secs(10);
 /// From [`EPOCH_MARGIN`] after an epoch's end, only retries and a few prepared messages wait for its fanout. The first
 /// replacements are then spread over this period, so that those of the current epoch are done first.
 const ENDED_EPOCH_SPREAD: Duration = Duration::from_secs(6);
+/// This long after the loss of a witness, the view shows whether other relays are lost too.
+const LOSS_REPORT_DELAY: Duration = Duration::from_secs(1);
 /// How many fanouts that lack stores are replaced although every proxy lacks them too. In a partition none reaches them.
 const MAX_DEGRADED_FANOUTS: usize = 4;
 const ROLES: [Role; 2] = [Role::Fanout, Role::Witness];
@@ -87,7 +89,9 @@ pub struct Subscription {
     has_fanout_lacked_stores: bool,
     /// The fanouts that were replaced for lacking stores while every proxy lacked them too.
     degraded_fanouts: Vec<RelayId>,
-    /// Whether a fanout that reached the stores has failed only after the epoch's close. A read then finds nothing new.
+    /// When a witness that could not be replaced any more has failed.
+    witness_loss_time: Option<Timestamp>,
+    /// Whether the fanout has reached the stores until the epoch's close, so that a read is likely to find nothing new.
     pub was_served_until_close: bool,
 }
 
@@ -167,6 +171,7 @@ impl Subscription {
             has_invalid_delivery,
             has_fanout_lacked_stores: false,
             degraded_fanouts: Vec::new(),
+            witness_loss_time: None,
             was_served_until_close: false,
         }
     }
@@ -212,7 +217,8 @@ impl Subscription {
         if self.fanout.is_due(context) {
             return Some(Role::Fanout);
         }
-        let is_due = self.witness.is_due(context)
+        let is_due = self.witness_loss_time.is_none()
+            && self.witness.is_due(context)
             && (context.is_idle() || context.is_network_time_due(self.witness.release_time));
         is_due.then_some(Role::Witness)
     }
@@ -267,15 +273,37 @@ impl Subscription {
         }
         !((self.fanout.is_unsent() || self.witness.is_unsent())
             && context.is_network_time_due(self.epoch.freeze_time()))
+            || self.awaits_loss_report(context, requests)
+    }
+
+    /// Decides whether the read that stands in for a lost witness is urgent, and returns true until it has. After the loss of
+    /// several relays, a third of all phones would read at once.
+    fn awaits_loss_report(&mut self, context: &mut Context, requests: &Requests) -> bool {
+        let Some(loss_time) = self
+            .witness_loss_time
+            .filter(|_| self.is_served(requests) && !self.has_invalid_delivery && !context.is_idle())
+        else {
+            return false;
+        };
+        self.was_served_until_close =
+            requests.connections.get_view().is_some_and(|view| view.unreachable_member_count > 1);
+        !self.was_served_until_close && !context.is_due(loss_time + LOSS_REPORT_DELAY)
+    }
+
+    /// Whether the fanout has confirmed, and reaches the stores.
+    fn is_served(&self, requests: &Requests) -> bool {
+        self.has_fanout()
+            && !self.has_fanout_lacked_stores
+            && !requests.connections.get_view().is_some_and(|view| self.lacks_stores(&view))
     }
 
     /// Ends the request of `role`, and plans its replacement.
     fn fail_request(&mut self, role: Role, context: &mut Context, requests: &mut Requests) {
-        self.was_served_until_close |= role == Role::Fanout
-            && self.has_fanout()
-            && !self.has_fanout_lacked_stores
-            && context.get_network_time() >= self.epoch.close_time()
-            && !requests.connections.get_view().is_some_and(|view| self.lacks_stores(&view));
+        self.was_served_until_close |=
+            role == Role::Fanout && context.get_network_time() >= self.epoch.close_time() && self.is_served(requests);
+        if role == Role::Witness && context.get_network_time() >= self.epoch.freeze_time() {
+            self.witness_loss_time = Some(context.now);
+        }
         let spread = self.get_retry_spread(role, context.get_network_time());
         let is_cut_off = role == Role::Fanout && requests.connections.get_view().is_some_and(|view| view.is_minority());
         let request = self.get_request(role);
