@@ -43,6 +43,12 @@ pub enum Timer {
     /// A phone and a channel.
     Prepare(usize, usize),
     Send(usize, usize),
+    /// Stalls the machine of `relay` for `duration`, once in each `period`.
+    Stall {
+        relay: usize,
+        duration: Duration,
+        period: Duration,
+    },
 }
 
 impl From<PhoneEvent> for Timer {
@@ -141,6 +147,10 @@ impl Model for Network {
         match timer {
             Timer::Phone(PhoneEvent { phone, event }) => self.phones[phone].handle_event(&mut self.harness, event),
             Timer::Checkpoint => self.publish_checkpoint(),
+            Timer::Stall { relay, duration, period } => {
+                self.harness.stall_relay(relay, duration);
+                self.harness.schedule_after(period, Timer::Stall { relay, duration, period });
+            }
             Timer::Prepare(phone, channel) => {
                 let (preparation, invite) = (self.preparation, self.invites[channel].clone());
                 self.update_phone(phone, |core, now| match preparation {

@@ -345,6 +345,7 @@ impl Driver {
         metrics.over_budget.set(self.shared.send_limiter.is_overloaded().into());
         metrics.backup_age_seconds.set(self.registry.get_backup_age().unwrap_or_default().as_secs());
         metrics.marked.set(self.relay.is_marked().into());
+        metrics.stall_wait_seconds.set(f64::from(self.relay.get_heartbeat().mean_wait_ms) / 1000.0);
         metrics.record_counters(self.relay.get_counters());
         metrics.member_connections.set(member_count as u64);
         metrics.unauthenticated_connections.set(unauthenticated_count as u64);

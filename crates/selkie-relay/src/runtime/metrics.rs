@@ -60,6 +60,7 @@ define_metrics! {
     shard_pressure_ratio: Gauge<f64> = "How far shards are ahead of what the spare disk sustains; refusals start at 0.5",
     over_budget: Gauge = "1 if writes keep waiting for the bandwidth budget, or little of the monthly traffic is left",
     marked: Gauge = "1 if the checkpoint marks the relay as slow, so that phones avoid it",
+    stall_wait_seconds: Gauge<f64> = "How long a frame waits on average because the machine stalls; other relays avoid it from 0.005",
     clock_offset_seconds: Gauge<f64> = "The wall clock minus the network time",
     sent_bytes: Counter = "Bytes of frames to relays and phones",
     verified_proofs: Counter = "Message and admission proofs verified, valid or not",
