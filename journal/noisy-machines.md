@@ -34,23 +34,34 @@ These are single runs of 34,000 messages on 20 relays, with the load cut to 34 s
 | Change | Deferred | Delivery p50 / p99 / p99.9, ms |
 |---|---|---|
 | Before | 806 | 441 / 2,218 / 3,665 |
-| Requests expire after the starts of the flush, an open hedge serves as the diversion, and twenty mean waits of the two machines count neither for the windows nor as a slow link | 0 | 433 / 1,159 / 1,765 |
+| Requests expire only after the flush has started what it can, and an open hedge serves as the diversion | 143 | 439 / 1,377 / 3,020 |
+| Twenty mean waits of the two machines count neither for the windows nor as a slow link | 0 | 433 / 1,159 / 1,765 |
 | Voters and entry stores count as five mean waits farther away, and a coordinator that stalls names a substitute with its grants | 0 | **418 / 864 / 1,368** |
+
+With `--noise-seed 1`, which makes other relays the noisiest, the first row was 37 and 428 / 906 / 1,904 ms, and the last 0 and 420 / 837 / 1,292 ms.
+The gain therefore depends much on whether the worst machine coordinates. No run had more than 20 relays.
 
 The choice of voters and stores alone, in an earlier variant, took 441 / 1,126 ms to 432 / 1,112. The substitute therefore has most of the last row's gain.
 
 **The substitute** is one of the cell's other two coordinators, drawn at random, if that is 25 ms nearer by this measure. The choice depends on no phone, so it shows nothing about one.
 It costs no time, because the reservation precedes the message anyway. A liar can only shed its own share of the messages.
 
+**Under overload** the allowance helps too. Nine relays whose links carry 240 messages/s got 4,000 in 4 s, while the cell's machines stalled for 100 ms in every 300.
+They delivered 99% within 22 s, as they do without stalls, and within 36 s without the windows' allowance. Those are two seeds.
+
+A real relay without traffic, which was stopped for 200 ms in every 500 for 20 s, reported 23 ms where the formula gives 35. An idle relay has few timers, and so sees only a part of each stall.
+
 ## What failed, and what was not built
 
 | Option | Result |
 |---|---|
 | A late vote counts only once its validator's votes have all queued for 400 ms, as in CoDel | It removed the deferrals too. But an overload builds its queue meanwhile: in `backlog_uses_the_spare_capacity_beside_new_messages`, new messages' p99 rose from 0.7 s to 10 s, and with 120 ms to 1.0 and 3.5 s. |
+| The attester stays fixed while stalls explain the votes' delay | The noisiest real coordinator had another than its usual attester for 30% of its messages. In the model, with substitutes, that concerned 3% of the votes, and the p99 was 875 ms against 874. Not kept. |
 | Marks for machines that stall | Not built. A mark lasts a minute, ends in a halved credit, and there is none at all while over a fifth of the relays are named. |
 
 ## What remains
 
 - Phones choose proxies, second hops and fanouts without this measure. A view could carry it, but one proxy could then steer a phone's choices.
+- The coordinator's leg and the votes still have 160 ms of the 420 that the deliveries at the p99 wait. Proxies, second hops and fanouts have 250.
 - A stall of a disk or of a tunnel is not measured.
 - Under an overload of links, a machine that stalls keeps longer queues, by at most 1 s.

@@ -146,7 +146,7 @@ Both ran at once at a scale of 0.2 for 120 s, with simulated delays, on the same
 | Delivery p50 / p99 without those, ms | 369 / 984 | 369 / **1,680** |
 
 The legs are equal, so the machines made the longer waits. The two p99s are of different sets of machines, and do not rule out a longer tail, to which the deferrals point.
-Nobody has traced those. A guess is that the coordinators' windows take a noisy machine's delays for a queue.
+[A later entry](noisy-machines.md) traces those to coordinators that took their own stalls for a queue.
 
 **What stands in the way:** relays are idle for 70% of the time, and yet defer 1% of the messages. The p99 follows the slowest machines of the hubs, and no leg avoids a machine that is only intermittently slow.
 

@@ -73,3 +73,10 @@ fn stalling_relays_refuse_an_overload_and_drain_it() {
         refusal_count > 0 && time_s.is_some_and(|time_s| time_s <= 30)
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: stalls raise the p99")]
+fn known_issue_phones_keep_a_proxy_or_fanout_that_stalls() {
+    let [quiet_p99, p99] = [0, 1].map(|seat_count| compute_p99(&run_stalls(1, seat_count).take_latencies().concat()));
+    assert!(p99 <= quiet_p99 + 50, "known issue: stalls raise the p99 from {quiet_p99} to {p99} ms");
+}
