@@ -24,6 +24,8 @@ from fault_check.recorder.payloads import build_payload, compute_digest, parse_k
 HISTORY_LIMIT = 100_000
 # A quarter of the texts stay unread for this long after their delivery, so that kills and other events fall in between.
 HANDLING_DURATION_S = 0.5
+# The app reads a longer backlog without that delay.
+MAX_SLOW_BACKLOG = 20
 
 
 def get_variant_name(value: object) -> str:
@@ -80,7 +82,7 @@ class App:
             self.record_event("delivery", key=key, uid=message.id.hex(), sort_key=message.sort_key, **fields)
             if attachment:
                 self.start_download(attachment)
-            if message.id[0] % 4 == 0:
+            if message.id[0] % 4 == 0 and self.client.get_status().unread_count < MAX_SLOW_BACKLOG:
                 await asyncio.sleep(HANDLING_DURATION_S)
             self.client.mark_read(message)
             self.record_event("marked_read", key=key)
