@@ -57,7 +57,7 @@ The counts are of 200 phones without CPU time, each with that one change switche
 | Second 5 | 15.9 | 10.3 | 14.7 | 11.3 | 5.5 | Never |
 
 The first and last rows fall only because the model lifts its limits after 20 s. It runs near its capacity, so small changes move a row by seconds: the second
-recovered in second 10 with the version before. The test pins second 50, which was chosen after these runs. The real network has not been run with these changes.
+recovered in second 10 with the version before. The test pins second 50, which was chosen after these runs.
 
 With the first two changes, the postponed reads and every signature verified, the p99 was
 over 1 s until second 15, against 5 with none verified. The real load lies between: about half of its inboxes get a message in an epoch, and all seven stores verify
@@ -70,22 +70,57 @@ That proxy's outdated view then ruled it out for a minute, no other could carry 
 
 | Option | Objection |
 |---|---|
-| A witness that is lost after the freeze causes its reads only after 5 to 30 s | Built. It took the reads of the first 4 s from 202 to 0, and the slowest p99 from 3.7 to 2.0 s. But a withheld message then misses its promised time, which a fault test showed. |
+| A witness that is lost after the freeze causes its reads only after 5 to 30 s | Built, and [later kept for several losses](#a-loss-in-any-second-of-an-epoch). It took the reads of the first 4 s from 202 to 0, and the slowest p99 from 3.7 to 2.0 s. But a withheld message then misses its promised time, which a fault test showed. |
 | One delay for every lost proxy | Up to 30 s broke the test that a phone has all its proxies 5 s after a relay's crash. With up to 4 s, three of six runs of the model took over 15 s, instead of one. |
 | Reads wait 2 and 6 s longer before their third and fourth wave | Built. The first guess was that reads are the load, but this changed no latency. |
 | No new views after the loss of an unused proxy | Built. It saved 8% of the first second's views. |
-| Reads last in the relay's input queue | Not built, because reads are 2% of the profile. |
 | Shares by the fanout's weight | A relay that overstates its weight would get more of each store's memory. |
+
+## A loss in any second of an epoch
+
+The model above overprices what a fault multiplies. At a fortieth of the load, reservations and registrations have no batches, and one handshake stalls a relay for 48 ms.
+Three changes together made almost no difference in it at first. The runs below divide by 10 instead: 3,300 phones, and two minutes of CPU time each. Prints at each dial,
+publish request and failed subscription gave the causes:
+
+- In the first second, subscriptions and registrations precede the votes in the input queues. Late placeholders are then hedged and replaced, and the requests rise to four times their rate.
+- Until second 15, the ended epoch has up to two thirds of the moved subscriptions, and almost no messages.
+- The views and registrations fill a 20 Mbit/s link for two seconds. Its mark then moves 500 phones to three neighbors, which makes a second wave in seconds 5 to 10.
+- In seconds 30 to 39, a third of the phones lose a witness of the frozen epoch, and read it at once: 2,700 reads a second instead of 500.
+
+Each cell has the slowest p99 and the second from which it stays under 1 s, in one run. The seeds differ in the relays' sizes.
+
+| Loss in second 5. Each row adds a change. | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Before | 6.9 s, 12 | 3.3 s, 13 | |
+| In a backlog, readers' frames get half of the time | | 3.7 s, 13 | 11.2 s, never |
+| The ended epoch's fanouts are replaced within 10 s | 2.0 s, 5 | 2.9 s, 11 | |
+| Within 6 s, and no marks for 9 s after a loss (kept) | 2.0 s, 6 | 2.8 s, 5 | 11.4 s, 17 |
+| Regions with a seventh of the weight are hubs for fanouts (not kept) | | The same hubs | 11.3 s, 15 |
+| A stalled proxy keeps the ended epoch (not kept) | | 2.5 s, 5 | 8.4 s, 12 |
+
+The last two gained only in a seed that misses anyway. One lengthens some paths, and the other would leave a cut-off proxy with an epoch that still has retries. The first change
+gained nothing alone in seed 2, and the second was not run without it. A strict priority for messages was not built, because an overload of messages would then starve the subscriptions.
+
+| With the kept changes | Second 20 | Second 35 | Second 35, and a lost witness's reads wait (kept) | Second 50 |
+|---|---|---|---|---|
+| Seed 1 | 2.6 s, 5 | 4.3 s, 11 | 4.4 s, 11 | 2.6 s, 7 |
+| Seed 2 | 2.8 s, 12 | 6.6 s, 12 | 1.9 s, 12 | 3.3 s, 14 |
+
+The reads wait only if the view shows several losses and the fanout has served the epoch, so one lost witness still exposes a withheld message in the same time. A lying fanout gains nothing:
+it could always get that delay by failing after the close. Of 200 phones' reads, 167 instead of 820 are in the first 4 s. In the coarse model, second 5 now recovers in 13 s.
+
+On separate machines, `volunteers.toml --scale 0.03` with the loss in second 5 recovered in 3 s even before these changes, at `1227398d` with a faster search for proxies. So the fine model is pessimistic too.
 
 ## Misses
 
 | Miss | Cause | Next step |
 |---|---|---|
-| For up to 30 s after the loss of a proxy while several relays are down, a phone's first unprepared message can wait for a dial. | The postponed replacement. `prepare` ends the wait. | Replace at once if the other proxies leave many groups uncovered. |
-| A loss in an epoch's first 40 s can take 13 to over 20 s. A test expects this failure. | Until second 15, two epochs can have messages, so twice as many subscriptions move at once. Until second 30, the last epoch's have to move before the freeze, and until second 39 they turn into reads. | Spread the ended epoch's fanouts from second 3 on, and have one store replay instead of seven. |
-| With 1.5 times the prices, or with seed 3, the model still collapsed, before the change for silent proxies. | The busiest relays were at 75 to 95% before the loss. Missed confirmations then sustain the overload, and so do hedges, at up to five times the usual rate of requests. | Let a busy fanout confirm before it opens the request, and let coordinators count the wait in the input queue. |
-| Relays give texts no priority over subscriptions and reads. | The input queue has one class of data frames. | A second class for registrations and reads |
-| One fanout of the real run had at least 150,000 tags, a fifth of all. | Draws are by weight, but only within the hubs, and mostly among their relays that do not coordinate. | Add regions to the hubs until those have enough weight. |
+| For up to 30 s after the loss of a proxy while several relays are down, a phone's first message can wait for a dial. That keeps seed 2's p99 at 1.0 to 1.1 s until second 13 after a loss in second 50. | The postponed replacement. `prepare` ends the wait, but the model's is only 1 s ahead, and a distant dial takes longer. | Replace at once if the other proxies leave many groups uncovered. |
+| Four of the fine model's eight losses take 11 to 14 s, with no p99 over 1.3 s from second 10 on. Two tests expect this failure. | Not traced for seconds 20 and 35. A probe that is late moves 300 subscriptions a second in the first three. | Let a busy proxy answer probes before it accepts connections. |
+| Seed 3 takes 17 s. | One relay of 20 Mbit/s uses two thirds of its core and 90% of its link before the loss, and six tenths of the phones lose a proxy. | Find what draws that relay so often. |
+| A fanout in a hub has up to a quarter of an epoch's subscriptions among 30 relays. | Half of the relays are second hops, and coordinators are mostly skipped. | Wider hubs gain a fifth at most. |
+| In the real run, the p99 outside the faults was 910 ms instead of 700, and one relay used 85% of its core. | Its hosts took much of the machines' time. Four fifths of its 547 deferrals were in or just after an epoch's seconds 58 to 4, of phones that deferred at once, probably after a refused placeholder. | Log who refuses those. |
+| An overstated link can be 80% full without a mark. | It answers on time, and nothing measures it. | See [the weights](weights.md). |
 
 ## Reverted, and applied again
 
