@@ -238,11 +238,13 @@ impl NetworkClock {
         samples: &[ClockSample],
     ) -> Timestamp {
         let max_epoch = *self.max_floor_epoch.get_or_insert((time + MAX_CHECKPOINT_LEAD + self.lease).epoch().next());
-        let voters = samples.iter().filter(|ClockSample { relay_id, floor, recorded_time, .. }| {
+        let raise_time = |sample: &ClockSample| sample.floor.raise_time(time, sample.recorded_time);
+        // No other sample changes the result, and a running network has none of these.
+        let raising_samples = samples.iter().filter(|sample| raise_time(sample) > time);
+        let voters = raising_samples.filter(|ClockSample { relay_id, floor, recorded_time, .. }| {
             let epochs = [floor.frozen_epoch, floor.opened_epoch, recorded_time.epoch()];
             epochs.iter().all(|&epoch| epoch <= max_epoch) && head.is_voter(*relay_id)
         });
-        let raise_time = |sample: &ClockSample| sample.floor.raise_time(time, sample.recorded_time);
         let mut floor_times = Vec::from_iter(voters.clone().map(raise_time));
         floor_times.sort_unstable();
         let confirmed_time = floor_times.into_iter().nth_back(MIN_CONFIRMING_PEER_COUNT - 1).unwrap_or(time);
@@ -360,11 +362,11 @@ impl Votes {
     }
 
     fn count_roster(head: &ChainHead<'_>, sorted_samples: &[ClockSample]) -> Self {
-        let voters = sorted_samples.iter().filter(|sample| head.is_voter(sample.relay_id));
-        Self {
-            sorted_offsets_ms: voters.map(|sample| sample.offset_ms).collect(),
-            voter_count: head.directory.relays().filter(|relay| relay.is_active(head.roster_epoch)).count(),
-        }
+        let relays = head.directory.relays().filter(|relay| relay.is_active(head.roster_epoch));
+        let voter_ids = Vec::from_iter(relays.map(|relay| relay.id));
+        debug_assert!(voter_ids.is_sorted());
+        let voters = sorted_samples.iter().filter(|sample| voter_ids.binary_search(&sample.relay_id).is_ok());
+        Self { sorted_offsets_ms: voters.map(|sample| sample.offset_ms).collect(), voter_count: voter_ids.len() }
     }
 
     fn count_replicas(head: &ChainHead<'_>, sorted_samples: &[ClockSample]) -> Self {

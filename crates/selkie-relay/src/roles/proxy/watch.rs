@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use selkie_protocol::wire::proxy_frame::Body;
-use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, TokenBucket, wire};
+use selkie_protocol::{Directory, Epoch, Hash, Rate, Rejection, RejectionCode, RelayId, TokenBucket, wire};
 
 use super::limits::MAX_WATCHED_RELAYS;
 use super::{ConnectionId, Proxy};
@@ -24,6 +24,32 @@ pub(super) struct Alerts {
     budgets: BTreeMap<RelayId, TokenBucket>,
     /// Whether this relay has reached most others since its start or its last alert about their loss.
     had_majority: bool,
+    reachability: Option<Reachability>,
+}
+
+/// What a scan of the directory has found.
+#[derive(Clone, Copy)]
+struct Reachability {
+    /// The peers' reachability version, the directory's hash and the epoch.
+    inputs: (u64, Hash, Epoch),
+    unreachable_count: usize,
+    is_minority: bool,
+}
+
+impl Alerts {
+    /// Scans the directory only after a change.
+    fn update_reachability(&mut self, context: &Context, directory: &Directory) -> Reachability {
+        let inputs = (context.peers.get_reachability_version(), *directory.hash(), context.now.epoch());
+        self.reachability.take_if(|reachability| reachability.inputs != inputs);
+        let is_reachable = |relay_id| context.peers.is_reachable(relay_id);
+        *self.reachability.get_or_insert_with(|| Reachability {
+            inputs,
+            unreachable_count: directory.relays().filter(|relay| !is_reachable(relay.id)).count(),
+            is_minority: directory
+                .get_roster(context.now.epoch())
+                .is_some_and(|roster| roster.is_minority(is_reachable)),
+        })
+    }
 }
 
 impl Proxy {
@@ -47,10 +73,8 @@ impl Proxy {
     /// Alerts the phones that wait for an unreachable relay to return, and all watchers once most relays are unreachable.
     /// A phone whose proxies and fanout are cut off together sees no request fail.
     pub(super) fn send_reachability_alerts(&mut self, context: &mut Context, chain: &Chain) {
-        let directory = chain.get_directory();
-        let unreachable_count = directory.relays().filter(|relay| !context.peers.is_reachable(relay.id)).count();
-        let roster = directory.get_roster(context.now.epoch());
-        let is_minority = roster.is_some_and(|roster| roster.is_minority(|id| context.peers.is_reachable(id)));
+        let Reachability { unreachable_count, is_minority, .. } =
+            self.alerts.update_reachability(context, chain.get_directory());
         let budget = self.alerts.budgets.entry(context.id).or_insert_with(|| TokenBucket::new(ALERT_RATE));
         let has_lost_majority = is_minority && self.alerts.had_majority && budget.try_take(context.uptime, 1.0);
         self.alerts.had_majority = !is_minority || (self.alerts.had_majority && !has_lost_majority);
