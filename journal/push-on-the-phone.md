@@ -52,7 +52,7 @@ The first hints named only the chat. The phone then cannot tell a store that wit
 soon as one has come without a push. Each hint now names its text. The phone asks one store after another until it has that text, and none if it has it already.
 
 A wake-up has its own connection and moves no cursor, so it needs no lock of the home. It saves the push's number only once stores have answered. After
-a failure, the next push therefore lists the same wake-ups as new, and no queue of unfinished reads is needed.
+a failure, the next push therefore finds a gap. A queue of unfinished reads seemed unnecessary, [which was wrong](bugs/push-before-its-text.md).
 
 The first version read twice through one proxy, and dialed a second meanwhile. A proxy that dropped replies cost over 8 s for some draws, and one that refused them
 could use up both rounds. Each round now takes another proxy.

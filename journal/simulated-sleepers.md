@@ -16,6 +16,17 @@ a control channel. Handles, inboxes and pair secrets are therefore derived from 
 
 Only a phone whose last push was lost, or whose `handle_push` was incomplete, returns by itself in the drain. A message without a push thus fails `delivered_to_all`.
 
+Two runs ended with one delivery awaited, and their reports could not say why. Each missing delivery is now listed with its phones' timelines, and all suspended phones
+return after the drain. Returning them within the drain would have let a message without a push pass. They get 30 s, because the machines of a split run must stop
+together, and those that lack a scheduled message go first. In a run of `volunteers.toml --scale 0.03`, 36,058 of 48,912 had the time.
+
+| Awaited delivery | Cause |
+|---|---|
+| To a suspended phone under overload | [A bug of the client](bugs/push-before-its-text.md) |
+| 25 s after a provider's loss | Not provable without its record. A device sends two messages of copies in an epoch, so a third waits for the next. In [virtual time](harness.md#1000-relays), copies took up to 58 s without any fault, and all arrived. The drain was too short for that. |
+
+The checker also called a copy lost once its recipient had read the original's epoch. It now allows the copy 90 s before it says so, and still counts it as a violation.
+
 A push does not name its messages. `wake_request_ms` therefore counts only a message that follows its phone's previous one by over 3 s. Matching every message with the next push
 would credit it with an earlier message's push.
 

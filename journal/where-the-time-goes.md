@@ -82,7 +82,7 @@ Both at a scale of 0.03 with simulated delays, on ten relay machines and seven o
 | `volunteers.toml` | All 160,191 | About 600 ms in most seconds. After the owner's wipe, over 1 s for 4 s. After the provider's, **up to 52 s, and over 1 s for 38 s** | None | 9 of 21 |
 | `new-year.toml` | All 299,292 | 2.6 s before the step to 3,000/s, and **77 s** during it, with 42% deferred | One of 1,085,850 deliveries was still awaited | 18 of 27 |
 
-The awaited delivery was to a suspended phone, which the gateway had pushed 1.0 and 1.2 s after the send. It is untraced. The simulator drops 2% of the pushes, and
+The awaited delivery was to a suspended phone, which the gateway had pushed 1.0 and 1.2 s after the send. [It is traced now](simulated-sleepers.md#suspended-phones). The simulator drops 2% of the pushes, and
 does not let a phone return whose later push was handled completely. New year's figures say little about the relays, because the phones had too few cores.
 
 The provider's loss was repeated at `8d568b1b` without suspended phones, so that no process was starved, and with a profile of 8 s before and after it.

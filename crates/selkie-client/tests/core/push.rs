@@ -233,19 +233,20 @@ fn text_that_reaches_the_stores_after_its_push_is_shown_with_the_next() {
 }
 
 #[test]
-fn text_of_a_frozen_epoch_stays_pending_while_three_of_its_stores_are_silent() {
+fn text_of_a_frozen_epoch_stays_pending_while_three_of_its_stores_are_down() {
     let mut world = create_sleeper(30, 13);
     let mut wakes = vec![publish_text(&mut world, "hidden")];
     world.run_for(2 * EPOCH_DURATION);
     let (epoch, test) = (wakes[0].epoch, world.relays.test.clone());
     let stores = test.directory.get_custodians(epoch, world.invite.derive_tag(epoch).prefix(), epoch);
-    world.relays.paused.extend(stores[..3].iter().map(|store| store.id));
+    world.relays.dead.extend(stores[..3].iter().map(|store| store.id));
     world.relays.hiding.extend(stores[3..].iter().map(|store| store.id));
     for _ in 0..2 {
         let result = handle_push(&mut world, &wakes);
         assert!(!result.is_complete && result.messages.is_empty(), "{result:?}");
     }
-    (world.relays.hiding, world.relays.paused) = Default::default();
+    (world.relays.hiding, world.relays.dead) = Default::default();
+    world.run_for(Duration::from_secs(10));
     wakes.push(publish_text(&mut world, "next"));
     assert_eq!(receive_push(&mut world, &wakes), ["hidden", "next"]);
 }
