@@ -69,6 +69,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [The issuer's key, and two issuers](issuer-keys.md)
 - [Rotating a relay's key](relay-keys.md)
 - [Monitoring the whole network](monitor.md)
+- [Following the operator's manual](operator-procedures.md)
 
 ## The relay
 

@@ -38,5 +38,5 @@ conda-forge's `prometheus` 2.34 has no `promtool`, so it is taken out of Debian'
 The test of the metrics' names has to see samples, because the library omits an empty family. `selkie_rejections_total` had none
 until the first refusal, so `rate` missed that first burst. Relays now start the four alerted codes at 0.
 
-No systemd ran. Under `strace`, a restarted relay (8 s) and the monitor (75 s) made no system call outside `@system-service`.
+No systemd ran then, but [one did later](operator-procedures.md). Under `strace`, a restarted relay (8 s) and the monitor (75 s) made no system call outside `@system-service`.
 Grafana was not available, so the dashboard was never rendered.
