@@ -2,6 +2,7 @@ package selkie
 
 import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.withContext
+import java.util.concurrent.atomic.AtomicBoolean
 
 /**
  * One identity with its channels, outbox and received messages. It is safe to share between threads. The methods that do not suspend
@@ -10,7 +11,15 @@ import kotlinx.coroutines.withContext
 class Client private constructor(
     private val native: NativeClient,
 ) : NativeClientInterface by native,
-    AutoCloseable by native {
+    AutoCloseable {
+    private val isClosed = AtomicBoolean()
+
+    /** Closes the connections and releases the home. Calls that are still waiting continue until they are cancelled. */
+    override fun close() {
+        // Each waiting call keeps the native client alive.
+        if (!isClosed.getAndSet(true)) native.use { it.goOffline() }
+    }
+
     /**
      * Waits for the oldest unread message, passes it to [handle], and marks it as read once [handle] has returned. If the
      * call is cancelled before that, or [handle] throws, the message stays unread. Concurrent calls get different messages.

@@ -1,4 +1,5 @@
 import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.async
 import kotlinx.coroutines.awaitCancellation
@@ -96,11 +97,24 @@ suspend fun checkCancelledCreates(
         while (System.nanoTime() < cancelTime) Thread.onSpinWait()
         job.cancelAndJoin()
     }
-    val result =
-        withTimeoutOrNull(20_000) {
-            do delay(200) while (ProcessBuilder("flock", "-n", "$home/owner.lock", "true").start().waitFor() != 0)
-        }
-    check(result != null) { "a cancelled create has left a client running" }
+    check(waitForRelease(home)) { "a cancelled create has left a client running" }
+}
+
+/** Returns whether no client owns [home] within 20 s. */
+suspend fun waitForRelease(home: String): Boolean =
+    withTimeoutOrNull(20_000) {
+        do delay(200) while (ProcessBuilder("flock", "-n", "$home/owner.lock", "true").start().waitFor() != 0)
+    } != null
+
+/** Closes [client] twice while a call is waiting, and expects it to release [home]. */
+suspend fun checkClose(
+    client: Client,
+    home: String,
+) = coroutineScope {
+    val wait = launch(start = CoroutineStart.UNDISPATCHED) { client.peekSilentItems("friends", 1u) }
+    repeat(2) { client.close() }
+    check(waitForRelease(home)) { "a waiting call keeps a closed client running" }
+    wait.cancel()
 }
 
 /** Replaces a typing notice, and rotates and archives a channel. */
@@ -178,4 +192,5 @@ fun main(arguments: Array<String>) =
         check(receiver.handleAlarm() != null) { "a connected client needs an alarm" }
         val error = runCatching { sender.send("unknown", ByteArray(0)) }.exceptionOrNull()
         check(error is SelkieException.Invalid) { "expected SelkieException.Invalid, got $error" }
+        checkClose(sender, "$directory/sender")
     }

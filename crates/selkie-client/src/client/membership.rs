@@ -39,6 +39,8 @@ impl Client {
     /// continues the same registration, and spends no second credential. A registered home checks its state instead.
     /// The credential is stored only once the issuer was reachable. If the operator has revoked the key of an unspent
     /// voucher, the call needs a new credential.
+    ///
+    /// Like the other calls about the membership, it also works while the client is suspended, and retries for about 30 s.
     pub async fn register(&self, credential: Option<&str>) -> Result<()> {
         let state = self.update_store(|store| match store.load_member()? {
             Some(member) => Ok(member.state),

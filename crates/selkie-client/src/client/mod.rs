@@ -256,7 +256,7 @@ impl Client {
     }
 
     /// Prepares the proof and reserves the id of one message, so that it leaves at its `send`. Call it when the user starts
-    /// to type.
+    /// to type. It lasts for two minutes, and only in this process. A message of 4 KiB or more still waits for a round trip to a proxy.
     pub fn prepare(&self) {
         self.update_core(Request::Prepare, ClientCore::prepare);
     }
@@ -391,7 +391,8 @@ impl Client {
         self.shared.lock_state().core.count_tree_bytes()
     }
 
-    /// Returns a receiver that is notified whenever a message, a send state or the status may have changed.
+    /// Returns a receiver that is notified whenever a message, a send state or the status may have changed. The read marks
+    /// of another process may not notify it.
     pub fn watch_changes(&self) -> watch::Receiver<()> {
         self.shared.changes.subscribe()
     }

@@ -144,6 +144,7 @@ impl Client {
 
     /// Returns the oldest retained epoch that is not yet read completely in some channel, or `None` without a channel.
     /// Every accepted message of the epochs before it has been received, unless it has [expired](Self::list_expired).
+    /// It can move back, because an epoch is read again after a late rollback of its stores.
     pub fn find_first_incomplete_epoch(&self) -> Result<Option<Epoch>> {
         self.read_store(|store| store.find_first_incomplete_epoch(&self.environment().network))
     }
