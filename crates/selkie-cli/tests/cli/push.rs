@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use crate::gateway::{create_gateway, start_push_service};
 use crate::harness::{Workspace, assert_failure, finish, get_stdout, poll_until, reserve_machine};
 
-/// The recipe of docs/client.md.
+/// The recipe of docs/cli.md.
 #[tokio::test]
 #[ignore = "needs the ntfy of scripts/install-tools.sh in PATH"]
 async fn suspended_phone_is_woken_through_ntfy_and_shows_the_text() {
