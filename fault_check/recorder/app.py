@@ -158,8 +158,8 @@ class App:
         self.record_event("send", key=key, chat=name, form="request", digest=compute_digest(payload))
         self.client.request_contact(name, address, payload)
 
-    def list_contact_names(self) -> list[str]:
-        return [contact.name for contact in self.client.list_contacts() if get_variant_name(contact.state) == "active"]
+    def list_contact_names(self, states: list[str]) -> list[str]:
+        return [contact.name for contact in self.client.list_contacts() if get_variant_name(contact.state) in states]
 
     def is_flushed(self) -> bool:
         has_uploads = any(

@@ -80,11 +80,13 @@ class Load:
         chat = rng.choice(["#files", rng.choice(device.writable_chats)])
         device.send_message(chat, "file", rng.choice(FILE_BYTE_COUNTS))
 
-    def run_catch_up(self, _: random.Random) -> None:
+    def run_catch_up(self, rng: random.Random) -> None:
         device = self.members.devices["heidi-1"]
         with device.restart_lock:
             device.call_method("go_online")
             device.call_method("catch_up", timeout_s=20)
+            # Some of its queued messages leave meanwhile, and others are cut off.
+            time.sleep(rng.uniform(0, 4))
             device.call_method("go_offline")
 
     def stop_load(self) -> None:

@@ -106,7 +106,11 @@ class Members:
 
         def wait_on_device(pair: tuple[Device, str]) -> None:
             device, contact = pair
-            self.require_step(f"{device.name} has {contact}", lambda: contact in device.run_call("list_contact_names"))
+            # The confirmation of an acceptance is a silent item, which wakes no device.
+            states = ["active", "accepted"] if device.name in PUSH_DEVICES and device.is_suspended else ["active"]
+            self.require_step(
+                f"{device.name} has {contact}", lambda: contact in device.run_call("list_contact_names", states=states)
+            )
             device.record_chat(contact)
 
         sides = ((first.member, second.member), (second.member, first.member))
