@@ -51,12 +51,27 @@ They delivered 99% within 22 s, as they do without stalls, and within 36 s witho
 
 A real relay without traffic, which was stopped for 200 ms in every 500 for 20 s, reported 23 ms where the formula gives 35. An idle relay has few timers, and so sees only a part of each stall.
 
+## On real machines
+
+**The changes above gained nothing in `crashes.toml --scale 0.1`.** Both versions ran at once on the same machines, which lost up to 45% of their time, in one run. The p99 was
+2,731 ms before and 2,561 after, with 7,988 and 8,918 deferred messages. Most were deferred 2 ms after their send, so the phone was shedding, and each fault or
+epoch boundary was followed by about 8 s of that.
+
+A log of `peak.toml --scale 0.15`, which had a p99 of 777 ms and 0.1% deferred, showed that coordinators still refuse in bursts of a second or two, and second hops for the next 5 s.
+Why those windows are full is untraced. The model does not show it, and neither did a crash beside two stalls among 24 relays. Two amplifiers are gone, whose gain is not measured:
+
+| Amplifier | Change |
+|---|---|
+| A throttle shares 200 messages/s among all relays, but an honest flow uses only the few second hops near its coordinator. One refusal throttled it for 5 s. | Each refusal adds a share of that time. |
+| A placeholder's refusal used up the phone's diversion, and a second one deferred its next 3 s of messages unsent. | Unless a message has been refused too, the phone only pauses its placeholders. |
+
 ## What failed, and what was not built
 
 | Option | Result |
 |---|---|
 | A late vote counts only once its validator's votes have all queued for 400 ms, as in CoDel | It removed the deferrals too. But an overload builds its queue meanwhile: in `backlog_uses_the_spare_capacity_beside_new_messages`, new messages' p99 rose from 0.7 s to 10 s, and with 120 ms to 1.0 and 3.5 s. |
 | The attester stays fixed while stalls explain the votes' delay | The noisiest real coordinator had another than its usual attester for 30% of its messages. In the model, with substitutes, that concerned 3% of the votes, and the p99 was 875 ms against 874. Not kept. |
+| Reservations wait as long as messages in a burst, not 100 ms | With the two changes above, new messages' p99 in that test rose from 666 and 681 ms to 783 and 755. |
 | Marks for machines that stall | Not built. A mark lasts a minute, ends in a halved credit, and there is none at all while over a fifth of the relays are named. |
 
 ## What remains

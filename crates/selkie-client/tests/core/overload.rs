@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use selkie_client::Invite;
 use selkie_client::{MessageUid, SendState};
-use selkie_protocol::RejectionCode;
+use selkie_protocol::wire::reply;
+use selkie_protocol::{Rejection, RejectionCode};
 
 use crate::relays::Verdict;
 use crate::world::{Costs, ONE_WAY_DELAY, PROVING_TIME, RESERVATION_TIME, World};
@@ -146,6 +147,24 @@ fn refusal_beside_an_open_hedge_defers_nothing() {
     world.run_for(4 * ONE_WAY_DELAY);
     assert_eq!((world.relays.publishes.len(), world.core.is_deferred(id).unwrap()), (2, false));
     world.run_for(Duration::from_secs(3));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+}
+
+#[test]
+fn refused_placeholder_defers_nothing_and_leaves_its_message_the_diversion() {
+    let mut world = World::connect(9, 4);
+    let refusal = Rejection::new(RejectionCode::Overloaded, "scripted");
+    world.relays.reservation_answer = Some(reply::Body::Refusal(refusal.into()));
+    world.core.prepare(world.get_phone_time());
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.relays.reservations.len(), 2);
+    world.relays.reservation_answer = None;
+    world.relays.verdicts = vec![Verdict::Refuse(RejectionCode::Overloaded)];
+    let id = world.send("hello");
+    for _ in 0..40 {
+        world.run_for(ONE_WAY_DELAY);
+        assert!(!world.core.is_deferred(id).unwrap());
+    }
     assert_eq!(world.list_accepted(&[id]).len(), 1);
 }
 

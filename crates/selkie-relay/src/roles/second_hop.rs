@@ -33,7 +33,8 @@ const NETWORK_THROTTLED_RATE: Rate = Rate { per_second: 200.0, burst: 400.0 };
 const NETWORK_OPEN_MESSAGES: usize = 1024;
 /// The least share of one hop. In a large network, an honest proxy would exceed a smaller one by chance.
 const MIN_OPEN_MESSAGES: usize = 4;
-/// A throttle lasts this long after the coordinator's last refusal.
+/// A throttle lasts this long after the refusal of all that its flow may have open, and each refusal adds its share. An honest
+/// flow uses few hops and can exceed the throttled rate, so a single refusal must not cause seconds of further ones.
 const THROTTLE_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) struct SecondHop {
@@ -154,9 +155,11 @@ impl SecondHop {
         if stream.kind == RequestKind::Publish
             && matches!(&body, stream_reply::Body::Refusal(refusal) if refusal.code() == RejectionCode::Overloaded)
         {
-            let (quota, end_time) = (TokenBucket::new(NETWORK_THROTTLED_RATE), context.uptime + THROTTLE_DURATION);
+            let (quota, uptime) = (TokenBucket::new(NETWORK_THROTTLED_RATE), context.uptime);
             let throttle = self.throttles.entry((key.proxy, target, stream.priority));
-            throttle.or_insert(Throttle { quota, end_time }).end_time = end_time;
+            let Throttle { end_time, .. } = throttle.or_insert(Throttle { quota, end_time: uptime });
+            let extension = THROTTLE_DURATION / count_max_open_messages(context) as u32;
+            *end_time = (uptime.max(*end_time) + extension).min(uptime + THROTTLE_DURATION);
         }
         if !matches!(&body, stream_reply::Body::Reply(sealed) if !sealed.is_last) {
             self.remove_stream(key);
@@ -204,7 +207,8 @@ impl SecondHop {
             RequestKind::Read | RequestKind::ShardRead => {
                 Some(self.read_quotas.entry(proxy).or_insert_with(|| TokenBucket::new(NETWORK_READ_RATE)))
             }
-            _ => self.throttles.get_mut(&(proxy, target, priority)).map(|throttle| &mut throttle.quota),
+            _ => (self.throttles.get_mut(&(proxy, target, priority)))
+                .and_then(|throttle| (context.uptime < throttle.end_time).then_some(&mut throttle.quota)),
         };
         if !has_capacity || quota.as_ref().is_some_and(|quota| quota.get_refill_delay(context.uptime).is_some()) {
             let detail = "the proxy or the target has used its share of the second hop";
@@ -227,8 +231,7 @@ impl SecondHop {
     }
 
     fn has_flow_capacity(&self, context: &Context, flow_key: FlowKey) -> bool {
-        let max_count = (NETWORK_OPEN_MESSAGES / context.peers.count_reachable().max(1)).max(MIN_OPEN_MESSAGES);
-        self.get_load(Load::Flow(RequestKind::Publish, flow_key)) < max_count
+        self.get_load(Load::Flow(RequestKind::Publish, flow_key)) < count_max_open_messages(context)
     }
 
     fn remove_stream(&mut self, key: StreamKey) {
@@ -250,6 +253,11 @@ impl SecondHop {
             key.refuse_openly(context, Rejection::new(RejectionCode::Unreachable, format!("relay {target} {problem}")));
         }
     }
+}
+
+/// This hop's share of [`NETWORK_OPEN_MESSAGES`].
+fn count_max_open_messages(context: &Context) -> usize {
+    (NETWORK_OPEN_MESSAGES / context.peers.count_reachable().max(1)).max(MIN_OPEN_MESSAGES)
 }
 
 fn compute_weight(request: &SealedRequest) -> usize {
@@ -340,6 +348,22 @@ mod tests {
         });
         let throttled_count = NETWORK_THROTTLED_RATE.burst as usize / PEER_COUNT as usize + 1;
         assert_eq!(counts, [throttled_count, NETWORK_OPEN_MESSAGES / PEER_COUNT as usize]);
+    }
+
+    #[test]
+    fn throttle_lasts_longer_with_each_refusal() {
+        for (refusal_count, delay_ms, expected_count) in [(1, 400, 5), (1, 600, 10), (10, 4900, 5), (10, 5100, 10)] {
+            let (mut hop, context) = (SecondHop::new(0), &mut create_context());
+            (0..refusal_count)
+                .for_each(|index| send_request(&mut hop, context, RelayId(2), index, RequestKind::Publish));
+            for (_, stream_id) in Vec::from_iter(hop.proxy_keys.keys().copied()) {
+                let body = Some(stream_reply::Body::Refusal(Rejection::new(RejectionCode::Overloaded, "").into()));
+                hop.handle_reply(context, STORE, wire::StreamReply { stream_id, body, is_from_registry: false });
+            }
+            context.uptime += Duration::from_millis(delay_ms);
+            (0..100).for_each(|index| send_request(&mut hop, context, RelayId(2), index, RequestKind::Publish));
+            assert_eq!(hop.streams.len(), expected_count, "refusal_count = {refusal_count}, delay_ms = {delay_ms}");
+        }
     }
 
     #[test]

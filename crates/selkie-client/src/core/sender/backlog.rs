@@ -59,6 +59,7 @@ pub struct Backlog {
     /// Whether a paced request has been refused as overload since then.
     has_refusal: bool,
     shed_end_time: Timestamp,
+    placeholder_resume_time: Timestamp,
     hold_end_time: Timestamp,
     next_diversion_time: Timestamp,
 }
@@ -72,6 +73,15 @@ impl Backlog {
     /// Whether new messages join the backlog without a request.
     pub fn is_shedding(&self, now: Timestamp) -> bool {
         now < self.shed_end_time
+    }
+
+    /// Notes a placeholder's refusal as overload. Another id's would only add to that.
+    pub fn pause_placeholders(&mut self, now: Timestamp) {
+        self.placeholder_resume_time = now + SHED_PERIOD;
+    }
+
+    pub fn allows_placeholders(&self, now: Timestamp) -> bool {
+        now >= self.shed_end_time.max(self.placeholder_resume_time)
     }
 
     /// Whether the backlog's messages get no id and no proof, which would expire before their turn.

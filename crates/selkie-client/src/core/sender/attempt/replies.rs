@@ -194,7 +194,9 @@ impl Attempt {
         let is_prompt = self.request_count == 1 && context.now < self.next_send_time;
         // Or its coordinator has stalled, and the open hedge serves as the diversion.
         let has_hedge = !self.requests.is_empty();
-        if turn == Turn::First && (is_prompt || has_hedge) && backlog.take_diversion(context) {
+        // No message waits for a placeholder, so its refusals alone show no overload, and leave messages their diversion.
+        let is_optional = self.message.is_none() && !context.is_overloaded();
+        if turn == Turn::First && (is_prompt || has_hedge) && (is_optional || backlog.take_diversion(context)) {
             if !has_hedge {
                 (self.next_send_time, self.planned_turn) = (Timestamp(0), Some(Turn::Diversion));
             }
@@ -206,7 +208,11 @@ impl Attempt {
             // Hedges are refused well below the capacity, and the earlier request is still under way.
             return Outcome::Undecided;
         }
-        backlog.record_overload(context, turn);
+        if is_optional {
+            backlog.pause_placeholders(context.now);
+        } else {
+            backlog.record_overload(context, turn);
+        }
         Outcome::Deferred
     }
 
