@@ -58,7 +58,11 @@ A real relay without traffic, which was stopped for 200 ms in every 500 for 20 s
 epoch boundary was followed by about 8 s of that.
 
 A log of `peak.toml --scale 0.15`, which had a p99 of 777 ms and 0.1% deferred, showed that coordinators still refuse in bursts of a second or two, and second hops for the next 5 s.
-Why those windows are full is untraced. The model does not show it, and neither did a crash beside two stalls among 24 relays. Two amplifiers are gone, whose gain is not measured:
+Three relays on one machine, which lost 38%, made three quarters of the coordinators' refusals. In two bursts that we looked at, the machine lost 50 to 80% of its time, the event loop ran for
+about a quarter of it, and the threads in fsync added up to one to three cores' time. The stall meter sees no fsync, which is the likely gap, but the windows were not logged.
+The model does not show these bursts, and neither did a crash beside two stalls among 24 relays.
+
+Two amplifiers are gone, whose gain is not measured:
 
 | Amplifier | Change |
 |---|---|
