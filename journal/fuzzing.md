@@ -113,3 +113,34 @@ Coverage was still growing in the targets that run scripts.
 `decoders` also checks that encodings round-trip, that no edit certifies another message, that both verifiers agree, that a
 handshake accepts only one encoding of a key, that a damaged segment still takes an append, and that no body gives a server
 error. `membership` checks that no edit gives a phone another leaf, or a final state that the replicas have not signed.
+
+## The decoders since 0.3.0
+
+Most had come with a row in `decoders`. These had none, or a seed from which the fuzzer reached little:
+
+| Decoders | Way in |
+|---|---|
+| Silent items: addresses, acknowledgements, devices' updates with rotations, copies, push records; introductions | The new target `chats` hands plaintext to a phone behind the encryption, and signs push records itself. Any error is a finding, because the phone would read that message again for ever. |
+| A phone's requests to a gateway; its configuration | A real gateway on loopback, with one registered device |
+| Seat tables, suspensions, former keys and key lists in a directory; deltas | A directory of 18 relays is edited field by field. Each lookup must work, and each delta must give it back. |
+| Grants and their aggregated signature | No edit may grant another reservation. |
+| Link keys and files, address codes, rotated invites | The target adds the checksum. |
+| Reed-Solomon decoding of shards that are no code word | The input lists indices and lengths. |
+| Reservations, tickets, second hops, parts, shard replies, and the peers' frames for those | `phone` also sends and fetches files, and edits the phone's requests or one relay's frames. |
+
+Wire frames, aggregated certificates, contact codes, tokens, pushes, descriptors, shard writes and key changes had their rows already.
+
+Each run had one thread on a machine with a load average of 130 to 190, at `b7c0dc73`. The corpora started from the seeds, or from 20 random scripts.
+
+| Target | Wall time | Inputs | Edges | Findings |
+|---|---|---|---|---|
+| `chats` | 400 s, 900 s, 600 s | 9,542; 23,518; 18,933 | 10,867 | None |
+| `decoders` | 400 s, 600 s | 174,840; 250,480 | 58,932 | None |
+| `keys` | 240 s | 1,670 | 1,241 | None |
+| `membership` | 240 s | 941 | 19,629 | None |
+| `phone` | 400 s, 900 s | 269; 736 | 65,075 | None |
+| `relay` | 400 s | 693 | 46,232 | None |
+| `replica` | 240 s | 202 | 38,807 | None |
+
+Coverage was still growing, and the scripted targets saw only hundreds of inputs. No target reaches the gateway's journal, the answers of push services, a gateway request with a
+valid proof, a gateway's answers to a phone, the messages between two issuers, or an imported backup file.

@@ -72,3 +72,58 @@ No unit cost was fitted to the real runs, and 1.2 ms of theirs is unexplained. T
 fsyncs 0.11 and pings 0.07; most of the rest is frames that no longer share a packet. A relay wakes about 300 times a second and syncs
 its store 10 times at either size. Cells bound the validators' work, but every relay is still a store, a fanout and a proxy. Longer
 intervals, or fewer relays in those roles, would lower the ratio. Neither was run at this size.
+
+## 1,000 relays
+
+**All figures here are modelled,** from single runs of `cargo bench -p selkie-harness --bench message_cost --` with the given options. The host's load was 130 to 350 on 32 cores,
+which inflates the measured part. The benchmark now has contacts, second devices, providers and declared capacities. It still lacks suspended phones, tokens, attachments,
+attacks and the limits of a relay's class, and its registry suspends nobody.
+
+### The ratio
+
+The full peak on 1,000 relays did 7 of 105 simulated seconds in 85 s on an idle host, and was stopped. So this pair has a fifth of the relays, cells and traffic, at `ed26c491`:
+`--scale 0.2 --short --relay-count 80`, and the same with `--relay-count 200 --max-cell-count 10`.
+
+| Per message | 80 relays | 200 relays | Of the difference, ms |
+|---|---|---|---|
+| CPU time, ms; of that priced | 4.49; 2.62 | 5.73; 3.59 | 1.24 |
+| Wake-ups | 11.4 | 24.7 | 0.71 |
+| Stores' commits | 0.20 | 0.50 | 0.09 |
+| Pings and pongs | 1.4 | 3.1 | 0.06 |
+| Validators' commits | 1.41 | 1.63 | 0.06 |
+| Packets | 41 | 50 | Most of the rest |
+| Delivery p99, ms | 418 | 413 | |
+
+The ratio is **1.28**, or 1.37 for the priced part, and the goal of 1.15 is missed. The last such pair gave [1.29](event-loop.md#the-distance-to-the-roofline). Without
+`--max-cell-count` the larger network has 25 cells, and the ratio is 1.63: each cell commits and verifies in batches of its own. That is why the default stops at 50 cells.
+In each run the slowest message took 38 to 39 s, which is until the next epoch. That is untraced.
+
+**The largest cause is not removed.** A relay wakes 570 times a second among 80 and 490 times among 200, because almost each slot of 2 ms has a frame. The goal needs about
+0.6 ms less, which is half of the larger network's wake-ups. Longer slots [cost latency](message-cost.md#not-kept-and-not-built), which counts first.
+
+### What grows with the roster
+
+`--workload workloads/evening.toml --scale 0.003 --relay-count 1000` has 3,300 phones and 90 messages/s, so nearly all its cost is fixed. The column for 30 relays is
+`volunteers.toml` at 0.0005 with `--lose-provider`, which also has little traffic.
+
+| For each relay and second | 30 relays | 1,000 relays |
+|---|---|---|
+| Wake-ups | 186 | 163 |
+| Pings and pongs sent | 53 | 66 |
+| Frames of the stores' listings, nearly all after a freeze | 35 | 45 |
+| Registrations | 3.8 | 6.5 |
+| Frames of the chain | 3.0 | 3.3 |
+| Priced CPU time, ms | 16 | 11 |
+
+So the frames of one relay hardly grow, and the network pays about 1% of a core for each further relay. The directory was constant, and these phones' absences were short, so
+the run says nothing new about either's bytes.
+
+Three scans of all peers do grow with the roster on each relay. They were 19% of that run's profile, by `perf`:
+
+| Scan | Before | Change | After, in the run of `new-year.toml` below |
+|---|---|---|---|
+| The clock's update, twice a second | 10% | It looks up only the samples that can raise the time, and has the voters in one array. | 5% |
+| The proxy's count of unreachable relays | 3% | It is repeated only after a change. | Under 2% |
+| The load report's sample | 6% | None | 4% |
+
+The unchanged row shows how roughly the two profiles compare. By calculation, all three are about 0.02 of the ratio at the peak.
