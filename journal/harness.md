@@ -81,7 +81,7 @@ attacks and the limits of a relay's class, and its registry suspends nobody.
 
 ### The ratio
 
-The full peak on 1,000 relays did 7 of 105 simulated seconds in 85 s on an idle host, and was stopped. So this pair has a fifth of the relays, cells and traffic, at `ed26c491`:
+The full peak on 1,000 relays did 7 of 105 simulated seconds in 85 s on an idle host, and was stopped. So this pair has a fifth of the relays, cells and traffic, with the relays of `33610011`:
 `--scale 0.2 --short --relay-count 80`, and the same with `--relay-count 200 --max-cell-count 10`.
 
 | Per message | 80 relays | 200 relays | Of the difference, ms |
@@ -127,3 +127,16 @@ Three scans of all peers do grow with the roster on each relay. They were 19% of
 | The load report's sample | 6% | None | 4% |
 
 The unchanged row shows how roughly the two profiles compare. By calculation, all three are about 0.02 of the ratio at the peak.
+
+### Through a provider's loss
+
+With `--relay-count 1000 --lose-provider`, the largest provider falls silent in second 15 of the measured epoch. These runs have the relays of `1227398d` with the changed scans, and 2,200 phones.
+Each message was accepted, and delivered exactly once to each connected subscriber. Without a fault, `evening.toml` had a p99 of 422 ms and a maximum of 747 ms.
+
+| Workload and options | Messages/s | Deliveries | p50 / p99 / p99.9 / maximum, ms |
+|---|---|---|---|
+| `volunteers.toml`, `--scale 0.002` | 60 | 10,974 | 267 / 470 / 743 / 10,073 |
+| `new-year.toml`, `--scale 0.002 --rate 200` | 200 | 40,827 | 295 / 932 / **25,162** / 35,398 |
+
+New year's tail is untraced. Its phones send at the step's rate for 80 s, so the quota is a suspect. The run ended with 51 copies for second devices still due. Neither run loads a relay to more than 7%
+of a core, so they show nothing about overload.

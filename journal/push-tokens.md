@@ -30,7 +30,7 @@ writes to. The first two working stores in the group's order depend on nobody's 
 
 Forwarders come from opposite halves of the roster and from outside the stores. Without the halves, both copies could meet one liar.
 Without the exclusion, a lying store could be the other's forwarder. There is no acknowledgement from forwarder to store: it would double the frames
-and a liar can send it. A forwarder that crashes with a token, while the other copy meets a liar, loses that wake-up.
+and a liar can send it. A store instead [repeats the tokens of a forwarder that has failed](bugs/token-lost-with-its-forwarders.md).
 
 ## Batching
 

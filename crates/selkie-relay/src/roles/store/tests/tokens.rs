@@ -152,6 +152,26 @@ fn next_stores_replace_two_that_crash_before_their_fsync() {
 }
 
 #[test]
+fn token_whose_forwarders_crash_together_takes_two_others() {
+    let (mut cluster, stores, message) = start_cluster();
+    let dispatches = record_dispatches(&mut cluster, |_, _, _| true);
+    cluster.write_message(&message, &stores);
+    let first_dispatches = dispatches.take();
+    let paths = first_dispatches.iter().filter(|(.., token)| *token == first_dispatches[0].2);
+    let crashing = Vec::from_iter(paths.map(|&(_, forwarder, _)| forwarder));
+    assert_eq!(crashing.len(), 2);
+    crashing.iter().for_each(|&forwarder| cluster.kill_relay(forwarder));
+    cluster.run_for(Duration::from_secs(3));
+
+    let lost = first_dispatches.iter().filter(|(_, forwarder, _)| crashing.contains(forwarder));
+    let expected = BTreeSet::from_iter(lost.map(|&(store, _, token)| (store, token)));
+    let repeated = dispatches.take();
+    assert!(repeated.iter().all(|(_, forwarder, _)| !crashing.contains(forwarder) && !stores.contains(forwarder)));
+    assert_eq!(repeated.len(), expected.len());
+    assert_eq!(BTreeSet::from_iter(repeated.into_iter().map(|(store, _, token)| (store, token))), expected);
+}
+
+#[test]
 fn only_a_store_of_the_message_can_ask_for_its_tokens_and_only_once() {
     let (mut cluster, stores, message) = start_cluster();
     cluster.write_message(&message, &stores);

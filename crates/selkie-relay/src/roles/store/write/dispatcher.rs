@@ -6,6 +6,7 @@
 //!
 //! The two draw each token's forwarder from different halves of the roster, and never among the message's stores, so a
 //! liar is on one path at most. Each token takes its own forwarder, so that no batch at a gateway holds one message's.
+//! Both forwarders of a token can fail together, as with their provider, so a store sends a failed one's tokens again.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
@@ -22,7 +23,7 @@ use crate::common::context::Context;
 const DISPATCHER_COUNT: usize = 2;
 /// How long tokens are kept. A backfill takes about 4 s.
 const RETENTION: Duration = Duration::from_secs(30);
-/// A store that fails is noticed within this time, and the next one takes its place for the messages since.
+/// A store or forwarder that fails is noticed within this time, and another takes its place for the messages since.
 const FAILURE_WINDOW: Duration = Duration::from_secs(5);
 /// Beyond it, the oldest entries go first.
 const MAX_RETAINED_BYTES: usize = 16 << 20;
@@ -43,7 +44,9 @@ enum State {
         is_requested: bool,
     },
     Stored,
-    Dispatched,
+    Dispatched {
+        rank: usize,
+    },
 }
 
 struct Entry {
@@ -51,12 +54,14 @@ struct Entry {
     prefix: TagPrefix,
     /// A copy, which does not keep the message's frame in memory.
     tokens: Box<[Token]>,
+    /// That of each token, once they are dispatched.
+    forwarder_ids: Vec<RelayId>,
     state: State,
 }
 
 impl Entry {
     fn count_bytes(&self) -> usize {
-        ENTRY_BYTES + size_of_val(&*self.tokens)
+        ENTRY_BYTES + self.tokens.len() * size_of::<(Token, RelayId)>()
     }
 }
 
@@ -112,7 +117,8 @@ impl Dispatcher {
         let (epoch, prefix, id) = (envelope.epoch(), envelope.tag().prefix(), envelope.id());
         let tokens = envelope.tokens().as_slice();
         if !tokens.is_empty() && !self.entries.contains_key(&id) {
-            let entry = Entry { epoch, prefix, tokens: tokens.into(), state: State::Writing { is_requested: false } };
+            let state = State::Writing { is_requested: false };
+            let entry = Entry { epoch, prefix, tokens: tokens.into(), forwarder_ids: Vec::new(), state };
             self.retained_bytes += entry.count_bytes();
             self.entries.insert(id, entry);
             self.ages.push_back((uptime, id));
@@ -173,7 +179,7 @@ impl Dispatcher {
         send_batches(context, batches);
     }
 
-    /// Takes the place of a store that has failed, and may not have dispatched.
+    /// Takes the place of a store that has failed, and may not have dispatched. Replaces a forwarder that has failed.
     pub fn handle_unreachable(&mut self, context: &mut Context, chain: &Chain, peer: RelayId) {
         let (mut batches, uptime) = (Batches::new(), context.uptime);
         for (_, id) in self.ages.iter().rev().take_while(|(time, _)| uptime < *time + FAILURE_WINDOW) {
@@ -181,6 +187,7 @@ impl Dispatcher {
             dispatch_entry(context, chain, &mut batches, entry, |stores, rank| {
                 stores.contains(peer) && rank < DISPATCHER_COUNT
             });
+            replace_forwarder(context, chain, &mut batches, entry, peer);
         }
         send_batches(context, batches);
     }
@@ -223,9 +230,27 @@ fn dispatch_entry(
     let stores = roster.get_stores(entry.prefix);
     let rank = find_rank(context, stores);
     if is_due(stores, rank) {
-        entry.state = State::Dispatched;
-        for &token in &entry.tokens {
-            batches.entry(draw_forwarder(context, roster, stores, rank)).or_default().push(token);
+        entry.state = State::Dispatched { rank };
+        entry.forwarder_ids = entry.tokens.iter().map(|_| draw_forwarder(context, roster, stores, rank)).collect();
+        for (&token, &forwarder_id) in entry.tokens.iter().zip(&entry.forwarder_ids) {
+            batches.entry(forwarder_id).or_default().push(token);
         }
+    }
+}
+
+/// Passes the tokens of `entry` that went to `failed_id` to other forwarders of the same half. The gateway drops duplicates.
+fn replace_forwarder(
+    context: &mut Context,
+    chain: &Chain,
+    batches: &mut Batches,
+    entry: &mut Entry,
+    failed_id: RelayId,
+) {
+    let State::Dispatched { rank } = entry.state else { return };
+    for (&token, forwarder_id) in entry.tokens.iter().zip(&mut entry.forwarder_ids).filter(|(_, id)| **id == failed_id)
+    {
+        let Ok(roster) = chain.get_roster(entry.epoch) else { return };
+        *forwarder_id = draw_forwarder(context, roster, roster.get_stores(entry.prefix), rank);
+        batches.entry(*forwarder_id).or_default().push(token);
     }
 }
