@@ -3,8 +3,8 @@
 ## Problem
 
 The simulators and their checkers were written together with the relays, so they can share the relays' blind spots. This
-check shares no code with them. It is a throwaway recorder and checker outside the repository, and a reading of the
-safety-critical code.
+check shares no code with them. Up to 0.3.0 it was a throwaway recorder and checker outside the repository, and a reading of the
+safety-critical code. [That of 0.4.0](#the-check-of-040), at the end of this entry, is in `fault_check/`.
 
 ## Method
 
@@ -475,3 +475,54 @@ to pass an invalid proof with the new batch weights. The Ed25519 field arithmeti
 | `f2d20aa`, after a failure: the late entry store is the most used one | As strict: 38 events instead of 3, with the same seed and assertion |
 | `e70ed04`: the merge test counts further requests instead of pages | As strict: it still forbids a second round trip |
 | The harness and the liar follow deadlines instead of ticks; rigs and the audit reassemble fragments; signature, restore and address tests; `selkie-dst` fails on any panic | As strict, or stricter. No existing workload or oracle changed |
+
+## The check of 0.4.0
+
+A model that had not written the system listed the promises from its documents, and wrote [a new recorder and checker](../fault_check/README.md).
+Seven scenarios run side by side. Each combines the members' procedures with faults, and most add an operator's procedures:
+crashes, partitions, a provider's loss with a suspension and return, rotations of keys, roster changes, a restore, and the upgrade from 0.3.0.
+
+**The last whole run passed all 41 checks, and left 11 entries of the list untested.** It had seed 3, the code of `150c0598` in the dev profile and the harness of `eabf00be`.
+It took 21 minutes and 7.4 cores of a shared 32-vCPU AMD EPYC machine, whose load average reached 390. Only `provider` takes over ten minutes, because a
+suspension and a return take fifteen.
+
+| Promise | Cases | Worst |
+|---|---|---|
+| P1: a relay admits a new member after 10 s; the registration is saved | 406; 94 | |
+| P2: at most 20 per member and epoch; one message per id | 435; 93 | 20 |
+| P3: an offender is slashed; a relay blocks it | 56; 232 | 2.1 s without a fault, polled every 2 s |
+| P4: copies at the acceptance; at the end | 2,391 | 4; 7 |
+| P4: each device gets each message, once | 28,705 | 123 s after the acceptance, through faults |
+| P4: one sort key; the order of sending | 4,050; 24,300 | |
+| No honest member is slashed; no removed one sends; no forged proof passes | 136; 133; 16 | |
+| A file is readable | 560 | |
+| A catch-up covers what was accepted | 357 | |
+| A push returns a text; each once | 529; 860 | 50 s |
+| Messages of 0.3.0 are there after the upgrade | 451 | |
+
+Not tested: overload, floods, lying relays, wrong clocks, lost unsynced writes, frames between relays, expiry, refunds, and the client features and procedures that
+[the list](../fault_check/checker/promises.py) names without a check. The links have no delay, and the load is about one message a second per network.
+
+### What it found
+
+| Run | Wrong answer | Fix |
+|---|---|---|
+| Seed 1, `e3d6a4c3` | After an incomplete result, later pushes were complete without 8 texts | `33610011`, which the simulator had prompted minutes earlier |
+| Seed 2, `upgrade` | [A text that overtook its contact was never notified](bugs/text-before-its-contact.md) | `3eff9c62` |
+| Seed 3, `restore` | [A text arrived twice around a rotation](bugs/rotation-during-handling.md) | `cfcacdcc` |
+
+All three are in the client, and no run lost a message. The last two are races of under a second that each showed once in about 25 scenario runs, so their regression tests
+are better evidence of the fixes than the later runs are. The first passed the first checker: its wake-up row excuses partitions. It showed only as a delay of 122 s, and got a row of its own.
+
+### The check's own errors
+
+| Failure | Cause | Change |
+|---|---|---|
+| One admission of 331 was closed after 31 s, in the first run | Inferred: at a load average of 230, all of the run's processes shared one scheduler group. The probe's other admissions took 23 to 31 s, and a killed relay took 15 s to exit. | Each process has its own session. The row is unchanged, and that run stands as failed. |
+| A returning relay was 17 s late for its 750 s, twice | The timeout put the lease's end one epoch too early | Two steps, of which the registry's has 30 s to spare in place of 150. Reviewed separately as strict. |
+| Silent items to a rotated channel were missing | The documents say that a late rotation leaves them `Unconfirmed`, and the senders did report that | Only those are excused, and every other item must end as accepted. Reviewed separately as strict. |
+| A returning device lacked up to 330 deliveries | The app's new handling delay kept it from reading its backlog. In the two cases examined, the home had every one. | No delay for a backlog. The limit is unchanged. Reviewed separately. |
+| With seed 4, a suspended device did not list a contact as `Active` | The confirmation is a silent item, which wakes nobody. The device got the contact's texts. | `Accepted` suffices while it is suspended. That scenario then passed with the same seed. Reviewed separately. |
+
+The first run also tested P3 less than it seemed to. Only 18 of 48 offenders counted, because the others had a stale root, or the block closed their
+connection before the second answer. Offenders now fetch each side's root, and a single `nullifier_used` shows that two shares have met.

@@ -16,7 +16,8 @@ from fault_check.recorder.tasks import map_concurrently
 
 def resize_disk(directory: Path, byte_count: int) -> int:
     """Return the exit status of `mount`."""
-    return subprocess.run(["mount", "--options", f"remount,size={byte_count}", directory], check=False).returncode
+    arguments = ["mount", "--options", f"remount,size={byte_count}", str(directory)]
+    return subprocess.run(arguments, capture_output=True, check=False).returncode
 
 
 class Faults:
