@@ -246,6 +246,22 @@ fn message_that_is_prepared_after_four_failed_placeholders_waits_for_no_reservat
 }
 
 #[test]
+fn message_that_is_prepared_while_the_phone_sheds_gets_its_placeholder_when_that_ends() {
+    let mut world = World::connect(9, 1);
+    world.relays.verdicts = vec![Verdict::Refuse(RejectionCode::Overloaded); 2];
+    assert!(send_text(&mut world, "deferred", 2 * SECOND).is_some());
+    world.relays.verdicts = vec![Verdict::Refuse(RejectionCode::Overloaded); 20];
+    world.send("refused");
+    world.run_for(SECOND);
+    let refusal_time = world.relays.publishes.iter().map(|seen| seen.time).find(|&time| time > world.time - SECOND);
+    world.relays.reservations.clear();
+    world.core.prepare(world.time);
+    world.run_for(3 * SECOND);
+    let delay = world.relays.reservations[0].time.duration_since(refusal_time.unwrap());
+    assert!((3 * SECOND..3 * SECOND + SECOND / 10).contains(&delay), "{delay:?}");
+}
+
+#[test]
 fn newer_root_reuses_a_spent_placeholder_without_a_second_reservation() {
     let mut world = World::connect(9, 1);
     prepare_message(&mut world);

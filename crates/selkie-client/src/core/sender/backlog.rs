@@ -80,8 +80,9 @@ impl Backlog {
         self.placeholder_resume_time = now + SHED_PERIOD;
     }
 
-    pub fn allows_placeholders(&self, now: Timestamp) -> bool {
-        now >= self.shed_end_time.max(self.placeholder_resume_time)
+    /// Whether a placeholder may be requested. If not, the core runs again when it may.
+    pub fn allows_placeholders(&self, context: &mut Context) -> bool {
+        context.is_due(self.shed_end_time.max(self.placeholder_resume_time))
     }
 
     /// Whether the backlog's messages get no id and no proof, which would expire before their turn.

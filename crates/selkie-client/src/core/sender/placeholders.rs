@@ -68,7 +68,7 @@ impl Pass<'_> {
         if self.context.environment.uses_placeholders
             && is_requestable
             && (slot.rank_proof() == 0 || self.context.get_network_time().epoch() < table.epoch)
-            && self.backlog.allows_placeholders(self.context.now)
+            && self.backlog.allows_placeholders(self.context)
             && let Ok(roster) = self.view.get_roster(table.epoch)
             && self.requests.view().has_opened(self.context.now, table.epoch)
         {
