@@ -144,3 +144,11 @@ A new call to `prepare` could then neither take another id nor use one of those.
 |---|---|---|---|
 | With the announcement | 686 ms | 776 ms | 38 ms over it |
 | And `prepare` ends a deferral | 667 ms | 720 ms | 22 ms |
+| The same after other changes of the coordinator | 684 ms | 771 ms | 15 ms over it |
+| And the end of shedding wakes the phone for its placeholder | 675 ms | 734 ms | 4 ms |
+| And retries have a target delay of 40 ms instead of 50 | 652 ms | 706 ms | 32 ms |
+| The same after the change of refused placeholders | 660 ms | 741 ms | 15 ms |
+
+In the traces, the other slow messages left at once, and only queued. A message passes about five queues, so a target of 50 ms allowed all of the 250 ms that the limit adds.
+The lower target takes the busiest relay's utilization from 96% to 93%, and to 90% in the worst seed, where the test demands 85%. On real processes it was not measured:
+[earlier runs](overload.md#refusals-at-the-phone-starvation-and-the-drain) drained 420 messages a second at 35 ms, and 510 at 50.

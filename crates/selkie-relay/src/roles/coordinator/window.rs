@@ -50,7 +50,7 @@ impl Priority {
     fn get_target_delay(self) -> Duration {
         match self {
             Self::First => Duration::from_millis(120),
-            Self::Retry => Duration::from_millis(50),
+            Self::Retry => Duration::from_millis(40),
             Self::Hedge => Duration::from_millis(70),
         }
     }
@@ -237,7 +237,7 @@ mod tests {
 
     #[test]
     fn retries_keep_queues_short_and_get_a_quarter_under_overload() {
-        for (demand, expected_counts) in [(0, [0, 250, 0]), (50, [50, 200, 0]), (u32::MAX, [450, 150, 0])] {
+        for (demand, expected_counts) in [(0, [0, 200, 0]), (50, [50, 150, 0]), (u32::MAX, [450, 150, 0])] {
             check_counts([demand, u32::MAX, 0], expected_counts);
         }
     }
