@@ -12,11 +12,13 @@ use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{CertifiedMessage, Epoch, MessageId, RelayId, RelayInfo, RequestKind, Tag, Timestamp};
 
 use super::RequestId;
+use super::catch_up::{Gap, Quorum};
 use super::context::Context;
 use super::read_routes::{choose_read_proxy, draw_second_hop};
 use super::receive_state::MAX_IDS_PER_REQUEST;
 use super::requests::{Reply, Requests, Route, Schedule};
 use crate::draw::DrawKeys;
+use crate::store::ChannelId;
 use crate::view::verify_message;
 use crate::{NetworkView, ReaderKey};
 
@@ -24,8 +26,6 @@ use crate::{NetworkView, ReaderKey};
 const HEDGE_MARGIN: Duration = Duration::from_millis(300);
 /// A request that brings no new message for this long is cancelled.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// Four stores have an accepted message, and one may lie.
-const MAX_UNANSWERED_STORES: usize = 2;
 
 pub struct TagRead {
     key: ReaderKey,
@@ -33,8 +33,8 @@ pub struct TagRead {
     tag: Tag,
     known_ids: BTreeSet<MessageId>,
     asked_ids: Vec<RelayId>,
-    /// The stores that have not answered in full, once one was drawn.
-    unanswered_count: Option<usize>,
+    /// Counts the stores' answers.
+    gap: Gap,
     second_hop_ids: Vec<RelayId>,
     pages: Vec<Page>,
     hedge_time: Timestamp,
@@ -51,10 +51,16 @@ struct Page {
 
 impl TagRead {
     /// The stores do not send the messages of `known_ids`.
-    pub fn new(key: ReaderKey, epoch: Epoch, known_ids: impl IntoIterator<Item = MessageId>) -> Self {
+    pub fn new(
+        channel_id: ChannelId,
+        key: ReaderKey,
+        epoch: Epoch,
+        known_ids: impl IntoIterator<Item = MessageId>,
+    ) -> Self {
         let (tag, known_ids) = (key.derive_tag(epoch), known_ids.into_iter().collect());
         let (asked_ids, second_hop_ids, pages, hedge_time) = Default::default();
-        Self { key, epoch, tag, known_ids, asked_ids, unanswered_count: None, second_hop_ids, pages, hedge_time }
+        let gap = Gap::new(channel_id, epoch, tag.prefix(), Quorum::Intersecting);
+        Self { key, epoch, tag, known_ids, asked_ids, gap, second_hop_ids, pages, hedge_time }
     }
 
     /// Sends what is due, and returns whether the read goes on. It ends once the caller `is_satisfied`, or every store has
@@ -89,9 +95,10 @@ impl TagRead {
         }
     }
 
-    /// Whether so many stores have answered that one of them has sent each message that was accepted before the read.
+    /// Whether so many stores have answered that one of them has sent each message that was accepted before the read,
+    /// unless it is lost.
     pub fn has_quorum(&self) -> bool {
-        self.unanswered_count.is_some_and(|count| count <= MAX_UNANSWERED_STORES)
+        !self.gap.lacks_confirmation()
     }
 
     pub fn has_request(&self, request_id: RequestId) -> bool {
@@ -124,8 +131,12 @@ impl TagRead {
                 (self.pages[index].request_id, self.pages[index].cursor) = (None, listing.cursor);
             }
             Ok(reply::Body::Listing(listing)) if !listing.truncated => {
-                self.unanswered_count = self.unanswered_count.map(|count| count.saturating_sub(1));
-                self.pages.remove(index);
+                let store_id = self.pages.remove(index).store.id;
+                if let Some(roster) = requests.view().directory().get_roster(self.epoch) {
+                    let group = roster.get_stores(self.tag.prefix());
+                    self.gap.member_count = group.size() as u8;
+                    self.gap.add_answer(store_id, group.contains(store_id), &listing, 0);
+                }
             }
             _ => _ = self.pages.remove(index),
         }
@@ -139,11 +150,10 @@ impl TagRead {
         }
     }
 
-    fn draw_store(&mut self, context: &mut Context, requests: &Requests, view: &NetworkView) -> Option<Arc<RelayInfo>> {
+    fn draw_store(&self, context: &mut Context, requests: &Requests, view: &NetworkView) -> Option<Arc<RelayInfo>> {
         let (now, current_epoch) = (context.now, context.get_network_time().epoch());
         let keys = DrawKeys::new(&view.directory, current_epoch);
         let stores = view.directory.get_custodians(self.epoch, self.tag.prefix(), current_epoch).into_iter();
-        self.unanswered_count.get_or_insert(stores.len());
         let store = stores.filter(|store| !self.asked_ids.contains(&store.id)).min_by_key(|store| {
             let is_related = |proxy_id| requests.view().shares_owner(store.id, proxy_id);
             (

@@ -233,6 +233,30 @@ fn text_that_reaches_the_stores_after_its_push_is_shown_with_the_next() {
 }
 
 #[test]
+fn text_stays_pending_until_its_wiped_stores_are_repaired_or_report_it_as_lost() {
+    for is_lost in [false, true] {
+        let mut world = create_sleeper(9, 14);
+        let mut wakes = vec![publish_text(&mut world, "wiped")];
+        world.run_for(2 * EPOCH_DURATION);
+        world.relays.hiding.extend(world.relays.test.list_relay_ids());
+        (world.relays.is_completion_blocked, world.relays.lost_end_epoch) = (true, world.time.epoch());
+        for _ in 0..2 {
+            let result = handle_push(&mut world, &wakes);
+            assert!(!result.is_complete && result.messages.is_empty(), "{result:?}");
+        }
+        world.relays.is_completion_blocked = false;
+        if is_lost {
+            world.relays.unrecoverable = world.relays.hiding.clone();
+            assert_eq!(receive_push(&mut world, &wakes).len(), 0);
+        } else {
+            world.relays.hiding.clear();
+            wakes.push(publish_text(&mut world, "next"));
+            assert_eq!(receive_push(&mut world, &wakes), ["wiped", "next"]);
+        }
+    }
+}
+
+#[test]
 fn text_of_a_frozen_epoch_stays_pending_while_three_of_its_stores_are_down() {
     let mut world = create_sleeper(30, 13);
     let mut wakes = vec![publish_text(&mut world, "hidden")];

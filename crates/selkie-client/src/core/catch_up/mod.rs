@@ -15,6 +15,7 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, Network, Timestamp};
 
 use self::blocked::BlockedGaps;
+pub(super) use self::gap::{Gap, Quorum};
 use self::round::Round;
 use super::context::Context;
 use super::receive_state::ReceiveState;

@@ -148,7 +148,7 @@ impl Round {
         let receive_state = ReceiveState::load_for_wakeup(context)?;
         let reads = keys.iter().filter_map(|&key @ (epoch, channel_id)| {
             let reader_key = receive_state.channels.get(&channel_id)?.get_reader_key(epoch);
-            Some((key, TagRead::new(reader_key, epoch, receive_state.list_known_ids([key].into_iter()))))
+            Some((key, TagRead::new(channel_id, reader_key, epoch, receive_state.list_known_ids([key].into_iter()))))
         });
         let (start_time, network_start_time) = (context.now, context.get_network_time());
         Ok(Self { reads: reads.collect(), receive_state, start_time, network_start_time, answer_time: None })
