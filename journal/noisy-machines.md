@@ -44,7 +44,8 @@ The gain therefore depends much on whether the worst machine coordinates. No run
 The choice of voters and stores alone, in an earlier variant, took 441 / 1,126 ms to 432 / 1,112. The substitute therefore has most of the last row's gain.
 
 **The substitute** is one of the cell's other two coordinators, drawn at random, if that is 25 ms nearer by this measure. The choice depends on no phone, so it shows nothing about one.
-It costs no time, because the reservation precedes the message anyway. A liar can only shed its own share of the messages.
+It costs no time, because the reservation precedes the message anyway. A liar can only shed its own share of the messages, and only to those two: a phone ignores any other name, because
+the other validators can be too small for that load.
 
 **Under overload** the allowance helps too. Nine relays whose links carry 240 messages/s got 4,000 in 4 s, while the cell's machines stalled for 100 ms in every 300.
 They delivered 99% within 22 s, as they do without stalls, and within 36 s without the windows' allowance. Those are two seeds.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use selkie_client::Event;
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode};
+use selkie_protocol::{COORDINATOR_SEATS, EPOCH_DURATION, Rejection, RejectionCode};
 
 use crate::relays::Verdict;
 use crate::world::{ONE_WAY_DELAY, PROVING_TIME, World};
@@ -98,6 +98,28 @@ fn forged_conflict_holds_up_no_message() {
     world.run_for(Duration::from_secs(5));
     assert_eq!(world.list_accepted(&ids).len(), 20);
     assert!(world.relays.reservations.len() >= 20);
+}
+
+/// The other validators can be too small for a coordinator's load.
+#[test]
+fn substitute_gets_the_message_only_if_it_has_a_coordinators_seat() {
+    let mut world = World::connect(20, 1);
+    for seat in [0, COORDINATOR_SEATS - 1, COORDINATOR_SEATS, 7] {
+        let test = world.relays.test.clone();
+        world.relays.tamper_reservation = Box::new(move |coordinator_id, reserved| {
+            let mut cells = test.roster().list_cells();
+            let cell = cells.find(|cell| cell.ids().take(COORDINATOR_SEATS).any(|id| id == coordinator_id)).unwrap();
+            reply::Body::Reserved(wire::Reserved { substitute_id: cell.ids().nth(seat).map(|id| id.0), ..reserved })
+        });
+        world.relays.publishes.clear();
+        let id = world.send("hello");
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+        let (publish, reservation) = (&world.relays.publishes[0], world.relays.reservations.last().unwrap());
+        let cell = world.relays.test.roster().get_validators(&publish.content.0.ballot().nullifier);
+        let expected_id = if seat < COORDINATOR_SEATS { cell.ids().nth(seat).unwrap() } else { reservation.target };
+        assert_eq!(publish.target, expected_id, "seat = {seat}");
+    }
 }
 
 #[test]

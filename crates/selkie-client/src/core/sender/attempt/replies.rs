@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{Rejection, RejectionCode, RelayId, RetryClass, Timestamp, WRITE_QUORUM};
+use selkie_protocol::{COORDINATOR_SEATS, Rejection, RejectionCode, RelayId, RetryClass, Timestamp, WRITE_QUORUM};
 
 use super::{Attempt, Latencies, Request, Subject};
 use crate::core::context::Context;
@@ -66,10 +66,7 @@ impl Attempt {
         match self.decide_reservation(context, &reply) {
             Some(ReservationOutcome::Granted) => {
                 latencies.reservation.record_sample(latency);
-                let coordinator_id = match &reply.body {
-                    Ok(reply::Body::Reserved(reserved)) => reserved.substitute_id.map_or(reply.target, RelayId),
-                    _ => reply.target,
-                };
+                let coordinator_id = self.find_substitute(&reply).unwrap_or(reply.target);
                 self.restart_requests(context, requests, coordinator_id);
                 (self.reservation_connection_id, self.reservation_hop) = (Some(connection_id), second_hop);
                 backlog.record_reservation(context.now, turn);
@@ -154,6 +151,13 @@ impl Attempt {
         let Ok(reply::Body::Reserved(reserved)) = &reply.body else { return None };
         let checker = &context.environment.cache.signatures;
         self.id.check_grants(self.build_reservation()?, &self.roster, checker, reserved)
+    }
+
+    /// Ignores a relay without a coordinator's seat, which a liar could overload with its own share of the messages.
+    fn find_substitute(&self, reply: &Reply) -> Option<RelayId> {
+        let Ok(reply::Body::Reserved(reserved)) = &reply.body else { return None };
+        let mut coordinator_ids = self.get_groups().validators.ids().take(COORDINATOR_SEATS);
+        coordinator_ids.find(|relay_id| reserved.substitute_id == Some(relay_id.0))
     }
 
     /// Makes the next request a first one, to `coordinator_id`.
