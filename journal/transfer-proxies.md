@@ -24,6 +24,8 @@ The choice of an id may depend on this proxy, unlike on the texts' proxies, beca
 The estimate had been a new proxy for every second part. But a file's parts share a pool of stores, so one relay outside that serves them all. Only a file that covers every working
 relay needs several, and each is drawn outside the most of the next 24 parts. All links share one window of reads, and take turns at uploading.
 
+Without a limit on that avoidance, [a sender could choose the proxy](bugs/sender-chooses-readers-proxy.md). It now ends where it would leave under a quarter of the weight.
+
 ## Texts beside files
 
 With uploads on half of the relays, `files_raise_the_p99_of_texts_by_at_most_a_tenth` gave 625 ms against a limit of 623. We attributed each small frame's wait to the frames ahead of it.

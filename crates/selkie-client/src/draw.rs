@@ -26,6 +26,17 @@ pub(crate) fn draw_relay<K: Ord>(
         .map(|(_, relay)| relay.clone())
 }
 
+/// Returns the share of the roster's weight that the relays outside `excluded_ids` have.
+pub(crate) fn compute_remaining_share(directory: &Directory, epoch: Epoch, excluded_ids: &BTreeSet<RelayId>) -> f64 {
+    let (keys, mut remaining_weight, mut total_weight) = (DrawKeys::new(directory, epoch), 0, 0);
+    for relay in directory.relays().filter(|relay| relay.is_active(epoch)) {
+        let weight = keys.get_weight(relay);
+        total_weight += weight;
+        remaining_weight += if excluded_ids.contains(&relay.id) { 0 } else { weight };
+    }
+    remaining_weight as f64 / total_weight.max(1) as f64
+}
+
 /// Orders `relays` as successive draws would.
 pub(crate) fn shuffle_relays(directory: &Directory, epoch: Epoch, rng: &mut impl Rng, relays: &mut [&Arc<RelayInfo>]) {
     let keys = DrawKeys::new(directory, epoch);

@@ -5,6 +5,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use ed25519_dalek::{Signer, SigningKey};
+use prost::encoding::{bytes, uint32, uint64};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use selkie_client::{
@@ -623,6 +625,57 @@ fn proxy_of_a_reader_stores_none_of_its_parts() {
         let (_, store_ids) = attachment.list_parts().find(|(part, _)| seen.content.name == part.name.0[..]).unwrap();
         assert!(!store_ids.contains(&seen.proxy), "the proxy stores a part");
     }
+}
+
+/// Returns a hostile sender's file, whose parts have `store_ids` in turn and do not exist.
+fn forge_attachment(epoch: Epoch, store_ids: &[RelayId]) -> Attachment {
+    let signing_key = SigningKey::from_bytes(&[1; 32]);
+    let (part_count, mut header) = (store_ids.len().div_ceil(10), Vec::new());
+    bytes::encode(1, &vec![2; 32], &mut header);
+    bytes::encode(2, &signing_key.verifying_key().to_bytes().to_vec(), &mut header);
+    uint64::encode(3, &((part_count * PART_BYTES) as u64), &mut header);
+    bytes::encode(4, &vec![3; 32], &mut header);
+    let mut payload = [b"\xff\x00selkie-file\xc0\x9e\x01", &[header.len() as u8][..], &header].concat();
+    for index in 0..part_count {
+        let part_store_ids = Vec::from_iter(store_ids.iter().cycle().skip(10 * index).take(10).map(|id| id.0));
+        let mut location = Vec::new();
+        uint32::encode(1, &(epoch.0 as u32), &mut location);
+        bytes::encode(2, &vec![index as u8; 32], &mut location);
+        uint32::encode_packed(3, &part_store_ids, &mut location);
+        bytes::encode(1, &location, &mut payload);
+    }
+    payload.extend(signing_key.sign(&payload).to_bytes());
+    Attachment::from_payload(&payload).unwrap()
+}
+
+/// Downloads eight files, each of which names all relays but one as stores. Returns how many used that one as a proxy.
+fn count_chosen_proxies(relay_count: usize) -> usize {
+    let (mut world, directory) = (World::connect(relay_count, 3), tempfile::tempdir().unwrap());
+    let relay_ids = Vec::from_iter(world.relays.test.list_relay_ids());
+    let is_chosen = |&&target_id: &&RelayId| {
+        let other_ids = Vec::from_iter(relay_ids.iter().copied().filter(|&relay_id| relay_id != target_id));
+        let attachment = forge_attachment(world.time.epoch(), &other_ids);
+        world.relays.shard_reads.clear();
+        let id = world.core.start_download(world.time, &attachment, directory.path()).unwrap();
+        world.wait_for_download(id, 120);
+        world.run_for(Duration::from_secs(60));
+        assert!(!world.relays.shard_reads.is_empty());
+        world.relays.shard_reads.iter().any(|seen| seen.proxy == target_id)
+    };
+    relay_ids[..8].iter().filter(is_chosen).count()
+}
+
+/// A sender that runs a relay would learn the address of each reader.
+#[test]
+fn sender_cannot_choose_the_proxy_of_a_reader() {
+    let chosen_count = count_chosen_proxies(40);
+    assert!(chosen_count <= 3, "{chosen_count} of 8 files have chosen the proxy");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the sender")]
+fn known_issue_sender_chooses_the_proxy_of_a_reader_in_a_small_roster() {
+    assert!(count_chosen_proxies(19) <= 3, "known issue: the sender has chosen the proxy");
 }
 
 /// Sends a file, and checks that the proxy of its last shard has no role in its message. Returns how long after that shard the

@@ -2,9 +2,10 @@
 //!
 //! A file gets its name only once every part's hash has been computed in this process, and those give the descriptor's.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
-use selkie_protocol::{EPOCH_DURATION, RelayId, hash_bytes};
+use selkie_protocol::{EPOCH_DURATION, MIN_SEPARATING_ROSTER, RelayId, hash_bytes};
 
 use super::fetch::{Fetch, ReadState};
 use super::links::{Conflict, Links, ShardReply};
@@ -13,12 +14,16 @@ use crate::attachment::source::{has_content, read_part};
 use crate::attachment::{Attachment, DownloadState, count_content_bytes, get_part_range, hash_file};
 use crate::core::connections::Connections;
 use crate::core::context::Context;
+use crate::draw::compute_remaining_share;
 use crate::store::{MISSING_HASH, PendingDownload};
 use crate::{Error, NetworkView, Result};
 
 /// The parts that all downloads together fetch at once, apart from one for each. A part takes up to 512 KiB.
 /// With fewer, the delays before second hops limit a large download.
 const MAX_FETCHES: usize = 24;
+/// A proxy avoids the stores of other parts only while they leave this share of the roster's weight. The sender names those
+/// stores, and could otherwise leave only a relay of its own, which would see the reader's address.
+const MIN_PROXY_SHARE: f64 = 0.25;
 
 struct ActiveDownload {
     stored: PendingDownload,
@@ -55,14 +60,26 @@ impl ActiveDownload {
         (links, read_state): (&mut Links, &mut ReadState),
         index: usize,
     ) {
+        let epoch = context.get_network_time().epoch();
+        let directory = connections.view.directory();
+        // In a small roster, one part can leave less.
+        let is_small = directory.get_roster(epoch).is_some_and(|roster| roster.relays().len() < MIN_SEPARATING_ROSTER);
+        let can_avoid = |store_ids: &BTreeSet<RelayId>| {
+            is_small || compute_remaining_share(directory, epoch, store_ids) >= MIN_PROXY_SHARE
+        };
+        let avoids_all_stores = LazyCell::new(|| can_avoid(&self.store_ids));
         let find_conflict = |relay_id| Conflict {
             stores_part: self.fetches[index].has_store(relay_id),
-            has_related_role: self.store_ids.contains(&relay_id),
+            has_related_role: self.store_ids.contains(&relay_id) && *avoids_all_stores,
         };
         let fetched = self.fetches[index..].iter().map(|fetch| fetch.part_index);
         let next_indices = fetched.chain(self.unstarted_indices.iter().copied()).take(MAX_FETCHES);
-        let store_ids = next_indices.flat_map(|index| self.stored.attachment.parts[index].1.list_stores());
-        let epoch = context.get_network_time().epoch();
+        let avoided_parts = next_indices.scan(BTreeSet::new(), |avoided_ids, index| {
+            let store_ids = self.stored.attachment.parts[index].1.list_stores();
+            avoided_ids.extend(store_ids.clone());
+            can_avoid(avoided_ids).then_some(store_ids)
+        });
+        let store_ids = avoided_parts.flatten();
         if let Some(link_index) = links.require_link(context, connections, epoch, find_conflict, store_ids)
             && links.is_ready(context, link_index)
         {
