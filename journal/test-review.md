@@ -283,4 +283,26 @@ backup in its earlier restored form.
 
 Afterwards the cases with four times the files came back, with a bound of 20% for the one that misses 10%, and the reader's leak got an expected failure. The waits before the blocks
 went too. That showed a bug: a device's push address waited behind the limit of two messages, so another device's block could not wake it. The address is exempt now.
-The model still has no bound on exempt messages.
+
+## Changed from e3d6a4c3 to eabf00be
+
+A model that wrote none of these changes read every removed or changed line of the tests and workloads.
+
+| Change | Verdict |
+|---|---|
+| `fb3a7aa0`: `shards_reach_a_phone_at_80_percent_of_the_bandwidth` expects 0, 9 and all shards instead of 2, 11 and all | As strict. Both are exact and have nine shards in 100 ms. The burst is half as long, and a shard counts only with its last piece. |
+| `f86afc2d`: four tests count only their channel's reads, two ignore the devices' channel, and the idle hour may take 1,440 bytes more | They follow the design, in which every home reads that channel. Its own reads in a partition have no bound. |
+| `f86afc2d`: the tests of a home that never lists contacts were deleted | Justified. The remaining test has the same schedule without that call. |
+| `33610011`: a forged hint is read for until its epoch is frozen, instead of once | Follows the design. The 10 KB hold for the second push too, and the reads must end. |
+| `fabb9ccf`: the simulator's tests accept the status of a starved generator | As strict. That status is new, and it means that every promise was kept. |
+| `1b11bb43`, `9debff94`, `ef0c9ef1`: changed setups | The limits, seeds and rates are the same. |
+| Nine expected failures became ordinary tests | Stricter. |
+
+Four earlier changes had no verdict:
+
+| Change | Verdict |
+|---|---|
+| The seed of `attachments-provider.toml` went from 1 to 3 | Stricter. With seeds 1 and 2 the liar is one of the wiped relays. Both kept every promise in one run each. |
+| The contacts' model had no bound on messages with an urgent update | **Restored.** A device may send one for each of its user's changes, and two for its first inboxes. |
+| An overstated link may be 85% full instead of 80% | Weaker for those links alone. An expected failure keeps the 80% with the same seeds, and the known issues have it. |
+| The simulator refuses histories of earlier versions | Justified. They are one run's intermediate files, and the error names the remedy. |

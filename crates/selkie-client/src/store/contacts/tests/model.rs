@@ -27,6 +27,8 @@ struct Model {
     shown_lines: Vec<BTreeSet<String>>,
     /// The texts of each pair that were queued before each device existed.
     earlier_texts: Vec<BTreeSet<String>>,
+    /// The device of each call that has added or blocked a contact, or changed an inbox.
+    changing_devices: Vec<Device>,
 }
 
 impl Model {
@@ -52,6 +54,7 @@ impl Model {
         for request in store.list_contact_requests().unwrap().iter().filter(|request| !request.text.is_empty()) {
             let name = str::from_utf8(&request.text).unwrap().split(' ').next().unwrap();
             store.accept_contact_request(&request.id, name, self.phones.time).unwrap();
+            self.changing_devices.push(device);
         }
     }
 
@@ -70,6 +73,7 @@ impl Model {
             pair.texts.push((other, text));
         }
         self.pairs.push(pair);
+        self.changing_devices.extend([device, other]);
     }
 
     fn run_step(&mut self, step: usize) {
@@ -87,11 +91,13 @@ impl Model {
                 self.earlier_texts.push(texts.map(|(_, text)| text.clone()).collect());
             }
             (4..7, _) => {
-                assert!(matches!(self.phones.change_inbox(device), Ok(()) | Err(Error::TooManyOldInboxes { .. })))
+                assert!(matches!(self.phones.change_inbox(device), Ok(()) | Err(Error::TooManyOldInboxes { .. })));
+                self.changing_devices.push(device);
             }
             (7, Some(index)) => {
                 self.phones.stores[device].end_contact(&index.to_string(), Standing::Blocked).unwrap();
                 self.pairs[index].blocker = Some(member);
+                self.changing_devices.push(device);
             }
             (8..18, Some(index)) => {
                 let mut text = format!("{index} {step}");
@@ -147,13 +153,22 @@ impl Model {
                 assert!(is_active || self.pairs[name.parse::<usize>().unwrap()].blocker.is_some(), "{contact:?}");
             }
             let Some(channel) = self.phones.stores[device].find_device_channel().unwrap() else { continue };
-            let is_copy = |message: &&StoredMessage| {
-                let content = channel.invite.decrypt_content(message.epoch, &message.ciphertext);
-                let is_routine =
-                    |content: crate::Content| content.items.iter().all(|item| item.kind != URGENT_UPDATE_KIND);
-                message.sender == device && content.is_some_and(is_routine)
-            };
-            let epochs = Vec::from_iter(self.phones.messages.iter().filter(is_copy).map(|message| message.epoch));
+            let (mut epochs, mut urgent_count) = (Vec::new(), 0);
+            for message in self.phones.messages.iter().filter(|message| message.sender == device) {
+                match channel.invite.decrypt_content(message.epoch, &message.ciphertext) {
+                    Some(content) if content.items.iter().any(|item| item.kind == URGENT_UPDATE_KIND) => {
+                        urgent_count += 1
+                    }
+                    Some(_) => epochs.push(message.epoch),
+                    None => {}
+                }
+            }
+            let change_count = self.changing_devices.iter().filter(|&&other| other == device).count();
+            // The first inbox and the published one are changes too.
+            assert!(
+                urgent_count <= change_count + 2,
+                "device {device} spends {urgent_count} ids on {change_count} changes"
+            );
             assert!(epochs.windows(3).all(|window| window[0] != window[2]), "device {device} exceeds two ids");
         }
     }
@@ -172,7 +187,9 @@ fn each_text_reaches_every_device_once_in_any_schedule() {
         let mut phones = Phones::new(seed);
         let members = Vec::from_iter((0..MEMBER_COUNT).map(|_| phones.add_member()));
         let sets = vec![BTreeSet::new(); MEMBER_COUNT];
-        let mut model = Model { phones, members, pairs: Vec::new(), shown_lines: sets.clone(), earlier_texts: sets };
+        let (pairs, changing_devices) = Default::default();
+        let mut model =
+            Model { phones, members, pairs, shown_lines: sets.clone(), earlier_texts: sets, changing_devices };
         (0..STEP_COUNT).for_each(|step| model.run_step(step));
         model.settle();
         model.check_deliveries();
