@@ -54,4 +54,14 @@ These are the rises of the p99 at 030e30ab, in percent, by seed:
 | Unequal, 4× | 5, 9, 8, 22, 10, 2, 2, 2 | 3, 12, 10, 37, 7, 1, 1, 1 |
 
 So the last case has not improved, and its worst seed is worse. A tenth of its relays declare ten times their bandwidth, and every budget follows the declaration. Uploads now use half of the
-relays at a time, which probably loads such a relay more. That seed was not traced. A proxy that only reads has no signal of its own congestion, which is the next thing to build.
+relays at a time, which probably loads such a relay more. A proxy that only reads has no signal of its own congestion, which is the next thing to build.
+
+We then counted the small frames that waited 60 ms or more, by link, in the first 12 s. With seed 4 one relay has nearly all: it has 20 Mbit/s, declares 200, and is never marked.
+
+| Seed 4, that relay | Waits | Longest, ms | MB between relays | MB from or to phones |
+|---|---|---|---|---|
+| Downlink | 1,190 | 186 | 7.3 | 8.5 |
+| Uplink | 585 | 127 | 11.5 | 3.7 |
+
+Its links are only half full on average, so the waits come from bursts that its budgets allow at up to eight times the real rate. With seed 2, a relay of the same kind has 836 of the 914 waits
+on the links with over 20. Uploads are over half of the first one's downlink, so pacing reads alone would not suffice. The budgets need a measured rate.

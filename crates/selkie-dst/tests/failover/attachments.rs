@@ -113,3 +113,12 @@ fn files_raise_the_p99_of_texts_by_at_most_a_tenth() {
 fn four_times_the_files_raise_the_p99_beside_overstating_relays_by_at_most_a_fifth() {
     check_p99(Links::Unequal, 4, 3, 120);
 }
+
+/// One relay of this seed has 20 Mbit/s and declares 200, so its budgets for shards allow bursts that fill its link.
+#[test]
+#[ignore = "takes 20 s of CPU time"]
+#[should_panic(expected = "known issue: files")]
+fn known_issue_files_raise_the_p99_beside_an_overstating_relay_by_over_a_tenth() {
+    let (without, with) = rayon::join(|| measure_load(4, Links::Unequal, 0), || measure_load(4, Links::Unequal, 4));
+    assert!(10 * with.0 <= 11 * without.0, "known issue: files raise the p99 from {} to {} ms", without.0, with.0);
+}
