@@ -30,7 +30,8 @@ pub fn insert_messages(home: &Path, epoch: u32, texts: impl IntoIterator<Item = 
     for text in texts {
         let digest = hash_parts("selkie inbox digest v1", &[&[0; 16], text.as_bytes()]);
         let sql = "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, is_own, payload, tiebreak)
-                   SELECT id, ?1, zeroblob(16), ?2, ?2 * 60000, FALSE, ?3, (SELECT ifnull(max(sequence), 0) + 1 FROM received) FROM channels";
+                   SELECT id, ?1, zeroblob(16), ?2, ?2 * 60000, FALSE, ?3, (SELECT ifnull(max(sequence), 0) + 1 FROM received)
+                   FROM channels WHERE name = 'chat'";
         transaction.execute(sql, (&digest[..16], epoch, text.as_bytes())).unwrap();
     }
     transaction.commit().unwrap();
