@@ -111,6 +111,24 @@ it could always get that delay by failing after the close. Of 200 phones' reads,
 
 On separate machines, `volunteers.toml --scale 0.03` with the loss in second 5 recovered in 3 s even before these changes, at `1227398d` with a faster search for proxies. So the fine model is pessimistic too.
 
+## Reservations at the end of an epoch
+
+At `f62bffe8` the coarse model's loss in second 50 had a p99 of 1,313 ms in its tenth second, which is the first of the next epoch. None of the three slow messages waited for a dial:
+
+- Two were prepared 0.2 and 0.3 s before the epoch's end. Their proofs were finished after it, when an id gets no placeholder any more. They took that id and waited for its
+  reservation, although the new epoch had an id with both. While the view shows several losses, a message now prefers that one.
+- The third had a busy coordinator. From second 50 to 59, the phones sent 155 hedges for 450 placeholders, and relays got three times the usual publish requests.
+  While the view shows several losses, a placeholder's hedge now waits twice as long. A message waits for its placeholder until that hedge, so a silent coordinator can then cost it one more hedge delay.
+
+| p99 in second 10 after the loss, in ms, one run each | Seed 1 | 2 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|
+| Before | 1,313 | 853 | 1,061 | 908 | 706 | 1,206 |
+| The id with a placeholder | 1,010 | 685 | 732 | 706 | 706 | 1,203 |
+| And later hedges (kept) | 861 | 654 | 708 | 691 | 784 | 887 |
+| And no early placeholder for the next epoch (not kept) | 946 | 977 | 1,030 | 1,122 | 1,359 | 933 |
+
+These runs had the first change at all times. Seed 3 was not run. Seed 6 has 1.6 s in second 15 with and without the changes, which was not traced.
+
 ## Misses
 
 | Miss | Cause | Next step |

@@ -301,6 +301,46 @@ fn message_at_the_start_of_an_epoch_has_its_proof_from_before() {
     assert_eq!(world.relays.publishes.len(), 21);
 }
 
+fn connect_with_lost_relays(lost_count: usize) -> World {
+    let mut world = World::connect(30, 1);
+    let relay_ids = world.relays.test.roster().relays().iter().map(|relay| relay.id);
+    let unused_ids = relay_ids.filter(|relay_id| !world.relays.proxies.values().any(|proxy| proxy == relay_id));
+    world.relays.dead = unused_ids.take(lost_count).collect();
+    change_network(&mut world);
+    world
+}
+
+/// The ended epoch's proof is finished too late for a placeholder of its own.
+#[test]
+fn message_takes_the_new_epochs_placeholder_while_several_relays_are_down() {
+    let mut world = connect_with_lost_relays(2);
+    world.proving_time = SECOND / 2;
+    let epoch = world.time.epoch().next().next();
+    world.run_until(epoch.end_time() - SECOND / 3);
+    prepare_message(&mut world);
+    world.run_for(SECOND);
+    assert_eq!(world.relays.reservations.len(), 1);
+    let accepted_epoch = send_text(&mut world, "hello", SECOND);
+    assert_eq!((accepted_epoch, world.relays.reservations.len()), (Some(epoch.next()), 1));
+}
+
+/// Returns the time from an unanswered request for a placeholder to its hedge, while `lost_count` relays are down.
+fn measure_hedge_delay(lost_count: usize) -> Duration {
+    let [mut world, mut clone] = [(); 2].map(|()| connect_with_lost_relays(lost_count));
+    prepare_message(&mut clone);
+    world.relays.withholding_proxy = Some((clone.relays.reservations[0].proxy, None));
+    prepare_message(&mut world);
+    world.run_for(2 * SECOND);
+    world.relays.reservations[1].time.duration_since(world.relays.reservations[0].time)
+}
+
+#[test]
+fn placeholder_is_hedged_later_while_several_relays_are_down() {
+    let delays @ [usual_delay, single_loss_delay, double_loss_delay] = [0, 1, 2].map(measure_hedge_delay);
+    assert!(single_loss_delay < usual_delay * 5 / 4, "{delays:?}");
+    assert!((usual_delay * 3 / 2..usual_delay * 5 / 2).contains(&double_loss_delay), "{delays:?}");
+}
+
 #[test]
 fn burst_of_prepared_messages_waits_for_no_reservation() {
     let mut world = World::connect(9, 1);

@@ -203,7 +203,18 @@ impl Sending {
             && let has_file = pass.find_last_proxy(self.outgoing.uid).is_some_and(|(epoch, _)| epoch == previous.epoch)
             && pass.context.get_network_time() < previous.epoch.end_time() + get_grace(has_file)
         {
-            self.start_attempt(pass, previous, true)?;
+            // A proof that was finished after its epoch has no placeholder. Its id saves quota but costs a round trip, which
+            // is slow while several relays are down.
+            let may_use_current =
+                pass.view.unreachable_member_count > 1 && !has_file && self.first_epoch <= current.epoch;
+            let [has_previous_id, has_current_id] =
+                [&*previous, &*current].map(|table| table.has_ready_id(pass.context.now, &pass.requests.connections));
+            if may_use_current && has_current_id && !has_previous_id {
+                self.start_attempt(pass, current, true)?;
+            }
+            if self.attempt.is_none() {
+                self.start_attempt(pass, previous, true)?;
+            }
         }
         if self.attempt.is_none() && self.first_epoch <= current.epoch {
             self.start_attempt(pass, current, false)?;

@@ -175,6 +175,13 @@ impl SlotTable {
         self.slots.iter().filter(|slot| slot.is_unbound())
     }
 
+    /// Whether an unbound id has both a granted placeholder and a prepared proof, so that a share could leave at once.
+    pub fn has_ready_id(&self, now: Timestamp, connections: &Connections) -> bool {
+        self.slots
+            .iter()
+            .any(|slot| slot.rank_proof() == 0 && slot.rank_reservation(now, connections) == Readiness::Held)
+    }
+
     /// Puts those of `tags` first for which a slot is prepared, so that no other announcement claims that slot.
     pub fn sort_tags(&self, mut tags: Vec<Option<Tag>>) -> Vec<Option<Tag>> {
         let mut expected_tags = Vec::from_iter(self.list_unbound().filter_map(|slot| slot.expected_tag));

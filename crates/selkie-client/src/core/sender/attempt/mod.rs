@@ -280,6 +280,9 @@ impl Attempt {
         let margin = HEDGE_MARGIN + batch_delay * u32::from(self.requests.len() == 1);
         let hedge_delay =
             (path_time + margin).max(usual_latency.get_timeout()).max(min_delay) * self.requests.len() as u32;
+        // After several losses the remaining cells are busy. A placeholder is requested ahead of its message, so its hedge can wait.
+        let can_wait = self.message.is_none() && view.unreachable_member_count > 1;
+        let hedge_delay = hedge_delay * if can_wait { 2 } else { 1 };
         self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY.max(2 * path_time));
         context.wake_at(self.next_send_time);
         Ok(true)

@@ -1,0 +1,13 @@
+# A message that was prepared just before an epoch's end waited for a reservation
+
+**Found by** the traces of `p99_is_under_a_second_ten_seconds_after_a_loss_late_in_an_epoch`, which failed with 1,313 ms.
+
+**Cause.** For 3 s, a message preferred any id of the ended epoch that had a proof. One whose proof was finished after the end has no placeholder.
+
+**Fix.** If several relays are down and only the new epoch has an id with both a proof and a placeholder, the message takes that. A file's message keeps the epoch of its last part.
+[The measurements](../recovery-work.md#reservations-at-the-end-of-an-epoch) include a second change.
+
+**Not kept.** The same choice at all times. It spends an id of the new epoch's quota, and left a message pending for 30 s in
+`retries_leave_a_lying_proxy_among_eight_relays`, whose two devices share a quota. That run was not traced.
+
+**Test:** `message_takes_the_new_epochs_placeholder_while_several_relays_are_down`.
