@@ -7,7 +7,6 @@
 **Fix.** If several relays are down and only the new epoch has an id with both a proof and a placeholder, the message takes that. A file's message keeps the epoch of its last part.
 [The measurements](../recovery-work.md#reservations-at-the-end-of-an-epoch) include a second change.
 
-**Not kept.** The same choice at all times. It spends an id of the new epoch's quota, and left a message pending for 30 s in
-`retries_leave_a_lying_proxy_among_eight_relays`, whose two devices share a quota. That run was not traced.
+At other times the message keeps the ended epoch's id, which saves one of the new epoch's quota.
 
 **Test:** `message_takes_the_new_epochs_placeholder_while_several_relays_are_down`.

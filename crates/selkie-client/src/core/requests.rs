@@ -41,6 +41,8 @@ struct OpenRequest {
     opener: ReplyOpener,
     /// The pieces of a shard's reply that have arrived.
     pieces: Vec<u8>,
+    /// Whether an honest proxy can report it as delayed.
+    can_be_delayed: bool,
     /// When the proxy first reported the request as delayed.
     first_delay_time: Option<Timestamp>,
 }
@@ -214,6 +216,8 @@ impl Requests {
                     Schedule::Publish(priority, second_hop, ticket) => (priority, second_hop, ticket),
                     _ => (Priority::First, None, None),
                 };
+                let can_be_delayed =
+                    kind == RequestKind::Read || (kind == RequestKind::Publish && sealed.len() >= MIN_UPLOAD_BYTES);
                 let forward = wire::Forward {
                     relay_id: target.0,
                     second_hop_id: second_hop.or(read_hop).map(|relay_id| relay_id.0),
@@ -234,6 +238,7 @@ impl Requests {
                         kind,
                         opener,
                         pieces: Vec::new(),
+                        can_be_delayed,
                         first_delay_time: None,
                     },
                 );
@@ -384,6 +389,7 @@ impl Requests {
         let now = context.now;
         if let Some(request) = self.open.get_mut(&request_id)
             && request.connection_id == connection_id
+            && request.can_be_delayed
             && let first_delay_time = *request.first_delay_time.get_or_insert(now)
             && now < first_delay_time + MAX_TIMEOUT_EXTENSION
         {

@@ -388,6 +388,23 @@ fn large_messages_leave_a_proxy_that_keeps_reporting_a_delay() {
 }
 
 #[test]
+fn false_delay_notice_does_not_postpone_the_hedge_of_a_small_message() {
+    let mut world = World::connect(9, 1);
+    world.relays.verdicts.push(crate::relays::Verdict::StoreWithoutAnswer);
+    let id = world.send("hello");
+    while world.relays.publishes.is_empty() {
+        world.run_for(Duration::from_millis(1));
+    }
+    let body = Some(wire::proxy_frame::Body::Delayed(wire::Delayed {}));
+    for &connection_id in world.relays.proxies.keys() {
+        let frame = wire::ProxyFrame { request_id: world.last_publish_id, body: body.clone() };
+        world.relays.output.push((connection_id, Some(frame)));
+    }
+    world.run_for(Duration::from_secs(2));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+}
+
+#[test]
 fn delay_at_every_proxy_replaces_only_one() {
     let mut world = World::connect(9, 1);
     world.relays.default_verdict = crate::relays::Verdict::StoreWithoutAnswer;
