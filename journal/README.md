@@ -122,6 +122,8 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [What the fixes of 0.3.0 cost on the message path](cost-of-the-fixes.md)
 - [The peak on separate machines](scale.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [The phones' search for proxies](proxy-search.md)
+- [Earlier figures](earlier-figures.md)
 - [The slowest messages while relays fail](slowest-messages.md)
 - [Runs of the store](storage-runs.md)
 - [Runs of floods, heavy users and overload](flood-runs.md)

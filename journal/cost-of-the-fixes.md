@@ -51,7 +51,7 @@ still pending at the end, which violates `send_resolved`. At 260, the load gener
 
 ## With reservations, the second hop and fanouts from every region
 
-The first command again. [The performance page](../docs/performance.md#reservations) has the deliveries and the relays' CPU time. The
+The first command again. [The performance page](earlier-figures.md#reservations) has the deliveries and the relays' CPU time. The
 run does not separate the three changes, and it overstates the share of reserved messages, because every phone has just connected.
 
 | Three runs each | `0cb6927` | `314593f` |
@@ -75,7 +75,7 @@ counts toward the cost per message. The runs' overall latencies were not kept, a
 
 No run broke a promise.
 
-The same again with the division of second hops and fanouts, the incarnations of grants and the notices of busy channels. [The performance page](../docs/performance.md#reservations)
+The same again with the division of second hops and fanouts, the incarnations of grants and the notices of busy channels. [The performance page](earlier-figures.md#reservations)
 has the 40 s of the peak, whose delivery p99 has doubled. The runs do not separate the changes, and no run broke a promise.
 
 | Three runs each | `0cb6927` | `18db33e` |

@@ -25,5 +25,5 @@ Most seconds have a p99 of 570 to 650 ms. The slow ones are the last three of ea
 
 ## Against 0.3.0
 
-[The side-by-side runs](../docs/performance.md#reservations) of `4dc2728b` miss the goal in two of three. They also show two costs: 19% more relay CPU
+[The side-by-side runs](earlier-figures.md#reservations) of `4dc2728b` miss the goal in two of three. They also show two costs: 19% more relay CPU
 time, and a slowest delivery of 25 to 29 s instead of 2 s. Those messages probably wait for the next epoch after a lost id. [A later entry](lost-placeholders.md) has the trace.

@@ -188,7 +188,7 @@ came only after their epoch's seal, and one acceptance took 72 s. The same workl
 ## Full size with real delays
 
 `e70ed04` ran on 189 machines in eight sites, with the round trips applied to the packets.
-[The documentation](../docs/performance.md#full-size) has the results. The earlier runs had simulated delays and older processors,
+[The documentation](earlier-figures.md#full-size) has the results. The earlier runs had simulated delays and older processors,
 so only part of each difference is the code's.
 
 | | `07edcdd` | `e70ed04` |

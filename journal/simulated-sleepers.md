@@ -47,7 +47,7 @@ and each opening created 24 temporary triggers. Only a write creates them now.
 |---|---|---|
 | At 0.003 for 60 s, 367 phones per relay | Busy; the run had priority | All accepted. Delivery p99 756 ms, catch-up p99 2.3 s, push p99 892 ms. The relays took 1.4 cores in all. |
 | At 0.004 for 90 s | Load 110 on 32 cores | Each message arrived once, but a registration took 10.4 s. The generator lagged 1.7 s, so the latencies mean nothing. |
-| At 0.009 for 70 s, three times | Idle | One run is in [the docs](../docs/performance.md#the-evening). Two ran out of file descriptors while 4,950 phones per process connected, so such runs now use more processes. [The redials of shed phones](where-the-time-goes.md#saturation-on-eight-relays-at-8d568b1b) probably held them. |
+| At 0.009 for 70 s, three times | Idle | One run is in [the docs](earlier-figures.md#the-evening). Two ran out of file descriptors while 4,950 phones per process connected, so such runs now use more processes. [The redials of shed phones](where-the-time-goes.md#saturation-on-eight-relays-at-8d568b1b) probably held them. |
 | At 0.02 | Load 250 | Stopped in the setup, with half of the homes created after 170 s. |
 
 The setup of the homes is the next cost to cut: each runs all migrations, rewrites its key file several times and simulates 48 admissions.

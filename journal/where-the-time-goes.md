@@ -160,3 +160,40 @@ The run without suspended phones, with the loss in the same second of the epoch,
 4. Which refusals make the deferrals of idle relays? One machine has no noisy neighbors, so it has none. 80 relays with a build that logs each refusal answer that.
 5. Do `crashes`, `botnet` and `partition` keep their promises and their p99 with reservations? 32 cores hold 20 relays, of which a tenth is two, and the bots take the relays' cores.
 6. Does `volunteers.toml --scale 0.03` meet its goals? Its 33,000 phones need over 50 cores.
+
+Question 2 got a second attempt at `026d6147`, and the full peak was repeated at `f62bffe8`. [The manual](../docs/performance.md) has the figures of that commit.
+
+| Question | Answer |
+|---|---|
+| 2 | Not flat: 0.36 cores per relay among 20, and 0.58 among 100. That is one sample of 20 s, with three and four relays per machine. Phone processes on at least four of the larger run's 41 machines missed the start, so it has no history. The cause of the growth is untraced. |
+| 4 | [Coordinators on the machines that stall](noisy-machines.md), and the phones' and second hops' reactions to their refusals |
+| 5 | The promises hold. The first runs had p99s of 29 and 50 s, because of [the phones' search for proxies](proxy-search.md). |
+| 6 | The limits hold, and the p99 is 833 ms instead of 700. |
+
+`new-year.toml --scale 0.03` at `026d6147` violated a promise once in a million deliveries: a sleeping phone was never woken for one text. [The fix](push-tokens.md) is in `f62bffe8`, whose one run had no violation.
+That run's p99 was 27 s, against 11 s before it on other machines. The hosts differ too much between two runs to tell whether the code is slower.
+
+Two attempts failed in their setup. The suspended phones' homes must be on tmpfs, and 300 s must be left for preparing them.
+
+## The peak on 400 relays, at `f62bffe8`
+
+The legs are of seconds 20 to 80.
+
+| | `1a051f88` | `f62bffe8` | Limit |
+|---|---|---|---|
+| Delivery p50 / p99 / p99.9 without starved phone machines, ms | 381 / 1,976 / 18,238 | 315 / 687 / 7,472 | 368 at p99 |
+| Deferred messages | 1.2% | 0.03% | 0 |
+| Relay CPU time and traffic per message | 5.6 ms, 36 KB | 4.9 ms, 35 KB | 1.05 ms, 16 KB |
+| Wait on a link, p50 / p99, ms | 5 to 6 / 61 to 107 | 3 / 34 to 75 | 0 |
+| Wait for the votes, p50 / p99, ms | 56 / | 39 / 187 | |
+| User space / kernel / queued for the core, % | 20 / 8 / 7 | 18 / 7 / 5 | |
+| Share of the relay machines' time that the hosts took | 16% | 12% | |
+
+The machines were quieter, so only a part of the gain is the code's. `0825f25e` had the same 12%, a p99 of 830 ms and 0.4% deferred.
+
+**What stands in the way:**
+
+- Propagation takes 368 ms of the goal's 420 at p99, and the wait for votes 39 ms at the median. The model has 446 ms without any stall.
+- A message passes ten relays, and nothing avoids a proxy, second hop or fanout that stalls.
+- The slowest messages wait for the next epoch, even on an idle machine. In the model they lack an id that their phone has given up. Release 0.3.0 had no such tail.
+- A saturated relay takes 16% more CPU time per message than in 0.3.0, where the goal was half. Reserving every id is the likely cause, but no profile compares the two.
