@@ -96,6 +96,7 @@ The full peak on 1,000 relays did 7 of 105 simulated seconds in 85 s on an idle 
 
 The ratio is **1.28**, or 1.37 for the priced part, and the goal of 1.15 is missed. The last such pair gave [1.29](event-loop.md#the-distance-to-the-roofline). Without
 `--max-cell-count` the larger network has 25 cells, and the ratio is 1.63: each cell commits and verifies in batches of its own. That is why the default stops at 50 cells.
+With a quarter of the peak's phones, an idle machine later gave [1.33 for 400 and 1,000 relays](../docs/performance.md#the-peak).
 In each run the slowest message took 38 to 39 s, which is until the next epoch. That is untraced.
 
 **The largest cause is not removed.** A relay wakes 570 times a second among 80 and 490 times among 200, because almost each slot of 2 ms has a frame. The goal needs about
