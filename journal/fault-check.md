@@ -482,7 +482,7 @@ A model that had not written the system listed the promises from its documents, 
 Seven scenarios run side by side. Each combines the members' procedures with faults, and most add an operator's procedures:
 crashes, partitions, a provider's loss with a suspension and return, rotations of keys, roster changes, a restore, and the upgrade from 0.3.0.
 
-**The last whole run passed all 41 checks, and left 11 entries of the list untested.** It had seed 3, the code of `150c0598` in the dev profile and the harness of `eabf00be`.
+**The run before [the last fixes](#the-repeat-at-e7b6874b) passed all 41 checks, and left 11 entries of the list untested.** It had seed 3, the code of `150c0598` in the dev profile and the harness of `eabf00be`.
 It took 21 minutes and 7.4 cores of a shared 32-vCPU AMD EPYC machine, whose load average reached 390. Only `provider` takes over ten minutes, because a
 suspension and a return take fifteen.
 
@@ -526,3 +526,12 @@ are better evidence of the fixes than the later runs are. The first passed the f
 
 The first run also tested P3 less than it seemed to. Only 18 of 48 offenders counted, because the others had a stale root, or the block closed their
 connection before the second answer. Offenders now fetch each side's root, and a single `nullifier_used` shows that two shares have met.
+
+### The repeat at `e7b6874b`
+
+`scripts/fault-check.sh` ran from a fresh clone, with release builds and its default seed, beside the test suite. **40 of the 41 checks passed.** None of 26,472 due deliveries was lost or
+duplicated, all 59 offenders were slashed, and none of 134 honest members was.
+
+`O.healing` failed: a relay that was stopped for 331 s was not suspended, and so could not return either. The three relays of the lost provider were suspended after 303 s, exactly at an epoch's start.
+The inferred cause is that a quiet registry acts on a silence only at an epoch's start, which came 12 s after the first relay's restart. The check allows 30 s beyond the five minutes of the manual.
+The run stands as failed, and neither the registry nor the check has been changed.
