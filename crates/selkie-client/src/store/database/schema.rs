@@ -11,13 +11,14 @@ use super::connection::{open_in_memory, run_transaction};
 use crate::{Error, Result};
 
 /// Element `n` takes the schema from version `n + 1` to the next.
-pub const MIGRATIONS: [&str; 6] = [
+pub const MIGRATIONS: [&str; 7] = [
     include_str!("migrations/v2.sql"),
     include_str!("migrations/v3.sql"),
     include_str!("migrations/v4.sql"),
     include_str!("migrations/v5.sql"),
     include_str!("migrations/v6.sql"),
     include_str!("migrations/v7.sql"),
+    include_str!("migrations/v8.sql"),
 ];
 pub const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
 
