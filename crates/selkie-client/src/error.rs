@@ -108,6 +108,9 @@ pub enum Error {
         "the rotation's first_epoch {first_epoch} is after {max_epoch}: check the clock of this phone and of its maker"
     )]
     RotationTooLate { first_epoch: Epoch, max_epoch: Epoch },
+    /// The phone's clock does not agree with a recent contact with the network. The client connects, and the call can be repeated.
+    #[error("the network's time is not confirmed: connect to the network, and repeat the call")]
+    UnconfirmedTime,
     /// The operation needs a channel.
     #[error("{0:?} is a contact, not a channel")]
     NotAChannel(String),
@@ -193,6 +196,7 @@ impl Error {
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Transport(_) | Self::Gateway(_) | Self::Timeout(_) | Self::QuotaExhausted { .. } => true,
+            Self::UnconfirmedTime => true,
             Self::Refused(rejection) => rejection.code.retry_class() != RetryClass::Never,
             Self::Issuer(error) => error.is_retryable(),
             _ => false,

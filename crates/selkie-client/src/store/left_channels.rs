@@ -1,0 +1,1 @@
+//! What remains of a channel that was left.

@@ -1,0 +1,1 @@
+//! The erased content that a late rotation has to repeat.

@@ -1,0 +1,1 @@
+//! Random operations and faults of several members and devices, checked against a model.
