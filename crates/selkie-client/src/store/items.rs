@@ -11,6 +11,8 @@ use crate::push::record::RECORD_KIND;
 use crate::send_options::Terms;
 use crate::{Error, Invite, MessageUid, Result};
 
+/// How many ids of an epoch one device spends on the others, unless an urgent update or its push address waits.
+const MAX_MESSAGES_PER_EPOCH: u32 = 2;
 const SELECT_ITEMS: &str = "SELECT kind, uid, content FROM outbox_items";
 /// The items of the devices' channel `?1` also wait until `?2`.
 const DUE_TIME: &str = "max(due_time_ms, iif(channel_secret = ?1, ?2, 0))";
@@ -59,6 +61,50 @@ impl Store {
             self.execute(sql, (uid.0, secret, kind.0, content, due_time.0, replacement_key))?;
             Ok(uid)
         })
+    }
+
+    /// Queues an item that is due at once.
+    pub(super) fn enqueue_contact_item(
+        &self,
+        chat: &Invite,
+        kind: ItemKind,
+        content: &[u8],
+        key: Option<&[u8]>,
+    ) -> Result<MessageUid> {
+        // It differs from that of an equal item which is part of a message already.
+        let sequence: i64 = self.query_value("SELECT ifnull(max(sequence), 0) FROM outbox", [])?;
+        let owner_key = self.load_registered_member()?.identity.owner_key;
+        let parts = [owner_key.expose_seed(), chat.expose_secret(), &sequence.to_le_bytes()[..], &[kind.0], content];
+        let nonce = take_prefix(&hash_parts("selkie contact item nonce v1", &parts));
+        self.enqueue_item(chat, NewItem { kind, content, due_time: Timestamp(0), replacement_key: key }, nonce)
+    }
+
+    /// Whether the other devices or a contact have yet to be sent a change of the contacts or inboxes.
+    pub(crate) fn has_unsent_changes(&self) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
+                                  WHERE kind IN (?, ?, ?) AND ifnull(is_pending, TRUE))";
+        self.query_value(sql, [UPDATE_KIND.0, URGENT_UPDATE_KIND.0, ADDRESS_KIND.0])
+    }
+
+    /// Returns the devices' channel, and the time before which no further message may be queued for it. Waiting for the
+    /// pending one makes batches, and keeps a backlog from taking more ids of one epoch.
+    fn find_device_send_time(&self) -> Result<(Option<[u8; 32]>, i64)> {
+        let Some(channel) = self.find_device_channel()? else { return Ok((None, 0)) };
+        let sql = "SELECT is_pending OR is_held, epoch FROM outbox WHERE channel_secret = ?
+                   ORDER BY time_ms DESC, sequence DESC LIMIT ?";
+        let parameters = (channel.invite.expose_secret(), MAX_MESSAGES_PER_EPOCH);
+        let latest = self.query_rows(sql, parameters, |row| <(bool, Option<u64>)>::try_from(row))?;
+        // Until the others have this device's push address, their urgent updates cannot wake it.
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items WHERE channel_secret = ? AND message_sequence IS NULL
+                                  AND (kind = ? OR (kind = ? AND due_time_ms = 0)))";
+        let parameters = (channel.invite.expose_secret(), URGENT_UPDATE_KIND.0, RECORD_KIND.0);
+        let is_urgent = || self.query_value::<bool>(sql, parameters);
+        let time_ms = match latest.get(MAX_MESSAGES_PER_EPOCH as usize - 1) {
+            _ if latest.iter().any(|&(is_pending, _)| is_pending) => i64::MAX,
+            Some(&(_, Some(epoch))) if !is_urgent()? => Epoch(epoch).end_time().0.cast_signed(),
+            _ => 0,
+        };
+        Ok((Some(*channel.invite.expose_secret()), time_ms))
     }
 
     /// Returns the earliest due time among the items that are part of no message.

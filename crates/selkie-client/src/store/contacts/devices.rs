@@ -9,12 +9,10 @@ use rangemap::RangeSet;
 use selkie_protocol::{Epoch, Network, Timestamp};
 use zeroize::Zeroize;
 
-use super::addresses::ADDRESS_KIND;
 use super::copies::COPY_KIND;
 use super::read_record;
 use crate::contact::record::{ContactRecord, InboxRecord};
 use crate::invite::InviteDate;
-use crate::push::record::RECORD_KIND;
 use crate::store::channel_changes::ChannelRecord;
 use crate::store::channels::{ChannelKind, check_chat_name};
 use crate::store::{Channel, ChannelId, ExportedChannel, ReceivedItem, Store};
@@ -24,8 +22,6 @@ use crate::{CodeError, ItemKind, MessageUid, Result};
 pub const UPDATE_KIND: ItemKind = ItemKind(18);
 /// A [`DeviceUpdate`] that wakes the other devices, because it changes what their pushes may show.
 pub const URGENT_UPDATE_KIND: ItemKind = ItemKind(20);
-/// How many ids of an epoch one device spends on the others, unless an urgent update or its push address waits.
-const MAX_MESSAGES_PER_EPOCH: u32 = 2;
 /// Fewer than 64 KiB with the longest names.
 const MAX_CONTACTS_PER_UPDATE: usize = 100;
 
@@ -57,7 +53,7 @@ pub(crate) struct ExportedContacts {
 }
 
 impl Store {
-    pub(super) fn find_device_channel(&self) -> Result<Option<Channel>> {
+    pub(in crate::store) fn find_device_channel(&self) -> Result<Option<Channel>> {
         Ok(self.query_channels("kind = 'devices'", [])?.pop())
     }
 
@@ -114,13 +110,6 @@ impl Store {
         self.enqueue_contact_item(&channel.invite, URGENT_UPDATE_KIND, &update.encode_to_vec(), None).map(Some)
     }
 
-    /// Whether the other devices or a contact have yet to be sent a change of the contacts or inboxes.
-    pub(crate) fn has_unsent_changes(&self) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
-                                  WHERE kind IN (?, ?, ?) AND ifnull(is_pending, TRUE))";
-        self.query_value(sql, [UPDATE_KIND.0, URGENT_UPDATE_KIND.0, ADDRESS_KIND.0])
-    }
-
     /// Tells the other devices of a rotation or an archiving of `channel`.
     pub(in crate::store) fn share_channel(&self, channel: &Channel) -> Result<()> {
         self.share_urgent_update(&DeviceUpdate { channels: vec![channel.to_record()], ..Default::default() }).map(drop)
@@ -162,27 +151,6 @@ impl Store {
         self.execute(sql, (end_epoch.0, channel.id.0))?;
         self.share_update(&DeviceUpdate { requests_all: true, ..Default::default() }, Some(b""))?;
         self.share_all_records().map(|()| true)
-    }
-
-    /// Returns the devices' channel, and the time before which no further message may be queued for it. Waiting for the
-    /// pending one makes batches, and keeps a backlog from taking more ids of one epoch.
-    pub(in crate::store) fn find_device_send_time(&self) -> Result<(Option<[u8; 32]>, i64)> {
-        let Some(channel) = self.find_device_channel()? else { return Ok((None, 0)) };
-        let sql = "SELECT is_pending OR is_held, epoch FROM outbox WHERE channel_secret = ?
-                   ORDER BY time_ms DESC, sequence DESC LIMIT ?";
-        let parameters = (channel.invite.expose_secret(), MAX_MESSAGES_PER_EPOCH);
-        let latest = self.query_rows(sql, parameters, |row| <(bool, Option<u64>)>::try_from(row))?;
-        // Until the others have this device's push address, their urgent updates cannot wake it.
-        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items WHERE channel_secret = ? AND message_sequence IS NULL
-                                  AND (kind = ? OR (kind = ? AND due_time_ms = 0)))";
-        let parameters = (channel.invite.expose_secret(), URGENT_UPDATE_KIND.0, RECORD_KIND.0);
-        let is_urgent = || self.query_value::<bool>(sql, parameters);
-        let time_ms = match latest.get(MAX_MESSAGES_PER_EPOCH as usize - 1) {
-            _ if latest.iter().any(|&(is_pending, _)| is_pending) => i64::MAX,
-            Some(&(_, Some(epoch))) if !is_urgent()? => Epoch(epoch).end_time().0.cast_signed(),
-            _ => 0,
-        };
-        Ok((Some(*channel.invite.expose_secret()), time_ms))
     }
 
     /// Takes an update or a copy, if it is from the devices' channel.

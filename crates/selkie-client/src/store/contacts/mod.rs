@@ -14,7 +14,7 @@ mod tests;
 use prost::Message;
 use rusqlite::Row;
 use rusqlite::types::FromSqlError;
-use selkie_protocol::{Epoch, Timestamp, hash_parts, take_prefix};
+use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
 pub(super) use self::addresses::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND};
 pub(super) use self::copies::COPY_KIND;
@@ -23,13 +23,13 @@ pub(crate) use self::devices::ExportedContacts;
 pub(super) use self::devices::{UPDATE_KIND, URGENT_UPDATE_KIND};
 pub(crate) use self::incoming::InboxMessage;
 use super::channels::{ChannelKind, check_chat_name};
-use super::{Channel, ChannelId, NewItem, Store};
+use super::{Channel, ChannelId, Store};
 use crate::contact::cipher::{CodeKey, HintKey};
 use crate::contact::code::{ContactCode, INVITE_LABEL, Location};
 use crate::contact::record::{ContactRecord, Role, Standing, derive_contact_id};
 use crate::destination::Destination;
 use crate::invite::InviteDate;
-use crate::{Contact, ContactState, Error, EstablishedContact, Invite, ItemKind, MAX_CONTACTS, MessageUid, Result};
+use crate::{Contact, ContactState, Error, EstablishedContact, Invite, MAX_CONTACTS, Result};
 
 const SELECT_CONTACTS: &str = "SELECT record, channel_id FROM contacts";
 
@@ -297,22 +297,6 @@ impl Store {
         let is_waiting = "channel_secret = ? AND message_sequence IS NULL";
         self.abandon_items(is_waiting, [chat.expose_secret()])?;
         self.execute(&format!("DELETE FROM outbox_items WHERE {is_waiting}"), [chat.expose_secret()]).map(drop)
-    }
-
-    /// Queues an item that is due at once.
-    fn enqueue_contact_item(
-        &self,
-        chat: &Invite,
-        kind: ItemKind,
-        content: &[u8],
-        key: Option<&[u8]>,
-    ) -> Result<MessageUid> {
-        // It differs from that of an equal item which is part of a message already.
-        let sequence: i64 = self.query_value("SELECT ifnull(max(sequence), 0) FROM outbox", [])?;
-        let owner_key = self.load_registered_member()?.identity.owner_key;
-        let parts = [owner_key.expose_seed(), chat.expose_secret(), &sequence.to_le_bytes()[..], &[kind.0], content];
-        let nonce = take_prefix(&hash_parts("selkie contact item nonce v1", &parts));
-        self.enqueue_item(chat, NewItem { kind, content, due_time: Timestamp(0), replacement_key: key }, nonce)
     }
 
     /// Does what is due for the contacts, once the phone has read all that it can. Returns whether the channels or the
