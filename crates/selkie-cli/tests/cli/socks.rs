@@ -7,8 +7,11 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use rustix::process::Signal;
-use selkie_client::{Client, HomeOptions};
+use selkie_client::{
+    Attachment, Client, DialFuture, Dialer, Environment, HomeOptions, OutgoingFile, PushEndpoint, Session,
+};
 use selkie_devnet::{GATEWAY_NAME, PortReservations};
+use selkie_protocol::RelayId;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -134,7 +137,7 @@ async fn every_connection_uses_the_proxy_and_none_bypasses_a_dead_one() {
 
     drop(server);
     let (push_address, _bodies) = start_push_service().await;
-    let endpoint = selkie_client::PushEndpoint::WebPush { url: format!("http://{push_address}/") };
+    let endpoint = PushEndpoint::WebPush { url: format!("http://{push_address}/") };
     let bob = Client::open(&workspace.join("bob")).unwrap();
     let error = bob.enable_push(GATEWAY_NAME, &endpoint).await.unwrap_err().to_string();
     assert!(error.contains(&format!("SOCKS5 proxy {address}")), "{error}");
@@ -145,5 +148,53 @@ async fn every_connection_uses_the_proxy_and_none_bypasses_a_dead_one() {
     finish(bob.enable_push(GATEWAY_NAME, &endpoint)).await.unwrap();
     workspace.run("--home alice send chat again").await;
     assert_eq!([listener.read_line().await, listener.read_line().await], ["delayed", "again"]);
+    devnet.stop(Signal::TERM).await;
+}
+
+/// Refuses every connection, like a firewall that allows only the proxy, and records the addresses.
+#[derive(Default)]
+struct BlockedDialer(Mutex<Vec<String>>);
+
+impl Dialer for BlockedDialer {
+    fn dial(&self, _: RelayId, address: &str) -> DialFuture {
+        self.0.lock().unwrap().push(address.into());
+        Box::pin(async { Err(io::ErrorKind::PermissionDenied.into()) })
+    }
+}
+
+#[tokio::test]
+async fn every_call_works_where_only_the_proxy_is_reachable() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let (devnet, mut ports) = (workspace.start_devnet().await, PortReservations::default());
+    let server = SocksServer::start(ports.reserve_any().unwrap()).await;
+    let (direct_dialer, home) = (Arc::new(BlockedDialer::default()), workspace.join("alice"));
+    let environment = Environment::load(&workspace.join("net/network.toml")).unwrap();
+    let environment = Environment { dialer: direct_dialer.clone(), ..environment };
+    let [client, other_process] =
+        [(); 2].map(|()| Client::open_suspended_with(Some(&home), environment.clone()).unwrap());
+    let client_environment = client.environment().clone();
+    other_process.set_proxy(Some(&format!("socks5://user:p%40ss@{}", server.address).parse().unwrap())).unwrap();
+    finish(Session::connect_any(&client_environment)).await.unwrap();
+
+    client.resume();
+    finish(client.register(None)).await.unwrap();
+    let (push_address, mut bodies) = start_push_service().await;
+    let endpoint = PushEndpoint::WebPush { url: format!("http://{push_address}/") };
+    finish(client.enable_push(GATEWAY_NAME, &endpoint)).await.unwrap();
+    finish(client.handle_push(&finish(bodies.recv()).await.unwrap())).await.unwrap();
+    client.create_channel("chat").unwrap();
+    fs::write(workspace.join("photo"), [7; 1000]).unwrap();
+    client.send_file("chat", &OutgoingFile::new(workspace.join("photo"))).unwrap();
+    let attachment = Attachment::from_payload(&finish(client.receive(None)).await.unwrap().payload).unwrap();
+    let download_id = client.start_download(&attachment, &workspace.join("downloads")).unwrap();
+    finish(client.wait_for_download(download_id)).await.unwrap();
+    finish(client.wait_until_caught_up()).await.unwrap();
+    finish(client.refresh_membership()).await.unwrap();
+    finish(client.disable_push()).await.unwrap();
+    finish(client.withdraw()).await.unwrap();
+
+    drop(client);
+    finish(Session::connect_any(&client_environment)).await.unwrap();
+    assert_eq!(*direct_dialer.0.lock().unwrap(), [""; 0]);
     devnet.stop(Signal::TERM).await;
 }

@@ -82,7 +82,8 @@ impl Client {
             return Err(Error::Membership(state.to_membership()));
         }
         let directory = self.shared.lock_state().core.directory().clone();
-        let session = Session::connect_among(self.environment(), &directory, &Downloads::default(), &[]).await?;
+        let session =
+            Session::connect_among(&self.reload_environment(), &directory, &Downloads::default(), &[]).await?;
         let (BucketVersion { path, .. }, tree) = session.fetch_version(leaf_index, None).await?;
         if path.leaf != identity.secret.compute_commitment().into() {
             return Err(Rejection::new(RejectionCode::UnknownRoot, "the relay's newest root lacks this member").into());

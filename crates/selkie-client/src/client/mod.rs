@@ -4,6 +4,7 @@ mod attachments;
 mod channel_changes;
 mod contacts;
 mod devices;
+mod dialer;
 mod driver;
 mod gateway;
 mod membership;
@@ -25,6 +26,7 @@ use selkie_protocol::{Epoch, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
+use self::dialer::HomeDialer;
 use self::network_file::NetworkFileWatcher;
 pub use self::opening::HomeOptions;
 pub use self::received::ClaimedMessage;
@@ -33,7 +35,7 @@ use crate::home::ownership::{Ownership, REQUEST_INTERVAL, Request};
 use crate::send_options::TEXT_ID_COUNT;
 use crate::{
     CatchUpResult, ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, RebuildReport, Result,
-    SendState, Socks5Proxy, Status, Store,
+    SendState, Status, Store,
 };
 
 /// A phone: one identity, its channels, and a background task that sends and receives for them.
@@ -84,8 +86,7 @@ struct State {
     is_driver_stopped: bool,
     /// `None` if the application has supplied the environment.
     network_file: Option<NetworkFileWatcher>,
-    /// The one that this process's connections go through.
-    proxy: Option<Socks5Proxy>,
+    dialer: HomeDialer,
 }
 
 impl State {
@@ -108,18 +109,12 @@ impl State {
         }
         // A failing store stops the core, which reports it.
         _ = self.reload_proxy(now);
-        let mut environment = self.core.environment().clone();
-        if let Some(proxy) = &self.proxy {
-            environment.dialer = Arc::new(proxy.clone());
-        }
-        environment
+        Environment { dialer: self.dialer.select_dialer(), ..self.core.environment().clone() }
     }
 
     /// Closes the connections if any process has changed the home's proxy.
     fn reload_proxy(&mut self, now: Timestamp) -> Result<()> {
-        let proxy = self.core.store().load_proxy()?;
-        if proxy != self.proxy {
-            self.proxy = proxy;
+        if self.dialer.replace_proxy(self.core.store().load_proxy()?) {
             self.core.handle_network_change(now);
         }
         Ok(())
@@ -161,7 +156,8 @@ impl Drop for StateGuard<'_> {
 
 impl Shared {
     fn new(environment: Environment, store: Store, ownership: Option<Ownership>, claims: Claims) -> Result<Arc<Self>> {
-        let (now, proxy) = (environment.clock.get_time(), store.load_proxy()?);
+        let (now, dialer) = (environment.clock.get_time(), HomeDialer::new(environment.dialer, store.load_proxy()?));
+        let environment = Environment { dialer: Arc::new(dialer.clone()), ..environment };
         let mut core = ClientCore::new(store, environment.clone(), rand::rng().random(), now)?;
         core.suspend(now);
         let state = Mutex::new(State {
@@ -173,9 +169,9 @@ impl Shared {
             dial_error: None,
             is_driver_stopped: false,
             network_file: None,
-            proxy,
+            dialer: dialer.clone(),
         });
-        Ok(Arc::new(Self {
+        let shared = Arc::new(Self {
             environment,
             ownership,
             claims,
@@ -183,7 +179,9 @@ impl Shared {
             push_turn: Default::default(),
             wake: Notify::new(),
             changes: watch::Sender::new(()),
-        }))
+        });
+        dialer.set_client(&shared);
+        Ok(shared)
     }
 
     fn lock_state(&self) -> StateGuard<'_> {
@@ -212,7 +210,7 @@ impl Shared {
 
 impl Client {
     /// The network file as of the opening and the injected parts, for example to open a [`Session`](crate::Session). Its
-    /// dialer does not follow [`Self::set_proxy`].
+    /// dialer follows [`Self::set_proxy`].
     pub fn environment(&self) -> &Environment {
         &self.shared.environment
     }
