@@ -5,6 +5,7 @@
 //! | `home-RANDOM.sqlite` and its `-journal` | The working database. No other database ever has its name. |
 //! | `keys.sqlite` | The keys and channels again. Only a rename replaces it, so every copy of the home has it whole. |
 //! | `client.sqlite` | A backup, or the database of a release before 0.4.0. The next opening imports and deletes it. |
+//! | `database.complete` | The successor of the working database, while that is being deleted. |
 //! | `verified-v1` | Names the working database once that has passed SQLite's integrity check. |
 //! | `owner.lock`, `claim-KEY.lock` | See [`ownership`] and [`claims`]. |
 
@@ -31,6 +32,7 @@ pub(crate) const OWNER_ONLY: u32 = 0o600;
 const DATABASE_PREFIX: &str = "home-";
 const DATABASE_SUFFIX: &str = ".sqlite";
 const JOURNAL_SUFFIX: &str = "-journal";
+const SUCCESSOR_FILE: &str = "database.complete";
 const VERIFIED_FILE: &str = "verified-v1";
 
 /// Returns the path of the working database in `home`, for tools that inspect it with SQLite, or `None` if it has none.
@@ -111,19 +113,40 @@ impl Home {
     /// Returns the file that has the home's current content, if any.
     pub fn find_content(&self) -> Result<Option<PathBuf>> {
         let database = self.find_backup().map_or_else(|| self.find_database(), |backup| Ok(Some(backup)))?;
-        Ok(database.or_else(|| Some(self.join(KEY_FILE)).filter(|path| path.exists())))
+        Ok(database
+            .or_else(|| self.find_successor())
+            .or_else(|| Some(self.join(KEY_FILE)).filter(|path| path.exists())))
     }
 
     /// Makes the complete database at `staging_path` the working one under a new name, and deletes the former one.
     pub fn install_database(&self, staging_path: &Path) -> Result<PathBuf> {
-        let path = self.join(format!("{DATABASE_PREFIX}{:016x}{DATABASE_SUFFIX}", rand::random::<u64>()));
         File::open(staging_path)
             .and_then(|file| file.sync_all())
+            .and_then(|()| fs::rename(staging_path, self.join(SUCCESSOR_FILE)))
             .map_err(|error| Error::from_io(staging_path, error))?;
-        // After a crash from here on, the next opening starts again from the backup or the key file.
+        self.sync_directory()?;
         self.remove_files(&self.list_databases()?)?;
+        self.install_successor()
+    }
+
+    /// Returns the database that an interrupted [`Self::install_database`] has left.
+    pub fn find_successor(&self) -> Option<PathBuf> {
+        Some(self.join(SUCCESSOR_FILE)).filter(|path| path.exists())
+    }
+
+    /// Completes an interrupted [`Self::install_database`] if that has deleted the former database. Otherwise it deletes the
+    /// successor, which lacks what other processes have written since.
+    pub fn recover_installation(&self) -> Result<()> {
+        match self.find_successor() {
+            Some(_) if self.list_databases()?.is_empty() => self.install_successor().map(drop),
+            successor => self.remove_files(successor.as_slice()),
+        }
+    }
+
+    fn install_successor(&self) -> Result<PathBuf> {
+        let path = self.join(format!("{DATABASE_PREFIX}{:016x}{DATABASE_SUFFIX}", rand::random::<u64>()));
         self.remove_files(&self.list_files(DATABASE_PREFIX, &format!("{DATABASE_SUFFIX}{JOURNAL_SUFFIX}"))?)?;
-        fs::rename(staging_path, &path).map_err(|error| Error::from_io(&path, error))?;
+        fs::rename(self.join(SUCCESSOR_FILE), &path).map_err(|error| Error::from_io(&path, error))?;
         self.sync_directory().map(|()| path)
     }
 

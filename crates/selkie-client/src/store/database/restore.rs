@@ -36,6 +36,7 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
     if let (None, Ok(Some(path))) = (home.find_backup(), home.find_database())
         && home.is_verified(&path)
         && !home.get_staging_path(STAGING_NAME).exists()
+        && home.find_successor().is_none()
     {
         home.prepare_files(&path);
         match open_working_file(&path, home.key()).and_then(|connection| Ok((read_version(&connection)?, connection))) {
@@ -47,6 +48,7 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
     let _lock = home.lock_setup()?;
     // That of a killed import has texts and secrets, which no later deletion would reach.
     home.remove_files(&[home.get_staging_path(STAGING_NAME)])?;
+    home.recover_installation()?;
     let path = if let Some(backup_path) = home.find_backup() {
         import_backup(home, &backup_path)?
     } else if let Some(path) = home.find_database()? {

@@ -119,6 +119,31 @@ fn interrupted_conversion_continues_with_any_key_or_none() {
 }
 
 #[test]
+fn conversion_that_stops_after_deleting_the_plain_database_keeps_the_texts() {
+    let home = create_home(None);
+    // The deletion of the journals follows that of the database, and fails for a directory.
+    let journal_path = home.path().join("home-0123456789abcdef.sqlite-journal");
+    fs::create_dir(&journal_path).unwrap();
+    assert!(open_store(home.path(), Some(1)).is_err() && find_database(home.path()).unwrap().is_none());
+    fs::remove_dir(journal_path).unwrap();
+    assert!(matches!(open_store(home.path(), Some(2)), Err(Error::WrongHomeKey)));
+    let store = open_store(home.path(), Some(1)).unwrap();
+    assert!(has_all_texts(&store).unwrap() && !has_plaintext(home.path()));
+    assert_eq!(store.load_rebuild_report().unwrap(), None);
+}
+
+#[test]
+fn successor_of_a_killed_conversion_replaces_no_database_that_was_written_since() {
+    let home = create_home(None);
+    let successor_path = home.path().join("database.complete");
+    fs::copy(find_database(home.path()).unwrap().unwrap(), home.path().join("copy")).unwrap();
+    open_store(home.path(), None).unwrap().add_channel("later", &Invite::from_bytes([1; 32]), TIME).unwrap();
+    fs::rename(home.path().join("copy"), &successor_path).unwrap();
+    open_store(home.path(), None).unwrap().find_channel("later").unwrap();
+    assert!(!successor_path.exists());
+}
+
+#[test]
 fn backup_is_encrypted_and_a_plain_one_is_converted() {
     for backup_key_byte in [None, Some(1)] {
         let [backups, home] = [(); 2].map(|()| tempdir().unwrap());
