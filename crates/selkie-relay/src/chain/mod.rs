@@ -26,6 +26,7 @@ mod tests;
 mod tree_service;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use selkie_protocol::wire::{chain_message::Body, peer_frame, registry_message};
 use selkie_protocol::{
@@ -161,6 +162,11 @@ impl Chain {
         let end_epoch =
             self.follower.chain_state().map_or(Epoch(0), |chain_state| chain_state.checkpoint().lease_end_epoch);
         self.get_directory().versions().find_unsupported().map_or(end_epoch, |error| error.first_epoch.min(end_epoch))
+    }
+
+    /// Returns the first epoch within `retention` of `now`. Nothing expires after the lease, which bounds the harm of a wrong clock.
+    pub fn get_first_retained_epoch(&self, now: Timestamp, retention: Duration) -> Epoch {
+        (now.min(self.get_lease_end_epoch().start_time()) - retention).epoch()
     }
 
     /// Whether the root window and the blocklist are as current as the reachable peers'.

@@ -62,8 +62,8 @@ pub(crate) struct Completion {
 }
 
 impl ShardDisk {
-    fn run_maintenance(&mut self, storage: &Storage, now: Timestamp, retention: Duration) {
-        let expired = self.archive.remove_epochs_before(storage, (now - retention).epoch());
+    fn run_maintenance(&mut self, storage: &Storage, now: Timestamp, retention: Duration, first_epoch: Epoch) {
+        let expired = self.archive.remove_epochs_before(storage, first_epoch);
         let indexed = self.archive.write_indexes_before(storage, now.first_unfrozen_epoch());
         let measured = Quota::measure(storage, now, retention, &self.archive.list_lengths(storage));
         if let Err(error) = measured.map(|quota| self.quota = quota).and(expired).and(indexed) {
@@ -164,10 +164,11 @@ impl Role for ShardStore {
         let (writes, reads) = (self.take_writes(context, chain), self.take_reads(context));
         let (keys, checker, now) = (context.keys.clone(), context.checker.clone(), context.now);
         let (retention, own_entry) = (context.network.parameters().shard_retention(), context.own_entry.clone());
+        let first_epoch = chain.get_first_retained_epoch(now, retention);
         context.spawn(Lane::Shards, move |services| {
             let storage = &services.storage;
             if needs_maintenance {
-                disk.run_maintenance(storage, now, retention);
+                disk.run_maintenance(storage, now, retention, first_epoch);
             }
             let ShardDisk { archive, quota } = &mut *disk;
             let (parts, stored_count) = write_shards(storage, archive, quota, &checker, keys.relay_id(), writes);

@@ -217,3 +217,17 @@ fn departed_relay_serves_its_shards_and_reports_them_until_they_expire() {
     cluster.run_until(expiry_time + Duration::from_secs(12));
     assert_eq!(cluster.get_relay(store_id).get_shard_status().first_epoch, None);
 }
+
+#[test]
+fn fast_clocks_delete_no_shard_while_the_lease_is_not_extended() {
+    let plan = ClusterPlan { relay_count: 10, lease_end_epoch: Epoch(EPOCH.0 + 60), ..ClusterPlan::default() };
+    let mut cluster = Cluster::start_with(plan);
+    let (ids, part) = (cluster.list_relays(), store_part(&mut cluster, PART_UNIT_BYTES).unwrap());
+    for skew in [Duration::from_hours(8 * 24), Duration::ZERO] {
+        ids.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+        cluster.clock_skews.extend(ids.iter().map(|&relay_id| (relay_id, skew)));
+        ids.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+        cluster.run_for(Duration::from_secs(25));
+    }
+    assert!(has_shard(&mut cluster, &ids[..1], &part));
+}

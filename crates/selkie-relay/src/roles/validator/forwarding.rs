@@ -392,7 +392,7 @@ impl ShareForwarding {
     fn manage_backlogs(&mut self, context: &mut Context, chain: &Chain) {
         let has_departed = has_closed_last_epoch(context, chain);
         let first_resident = Epoch(context.now.epoch().0.saturating_sub(RESIDENT_EPOCHS));
-        let first_kept = (context.now - context.network.parameters().evidence_retention()).epoch();
+        let first_kept = chain.get_first_retained_epoch(context.now, context.network.parameters().evidence_retention());
         self.unmatched_pages.retain(|&(_, epoch)| epoch >= first_kept);
         let is_loading = |backlog: &&UncertifiedShares| matches!(backlog.records, Records::Loading);
         let mut loading_count = self.backlogs.values().filter(is_loading).count();

@@ -18,7 +18,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 
-use selkie_protocol::{Ballot, Epoch, Evidence, Group, Rejection, RejectionCode, RelayId, Timestamp, sign_vote, wire};
+use selkie_protocol::{Ballot, Epoch, Evidence, Group, Rejection, RejectionCode, RelayId, sign_vote, wire};
 use selkie_rln::{Nullifier, Share};
 use selkie_storage::{Storage, StorageError};
 
@@ -30,7 +30,7 @@ use self::incarnations::Incarnations;
 pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
 use self::matching::{MatchedPage, Matching};
-use self::open_records::{Commit, Durable, OpenRecords, StoredState, Waiters};
+use self::open_records::{Commit, Durable, OpenRecords, StoredState, Waiters, close_epochs_before};
 use self::records::{ForwardingProgress, Record};
 use self::recovery::Recovery;
 use self::repair::Repair;
@@ -42,7 +42,7 @@ use crate::roles::Role;
 use crate::roles::shared::vote_request::{OwnProof, VoteRequest};
 
 pub(crate) enum Completion {
-    Loaded(Timestamp, Result<StoredState, StorageError>),
+    Loaded(Result<StoredState, StorageError>),
     Verified(Verdicts),
     Committed(Commit, Result<(), StorageError>),
     /// The records that could be read, their stored progress, and whether those are all.
@@ -211,10 +211,10 @@ impl Validator {
 
     pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
         match completion {
-            Completion::Loaded(load_time, stored) => {
+            Completion::Loaded(stored) => {
                 self.is_loading = false;
                 if let Some(stored) = log_failure(stored) {
-                    self.start(context, stored, load_time);
+                    self.start(context, stored);
                     context.trigger_timer(Timer::Validator);
                 }
             }
@@ -272,7 +272,7 @@ impl Validator {
         }
     }
 
-    fn start(&mut self, context: &Context, mut stored: StoredState, load_time: Timestamp) {
+    fn start(&mut self, context: &Context, mut stored: StoredState) {
         self.recovery.start(context);
         self.repair.is_needed = stored.has_unfinished_repair;
         self.forwarding.resume(std::mem::take(&mut stored.backlog_ids));
@@ -280,7 +280,7 @@ impl Validator {
         for (epoch, record) in stored.undecided.drain(..) {
             self.forwarding.track_record(context, epoch, record);
         }
-        self.open_records = Some(OpenRecords::new(stored, load_time));
+        self.open_records = Some(OpenRecords::new(stored));
     }
 
     fn handle_verified(&mut self, context: &mut Context, chain: &Chain, request: VerifiedRequest) {
@@ -390,7 +390,7 @@ impl Role for Validator {
         self.update_neighbors(context, chain);
         self.intake.handle_timeout(context, chain);
         if let Some(open_records) = &mut self.open_records {
-            open_records.expire_epochs(context);
+            open_records.expire_epochs(context, chain);
             self.forwarding.handle_timeout(context, chain, &open_records.epochs);
             self.has_unforwarded_shares = self.forwarding.is_pending_after_departure(context, chain);
             if !self.has_unforwarded_shares {
@@ -399,9 +399,12 @@ impl Role for Validator {
             self.repair.is_needed |= self.recovery.incarnations.has_lost_disk;
             self.repair.handle_timeout(context, chain, |epoch| open_records.has_closed(epoch));
             self.recovery.send_requests(context, chain, &self.neighbors);
-            if self.recovery.take_finished_upgrade(context) {
-                context.spawn(Lane::Records, |services| {
-                    Completion::Maintained(Incarnations::remove_earlier_segment(&services.storage))
+            if let Some(last_epoch) = self.recovery.take_finished_upgrade(context) {
+                context.spawn(Lane::Records, move |services| {
+                    let result = close_epochs_before(&services.storage, last_epoch.next());
+                    Completion::Maintained(
+                        result.and_then(|()| Incarnations::remove_earlier_segment(&services.storage)),
+                    )
                 });
             }
         } else if context.is_clock_checked
@@ -409,9 +412,7 @@ impl Role for Validator {
             && !std::mem::replace(&mut self.is_loading, true)
         {
             let now = context.now;
-            context.spawn(Lane::Records, move |services| {
-                Completion::Loaded(now, StoredState::load(&services.storage, now))
-            });
+            context.spawn(Lane::Records, move |services| Completion::Loaded(StoredState::load(&services.storage, now)));
         }
     }
 

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, RelayId, Timestamp, wire};
-use selkie_storage::{Storage, StorageError};
+use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::early_vote::EarlyVote;
 use super::epoch_records::EpochRecords;
@@ -27,9 +27,21 @@ use crate::common::pacer::VOTE_SLOT;
 /// Records stay in memory this long after their epoch closes, for requests that were queued at the last instant.
 const CLOSED_EPOCH_GRACE: Duration = Duration::from_secs(5);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// An empty segment whose number is the first epoch that the validator may still serve.
+const FLOOR_KIND: &str = "validator-floor-v1";
+
+/// Durably closes the epochs before `first_epoch`. This precedes the deletion of anything that a vote or grant in them
+/// depends on, because a restart with slow clocks can reopen an epoch that is not yet frozen.
+pub fn close_epochs_before(storage: &Storage, first_epoch: Epoch) -> Result<(), StorageError> {
+    let get_segment = |number| SegmentId { kind: FLOOR_KIND, number };
+    storage.replace(get_segment(first_epoch.0), [[]])?;
+    let mut earlier_numbers = storage.list(FLOOR_KIND)?.into_iter().filter(|&number| number < first_epoch.0);
+    earlier_numbers.try_for_each(|number| storage.remove(get_segment(number)))
+}
 
 /// What a starting validator reads from its disk.
 pub struct StoredState {
+    first_epoch: Epoch,
     epochs: BTreeMap<Epoch, EpochRecords>,
     reservations: Reservations,
     /// The last records before the stop, which may not have been forwarded.
@@ -42,11 +54,12 @@ pub struct StoredState {
 
 impl StoredState {
     pub fn load(storage: &Storage, now: Timestamp) -> Result<Self, StorageError> {
+        let first_epoch = get_first_kept_epoch(now).max(Epoch(storage.list(FLOOR_KIND)?.pop().unwrap_or_default()));
         let stored_epochs = RecordLog::ALL.list_epochs(storage)?;
         let (mut epochs, mut undecided, mut backlog_ids) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (age, &epoch) in stored_epochs.iter().rev().enumerate() {
             // At most two epochs were open at the stop.
-            let (was_open, is_kept) = (age < 2, epoch >= get_first_kept_epoch(now));
+            let (was_open, is_kept) = (age < 2, epoch >= first_epoch);
             if !was_open && !is_kept {
                 break;
             }
@@ -69,8 +82,9 @@ impl StoredState {
         for log in [RecordLog::UNCERTIFIED, RecordLog::KEPT, RecordLog::REREAD] {
             backlog_ids.extend(log.list_epochs(storage)?.into_iter().map(|epoch| (epoch, log)));
         }
-        let reservations = Reservations::load(storage, get_first_kept_epoch(now))?;
+        let reservations = Reservations::load(storage, first_epoch)?;
         Ok(Self {
+            first_epoch,
             epochs,
             reservations,
             undecided,
@@ -125,13 +139,11 @@ pub struct OpenRecords {
 }
 
 impl OpenRecords {
-    /// `load_time` is the time that [`StoredState::load`] was given.
-    pub fn new(stored: StoredState, load_time: Timestamp) -> Self {
-        let first_epoch = get_first_kept_epoch(load_time);
+    pub fn new(stored: StoredState) -> Self {
         Self {
             epochs: stored.epochs,
             reservations: stored.reservations,
-            first_epoch,
+            first_epoch: stored.first_epoch,
             waiters: Waiters::default(),
             group_commit: GroupCommit::new(VOTE_SLOT, WRITE_RETRY_INTERVAL),
         }
@@ -153,13 +165,14 @@ impl OpenRecords {
     }
 
     /// Drops closed epochs from memory, and expired ones from the disk.
-    pub fn expire_epochs(&mut self, context: &mut Context) {
+    pub fn expire_epochs(&mut self, context: &mut Context, chain: &Chain) {
         let first_epoch = get_first_kept_epoch(context.now);
         if first_epoch > self.first_epoch {
             self.first_epoch = first_epoch;
             self.epochs = self.epochs.split_off(&first_epoch);
             self.reservations.remove_before(first_epoch);
-            let first_stored = (first_epoch.start_time() - context.network.parameters().evidence_retention()).epoch();
+            let retention = context.network.parameters().evidence_retention();
+            let first_stored = chain.get_first_retained_epoch(first_epoch.start_time(), retention);
             context.spawn(Lane::Records, move |services| {
                 let result = Reservations::remove_segments_before(&services.storage, first_epoch);
                 Completion::Maintained(RecordLog::ALL.remove_before(&services.storage, first_stored).and(result))

@@ -119,11 +119,12 @@ impl Recovery {
         self.incarnations.follows_earlier_release && self.was_open_at_start(epoch)
     }
 
-    /// Returns `true` once, when the epochs that an earlier release can have served are closed.
-    pub fn take_finished_upgrade(&mut self, context: &Context) -> bool {
-        self.incarnations.is_stored
+    /// Returns the last epoch that an earlier release can have served, once, when that is closed.
+    pub fn take_finished_upgrade(&mut self, context: &Context) -> Option<Epoch> {
+        let is_finished = self.incarnations.is_stored
             && !self.was_open_at_start(*(context.now - CLOCK_MARGIN).open_epochs().start())
-            && std::mem::take(&mut self.incarnations.follows_earlier_release)
+            && std::mem::take(&mut self.incarnations.follows_earlier_release);
+        self.last_merge_epoch.filter(|_| is_finished)
     }
 
     /// Asks every reachable neighbor whose records or acknowledgement is still needed.

@@ -15,6 +15,7 @@ use selkie_protocol::{
 use selkie_storage::{SegmentId, Storage, StorageError};
 use smallvec::SmallVec;
 
+use super::open_records::close_epochs_before;
 use super::{Validator, log_failure, reject_not_ready};
 use crate::chain::Chain;
 use crate::common::context::Context;
@@ -111,8 +112,11 @@ impl Reservations {
     }
 
     pub fn remove_segments_before(storage: &Storage, first_epoch: Epoch) -> Result<(), StorageError> {
-        let mut numbers = storage.list(SEGMENT_KIND)?.into_iter().filter(|&number| number < first_epoch.0);
-        numbers.try_for_each(|number| storage.remove(SegmentId { kind: SEGMENT_KIND, number }))
+        let mut numbers = storage.list(SEGMENT_KIND)?;
+        numbers.retain(|&number| number < first_epoch.0);
+        // `first_epoch` itself can come from a clock that is days ahead.
+        numbers.last().map_or(Ok(()), |&number| close_epochs_before(storage, Epoch(number).next()))?;
+        numbers.into_iter().try_for_each(|number| storage.remove(SegmentId { kind: SEGMENT_KIND, number }))
     }
 
     fn insert(&mut self, coordinator: RelayId, reservation: Reservation) -> Result<(), Rejection> {

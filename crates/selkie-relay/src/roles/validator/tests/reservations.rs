@@ -361,3 +361,39 @@ fn coordinator_that_has_seen_a_key_cannot_block_it() {
     let Ok(reply::Body::Reserved(reserved)) = reply else { panic!("the round has failed") };
     assert!(reserved.has_quorum(&build_reservation(&roster, &message), &roster, &SignatureChecker::default()));
 }
+
+/// Restarts all relays with wall clocks that are `skew` ahead of the simulated time.
+fn restart_with_skew(cluster: &mut Cluster, skew: Duration) {
+    let relay_ids = cluster.list_relays();
+    relay_ids.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    cluster.clock_skews.extend(relay_ids.iter().map(|&relay_id| (relay_id, skew)));
+    relay_ids.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+    cluster.run_for(Duration::from_secs(3));
+}
+
+/// The first use of the id is a reservation, or a share that a phone of 0.3.0 has revealed without one.
+#[test]
+fn epoch_that_slow_clocks_reopen_gets_no_second_grant() {
+    let outcomes = [false, true].map(|is_upgrade| {
+        let (mut cluster, skew) = (Cluster::start(), Duration::from_secs(30));
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        if is_upgrade {
+            assert_eq!(publish(&mut cluster, &first, 0), Ok(()));
+            for relay_id in cluster.list_relays() {
+                cluster.kill_relay(relay_id);
+                cluster.disks[&relay_id].rename("incarnations-v2-0.seg", "incarnations-v1-0.seg").unwrap();
+            }
+            cluster.list_relays().into_iter().for_each(|relay_id| cluster.start_relay(relay_id));
+        } else {
+            assert_eq!(reserve_all(&mut cluster, &[(&first, 0)]), [Ok(0)]);
+        }
+        restart_with_skew(&mut cluster, skew);
+        // `EPOCH` is closed, and not yet frozen.
+        cluster.run_until(EPOCH.end_time() + Duration::from_secs(25) - skew);
+        restart_with_skew(&mut cluster, Duration::ZERO);
+        assert!(cluster.get_relay(cluster.list_relays()[0]).get_time().open_epochs().contains(&EPOCH));
+        let next = make_message(&cluster, EPOCH.next(), 0, b"c");
+        reserve_all(&mut cluster, &[(&second, 7), (&next, 0)])
+    });
+    assert_eq!(outcomes, [[Err(RejectionCode::NoQuorum), Ok(0)]; 2]);
+}

@@ -179,3 +179,19 @@ fn share_after_the_stored_progress_is_owed_to_the_whole_cell() {
     cluster.run_for(Duration::from_secs(30));
     assert_eq!(cluster.get_repair_backlog(leaver), 0);
 }
+
+#[test]
+fn shares_do_not_expire_after_the_end_of_the_lease() {
+    let edit_file = |file: &mut selkie_protocol::NetworkFile| file.parameters.evidence_retention_s = 120;
+    let plan = crate::test_cluster::ClusterPlan { lease_end_epoch: EPOCH.next(), edit_file, ..Default::default() };
+    let mut cluster = Cluster::start_with(plan);
+    let message = make_message(&cluster, EPOCH, 0, b"hello");
+    let validators = list_validators(&cluster, &message);
+    // The share has no certificate, and stays in the backlog for the absent validator.
+    cluster.kill_relay(validators[7]);
+    cluster.filter = Box::new(|_, _, body| !super::is_vote(body));
+    assert!(publish(&mut cluster, &message, 0).is_err());
+    cluster.run_for(Duration::from_mins(15));
+    let storage = cluster.open_storage(validators[0]);
+    assert_eq!([RecordLog::ALL, RecordLog::UNCERTIFIED].map(|log| log.list_epochs(&storage).unwrap()), [[EPOCH]; 2]);
+}
