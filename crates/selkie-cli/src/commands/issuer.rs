@@ -5,15 +5,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use selkie_client::Environment;
 use selkie_protocol::{Network, read_text_file};
 use selkie_registry::issuer::{
     InvitationKey, Issuer, IssuerOptions, LedgerStorage, Policy, Topology, Url, repair_ledger,
 };
+use selkie_rln::UpperTree;
 use selkie_storage::{Storage, StorageError};
 use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
 use tokio::net::TcpListener;
 
+use crate::commands::roster::RegistryClient;
 use crate::output::Output;
 use crate::shutdown::watch_signals;
 
@@ -58,10 +61,13 @@ pub struct RunArguments {
     /// Holds the ledger of used codes and paid refunds
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Holds a second copy of the ledger, best on another disk. If both are lost, each code and refund works again
+    /// Holds a second copy of the ledger, best on another disk. If both are lost, the issuer refuses to start
     /// [default: KEY.ledger, or DATA/mirror if that cannot be created]
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
+    /// Serve with an empty ledger although the network has members or does not answer. Each used code and paid refund works again
+    #[arg(long)]
+    allow_empty_ledger: bool,
     /// The socket to bind. It serves plain HTTP, so put a TLS proxy in front of it
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
@@ -111,13 +117,37 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
         None => Topology::Single,
     };
     let former_keys = arguments.former_key.iter().map(|path| read_issuer_key(path)).collect::<Result<_>>()?;
-    let issuer = Issuer::open_with(network, key, storage, policy, IssuerOptions { former_keys, topology })?;
+    let issuer = Issuer::open_with(network.clone(), key, storage, policy, IssuerOptions { former_keys, topology })?;
     let listener = TcpListener::bind(arguments.listen)
         .await
         .with_context(|| format!("cannot bind --listen {}", arguments.listen))?;
     let (shutdown, address) = (watch_signals()?, listener.local_addr()?);
     output.print_result(format_args!("The issuer listens on http://{address}"), json!({ "address": address }))?;
+    let mut shutdown = std::pin::pin!(shutdown);
+    if issuer.relies_on_empty_ledger() && !arguments.allow_empty_ledger {
+        tokio::select! {
+            result = check_no_members(network) => result?,
+            () = &mut shutdown => return Ok(()),
+        }
+    }
     Ok(issuer.serve(listener, shutdown).await?)
+}
+
+/// Only the network can tell a first start from the loss of both copies of the ledger.
+async fn check_no_members(network: Arc<Network>) -> Result<()> {
+    tracing::info!(
+        "the ledger is empty, so the issuer waits for a checkpoint without members, or --allow-empty-ledger"
+    );
+    let client = RegistryClient::new(Environment::new(network));
+    let root = client.query_network(async |session| Ok(session.get_view().checkpoint.root)).await;
+    ensure!(
+        root.context("cannot check that the ledger is rightly empty; --allow-empty-ledger skips that")?
+            == UpperTree::new().get_root(),
+        "both copies of the ledger are empty, but the network has members, so used codes and paid refunds could work \
+         again. Check --data and --mirror. If both are lost, void the codes with `selkie keys rotate-issuer --revoke`. \
+         Then, or if no member has needed a credential, pass --allow-empty-ledger"
+    );
+    Ok(())
 }
 
 /// The key is often on a read-only mount. A copy in `data_directory` still covers the loss or truncation of one file.

@@ -251,6 +251,19 @@ async fn invitation_code_registers_one_member() {
         )
         .await;
     issuer.stop(Signal::TERM).await;
+
+    // One disk has held both copies of the ledger.
+    for directory in ["ledger", "net/issuer.pem.ledger"] {
+        std::fs::remove_dir_all(workspace.join(directory)).unwrap();
+    }
+    let command =
+        "--json issuer run --network net/network.toml --key net/issuer.pem --data ledger --listen 127.0.0.1:0";
+    workspace.expect_failure(command, 1, "both copies of the ledger are empty, but the network has members").await;
+    let mut issuer = workspace.spawn(&format!("{command} --allow-empty-ledger"));
+    network.file.issuer.url = format!("http://{}", issuer.read_json().await["address"].as_str().unwrap());
+    std::fs::write(workspace.join("net/invited.toml"), network.to_toml()).unwrap();
+    workspace.run(&format!("--home carol register --network net/invited.toml --credential {code}")).await;
+    issuer.stop(Signal::TERM).await;
     devnet.stop(Signal::TERM).await;
 }
 

@@ -38,7 +38,8 @@ impl Client {
     /// The keys, the credential and the voucher are stored as they come, so repeating the call after any failure or crash
     /// continues the same registration, and spends no second credential. A registered home checks its state instead.
     /// The credential is stored only once the issuer was reachable. If the operator has revoked the key of an unspent
-    /// voucher, the call needs a new credential.
+    /// voucher, the call needs a new credential. With a credential, a refunded home runs [`Self::claim_refund`], and spends
+    /// the credential only if the refund is void.
     ///
     /// Like the other calls about the membership, it also works while the client is suspended, and retries for about 30 s.
     pub async fn register(&self, credential: Option<&str>) -> Result<()> {
@@ -54,12 +55,15 @@ impl Client {
             // A restore of the registry may have dropped the member.
             membership = self.refresh_membership().await?;
         }
+        if membership == Membership::Refunded && credential.is_some() {
+            return self.register_successor(credential).await;
+        }
         if matches!(membership, Membership::Unregistered | Membership::Unlisted) {
             let Member { identity, .. } = self.read_store(Store::load_member)?.ok_or(Error::Membership(membership))?;
-            let signature = self.obtain_voucher(&identity, credential, None).await?;
+            let signature = self.obtain_voucher(&identity, &identity, credential, None).await?;
             membership = match self.spend_voucher(&identity, identity.clone(), signature.clone()).await {
                 Err(error) if is_voucher_void(&error) => {
-                    let signature = self.obtain_voucher(&identity, credential, Some(&signature)).await?;
+                    let signature = self.obtain_voucher(&identity, &identity, credential, Some(&signature)).await?;
                     self.spend_voucher(&identity, identity.clone(), signature).await?
                 }
                 result => result?,
@@ -113,34 +117,47 @@ impl Client {
     /// Each device of the member gets the same new identity from this call. If another device has already withdrawn that
     /// identity too, this one follows it, and the error names its state.
     pub async fn claim_refund(&self) -> Result<()> {
+        self.register_successor(None).await
+    }
+
+    /// Registers the successor of a refunded identity with its refund, or with `credential` if that is void.
+    async fn register_successor(&self, credential: Option<&str>) -> Result<()> {
         loop {
             let Member { identity, .. } = self.read_store(Store::load_registered_member)?;
             let successor = identity.derive_successor();
-            let membership = match self.obtain_refund(&identity, &successor).await {
+            let (signature, refusal) = match self.obtain_refund(&identity, &successor).await {
                 // Another device can have registered the successor under a key that the issuer no longer has.
-                Err(Error::Issuer(cause)) if cause.is_already_used() => {
-                    let result = self.spend_voucher(&identity, successor, Vec::new()).await;
-                    result.map_err(|error| if is_voucher_void(&error) { Error::Issuer(cause) } else { error })?
-                }
-                result => self.spend_voucher(&identity, successor, result?).await?,
+                Err(Error::Issuer(cause)) if cause.is_already_used() => (Vec::new(), Some(Error::Issuer(cause))),
+                result => (result?, None),
             };
-            match membership {
-                Membership::Refunded => {}
-                membership => return check_active(membership),
+            let membership = match self.spend_voucher(&identity, successor.clone(), signature.clone()).await {
+                Err(error) if is_voucher_void(&error) && credential.is_some() => {
+                    let signature = self.obtain_voucher(&identity, &successor, credential, Some(&signature)).await?;
+                    self.spend_voucher(&identity, successor, signature).await?
+                }
+                Err(error) if is_voucher_void(&error) => return Err(refusal.unwrap_or(error)),
+                result => result?,
+            };
+            if membership != Membership::Refunded {
+                return check_active(membership);
             }
         }
     }
 
-    /// Returns the signature of the voucher of `identity`, and stores it before anything else can fail. A stored
-    /// `void_signature` stays until then, because only relays have said that it is void.
+    /// Returns the signature of the voucher of `subject`, which is `identity` or its successor, and stores it before anything
+    /// else can fail. A stored `void_signature` stays until then, because only relays have said that it is void.
     async fn obtain_voucher(
         &self,
         identity: &Identity,
+        subject: &Identity,
         credential: Option<&str>,
         void_signature: Option<&[u8]>,
     ) -> Result<Vec<u8>> {
+        let is_successor = subject.secret != identity.secret;
+        let load_signature = if is_successor { Store::load_refund_voucher } else { Store::load_voucher };
+        let save_signature = if is_successor { Store::save_refund_voucher } else { Store::save_voucher };
         let load_voucher = |store: &Store| {
-            Ok(store.load_voucher(identity)?.filter(|signature| Some(&signature[..]) != void_signature))
+            Ok(load_signature(store, identity)?.filter(|signature| Some(&signature[..]) != void_signature))
         };
         // A refusal shows that a credential is unspent only if no other call is sending it.
         let claim = self.shared.claims.wait_for_claim(ClaimKey::VOUCHER_REQUEST);
@@ -164,8 +181,8 @@ impl Client {
                     };
                     last_credential.lock().await.clone_from(&reserved);
                     let Voucher { signature, .. } =
-                        connection.request_voucher(&identity.owner_key, reserved.as_deref()).await?;
-                    self.update_store(|store| store.save_voucher(identity, &signature)).map(|()| signature)
+                        connection.request_voucher(&subject.owner_key, reserved.as_deref()).await?;
+                    self.update_store(|store| save_signature(store, identity, &signature)).map(|()| signature)
                 })
                 .await;
             let Err(error) = result else { return result };

@@ -60,3 +60,26 @@ async fn code_whose_voucher_was_lost_buys_it_again_under_the_former_key() {
     home.register(Some(&code)).await.unwrap();
     assert!(network.create_home().register(Some(&code)).await.unwrap_err().to_string().contains("already used"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn home_with_an_unregistered_refund_spends_a_new_code_only_after_a_revocation() {
+    for (revokes, is_answer_lost) in [(false, true), (true, false), (true, true)] {
+        let network = Network::start(0).await;
+        let home = network.register_home().await;
+        let second = network.import_home(&home.export_identity().unwrap());
+        withdraw_and_unbond(&home).await;
+        // The issuer pays the refund, and the home stops before it registers the successor.
+        home.execute_sql("CREATE TRIGGER stop BEFORE UPDATE OF refund_voucher_signature ON member BEGIN SELECT RAISE(FAIL, 'stop'); END");
+        home.claim_refund().await.unwrap_err();
+        home.execute_sql("DROP TRIGGER stop");
+        if !is_answer_lost {
+            // Any signature of the revoked key is void.
+            home.execute_sql("UPDATE member SET refund_voucher_signature = voucher_signature");
+        }
+        let code = network.rotate_issuer_key(revokes);
+        home.register(Some(&code)).await.unwrap();
+        second.claim_refund().await.unwrap();
+        assert!(home.get_sending_leaf().is_some() && home.get_sending_leaf() == second.get_sending_leaf());
+        assert_eq!(network.create_home().register(Some(&code)).await.is_ok(), !revokes);
+    }
+}

@@ -1,6 +1,6 @@
 //! The issuer's durable record of which credentials and refunds it has redeemed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 
 use parking_lot::Mutex;
@@ -14,6 +14,8 @@ use crate::codec;
 const SEGMENT: SegmentId = SegmentId { kind: "issuer", number: 0 };
 /// Its one record is a [`Pairing`].
 const PAIRING_SEGMENT: SegmentId = SegmentId { kind: "issuer-pairing-v1", number: 0 };
+/// Exists from a takeover until the next merge, or until the partner takes over too.
+const TAKEOVER_SEGMENT: SegmentId = SegmentId { kind: "issuer-takeover-v1", number: 0 };
 
 /// A truncated hash, from which neither a credential nor an owner key can be recovered.
 type Digest = [u8; 16];
@@ -22,6 +24,8 @@ type Digest = [u8; 16];
 pub const PAGE_COUNT: u8 = 16;
 /// Stands for the message of a claim that two ledgers have bound to different ones, so that neither is signed any more.
 const NO_MESSAGE: Digest = [0; 16];
+/// Stands for the message in a stored record that cancels the earlier ones of its claim, for which nothing was signed.
+const RELEASED: Digest = [0xff; 16];
 
 /// A spent claim.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -46,12 +50,24 @@ pub fn compute_fingerprint(records: &[Record]) -> u128 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pairing {
     Single,
-    /// The ledger has never had the partner's records.
+    /// The ledger can lack records of the partner.
     Joining,
     Paired,
 }
 
 type Claims = HashMap<Digest, Digest>;
+
+struct LedgerState {
+    claims: Claims,
+    /// The claims that only this ledger is known to have. Nothing is signed for them yet, so they can be released.
+    provisional_claims: HashSet<Digest>,
+}
+
+impl LedgerState {
+    fn get_final_message(&self, claim: &Digest) -> Option<&Digest> {
+        self.claims.get(claim).filter(|_| !self.provisional_claims.contains(claim))
+    }
+}
 
 /// The two copies of the ledger. Each restores what a loss, a rollback or a truncation has taken from the other.
 pub struct LedgerStorage {
@@ -65,7 +81,7 @@ pub struct LedgerStorage {
 pub struct ClaimLedger {
     storage: LedgerStorage,
     /// Held across the write, so that two requests cannot both spend a claim.
-    claims: Mutex<Claims>,
+    state: Mutex<LedgerState>,
 }
 
 impl ClaimLedger {
@@ -86,50 +102,117 @@ impl ClaimLedger {
                 write_claims(copy, &claims).map_err(|cause| OpenError::from_storage(name, cause))?;
             }
         }
-        Ok(Self { claims: Mutex::new(claims), storage })
+        Ok(Self { state: Mutex::new(LedgerState { claims, provisional_claims: HashSet::new() }), storage })
+    }
+
+    /// Returns whether no claim is spent. Blocks.
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().claims.is_empty()
     }
 
     /// Returns whether `claim` is spent. Blocks.
     pub fn is_spent(&self, claim: &Hash) -> bool {
-        self.claims.lock().contains_key(&take_prefix(claim))
+        self.state.lock().get_final_message(&take_prefix(claim)).is_some()
     }
 
     /// Returns whether the ledger has `record`. Blocks.
     pub fn has_record(&self, record: &Record) -> bool {
-        self.claims.lock().get(&record.claim) == Some(&record.blinded_message)
+        self.state.lock().get_final_message(&record.claim) == Some(&record.blinded_message)
     }
 
-    /// Durably adds `record`. Returns false if its claim is spent on another message. Blocks.
-    pub fn spend_claim(&self, record: Record) -> io::Result<bool> {
-        let mut claims = self.claims.lock();
-        if let Some(blinded_message) = claims.get(&record.claim) {
-            return Ok(*blinded_message == record.blinded_message);
+    /// Durably adds `record`. Returns false if its claim is spent on another message, and `None` while the claim is
+    /// provisional for another. Blocks.
+    pub fn spend_claim(&self, record: Record) -> io::Result<Option<bool>> {
+        let mut state = self.state.lock();
+        let is_spent = self.add_record(&mut state, record)?;
+        if is_spent == Some(true) {
+            state.provisional_claims.remove(&record.claim);
+        }
+        Ok(is_spent)
+    }
+
+    /// Like [`Self::spend_claim`], but a new record is provisional until that or [`Self::release_claim`] follows. Blocks.
+    pub fn propose_claim(&self, record: Record) -> io::Result<Option<bool>> {
+        self.add_record(&mut self.state.lock(), record)
+    }
+
+    fn add_record(&self, state: &mut LedgerState, record: Record) -> io::Result<Option<bool>> {
+        if let Some(blinded_message) = state.claims.get(&record.claim) {
+            let is_same = *blinded_message == record.blinded_message;
+            return Ok((is_same || !state.provisional_claims.contains(&record.claim)).then_some(is_same));
         }
         for copy in self.list_copies() {
-            copy.append(SEGMENT, [codec::encode(&record)]).map_err(io::Error::other)?;
+            copy.append(SEGMENT, [codec::encode(&record)])
+                .map_err(io::Error::other)
+                .inspect_err(|_| self.append_release(record.claim))?;
         }
-        claims.insert(record.claim, record.blinded_message);
-        Ok(true)
+        state.claims.insert(record.claim, record.blinded_message);
+        state.provisional_claims.insert(record.claim);
+        Ok(Some(true))
     }
 
-    /// Returns the records of one of [`PAGE_COUNT`] pages. Blocks.
+    /// Removes `record` if it is provisional. Blocks.
+    pub fn release_claim(&self, record: Record) {
+        let mut state = self.state.lock();
+        if state.claims.get(&record.claim) == Some(&record.blinded_message)
+            && state.provisional_claims.remove(&record.claim)
+        {
+            state.claims.remove(&record.claim);
+            self.append_release(record.claim);
+        }
+    }
+
+    /// After a failure, the next start can find `claim` spent on its message, as after a lost response.
+    fn append_release(&self, claim: Digest) {
+        for copy in self.list_copies() {
+            _ = copy.append(SEGMENT, [codec::encode(&Record { claim, blinded_message: RELEASED })]);
+        }
+    }
+
+    /// Returns the records of one of [`PAGE_COUNT`] pages. They become final, because a merge relies on them. Blocks.
     pub fn list_page(&self, page_index: u8) -> Vec<Record> {
-        list_records(&self.claims.lock()).filter(|record| record.claim[0] % PAGE_COUNT == page_index).collect()
+        let (mut state, is_in_page) = (self.state.lock(), |claim: &Digest| claim[0] % PAGE_COUNT == page_index);
+        state.provisional_claims.retain(|claim| !is_in_page(claim));
+        list_records(&state.claims).filter(|record| is_in_page(&record.claim)).collect()
     }
 
-    /// Durably adds the `records` of the partner's ledger. Blocks.
+    /// Durably adds the `records` of the partner's ledger. After a failure, the next merge finds them missing. Blocks.
     pub fn merge_records(&self, records: &[Record]) -> io::Result<()> {
         if records.is_empty() {
             return Ok(());
         }
-        let mut claims = self.claims.lock();
+        let mut state = self.state.lock();
+        let mut claims = state.claims.clone();
         for record in records {
             let message = claims.entry(record.claim).or_insert(record.blinded_message);
             if *message != record.blinded_message {
                 *message = NO_MESSAGE;
             }
+            state.provisional_claims.remove(&record.claim);
         }
-        self.list_copies().into_iter().try_for_each(|copy| write_claims(copy, &claims)).map_err(io::Error::other)
+        self.list_copies().into_iter().try_for_each(|copy| write_claims(copy, &claims)).map_err(io::Error::other)?;
+        state.claims = claims;
+        Ok(())
+    }
+
+    /// Returns whether both copies record a takeover that no merge has followed. Blocks.
+    pub fn has_taken_over(&self) -> bool {
+        self.list_copies().into_iter().all(|copy| copy.get_length(TAKEOVER_SEGMENT) > 0)
+    }
+
+    /// Blocks.
+    pub fn record_takeover(&self) -> io::Result<()> {
+        let write_copy = |copy: &Storage| copy.replace(TAKEOVER_SEGMENT, [[]]).map(drop);
+        self.list_copies().into_iter().try_for_each(write_copy).map_err(io::Error::other)?;
+        self.write_pairing(Pairing::Single)
+    }
+
+    /// Records what an answer of the partner has shown, which outdates an own takeover. Blocks.
+    pub fn record_contact(&self, pairing: Pairing) -> io::Result<()> {
+        if self.read_pairing()? != pairing || pairing == Pairing::Paired {
+            self.write_pairing(pairing)?;
+        }
+        self.list_copies().into_iter().try_for_each(|copy| copy.remove(TAKEOVER_SEGMENT)).map_err(io::Error::other)
     }
 
     /// Returns the higher pairing of the two copies. Blocks.
@@ -181,7 +264,10 @@ fn read_claims(storage: &Storage, name: &'static str) -> Result<Claims, OpenErro
     let claims = records
         .iter()
         .map(|(_, record)| codec::decode(record).map(|record: Record| (record.claim, record.blinded_message)));
-    claims.collect::<io::Result<_>>().map_err(|cause| OpenError::ClaimLedger { name, cause })
+    let mut claims = claims.collect::<io::Result<Claims>>().map_err(|cause| OpenError::ClaimLedger { name, cause })?;
+    // The other copy can have a later record of a released claim.
+    claims.retain(|_, blinded_message| *blinded_message != RELEASED);
+    Ok(claims)
 }
 
 /// Drops the damaged records of the copy in `storage`. Their claims can be spent once more unless the other copy has

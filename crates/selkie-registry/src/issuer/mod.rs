@@ -7,7 +7,7 @@ mod partner;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use selkie_protocol::{Hash, Network, StatusStatement, hash_bytes, hash_parts};
+use selkie_protocol::{Hash, Network, StatusStatement, hash_bytes, hash_parts, take_prefix};
 use selkie_storage::StorageError;
 use selkie_voucher::api::{
     ErrorResponse, HOOK_FAILURE_REASON, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH,
@@ -36,7 +36,7 @@ pub use invitation::InvitationKey;
 use keys::SigningKeys;
 use ledger::{ClaimLedger, Pairing, Record};
 pub use ledger::{LedgerStorage, repair_ledger};
-use partner::{PARTNER_PATH, Partner, SpendError};
+use partner::{GuardedMessages, PARTNER_PATH, Partner, SpendError};
 pub use reqwest::Url;
 
 use crate::{run_blocking, serve_http};
@@ -102,8 +102,9 @@ pub enum OpenError {
     MissingPartner,
     /// It could honor a credential that the partner has spent.
     #[error(
-        "--take-over needs a ledger that has been merged with the partner's, and this one never was. If no partner has \
-         ever issued, pair this issuer once with one that has an empty ledger"
+        "--take-over needs a ledger that has been merged with the partner's, and the partner has served alone since, or \
+         this one never was. If the partner's ledger is lost or has no claim, pair this issuer once with one that has an \
+         empty ledger"
     )]
     UnmergedLedger,
     /// Without its ledger, it could honor a credential twice.
@@ -138,12 +139,12 @@ pub struct Issuer {
     ledger: Arc<ClaimLedger>,
     partner: Option<Partner>,
     request_permits: Semaphore,
-    /// The hashes of the blinded messages that have a [`MessageGuard`].
-    guarded_messages: Mutex<HashSet<Hash>>,
+    /// Those that have a [`MessageGuard`].
+    guarded_messages: GuardedMessages,
 }
 
 /// Excludes other requests for one blinded message until it is dropped.
-struct MessageGuard(Arc<Issuer>, Hash);
+struct MessageGuard(Arc<Issuer>, u128);
 
 impl Drop for MessageGuard {
     fn drop(&mut self) {
@@ -206,6 +207,11 @@ impl Issuer {
         Ok(Self { network, keys, check, ledger, partner, request_permits, guarded_messages: Mutex::default() })
     }
 
+    /// Returns whether this issuer checks credentials against a ledger without any claim, which no partner completes.
+    pub fn relies_on_empty_ledger(&self) -> bool {
+        !matches!(self.check, Check::Open) && self.partner.is_none() && self.ledger.is_empty()
+    }
+
     /// Serves HTTP on `listener` until `shutdown` completes.
     pub async fn serve(self, listener: TcpListener, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         let issuer = Arc::new(self);
@@ -230,14 +236,22 @@ impl Issuer {
 
     /// Lets one request for `blinded_message` use the hook at a time. A phone takes a refusal as proof that its credential is
     /// unspent and sends another, which is wrong while the hook can still accept an earlier request.
-    fn guard_message(self: &Arc<Self>, blinded_message: &[u8]) -> Result<Option<MessageGuard>, Failure> {
+    async fn guard_message(self: &Arc<Self>, blinded_message: &[u8]) -> Result<Option<MessageGuard>, Failure> {
         let Check::Hook { .. } = self.check else { return Ok(None) };
-        let hash = hash_bytes(blinded_message);
+        let hash = u128::from_le_bytes(take_prefix(&hash_bytes(blinded_message)));
+        let reject_duplicate =
+            || Failure::new(StatusCode::TOO_MANY_REQUESTS, "another request for this blinded_message is in progress");
         if !self.guarded_messages.lock().insert(hash) {
-            let error = "another request for this blinded_message is in progress";
-            return Err(Failure::new(StatusCode::TOO_MANY_REQUESTS, error));
+            return Err(reject_duplicate());
         }
-        Ok(Some(MessageGuard(self.clone(), hash)))
+        let guard = MessageGuard(self.clone(), hash);
+        // Each issuer takes its own guard first, so at least one of two concurrent requests finds the other's.
+        if let Some(partner) = &self.partner
+            && partner.has_guard(hash).await?
+        {
+            return Err(reject_duplicate());
+        }
+        Ok(Some(guard))
     }
 
     /// Returns the claims that pay for a voucher, which are none if vouchers are free.
@@ -300,19 +314,14 @@ impl Issuer {
 
     async fn spend_claim(&self, record: Record) -> Result<(), Failure> {
         let ledger = self.ledger.clone();
-        let result = match &self.partner {
-            Some(partner) => partner.spend_claim(record).await,
-            None => run_blocking(move || ledger.spend_claim(record)).await.map_err(SpendError::Ledger),
+        let is_spent = match &self.partner {
+            Some(partner) => partner.spend_claim(record).await?,
+            None => run_blocking(move || ledger.spend_claim(record)).await.map_err(SpendError::Ledger)? == Some(true),
         };
-        match result {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(Failure::new(StatusCode::CONFLICT, "the credential or refund is already used")),
-            Err(error) => {
-                if let SpendError::Ledger(error) = &error {
-                    tracing::error!(%error, "cannot write the issuer's ledger");
-                }
-                Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))
-            }
+        if is_spent {
+            Ok(())
+        } else {
+            Err(Failure::new(StatusCode::CONFLICT, "the credential or refund is already used"))
         }
     }
 
@@ -338,15 +347,21 @@ async fn issue_voucher(
     }
     // The hook is not asked about a request that the phone has to repeat under another key.
     issuer.keys.find_key(request.key_id.as_deref()).ok_or_else(|| issuer.refuse_key())?;
-    let guard = issuer.guard_message(&request.blinded_message)?;
+    let guard = issuer.guard_message(&request.blinded_message).await?;
     let claims = issuer.check_credential(request.credential.as_deref()).await?;
     let signing = issuer.clone().sign_message(claims, request.key_id, request.blinded_message);
-    let task = tokio::spawn(async move {
-        // The write continues if the connection ends.
+    run_detached(async move {
         let _guard = guard;
         signing.await
-    });
-    task.await.map_err(|error| Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))?
+    })
+    .await
+}
+
+/// Completes `signing` even if the connection ends, so that no claim stays provisional.
+async fn run_detached(
+    signing: impl Future<Output = Result<Json<IssueResponse>, Failure>> + Send + 'static,
+) -> Result<Json<IssueResponse>, Failure> {
+    tokio::spawn(signing).await.map_err(|error| Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))?
 }
 
 async fn issue_refund(
@@ -356,7 +371,7 @@ async fn issue_refund(
     let (Json(request), _permit) = (request?, issuer.admit_request()?);
     let verifier = issuer.clone();
     let (claim, request) = run_blocking(move || (verifier.verify_refund(&request), request)).await;
-    issuer.clone().sign_message(vec![claim?], request.key_id, request.blinded_message).await
+    run_detached(issuer.clone().sign_message(vec![claim?], request.key_id, request.blinded_message)).await
 }
 
 async fn get_health(State(issuer): State<Arc<Issuer>>) -> (StatusCode, &'static str) {
@@ -369,7 +384,7 @@ async fn get_health(State(issuer): State<Arc<Issuer>>) -> (StatusCode, &'static 
 async fn answer_partner(State(issuer): State<Arc<Issuer>>, body: Bytes) -> Result<Vec<u8>, Failure> {
     let partner =
         issuer.partner.as_ref().ok_or_else(|| Failure::new(StatusCode::GONE, "this issuer has no partner"))?;
-    partner.answer_request(&body).await.map_err(|error| match error.kind() {
+    partner.answer_request(&body, &issuer.guarded_messages).await.map_err(|error| match error.kind() {
         io::ErrorKind::PermissionDenied => Failure::forbid(error),
         _ => Failure::new(StatusCode::SERVICE_UNAVAILABLE, error),
     })
@@ -380,8 +395,8 @@ fn update_pairing(ledger: &ClaimLedger, topology: &Topology) -> Result<(), OpenE
     let to_error = |cause| OpenError::ClaimLedger { name: "--data or --mirror", cause };
     match (topology, ledger.read_pairing().map_err(to_error)?) {
         (Topology::Partner(_), Pairing::Single) => ledger.write_pairing(Pairing::Joining).map_err(to_error),
-        (Topology::TakeOver, Pairing::Joining) => Err(OpenError::UnmergedLedger),
-        (Topology::TakeOver, Pairing::Paired) => ledger.write_pairing(Pairing::Single).map_err(to_error),
+        (Topology::TakeOver, Pairing::Joining) if !ledger.has_taken_over() => Err(OpenError::UnmergedLedger),
+        (Topology::TakeOver, Pairing::Joining | Pairing::Paired) => ledger.record_takeover().map_err(to_error),
         (Topology::Single, Pairing::Joining | Pairing::Paired) => Err(OpenError::MissingPartner),
         _ => Ok(()),
     }
@@ -440,6 +455,15 @@ impl Failure {
 
     fn forbid(reason: impl ToString) -> Self {
         Self::new(StatusCode::FORBIDDEN, reason)
+    }
+}
+
+impl From<SpendError> for Failure {
+    fn from(error: SpendError) -> Self {
+        if let SpendError::Ledger(error) = &error {
+            tracing::error!(%error, "cannot write the issuer's ledger");
+        }
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
     }
 }
 

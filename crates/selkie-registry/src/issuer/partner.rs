@@ -3,6 +3,7 @@
 //! Neither signs before both ledgers have the claim. So either ledger is enough for a takeover, and an issuer that has
 //! taken over stops the other by no longer answering it. After each start, both merge the other's ledger first.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -26,6 +27,12 @@ pub const PARTNER_PATH: &str = "/v1/partner";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// [`Action::GetPage`] with this index asks whether the message whose hash is `fingerprint` has a guard. A partner of
+/// release 0.4.0 answers with an empty page, whereas it fails on a new action.
+const GUARD_PAGE_INDEX: u8 = u8::MAX;
+
+/// The truncated hashes of the blinded messages for which a request can be using the hook.
+pub type GuardedMessages = Mutex<HashSet<u128>>;
 
 #[derive(Serialize, Deserialize)]
 struct Request {
@@ -50,7 +57,8 @@ enum Action {
 struct Response {
     run_id: u128,
     records: Vec<Record>,
-    /// The result of [`Action::Spend`], or `None` until the ledger has been merged with that of the sender's run.
+    /// The result of [`Action::Spend`], which is `None` until the ledger has been merged with that of the sender's run, and
+    /// while the claim is provisional for another message. For [`GUARD_PAGE_INDEX`], whether the message has a guard.
     is_spent: Option<bool>,
 }
 
@@ -61,6 +69,8 @@ pub enum SpendError {
     Ledger(#[from] io::Error),
     #[error("no voucher is issued until the issuer's partner answers")]
     Partner,
+    #[error("another request for this credential or refund is in progress")]
+    Contended,
 }
 
 /// The other issuer.
@@ -115,7 +125,14 @@ impl Partner {
     }
 
     async fn merge_ledger(&self) -> io::Result<()> {
-        let run_id = self.send_request(Action::GetRunId, REQUEST_TIMEOUT).await?.run_id;
+        let response = self.send_request(Action::GetRunId, REQUEST_TIMEOUT).await;
+        if response.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Unsupported) {
+            // The other issuer spends claims alone.
+            *self.merged_run_id.lock() = None;
+            let ledger = self.ledger.clone();
+            run_blocking(move || ledger.record_contact(Pairing::Joining)).await?;
+        }
+        let run_id = response?.run_id;
         if Some(run_id) == *self.merged_run_id.lock() {
             return Ok(());
         }
@@ -130,46 +147,66 @@ impl Partner {
             records.extend(response.records);
         }
         let ledger = self.ledger.clone();
-        run_blocking(move || ledger.merge_records(&records).and_then(|()| ledger.write_pairing(Pairing::Paired)))
+        run_blocking(move || ledger.merge_records(&records).and_then(|()| ledger.record_contact(Pairing::Paired)))
             .await?;
         *self.merged_run_id.lock() = Some(run_id);
         tracing::info!("this issuer has its partner's ledger, and can take over");
         Ok(())
     }
 
-    /// Adds `record` to both ledgers. Returns false if one has spent its claim on another message.
-    pub async fn spend_claim(&self, record: Record) -> Result<bool, SpendError> {
-        let run_id = self.merged_run_id.lock().ok_or(SpendError::Partner)?;
-        let spend_remotely = async {
-            let response = self.send_request(Action::Spend(record), REQUEST_TIMEOUT).await;
-            let response = response.inspect_err(|error| tracing::warn!(%error, "--partner has not recorded a claim"));
-            let response = response.ok().filter(|response| response.run_id == run_id);
-            response.and_then(|response| response.is_spent).ok_or(SpendError::Partner)
-        };
-        // Both start with the same ledger, so that one of two concurrent requests for a claim wins.
-        if self.own_run_id < run_id {
-            return Ok(self.spend_locally(record).await? && spend_remotely.await?);
-        }
-        Ok(spend_remotely.await? && self.spend_locally(record).await?)
+    /// Returns whether a request for the message with `message_hash` can be using the hook at the partner.
+    pub async fn has_guard(&self, message_hash: u128) -> Result<bool, SpendError> {
+        let action = Action::GetPage { page_index: GUARD_PAGE_INDEX, fingerprint: message_hash };
+        Ok(self.ask_merged_run(action).await?.is_spent == Some(true))
     }
 
-    async fn spend_locally(&self, record: Record) -> io::Result<bool> {
+    /// Adds `record` to both ledgers, or to neither unless a response is lost. Returns false if one has spent its claim on
+    /// another message. The caller must not cancel it.
+    pub async fn spend_claim(&self, record: Record) -> Result<bool, SpendError> {
+        // A paused partner would record the claim after the request's timeout.
+        self.ask_merged_run(Action::GetRunId).await?;
+        let ledger = self.ledger.clone();
+        if !run_blocking(move || ledger.propose_claim(record)).await?.ok_or(SpendError::Contended)? {
+            return Ok(false);
+        }
+        let response = self.ask_merged_run(Action::Spend(record)).await;
+        let result = response.and_then(|response| response.is_spent.ok_or(SpendError::Partner));
+        if let Ok(true) = result {
+            return self.spend_locally(record).await?.ok_or(SpendError::Contended);
+        }
+        let ledger = self.ledger.clone();
+        run_blocking(move || ledger.release_claim(record)).await;
+        result
+    }
+
+    /// Fails unless the run whose records the ledger has answers `action`.
+    async fn ask_merged_run(&self, action: Action) -> Result<Response, SpendError> {
+        let run_id = self.merged_run_id.lock().ok_or(SpendError::Partner)?;
+        let response = self.send_request(action, REQUEST_TIMEOUT).await;
+        let response = response.inspect_err(|error| tracing::warn!(%error, "--partner has not recorded a claim"));
+        response.ok().filter(|response| response.run_id == run_id).ok_or(SpendError::Partner)
+    }
+
+    async fn spend_locally(&self, record: Record) -> io::Result<Option<bool>> {
         let ledger = self.ledger.clone();
         run_blocking(move || ledger.spend_claim(record)).await
     }
 
     /// Returns the body of the response to the partner's request `body`.
-    pub async fn answer_request(&self, body: &[u8]) -> io::Result<Vec<u8>> {
+    pub async fn answer_request(&self, body: &[u8], guarded_messages: &GuardedMessages) -> io::Result<Vec<u8>> {
         let Request { run_id, action, .. } = self.open_message(&[], body)?;
         let mut response = Response { run_id: self.own_run_id, ..Response::default() };
         let (ledger, is_merged) = (self.ledger.clone(), *self.merged_run_id.lock() == Some(run_id));
         match action {
+            Action::GetPage { page_index: GUARD_PAGE_INDEX, fingerprint } => {
+                response.is_spent = Some(guarded_messages.lock().contains(&fingerprint))
+            }
             Action::GetPage { page_index, fingerprint } => {
                 let list_records =
                     move || Some(ledger.list_page(page_index)).filter(|page| compute_fingerprint(page) != fingerprint);
                 response.records = run_blocking(list_records).await.unwrap_or_default();
             }
-            Action::Spend(record) if is_merged => response.is_spent = Some(self.spend_locally(record).await?),
+            Action::Spend(record) if is_merged => response.is_spent = self.spend_locally(record).await?,
             Action::GetRunId | Action::Spend(_) => {}
         }
         Ok(self.seal_message(body, &response))
@@ -208,12 +245,18 @@ impl Partner {
     }
 }
 
+/// The kind is [`io::ErrorKind::Unsupported`] if the other issuer serves alone.
 fn describe_http_error(error: reqwest::Error) -> io::Error {
     let error = error.without_url();
     let root_cause = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source()).last();
-    io::Error::other(match error.status() {
-        Some(StatusCode::GONE) => "the other issuer runs without --partner, so never take over on this one".into(),
-        Some(StatusCode::FORBIDDEN) => "status 403: the partner has another --key, or its proxy refuses".into(),
-        _ => root_cause.unwrap_or(&error).to_string(),
-    })
+    match error.status() {
+        Some(StatusCode::GONE) => io::Error::new(
+            io::ErrorKind::Unsupported,
+            "the other issuer runs without --partner, so this one cannot take over",
+        ),
+        Some(StatusCode::FORBIDDEN) => {
+            io::Error::other("status 403: the partner has another --key, or its proxy refuses")
+        }
+        _ => io::Error::other(root_cause.unwrap_or(&error).to_string()),
+    }
 }

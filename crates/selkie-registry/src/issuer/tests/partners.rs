@@ -15,27 +15,33 @@ struct Host {
     /// Keeps the port while no issuer runs.
     listener: std::net::TcpListener,
     task: Option<JoinHandle<std::io::Result<()>>>,
+    policy: Policy,
 }
 
 impl Host {
     fn new() -> Self {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
-        Self { address: listener.local_addr().unwrap(), disks: Default::default(), listener, task: None }
+        let (address, policy) = (listener.local_addr().unwrap(), Policy::Invitations);
+        Self { address, disks: Default::default(), listener, task: None, policy }
     }
 
     fn to_partner(&self) -> Topology {
         Topology::Partner(format!("http://{}", self.address).parse().unwrap())
     }
 
-    async fn restart(&mut self, topology: Topology) -> Result<(), OpenError> {
+    async fn stop(&mut self) {
         if let Some(task) = self.task.take() {
             task.abort();
             _ = task.await;
         }
+    }
+
+    async fn restart(&mut self, topology: Topology) -> Result<(), OpenError> {
+        self.stop().await;
         let (storage, options) = (open_copies(self.disks.each_ref()), IssuerOptions { topology, ..Default::default() });
         let issuer =
-            Issuer::open_with(make_network(5).network, ISSUER_KEY.clone(), storage, Policy::Invitations, options)?;
+            Issuer::open_with(make_network(5).network, ISSUER_KEY.clone(), storage, self.policy.clone(), options)?;
         let listener = TcpListener::from_std(self.listener.try_clone().unwrap()).unwrap();
         self.task = Some(tokio::spawn(issuer.serve(listener, std::future::pending())));
         Ok(())
@@ -53,6 +59,16 @@ impl Host {
     async fn fetch_health(&self) -> u16 {
         let client = selkie_voucher::configure_http_client().build().unwrap();
         client.get(format!("http://{}/health", self.address)).send().await.unwrap().status().as_u16()
+    }
+
+    async fn wait_for_health(&self, expected_status: u16) {
+        for _ in 0..600 {
+            if self.fetch_health().await == expected_status {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        panic!("/health does not answer with status {expected_status}")
     }
 
     /// Repeats the request while the issuer is unavailable, as a phone does.
@@ -132,4 +148,127 @@ async fn issuer_that_is_its_own_partner_issues_nothing() {
     let request =
         selkie_voucher::configure_http_client().build().unwrap().post(format!("http://{}/v1/partner", host.address));
     assert_eq!(request.body(vec![0; 80]).send().await.unwrap().status(), 403);
+}
+
+/// Returns a partner that answers every request with status 404.
+async fn start_unreachable_partner() -> Topology {
+    let (listener, url) = bind_loopback().await;
+    tokio::spawn(axum::serve(listener, Router::new()).into_future());
+    Topology::Partner(url.parse().unwrap())
+}
+
+#[tokio::test]
+async fn request_that_one_full_disk_refuses_leaves_the_code_unspent() {
+    let mut hosts = [Host::new(), Host::new()];
+    let [first, second] = &mut hosts;
+    pair_hosts(first, second).await;
+    let mut codes = Vec::new();
+    for disk in hosts.iter().flat_map(|host| &host.disks) {
+        disk.set_fault(Some(DiskFault::Full));
+        for host in &hosts {
+            codes.push(generate_code());
+            assert_eq!(host.request_voucher(1, codes.last().unwrap()).await, 503);
+        }
+        disk.set_fault(None);
+    }
+    let [first, second] = &mut hosts;
+    pair_hosts(first, second).await;
+    for code in &codes {
+        assert_eq!((first.request_voucher(2, code).await, second.request_voucher(1, code).await), (200, 409));
+    }
+}
+
+#[tokio::test]
+async fn request_that_is_refused_without_the_partner_leaves_the_code_unspent() {
+    // The run ids are random, and the outcome must not depend on their order.
+    for _ in 0..8 {
+        let (mut first, mut second, code) = (Host::new(), Host::new(), generate_code());
+        pair_hosts(&mut first, &mut second).await;
+        second.restart(Topology::TakeOver).await.unwrap();
+        assert_eq!(first.request_voucher(1, &code).await, 503);
+        pair_hosts(&mut first, &mut second).await;
+        assert_eq!(first.request_voucher(2, &code).await, 200);
+    }
+}
+
+#[tokio::test]
+async fn merge_that_a_full_disk_has_failed_is_written_before_a_takeover() {
+    let (mut first, mut second, code) = (Host::new(), Host::new(), generate_code());
+    first.restart(Topology::Single).await.unwrap();
+    assert_eq!(first.request_voucher(1, &code).await, 200);
+    second.restart(first.to_partner()).await.unwrap();
+    second.disks.iter().for_each(|disk| disk.set_fault(Some(DiskFault::Full)));
+    first.restart(second.to_partner()).await.unwrap();
+    // Several merges fail meanwhile.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    second.disks.iter().for_each(|disk| disk.set_fault(None));
+    second.wait_for_health(200).await;
+    second.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(second.request_voucher(2, &code).await, 409);
+}
+
+#[tokio::test]
+async fn issuer_that_has_taken_over_may_do_so_again_before_a_merge() {
+    let (mut first, mut second, code) = (Host::new(), Host::new(), generate_code());
+    pair_hosts(&mut first, &mut second).await;
+    first.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(first.request_voucher(1, &code).await, 200);
+    first.restart(start_unreachable_partner().await).await.unwrap();
+    first.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(first.request_voucher(2, &code).await, 409);
+}
+
+#[tokio::test]
+async fn issuer_that_has_seen_a_takeover_may_take_over_only_after_a_merge() {
+    let (mut first, mut second, code) = (Host::new(), Host::new(), generate_code());
+    pair_hosts(&mut first, &mut second).await;
+    second.wait_for_health(200).await;
+    first.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(first.request_voucher(1, &code).await, 200);
+    second.wait_for_health(503).await;
+    assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::UnmergedLedger)));
+    pair_hosts(&mut first, &mut second).await;
+    second.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(second.request_voucher(2, &code).await, 409);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an issuer that has missed a takeover takes over")]
+async fn known_issue_issuer_that_was_down_during_a_takeover_honors_spent_codes() {
+    let (mut first, mut second, code) = (Host::new(), Host::new(), generate_code());
+    pair_hosts(&mut first, &mut second).await;
+    second.stop().await;
+    first.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(first.request_voucher(1, &code).await, 200);
+    first.stop().await;
+    if second.restart(Topology::TakeOver).await.is_ok() {
+        let status = second.request_voucher(2, &code).await;
+        assert_eq!(status, 409, "known issue: an issuer that has missed a takeover takes over");
+    }
+}
+
+#[tokio::test]
+async fn credential_is_not_reported_as_unspent_while_the_partner_asks_the_hook() {
+    let (sender, mut hook_requests) = tokio::sync::mpsc::unbounded_channel();
+    let forward_request = move || {
+        let (reply, status) = tokio::sync::oneshot::channel::<StatusCode>();
+        let is_forwarded = sender.send(reply).is_ok();
+        async move { if is_forwarded { status.await.unwrap() } else { StatusCode::CONFLICT } }
+    };
+    let (listener, url) = bind_loopback().await;
+    tokio::spawn(axum::serve(listener, Router::new().route("/", axum::routing::post(forward_request))).into_future());
+    let [mut first, mut second] =
+        [(); 2].map(|()| Host { policy: Policy::Hook { url: url.parse().unwrap() }, ..Host::new() });
+    first.restart(second.to_partner()).await.unwrap();
+    second.restart(first.to_partner()).await.unwrap();
+    tokio::join!(first.wait_for_health(200), second.wait_for_health(200));
+    let repeat_request = async {
+        let reply = hook_requests.recv().await.unwrap();
+        // The hook refuses every later request at once.
+        hook_requests.close();
+        assert_eq!((second.request_voucher(1, "paid").await, second.request_voucher(2, "other").await), (429, 403));
+        reply.send(StatusCode::OK).unwrap();
+    };
+    assert_eq!(tokio::join!(first.request_voucher(1, "paid"), repeat_request).0, 200);
+    assert_eq!(second.request_voucher(1, "paid").await, 200);
 }
