@@ -144,6 +144,12 @@ pub enum Error {
     /// No message in the outbox has this id.
     #[error("no sent message has this id")]
     UnknownMessage,
+    /// A writer has reused the id of another message of the chat.
+    #[error("{count} messages of this chat have this id: select one by its sort key")]
+    AmbiguousMessageId { count: usize },
+    /// A text is not the `Display` form of a [`SortKey`](crate::SortKey).
+    #[error("a sort key has 32 hexadecimal digits")]
+    InvalidSortKey,
     /// A file or its preview is too large, or its media type is malformed.
     #[error("invalid attachment: {0}")]
     InvalidAttachment(String),

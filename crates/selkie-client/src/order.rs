@@ -4,9 +4,12 @@
 //! close of the message's epoch, so no message can claim a later time than relays accept it.
 
 use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, Timestamp, take_prefix};
+
+use crate::Error;
 
 pub(crate) const STAMP_BYTES: usize = 6;
 const POSITION_BITS: u32 = 14;
@@ -40,6 +43,16 @@ impl SortKey {
 impl fmt::Display for SortKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}{:016x}", self.time.0, self.tiebreak)
+    }
+}
+
+impl FromStr for SortKey {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let is_valid = text.len() == 32 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+        let value = u128::from_str_radix(text, 16).ok().filter(|_| is_valid).ok_or(Error::InvalidSortKey)?;
+        Ok(Self { time: Timestamp((value >> 64) as u64), tiebreak: value as u64 })
     }
 }
 

@@ -29,7 +29,7 @@ pub enum Priority {
 pub struct SendOptions {
     /// See [`Priority`].
     pub priority: Priority,
-    /// The library stops sending this long after the call, by the phone's clock.
+    /// The library stops sending this long after the call, unless the network has accepted the message by then.
     pub lifetime: Option<Duration>,
     /// Stops the chat's queued texts with the same key, or for a silent item its items, unless they are being sent already.
     pub replacement_key: Option<Vec<u8>>,
@@ -43,7 +43,9 @@ impl SendOptions {
             return Err(Error::TooLong { name: "replacement_key", limit: MAX_REPLACEMENT_KEY_BYTES });
         }
         let to_time_ms = |lifetime: Duration| i64::try_from(u128::from(now.0) + lifetime.as_millis()).ok();
-        Ok(Terms { priority: self.priority, expiry_time_ms: self.lifetime.and_then(to_time_ms), replacement_key })
+        let expiry_time_ms = self.lifetime.and_then(to_time_ms);
+        let call_time_ms = expiry_time_ms.map(|_| now.0);
+        Ok(Terms { priority: self.priority, expiry_time_ms, call_time_ms, replacement_key })
     }
 }
 
@@ -51,8 +53,10 @@ impl SendOptions {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Terms<'a> {
     pub priority: Priority,
-    /// By the phone's clock, so that no correction of the network time changes a lifetime.
+    /// By the phone's clock, because the stored offset to the network time can be outdated at the call.
     pub expiry_time_ms: Option<i64>,
+    /// The start of the lifetime, by the same clock.
+    pub call_time_ms: Option<u64>,
     pub replacement_key: Option<&'a [u8]>,
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use data_encoding::BASE64;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
-use selkie_client::{Attachment, Client, Error, MessageUid, OutgoingFile, Upload, UploadState};
+use selkie_client::{Attachment, Client, Error, MessageUid, OutgoingFile, SortKey, Upload, UploadState};
 use serde_json::{Value, json};
 
 use super::contact::find_chat;
@@ -24,6 +24,9 @@ pub struct DownloadArguments {
     name: String,
     /// The id that `listen` or `chat` shows with the file, or its start [default: the chat's newest file]
     id: Option<String>,
+    /// Selects one of several files with this id, by the `sort_key` that `history --json` prints
+    #[arg(long, value_name = "KEY", requires = "id")]
+    sort_key: Option<SortKey>,
     /// Where to save the file. It replaces nothing there
     #[arg(long, value_name = "DIR", default_value = ".")]
     download_dir: PathBuf,
@@ -37,10 +40,11 @@ pub async fn download_file(arguments: DownloadArguments, home: &Home, output: Ou
     find_chat(&client, &arguments.name).await?;
     let download = async {
         let id_prefix = arguments.id.as_deref().unwrap_or_default().trim().to_lowercase();
-        let mut found = find_attachment(&client, &arguments.name, &id_prefix)?.filter(|_| !id_prefix.is_empty());
+        let find_file = || find_attachment(&client, &arguments.name, &id_prefix, arguments.sort_key);
+        let mut found = find_file()?.filter(|_| !id_prefix.is_empty());
         if found.is_none() {
             client.wait_until_caught_up().await?;
-            found = find_attachment(&client, &arguments.name, &id_prefix)?;
+            found = find_file()?;
         }
         let Some((id, attachment)) = found else {
             let condition = arguments.id.as_ref().map(|id| format!(" with the id {id:?}")).unwrap_or_default();
@@ -61,17 +65,30 @@ pub async fn download_file(arguments: DownloadArguments, home: &Home, output: Ou
     Ok(output.print_result(escape_controls(&path.to_string_lossy()), json)?)
 }
 
-/// Returns the newest file of the chat `name` whose message's id starts with `id_prefix`.
-fn find_attachment(client: &Client, name: &str, id_prefix: &str) -> Result<Option<(MessageUid, Attachment)>> {
-    let mut entries = client.list_history(name, HISTORY_PAGE_LENGTH)?;
-    while let Some(first) = entries.first() {
-        let mut matching = entries.iter().rev().filter(|entry| entry.id.to_string().starts_with(id_prefix));
-        if let Some(found) = matching.find_map(|entry| Some((entry.id, Attachment::from_payload(&entry.payload)?))) {
-            return Ok(Some(found));
-        }
+/// Returns the file of the chat `name` whose message's id starts with `id_prefix`, or without a prefix the newest. It fails if
+/// several match, because any writer can reuse an id.
+fn find_attachment(
+    client: &Client,
+    name: &str,
+    id_prefix: &str,
+    sort_key: Option<SortKey>,
+) -> Result<Option<(MessageUid, Attachment)>> {
+    let (mut entries, mut files) = (client.list_history(name, HISTORY_PAGE_LENGTH)?, Vec::new());
+    while let Some(first) = entries.first().filter(|_| files.is_empty() || !id_prefix.is_empty()) {
+        let matching = entries.iter().rev().filter(|entry| {
+            entry.id.to_string().starts_with(id_prefix)
+                && sort_key.is_none_or(|sort_key| sort_key.tiebreak == entry.sort_key.tiebreak)
+        });
+        files.extend(matching.filter_map(|entry| Some((entry.id, Attachment::from_payload(&entry.payload)?))));
         entries = client.list_history_before(name, first.cursor, HISTORY_PAGE_LENGTH)?;
     }
-    Ok(None)
+    if files.len() > 1 && !id_prefix.is_empty() {
+        bail!(
+            "{name:?} has {} files whose id starts with {id_prefix:?}: give the whole id, and `--sort-key` if a writer has reused it",
+            files.len()
+        );
+    }
+    Ok(files.into_iter().next())
 }
 
 /// Queues the file at `path`, with the media type that its extension suggests.

@@ -1,7 +1,7 @@
 //! `selkie history` and `delete`, which do not use the network.
 
 use anyhow::{Result, ensure};
-use selkie_client::{HistoryEntry, MessageUid, SendState};
+use selkie_client::{HistoryEntry, MessageUid, SendState, SortKey};
 use serde_json::json;
 
 use super::listen::describe_payload;
@@ -47,9 +47,21 @@ pub struct DeleteArguments {
     /// The message's id, as `send` and `history` print it
     #[arg(value_parser = parse_id)]
     id: MessageUid,
+    /// Selects one of several messages with this id, by the `sort_key` that `history --json` prints
+    #[arg(long, value_name = "KEY")]
+    sort_key: Option<SortKey>,
 }
 
-pub fn delete_message(DeleteArguments { name, id }: DeleteArguments, home: &Home, output: Output) -> Result<()> {
-    ensure!(home.open_suspended_client(false)?.delete_message(&name, id)?, "{name:?} has no message with the id {id}");
+pub fn delete_message(
+    DeleteArguments { name, id, sort_key }: DeleteArguments,
+    home: &Home,
+    output: Output,
+) -> Result<()> {
+    let client = home.open_suspended_client(false)?;
+    let (was_found, condition) = match sort_key {
+        Some(sort_key) => (client.delete_message_at(&name, id, sort_key)?, format!(" and the sort key {sort_key}")),
+        None => (client.delete_message(&name, id)?, String::new()),
+    };
+    ensure!(was_found, "{name:?} has no message with the id {id}{condition}");
     Ok(output.print_result("deleted", json!({ "id": id.to_string() }))?)
 }

@@ -42,7 +42,11 @@ impl<'a> ListenQueue<'a> {
             let may_claim = self.may_claim();
             tokio::select! {
                 biased;
-                Some(result) = self.downloads.join_next() => return self.end_download(result.expect("a download does not panic")),
+                Some(result) = self.downloads.join_next() => {
+                    if let Some(printable) = self.end_download(result.expect("a download does not panic"))? {
+                        return Ok(printable);
+                    }
+                }
                 claimed = self.client.claim_message(Some(self.name)), if may_claim => {
                     if let Some(printable) = self.accept_claim(claimed?)? {
                         return Ok(printable);
@@ -54,8 +58,10 @@ impl<'a> ListenQueue<'a> {
 
     /// Returns the next message if that needs no waiting.
     pub fn poll_message(&mut self) -> Result<Option<Printable>> {
-        if let Some(result) = self.downloads.try_join_next() {
-            return self.end_download(result.expect("a download does not panic")).map(Some);
+        while let Some(result) = self.downloads.try_join_next() {
+            if let Some(printable) = self.end_download(result.expect("a download does not panic"))? {
+                return Ok(Some(printable));
+            }
         }
         while self.may_claim()
             && let Some(claimed) = self.client.claim_message(Some(self.name)).now_or_never()
@@ -84,12 +90,17 @@ impl<'a> ListenQueue<'a> {
     }
 
     /// Any failure but a loss leaves the message unread, so that a later run can fetch its file.
-    fn end_download(&mut self, (claimed, result): (ClaimedMessage, Result<PathBuf>)) -> Result<Printable> {
+    fn end_download(&mut self, (claimed, result): (ClaimedMessage, Result<PathBuf>)) -> Result<Option<Printable>> {
         let download = match result {
+            // Another process has deleted the download. If it has left the message, that is claimed again.
+            Err(Error::UnknownDownload) => {
+                self.remaining_count += 1;
+                return Ok(None);
+            }
             Err(error @ Error::AttachmentLost) => Err(error.to_string()),
             result => Ok(result?),
         };
         self.lost_count += u64::from(download.is_err());
-        Ok(Printable { claimed, download: Some(download) })
+        Ok(Some(Printable { claimed, download: Some(download) }))
     }
 }

@@ -164,3 +164,41 @@ async fn measure_file_transfers() {
     }
     devnet.stop(Signal::TERM).await;
 }
+
+#[tokio::test]
+async fn reused_id_selects_no_file_and_a_deleted_download_ends_no_listener() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let (devnet, names) = (workspace.start_devnet().await, ["alice", "bob"]);
+    workspace.register_members(&names).await;
+    workspace.share_channel(&names).await;
+    for name in ["genuine", "forged"] {
+        fs::write(workspace.join(name), name).unwrap();
+        workspace.run(&format!("--home alice send chat --file {name}")).await;
+    }
+    workspace.run("--home alice send chat later").await;
+    let bob = Client::open(&workspace.join("bob")).unwrap();
+    let entries = poll_until(async || {
+        bob.wait_until_caught_up().await.unwrap();
+        Some(bob.list_history("chat", 9).unwrap()).filter(|entries| entries.len() == 3)
+    })
+    .await;
+    drop(bob);
+    let (id, sort_keys) = (entries[0].id, [0, 1].map(|index| entries[index].sort_key));
+    let database = rusqlite::Connection::open(workspace.find_database("bob")).unwrap();
+    database.execute("UPDATE received SET uid = ? WHERE uid = ?", [id.0, entries[1].id.0]).unwrap();
+
+    workspace.expect_failure(&format!("--home bob download chat {id}"), 1, "has 2 files").await;
+    let path =
+        workspace.run(&format!("--home bob download chat {id} --sort-key {} --download-dir one", sort_keys[0])).await;
+    assert_eq!(fs::read(path).unwrap(), b"genuine");
+    workspace.expect_failure(&format!("--home bob delete chat {id}"), 1, "2 messages").await;
+    workspace.run(&format!("--home bob delete chat {id} --sort-key {}", sort_keys[1])).await;
+
+    // Without relays, the listener's download stays pending.
+    devnet.stop(Signal::TERM).await;
+    let mut listener = workspace.spawn("--home bob listen chat --count 1 --download-dir two");
+    let sql = "SELECT EXISTS (SELECT 1 FROM downloads WHERE state = 'pending')";
+    poll_until(async || database.query_row(sql, [], |row| row.get::<_, bool>(0)).unwrap().then_some(())).await;
+    workspace.run(&format!("--home bob delete chat {id}")).await;
+    assert_eq!(listener.read_line().await, "later");
+}

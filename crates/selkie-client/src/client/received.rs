@@ -8,7 +8,7 @@ use selkie_protocol::Epoch;
 use super::{Client, Role, State};
 use crate::home::claims::{Claim, ClaimKey, RELEASE_POLL_INTERVAL};
 use crate::store::Expiry;
-use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, MessageUid, Result};
+use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, MessageUid, Result, SortKey};
 
 /// An unread message that [`Client::claim_message`] and [`Client::receive`] skip, in all processes, while this value lives.
 pub struct ClaimedMessage {
@@ -128,8 +128,15 @@ impl Client {
 
     /// Erases the message `id` of `channel` from this home's files, and returns whether it was there. It is not delivered again.
     /// Other subscribers and devices keep it. A pending message is stopped, and so is a download of its file. A saved file stays.
+    ///
+    /// Any writer can reuse an id. If several messages have it, the call fails with [`Error::AmbiguousMessageId`](crate::Error::AmbiguousMessageId).
     pub fn delete_message(&self, channel: &str, id: MessageUid) -> Result<bool> {
         self.update_store(|store| store.delete_message(channel, id))
+    }
+
+    /// Like [`Self::delete_message`], for the one message that has both `id` and `sort_key`.
+    pub fn delete_message_at(&self, channel: &str, id: MessageUid, sort_key: SortKey) -> Result<bool> {
+        self.update_store(|store| store.delete_matching_message(channel, id, Some(sort_key)))
     }
 
     /// Returns the last `limit` sent and received messages of `channel`, oldest first.

@@ -34,8 +34,10 @@ impl Store {
             let due_time = if terms.priority == Priority::Low { time + EPOCH_DURATION } else { Timestamp(0) };
             let item = NewItem { kind: APPLICATION_KIND, content, due_time, replacement_key: None };
             let uid = self.enqueue_item(chat, item, nonce)?;
-            let sql = "UPDATE outbox_items SET priority = ?, expiry_time_ms = ?, replacement_key = ?, queue_time_ms = ? WHERE uid = ?";
-            self.execute(sql, (terms.priority as i8, terms.expiry_time_ms, terms.replacement_key, time.0, uid.0))?;
+            let sql = "UPDATE outbox_items SET priority = ?, expiry_time_ms = ?, call_time_ms = ?, replacement_key = ?,
+                       queue_time_ms = ? WHERE uid = ?";
+            let Terms { priority, expiry_time_ms, call_time_ms, replacement_key } = terms;
+            self.execute(sql, (priority as i8, expiry_time_ms, call_time_ms, replacement_key, time.0, uid.0))?;
             Ok(uid)
         })
     }

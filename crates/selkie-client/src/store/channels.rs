@@ -238,14 +238,7 @@ impl Store {
     }
 
     pub(super) fn delete_chat(&self, id: ChannelId, invite: &Invite) -> Result<()> {
-        self.delete_downloads_of("outbox WHERE channel_secret = ?", [invite.expose_secret()])?;
-        self.delete_downloads_of("received WHERE channel_id = ?", [id.0])?;
-        for table in ["outbox_items", "outbox", "uploads"] {
-            self.delete_in_batches(&format!("{table} WHERE channel_secret = ?"), [invite.expose_secret()])?;
-        }
-        for table in ["received", "received_items", "discarded_texts", "pruned_digests", "known_ids"] {
-            self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [id.0])?;
-        }
+        self.erase_chat(id, invite)?;
         self.execute("DELETE FROM channels WHERE id = ?", [id.0]).map(drop)
     }
 

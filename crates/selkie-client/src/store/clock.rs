@@ -19,6 +19,7 @@ impl Store {
             if step_ms > 0 {
                 self.advance_send_times(step_ms.unsigned_abs(), self.estimate_network_time(now)?)?;
             }
+            self.correct_lifetimes(step_ms, now)?;
             self.correct_first_epochs(offset)
         })
     }

@@ -14,8 +14,8 @@ impl Store {
         let rows = "received WHERE NOT is_read AND channel_id = ? AND epoch >= ? AND epoch < ?";
         let parameters = (channel_id.0, epochs.start, epochs.end);
         let sql = format!(
-            "INSERT OR REPLACE INTO discarded_texts (channel_id, digest, sequence, uid, epoch, is_notified)
-             SELECT channel_id, digest, sequence, uid, epoch, is_notified FROM {rows}"
+            "INSERT OR REPLACE INTO discarded_texts (channel_id, digest, sequence, uid, epoch, is_notified, payload_hash)
+             SELECT channel_id, digest, sequence, uid, epoch, is_notified, payload_hash FROM {rows}"
         );
         self.execute(&sql, parameters)?;
         self.delete_in_batches(rows, parameters)
@@ -23,13 +23,7 @@ impl Store {
 
     /// Marks the dropped text that meets `condition` as read, or its repeat if that has arrived. `key` has the parameters of
     /// `condition`. Returns whether the text was unread.
-    pub(super) fn mark_discarded_read(
-        &self,
-        condition: &str,
-        key: (i64, &[u8]),
-        payload: &[u8],
-        keeps_payload: bool,
-    ) -> Result<bool> {
+    pub(super) fn mark_discarded_read(&self, condition: &str, key: (i64, &[u8]), keeps_payload: bool) -> Result<bool> {
         let sql = format!("SELECT channel_id, digest FROM discarded_texts WHERE {condition} AND NOT is_read");
         let Some((channel_id, digest)) = self.query_optional(&sql, key, |row| <(i64, Vec<u8>)>::try_from(row))? else {
             return Ok(false);
@@ -37,7 +31,7 @@ impl Store {
         let (condition, key) = ("channel_id = ? AND digest = ?", (channel_id, &digest[..]));
         self.run_transaction(|| {
             if self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM received WHERE {condition})"), key)? {
-                return self.mark_row_read(condition, key, payload, keeps_payload);
+                return self.mark_row_read(condition, key, keeps_payload);
             }
             let sql = format!(
                 "UPDATE discarded_texts SET is_read = TRUE, keeps_payload = ? WHERE {condition} AND NOT is_read"
@@ -47,7 +41,7 @@ impl Store {
     }
 
     /// Gives the received text with `digest` the marks of a dropped copy, if there is one.
-    pub(super) fn inherit_marks(&self, channel_id: ChannelId, digest: &[u8], payload: &[u8]) -> Result<()> {
+    pub(super) fn inherit_marks(&self, channel_id: ChannelId, digest: &[u8]) -> Result<()> {
         let (condition, key) = ("channel_id = ? AND digest = ?", (channel_id.0, digest));
         let sql = format!("SELECT is_notified, is_read, keeps_payload FROM discarded_texts WHERE {condition}");
         let Some((is_notified, is_read, keeps_payload)) = self.query_optional(&sql, key, |row| row.try_into())? else {
@@ -57,7 +51,7 @@ impl Store {
             self.execute(&format!("UPDATE received SET is_notified = TRUE WHERE {condition}"), key)?;
         }
         if is_read {
-            self.mark_row_read(condition, key, payload, keeps_payload)?;
+            self.mark_row_read(condition, key, keeps_payload)?;
             self.execute(&format!("DELETE FROM discarded_texts WHERE {condition}"), key)?;
         }
         Ok(())

@@ -1,6 +1,5 @@
 //! Files that are being received.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -124,22 +123,23 @@ impl Store {
         self.execute("DELETE FROM downloads WHERE id = ?", [id.0]).map(drop)
     }
 
-    /// Forgets the downloads of the messages among `rows`, which names a table and a condition.
-    pub(super) fn delete_downloads_of(&self, rows: &str, parameters: impl Params) -> Result<()> {
-        let downloads: Vec<(i64, Hash)> =
-            self.query_rows("SELECT id, payload_hash FROM downloads", [], |row| row.try_into())?;
-        if downloads.is_empty() {
-            return Ok(());
+    /// Returns the hashes of the files among the messages `rows`, which names a table and a condition.
+    pub(super) fn list_payload_hashes(&self, rows: &str, parameters: impl Params) -> Result<Vec<Hash>> {
+        let sql = format!("SELECT payload_hash FROM {rows} AND payload_hash IS NOT NULL");
+        self.query_rows(&sql, parameters, |row| row.get(0))
+    }
+
+    /// Forgets the downloads of those files among `payload_hashes` that no message has any more. A forward has the same hash.
+    pub(super) fn delete_orphaned_downloads(&self, payload_hashes: &[Hash]) -> Result<()> {
+        let sql = "SELECT id FROM downloads WHERE payload_hash = ?1
+                   AND NOT EXISTS (SELECT 1 FROM received WHERE payload_hash = ?1)
+                   AND NOT EXISTS (SELECT 1 FROM outbox WHERE payload_hash = ?1)
+                   AND NOT EXISTS (SELECT 1 FROM discarded_texts WHERE payload_hash = ?1)";
+        for payload_hash in payload_hashes {
+            let ids = self.query_rows(sql, [payload_hash], |row| row.get(0).map(DownloadId))?;
+            ids.into_iter().try_for_each(|id| self.delete_download(id))?;
         }
-        let hash_payload = |row: &Row| {
-            let erased_hash: Option<Hash> = row.get(1)?;
-            Ok(erased_hash.unwrap_or(hash_bytes(row.get_ref(0)?.as_blob()?)))
-        };
-        let hash_column = if rows.starts_with("received") { "payload_hash" } else { "NULL" };
-        let sql = format!("SELECT payload, {hash_column} FROM {rows}");
-        let hashes = BTreeSet::from_iter(self.query_rows(&sql, parameters, hash_payload)?);
-        let mut matching = downloads.into_iter().filter(|(_, payload_hash)| hashes.contains(payload_hash));
-        matching.try_for_each(|(id, _)| self.delete_download(DownloadId(id)))
+        Ok(())
     }
 
     fn remove_partial_file(&self, id: DownloadId) -> Result<()> {

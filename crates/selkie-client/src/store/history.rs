@@ -59,7 +59,8 @@ impl Store {
         // Without this bound, the query would pass over every echo in a channel where only this phone writes.
         let start_time_ms = entries.last().filter(|_| entries.len() == limit).map_or(0, |entry| entry.cursor.time_ms);
         let source = "received WHERE channel_id = ?1
-                      AND NOT (is_own AND EXISTS (SELECT 1 FROM outbox WHERE outbox.uid = received.uid AND silent_length IS NULL))";
+                      AND NOT (is_own AND EXISTS (SELECT 1 FROM outbox WHERE outbox.uid = received.uid AND silent_length IS NULL
+                                                  AND +channel_secret = (SELECT secret FROM channels WHERE id = ?1)))";
         entries.extend(self.query_rows(
             &build_page_query("is_own, epoch, is_time_disputed", source),
             (channel.id.0, start_time_ms, end_time_ms, end_tiebreak, row_limit),

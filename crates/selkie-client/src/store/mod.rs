@@ -23,6 +23,7 @@ mod invite_dates;
 mod items;
 mod left_channels;
 mod member;
+mod message_keys;
 mod outbox;
 mod pruning;
 mod push;

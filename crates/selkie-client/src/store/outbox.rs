@@ -5,8 +5,10 @@ use rusqlite::types::{FromSql, FromSqlResult, ValueRef};
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
 use zeroize::Zeroizing;
 
-use super::received::compute_digest;
+use super::message_keys::compute_payload_hash;
+use super::received::{DIGEST_BYTES, compute_digest};
 use super::{Delivery, Store};
+use crate::content::APPLICATION_KIND;
 use crate::destination::Destination;
 use crate::identity::{derive_uid, derive_uid_key};
 use crate::rotation::Rotations;
@@ -93,7 +95,8 @@ impl Store {
         terms: Terms,
         time: Timestamp,
     ) -> Result<()> {
-        let (Terms { priority, expiry_time_ms, replacement_key }, secret) = (terms, invite.expose_secret());
+        let (Terms { priority, expiry_time_ms, call_time_ms, replacement_key }, secret) =
+            (terms, invite.expose_secret());
         self.run_transaction(|| {
             replacement_key.map(|key| self.replace_texts(invite, key, time.epoch())).transpose()?;
             let is_waiting = self.lacks_address(invite, text.is_none())?;
@@ -104,13 +107,14 @@ impl Store {
             }
             let previous_sequence = text.map_or(Ok(None), |_| self.find_predecessor(invite, priority, time))?;
             let (payload, (time, is_time_unknown)) = (text.unwrap_or_default(), self.choose_send_time(invite, time)?);
-            let tiebreak = SortKey::new(time, &compute_digest(&uid, payload)).tiebreak;
+            let digest = compute_digest(&uid, payload);
+            let (tiebreak, digest) = (SortKey::new(time, &digest).tiebreak, text.map(|_| &digest[..DIGEST_BYTES]));
             let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, tiebreak, is_time_unknown, is_waiting, payload, length,
-                           priority, expiry_time_ms, replacement_key, first_epoch)
-                       VALUES (?, ?, ?, ?, ?, ?, ?7, length(?7), ?, ?, ?, ?)";
+                           priority, expiry_time_ms, replacement_key, first_epoch, call_time_ms, digest, payload_hash)
+                       VALUES (?, ?, ?, ?, ?, ?, ?7, length(?7), ?, ?, ?, ?, ?, ?, ?)";
             let parameters = (
                 uid.0, secret, time.0, tiebreak, is_time_unknown, is_waiting, payload, priority as i8, expiry_time_ms, replacement_key,
-                invite.first_epoch().map(|epoch| epoch.0),
+                invite.first_epoch().map(|epoch| epoch.0), call_time_ms, digest, compute_payload_hash(payload),
             );
             self.execute(sql, parameters)?;
             previous_sequence.map(|sequence| self.extend_burst(sequence, uid)).transpose()?;
@@ -234,9 +238,11 @@ impl Store {
     }
 
     /// Without `keeps_payload`, it erases a channel's text. [`Self::erase_direct_texts`] erases one to a contact.
+    ///
+    /// A lifetime limits only the first acceptance, and no repeat.
     pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {
         let sql = "UPDATE outbox SET is_pending = FALSE, has_left = TRUE, stop_reason = NULL, epoch = ?1, awaits_erasure = NOT ?2 AND location IS NOT NULL,
-                   replacement_key = NULL,
+                   replacement_key = NULL, expiry_time_ms = NULL, deadline_ms = repeat_deadline_ms,
                    payload = iif(?2 OR location IS NOT NULL, payload, x'') WHERE uid = ?3";
         self.run_transaction(|| {
             self.copy_to_devices(uid, epoch)?;
@@ -273,6 +279,9 @@ impl Store {
             self.stop_uploads("TRUE", [], crate::StopReason::UploadFailed, &rejection.detail)?;
         }
         let item_count = if can_return { 0 } else { self.abandon_items("message_sequence IS NULL", [])? };
+        if !can_return {
+            self.detach_library_items("is_pending")?;
+        }
         Ok(upload_count
             + item_count
             + self.execute(sql, (self.may_have_copy(), can_return, rejection.code as i32, &rejection.detail))?)
@@ -289,15 +298,24 @@ impl Store {
 
     /// Leaves the held messages unconfirmed for good.
     pub(super) fn drop_held_messages(&self) -> Result<()> {
+        self.detach_library_items("is_held")?;
         self.execute("UPDATE outbox SET is_held = FALSE WHERE is_held", []).map(drop)
+    }
+
+    /// Makes the library's items wait for another message if theirs meets `condition`.
+    fn detach_library_items(&self, condition: &str) -> Result<()> {
+        let sql = format!(
+            "UPDATE outbox_items SET message_sequence = NULL
+             WHERE kind != ? AND message_sequence IN (SELECT sequence FROM outbox WHERE {condition})"
+        );
+        self.execute(&sql, [APPLICATION_KIND.0]).map(drop)
     }
 
     /// Whether this member has sent `delivery`, from any device, and also before a refund.
     pub(super) fn is_own_message(&self, Delivery { channel_id, uid, payload, epoch }: &Delivery) -> Result<bool> {
-        // A home without history keeps no payload.
-        let sql =
-            "SELECT EXISTS (SELECT 1 FROM outbox WHERE uid = ? AND silent_length IS NULL AND payload IN (?, x''))";
-        if self.query_value(sql, (uid.0, payload))? {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox JOIN channels ON secret = channel_secret
+                   WHERE uid = ? AND channels.id = ? AND digest = ?)";
+        if self.query_value(sql, (uid.0, channel_id.0, &compute_digest(uid, payload)[..DIGEST_BYTES]))? {
             return Ok(true);
         }
         let sql = "SELECT owner_seed, former_uid_keys, channels.secret, rotations FROM member, channels WHERE id = ?";

@@ -41,15 +41,16 @@ impl Store {
     pub(crate) fn prune(&self, signed_time: Timestamp, network_retention: Duration) -> Result<()> {
         let [text_cutoff_time, cutoff_time] = self.compute_cutoff_times(signed_time, network_retention)?;
         self.run_transaction(|| {
-            let sql = format!(
-                "INSERT OR IGNORE INTO pruned_digests (channel_id, digest) SELECT channel_id, digest FROM {PRUNABLE_RECEIVED}"
-            );
-            self.execute(&sql, [text_cutoff_time.0])?;
-            self.delete_in_batches(PRUNABLE_RECEIVED, [text_cutoff_time.0])?;
+            self.erase_received(PRUNABLE_RECEIVED, [text_cutoff_time.0], false)?;
+            let cutoff_times_ms = [text_cutoff_time.0, cutoff_time.0];
+            let sql = format!("SELECT sequence FROM {PRUNABLE_OUTBOX} AND silent_length IS NULL");
+            let sent = self.query_rows(&sql, cutoff_times_ms, |row| row.get(0))?;
+            sent.into_iter().try_for_each(|sequence| self.erase_sent(sequence, false))?;
             let sql = "DELETE FROM pruned_digests WHERE sequence <= (SELECT max(sequence) FROM pruned_digests) - ?";
             self.execute(sql, [MAX_PRUNED_DIGESTS])?;
-            self.delete_in_batches(PRUNABLE_OUTBOX, [text_cutoff_time.0, cutoff_time.0])?;
-            for table in ["held_messages WHERE request_id IS NULL AND", "copy_parts WHERE", "received_items WHERE", "discarded_texts WHERE"] {
+            self.delete_in_batches(PRUNABLE_OUTBOX, cutoff_times_ms)?;
+            self.delete_texts("discarded_texts WHERE epoch < ?", [cutoff_time.epoch().0])?;
+            for table in ["held_messages WHERE request_id IS NULL AND", "copy_parts WHERE", "received_items WHERE"] {
                 self.execute(&format!("DELETE FROM {table} epoch < ?"), [cutoff_time.epoch().0])?;
             }
             self.prune_transfers(cutoff_time)?;

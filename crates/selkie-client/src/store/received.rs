@@ -1,7 +1,8 @@
 //! Received messages. The unique key of this table makes delivery exactly-once.
 
-use selkie_protocol::{Epoch, Timestamp, hash_bytes, hash_parts};
+use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
+use super::message_keys::compute_payload_hash;
 use super::{ChannelId, Store};
 use crate::attachment::descriptor::find_signed_prefix;
 use crate::{HistoryEntry, Message, MessageUid, Result, SortKey, Stamp};
@@ -48,30 +49,37 @@ impl Store {
         let digest = compute_digest(uid, payload);
         let (SortKey { time, tiebreak }, digest) = (SortKey::new(stamp.time, &digest), &digest[..DIGEST_BYTES]);
         let (number, previous_number) = (stamp.position.number, stamp.position.get_previous_number());
-        let is_file = find_signed_prefix(payload).is_some();
+        let payload_hash = compute_payload_hash(payload);
         self.run_transaction(|| {
-            if is_file {
+            if payload_hash.is_some() {
                 let sql = "UPDATE received SET has_other_upload = TRUE WHERE channel_id = ? AND digest = ? AND payload != ?";
                 self.execute(sql, (channel_id.0, digest, payload))?;
             }
             self.execute(
-                "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, payload, is_own, tiebreak, burst_number, previous_number)
-                 SELECT id, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10 FROM channels
+                "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, payload, is_own, tiebreak, burst_number,
+                     previous_number, payload_hash)
+                 SELECT id, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11 FROM channels
                  WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = ?2)
                  ON CONFLICT DO UPDATE SET is_time_disputed = is_time_disputed OR (time_ms != ?5 AND NOT has_other_upload),
                      epoch = min(epoch, ?4), burst_number = iif(?4 < epoch, ?9, burst_number),
                      time_ms = iif((?4, ?5) < (epoch, time_ms), ?5, time_ms) WHERE time_ms != ?5 OR epoch > ?4",
-                (channel_id.0, digest, uid.0, epoch.0, time.0, payload, is_own, tiebreak, number, previous_number),
+                (channel_id.0, digest, uid.0, epoch.0, time.0, payload, is_own, tiebreak, number, previous_number, payload_hash),
             )?;
-            self.inherit_marks(*channel_id, digest, payload)?;
+            self.inherit_marks(*channel_id, digest)?;
             if !is_own {
                 return Ok(());
             }
+            let is_sent = "outbox.uid = ?3 AND channel_secret = (SELECT secret FROM channels WHERE id = ?1)";
+            let sql = format!("UPDATE outbox SET digest = ?2 WHERE {is_sent} AND digest IS NULL");
+            self.execute(&sql, (channel_id.0, digest, uid.0))?;
             // A copy of this home can have sent it, and with another correction of its time.
-            let sql = "UPDATE outbox SET has_left = TRUE, time_ms = received.time_ms, revision = revision + (outbox.time_ms != received.time_ms)
-                       FROM received WHERE outbox.uid = ?3 AND outbox.tiebreak = received.tiebreak AND channel_id = ?1 AND digest = ?2
-                       AND (NOT has_left OR outbox.time_ms != received.time_ms)";
-            self.execute(sql, (channel_id.0, digest, uid.0)).map(drop)
+            let sql = format!(
+                "UPDATE outbox SET has_left = TRUE, time_ms = received.time_ms, revision = revision + (outbox.time_ms != received.time_ms),
+                     is_time_adopted = is_time_adopted OR outbox.time_ms != received.time_ms
+                 FROM received WHERE {is_sent} AND outbox.tiebreak = received.tiebreak AND channel_id = ?1 AND received.digest = ?2
+                 AND (NOT has_left OR outbox.time_ms != received.time_ms)"
+            );
+            self.execute(&sql, (channel_id.0, digest, uid.0)).map(drop)
         })
     }
 
@@ -129,12 +137,7 @@ impl Store {
 
     /// Returns whether `message` was unread until this call.
     pub(crate) fn mark_read(&self, message: &Message, keeps_payload: bool) -> Result<bool> {
-        self.mark_text_read(
-            "sequence = ? AND uid = ?",
-            (message.sequence, &message.id.0),
-            &message.payload,
-            keeps_payload,
-        )
+        self.mark_text_read("sequence = ? AND uid = ?", (message.sequence, &message.id.0), keeps_payload)
     }
 
     /// Marks the received messages among `entries` of `channel` as read, including the echoes of sent ones. Returns whether any
@@ -146,34 +149,35 @@ impl Store {
         keeps_payload: bool,
     ) -> Result<bool> {
         self.run_transaction(|| {
-            let channel_id = self.find_channel(channel)?.id;
-            entries.iter().try_fold(false, |had_unread, entry| {
-                let key = (channel_id.0, &compute_digest(&entry.id, &entry.payload)[..DIGEST_BYTES]);
-                Ok(self.mark_text_read("channel_id = ? AND digest = ?", key, &entry.payload, keeps_payload)?
-                    || had_unread)
-            })
+            let (chat, mut had_unread) = (self.find_channel(channel)?, false);
+            for HistoryEntry { id, payload, .. } in entries {
+                let mut digests = vec![compute_digest(id, payload)[..DIGEST_BYTES].to_vec()];
+                if payload.is_empty() {
+                    // The entry can be a sent text that was erased at its acceptance.
+                    let sql = "SELECT digest FROM outbox WHERE uid = ? AND channel_secret = ? AND digest IS NOT NULL AND payload = x''";
+                    digests.extend(self.query_optional(sql, (id.0, chat.invite.expose_secret()), |row| row.get(0))?);
+                }
+                for digest in &digests {
+                    let condition = "channel_id = ? AND digest = ?";
+                    had_unread |= self.mark_text_read(condition, (chat.id.0, digest), keeps_payload)?;
+                }
+            }
+            Ok(had_unread)
         })
     }
 
     /// Like [`Self::mark_row_read`], also for a text that a rotation has dropped since the app got it.
-    fn mark_text_read(&self, condition: &str, key: (i64, &[u8]), payload: &[u8], keeps_payload: bool) -> Result<bool> {
-        Ok(self.mark_row_read(condition, key, payload, keeps_payload)?
-            || self.mark_discarded_read(condition, key, payload, keeps_payload)?)
+    fn mark_text_read(&self, condition: &str, key: (i64, &[u8]), keeps_payload: bool) -> Result<bool> {
+        Ok(self.mark_row_read(condition, key, keeps_payload)?
+            || self.mark_discarded_read(condition, key, keeps_payload)?)
     }
 
     /// `key` has the parameters of `condition`. Returns whether the message was unread.
-    pub(super) fn mark_row_read(
-        &self,
-        condition: &str,
-        key: (i64, &[u8]),
-        payload: &[u8],
-        keeps_payload: bool,
-    ) -> Result<bool> {
-        let payload_hash = (!keeps_payload && find_signed_prefix(payload).is_some()).then(|| hash_bytes(payload));
+    pub(super) fn mark_row_read(&self, condition: &str, key: (i64, &[u8]), keeps_payload: bool) -> Result<bool> {
         let sql = format!(
-            "UPDATE received SET is_read = TRUE, payload = iif(?, payload, x''), payload_hash = ? WHERE {condition} AND NOT is_read"
+            "UPDATE received SET is_read = TRUE, payload = iif(?, payload, x'') WHERE {condition} AND NOT is_read"
         );
-        Ok(self.execute(&sql, (keeps_payload, payload_hash, key.0, key.1))? == 1)
+        Ok(self.execute(&sql, (keeps_payload, key.0, key.1))? == 1)
     }
 
     /// Undoes [`Self::mark_read`], which may have dropped the payload.

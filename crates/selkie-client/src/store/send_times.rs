@@ -11,7 +11,7 @@ use super::Store;
 use crate::{Invite, Result};
 
 /// How far two phones' estimates of the network time can differ. A message that is dated further ahead moves no reply.
-const MAX_CLOCK_ERROR: Duration = Duration::from_secs(5);
+pub(super) const MAX_CLOCK_ERROR: Duration = Duration::from_secs(5);
 /// Sets the time of outbox row `?1` as near to `?2` as its neighbors allow.
 const MOVE_MESSAGE: &str = "
     WITH moved AS (SELECT channel_secret AS secret, time_ms AS old_time_ms, tiebreak AS old_tiebreak,
@@ -33,23 +33,32 @@ const MOVE_MESSAGE: &str = "
 impl Store {
     /// Returns the time for a message of `chat` that is queued at the estimated network time `time`, and whether that is only
     /// a lower bound. It follows this home's earlier messages, and those that the user can have read.
+    ///
+    /// Another writer's time, or that of a message that will never be sent, counts only if the network has reached it.
     pub(super) fn choose_send_time(&self, chat: &Invite, time: Timestamp) -> Result<(Timestamp, bool)> {
         let is_clock_behind = Some(time) <= self.load_verified_time()?;
-        let max_seen_time = time + if is_clock_behind { EPOCH_DURATION } else { MAX_CLOCK_ERROR };
-        let sql = "SELECT 1 + max(ifnull((SELECT max(time_ms) FROM outbox WHERE channel_secret = ?1), 0),
-                   ifnull((SELECT max(time_ms) FROM received
-                           WHERE channel_id = (SELECT id FROM channels WHERE secret = ?1) AND time_ms <= ?2), 0))";
+        let receipt_time = Timestamp(self.query_value("SELECT receipt_time_ms FROM device", [])?);
+        let max_seen_time =
+            (time + if is_clock_behind { EPOCH_DURATION } else { MAX_CLOCK_ERROR }).max(receipt_time + MAX_CLOCK_ERROR);
+        let sql = "SELECT 1 + max(
+                       ifnull((SELECT time_ms FROM outbox INDEXED BY outbox_history WHERE channel_secret = ?1
+                               AND (time_ms <= ?2 OR NOT is_time_adopted AND (is_pending OR is_held OR epoch IS NOT NULL))
+                               ORDER BY time_ms DESC), 0),
+                       ifnull((SELECT max(time_ms) FROM received
+                               WHERE channel_id = (SELECT id FROM channels WHERE secret = ?1) AND time_ms <= ?2), 0))";
         let min_time = Timestamp(self.query_value(sql, (chat.expose_secret(), max_seen_time.0))?);
         Ok((time.max(min_time), is_clock_behind || time + MAX_CLOCK_ERROR < min_time))
     }
 
-    /// Dates the pending messages at `network_time` whose time is unknown, or later. Call it before a connection's
+    /// Dates the unsent messages at `network_time` whose time is unknown, or later. Call it before a connection's
     /// first delivery, which would otherwise stop the correction. Returns whether it has changed a message.
     pub(crate) fn correct_send_times(&self, network_time: Timestamp) -> Result<bool> {
         self.run_transaction(|| {
             // A message that is dated two epochs ahead cannot have left, although its home was copied.
             let sql = "SELECT sequence FROM outbox
-                       WHERE channel_secret IN (SELECT channel_secret FROM outbox WHERE is_pending AND time_ms > ?1)
+                       WHERE channel_secret IN (SELECT channel_secret FROM outbox WHERE is_pending AND time_ms > ?1
+                           UNION ALL SELECT channel_secret FROM outbox
+                           WHERE stop_reason IS NOT NULL AND silent_length IS NULL AND time_ms > ?1)
                        AND time_ms > ?1 AND (NOT has_left OR time_ms > ?2) ORDER BY time_ms, tiebreak";
             let max_times = [MAX_CLOCK_ERROR, 2 * EPOCH_DURATION].map(|lead| (network_time + lead).0);
             let mut moved_count = 0;

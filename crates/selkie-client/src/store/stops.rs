@@ -8,6 +8,7 @@ use rusqlite::{Params, Row};
 use selkie_protocol::{Epoch, RejectionCode, Timestamp};
 
 use super::Store;
+use super::send_times::MAX_CLOCK_ERROR;
 use crate::content::APPLICATION_KIND;
 use crate::{Error, Invite, MessageUid, Result, StopReason};
 
@@ -63,6 +64,8 @@ impl Store {
     pub(crate) fn find_expiry_time(&self) -> Result<Option<Timestamp>> {
         let sql = "SELECT min(time_ms) FROM (
                        SELECT min(expiry_time_ms) AS time_ms FROM outbox WHERE is_pending AND expiry_time_ms IS NOT NULL
+                       UNION ALL SELECT max(0, min(deadline_ms) - (SELECT clock_offset_ms FROM device)) FROM outbox
+                       WHERE is_pending AND deadline_ms IS NOT NULL
                        UNION ALL SELECT min(expiry_time_ms) FROM outbox_items WHERE expiry_time_ms IS NOT NULL)";
         Ok(self.query_value::<Option<u64>>(sql, [])?.map(Timestamp))
     }
@@ -71,10 +74,35 @@ impl Store {
     pub(crate) fn expire_messages(&self, now: Timestamp) -> Result<()> {
         self.run_transaction(|| {
             self.stop_messages("expiry_time_ms <= ?", [now.0], StopReason::Expired)?;
+            let condition = "deadline_ms <= ? + (SELECT clock_offset_ms FROM device)";
+            self.stop_messages(condition, [now.0], StopReason::Expired)?;
             self.stop_items("item.expiry_time_ms <= ?", [now.0], StopReason::Expired)?;
             self.erase_items("expiry_time_ms <= ? AND inbox_location IS NOT NULL", [now.0])?;
             self.execute("UPDATE outbox_items SET expiry_time_ms = NULL WHERE expiry_time_ms <= ?", [now.0]).map(drop)
         })
+    }
+
+    /// Corrects the lifetimes at the phone's time `now`, after the offset to the network time has grown by `step_ms`.
+    ///
+    /// If the clock was set after a call, the network time tells how much of the lifetime has passed, and otherwise the
+    /// phone's. The other result is off by the step, so the smaller one that is not negative counts.
+    pub(super) fn correct_lifetimes(&self, step_ms: i64, now: Timestamp) -> Result<()> {
+        for (table, condition) in [("outbox", "is_pending"), ("outbox_items", "TRUE")] {
+            let sql = format!(
+                "SELECT sequence, ? - call_time_ms FROM {table} WHERE {condition} AND expiry_time_ms IS NOT NULL AND call_time_ms IS NOT NULL"
+            );
+            for (sequence, age_ms) in self.query_rows(&sql, [now.0], |row| <(i64, i64)>::try_from(row))? {
+                let ages_ms = [age_ms, age_ms.saturating_add(step_ms)].into_iter();
+                let corrected_ms =
+                    ages_ms.filter(|&ms| ms >= -(MAX_CLOCK_ERROR.as_millis() as i64)).min().unwrap_or(0).max(0);
+                let sql = format!(
+                    "UPDATE {table} SET call_time_ms = call_time_ms + ?1,
+                     expiry_time_ms = max(0, min(expiry_time_ms, (1 << 62)) + ?1) WHERE sequence = ?2"
+                );
+                self.execute(&sql, (age_ms - corrected_ms, sequence))?;
+            }
+        }
+        Ok(())
     }
 
     /// Settles the pending messages that meet `condition`. Their items wait for another message.
@@ -83,7 +111,7 @@ impl Store {
         for (sequence, has_left) in self.query_rows(&sql, parameters, |row| <(i64, bool)>::try_from(row))? {
             self.settle_row(sequence, reason.account_for_share(has_left))?;
             if reason != StopReason::Expired {
-                self.execute("UPDATE outbox SET payload = x'', silent_length = 0 WHERE sequence = ?", [sequence])?;
+                self.leave_tombstone(sequence)?;
             }
             let sql = "DELETE FROM outbox_items WHERE message_sequence = ? AND uid IN (SELECT uid FROM outbox)";
             self.execute(sql, [sequence])?;

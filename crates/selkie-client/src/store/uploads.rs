@@ -131,8 +131,13 @@ impl Store {
     }
 
     /// Puts the message of an upload whose parts are all stored into the outbox, unless the upload has ended meanwhile.
-    /// `expiry_time` is by the phone's clock.
-    pub(crate) fn finish_upload(&self, upload: &PendingUpload, time: Timestamp, expiry_time: Timestamp) -> Result<()> {
+    /// `deadlines` are the network times at which the message expires before and after its first acceptance.
+    pub(crate) fn finish_upload(
+        &self,
+        upload: &PendingUpload,
+        time: Timestamp,
+        deadlines: [Timestamp; 2],
+    ) -> Result<()> {
         self.run_transaction(|| {
             let sql =
                 "SELECT channel_secret, signing_seed, descriptor_prefix FROM uploads WHERE sequence = ? AND is_pending";
@@ -141,10 +146,10 @@ impl Store {
             let (chat, locations) = (Invite::from_bytes(secret), upload.locations.iter().flatten().cloned().collect());
             let payload = encode_descriptor(&prefix, locations, &SigningKey::from_bytes(&seed));
             self.enqueue_record_updates(Some(&chat), time)?;
-            let terms = Terms { expiry_time_ms: Some(expiry_time.0.cast_signed()), ..Terms::default() };
-            self.insert_outgoing(upload.uid, &chat, Some(&payload), terms, time)?;
-            let sql = "UPDATE outbox SET has_left = (SELECT has_left FROM uploads WHERE uid = ?1) WHERE uid = ?1";
-            self.execute(sql, [upload.uid.0])?;
+            self.insert_outgoing(upload.uid, &chat, Some(&payload), Terms::default(), time)?;
+            let sql = "UPDATE outbox SET has_left = (SELECT has_left FROM uploads WHERE uid = ?1), deadline_ms = ?2,
+                       repeat_deadline_ms = ?3 WHERE uid = ?1";
+            self.execute(sql, (upload.uid.0, deadlines[0].0, deadlines[1].0))?;
             self.end_upload(upload.sequence, None)
         })
     }
@@ -190,6 +195,13 @@ impl Store {
     /// Returns the pending uploads, oldest first.
     pub(crate) fn list_uploads(&self) -> Result<Vec<Upload>> {
         self.query_rows(&format!("{SELECT_UPLOADS} WHERE is_pending ORDER BY sequence"), [], read_upload)
+    }
+
+    /// Returns whether [`Self::prune_transfers`] would delete a row.
+    pub(super) fn has_prunable_transfer(&self, time: Timestamp) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM uploads WHERE NOT is_pending AND time_ms < ?1)
+                   OR EXISTS (SELECT 1 FROM downloads WHERE state != 'pending' AND time_ms < ?1)";
+        self.query_value(sql, [time.0])
     }
 
     /// Deletes the uploads and downloads that have ended and were started before `time`.

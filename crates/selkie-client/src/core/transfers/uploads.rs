@@ -347,9 +347,9 @@ impl Uploads {
             let finish_upload = || {
                 // The message can wait in the outbox too, and must not be accepted once readers would lack that time.
                 let epoch = file.locations.iter().flatten().map(|location| location.get_epoch()).min();
-                let (deadline, time) =
-                    (epoch.unwrap_or_default().freeze_time() + retention * 2 / 3, context.get_network_time());
-                context.store.finish_upload(file, time, context.now + deadline.duration_since(time))
+                // A repeat has readers who lack the file, and is useful as long as its parts are.
+                let deadlines = [retention * 2 / 3, retention].map(|age| epoch.unwrap_or_default().freeze_time() + age);
+                context.store.finish_upload(file, context.get_network_time(), deadlines)
             };
             match is_finished.then(finish_upload) {
                 // The outbox is full, and each message that leaves it causes a pass.

@@ -74,6 +74,23 @@ impl Store {
         texts.into_iter().try_for_each(|(uid, epoch)| self.copy_to_devices(uid, epoch))
     }
 
+    /// Deletes the copies that have not reached the member's other devices, of each text for whose uid `is_deleted` holds.
+    pub(in crate::store) fn delete_queued_copies(&self, is_deleted: impl Fn(&[u8]) -> Result<bool>) -> Result<()> {
+        let Some(device_channel) = self.find_device_channel()? else { return Ok(()) };
+        let sql = "SELECT sequence, message_sequence, content FROM outbox_items
+                   WHERE channel_secret = ? AND kind = ? AND content != x''";
+        let copies = self.query_rows(sql, (device_channel.invite.expose_secret(), COPY_KIND.0), |row| {
+            Ok((row.get::<_, i64>(0)?, row.get::<_, Option<i64>>(1)?, CopyPart::decode(row.get_ref(2)?.as_blob()?)))
+        })?;
+        for (sequence, message_sequence, part) in copies {
+            if is_deleted(&part.unwrap_or_default().uid)? {
+                message_sequence.map(|sequence| self.stop_message(sequence)).transpose()?;
+                self.execute("DELETE FROM outbox_items WHERE sequence = ?", [sequence])?;
+            }
+        }
+        Ok(())
+    }
+
     /// Takes a part of a copy, unless this device has sent the text.
     pub(super) fn receive_copy(&self, content: &[u8]) -> Result<()> {
         let Ok(CopyPart { contact_id, uid, epoch, length, part_index, content, pair_id, time_ms }) =

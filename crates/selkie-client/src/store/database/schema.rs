@@ -8,6 +8,7 @@ use rusqlite::backup::Backup;
 use selkie_protocol::NetworkId;
 
 use super::connection::{open_in_memory, run_transaction};
+use crate::store::message_keys::fill_message_keys;
 use crate::{Error, Result};
 
 /// Element `n` takes the schema from version `n + 1` to the next.
@@ -68,6 +69,9 @@ pub fn migrate_schema(connection: &Connection) -> Result<()> {
                    WHERE type = 'trigger' AND name GLOB 'count_*'";
         connection.execute_batch(&connection.query_row(sql, [], |row| row.get::<_, String>(0))?)?;
         MIGRATIONS[version as usize - 1..].iter().try_for_each(|sql| connection.execute_batch(sql))?;
+        if version < 8 {
+            fill_message_keys(connection)?;
+        }
         Ok(connection.pragma_update(None, "user_version", SCHEMA_VERSION)?)
     })
 }

@@ -1,6 +1,9 @@
+mod clock_steps;
 mod deletion;
+mod derived_rows;
 mod encryption;
 mod erasure;
+mod message_ids;
 mod received;
 #[cfg(target_os = "linux")]
 mod resources;
@@ -173,10 +176,10 @@ fn another_network_or_a_newer_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let store = Store::open(directory.path(), &NETWORK_ID).unwrap();
     assert!(matches!(Store::open(directory.path(), &NetworkId([8; 32])), Err(Error::WrongNetwork)));
-    store.execute_batch("PRAGMA user_version = 8").unwrap();
+    store.execute_batch("PRAGMA user_version = 99").unwrap();
     assert!(matches!(
         Store::open(directory.path(), &NETWORK_ID),
-        Err(Error::UnsupportedStoreVersion { version: 8, .. })
+        Err(Error::UnsupportedStoreVersion { version: 99, .. })
     ));
 }
 

@@ -10,7 +10,11 @@ use crate::device_state::DeviceState;
 use crate::{Error, Identity, MessageUid, SendState};
 
 /// Migrates a database of `version` whose member is in `state`, and on which `edit` has run.
-fn migrate_database(version: usize, state: &str, edit: impl FnOnce(&Connection)) -> (tempfile::TempDir, Store) {
+pub(super) fn migrate_database(
+    version: usize,
+    state: &str,
+    edit: impl FnOnce(&Connection),
+) -> (tempfile::TempDir, Store) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("client.sqlite");
     let database = Connection::open(&path).unwrap();

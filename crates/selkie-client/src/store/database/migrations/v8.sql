@@ -16,3 +16,35 @@ CREATE TABLE sealed_payloads (
     ciphertext BLOB NOT NULL
 ) STRICT;
 CREATE INDEX message_payloads ON sealed_payloads (message_sequence);
+
+-- The keys of messages. Those that need a hash are set by fill_message_keys.
+
+-- The key of the text's echo in received. NULL for a silent message, and until the echo if an earlier release has erased the text.
+ALTER TABLE outbox ADD COLUMN digest BLOB;
+UPDATE outbox SET digest = received.digest FROM received JOIN channels ON channels.id = channel_id
+    WHERE is_own AND outbox.uid = received.uid AND channel_secret = secret AND outbox.payload = x'';
+-- As in downloads. Each file's message has it, also in received.
+ALTER TABLE outbox ADD COLUMN payload_hash BLOB;
+ALTER TABLE discarded_texts ADD COLUMN payload_hash BLOB;
+CREATE INDEX outbox_files ON outbox (payload_hash) WHERE payload_hash IS NOT NULL;
+CREATE INDEX received_files ON received (payload_hash) WHERE payload_hash IS NOT NULL;
+CREATE INDEX discarded_files ON discarded_texts (payload_hash) WHERE payload_hash IS NOT NULL;
+CREATE INDEX download_files ON downloads (payload_hash);
+
+-- Send times and lifetimes.
+
+-- Whether time_ms is that of a received copy, which any writer of the chat can have chosen.
+ALTER TABLE outbox ADD COLUMN is_time_adopted INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX stopped_texts ON outbox (time_ms) WHERE stop_reason IS NOT NULL AND silent_length IS NULL;
+-- The network time at which the phone has last saved received messages.
+ALTER TABLE device ADD COLUMN receipt_time_ms INTEGER NOT NULL DEFAULT 0;
+-- The start of the lifetime that ends at expiry_time_ms, by the same clock.
+ALTER TABLE outbox ADD COLUMN call_time_ms INTEGER;
+ALTER TABLE outbox_items ADD COLUMN call_time_ms INTEGER;
+-- The network times at which a file's message expires: now, and once it has been accepted.
+ALTER TABLE outbox ADD COLUMN deadline_ms INTEGER;
+ALTER TABLE outbox ADD COLUMN repeat_deadline_ms INTEGER;
+CREATE INDEX outbox_deadlines ON outbox (deadline_ms) WHERE is_pending AND deadline_ms IS NOT NULL;
+UPDATE outbox SET expiry_time_ms = NULL WHERE expiry_time_ms IS NOT NULL AND NOT is_pending AND NOT is_held;
+UPDATE outbox SET deadline_ms = expiry_time_ms + (SELECT clock_offset_ms FROM device), expiry_time_ms = NULL
+    WHERE expiry_time_ms IS NOT NULL AND uid IN (SELECT uid FROM uploads);
