@@ -18,6 +18,9 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(3);
 /// standard error how many remain.
 pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: Option<Duration>) {
     flush_texts(client, end_id, timeout).await;
+    if client.has_unsent_copies().unwrap_or_default() {
+        print_notice("Your other devices get the latest direct messages with the next `send`, `listen` or `chat`");
+    }
     if let upload_count @ 1.. = client.list_uploads().map_or(0, |uploads| uploads.len()) {
         print_notice(format_args!(
             "{upload_count} file(s) are not uploaded yet, and continue while `listen` or `chat` runs"

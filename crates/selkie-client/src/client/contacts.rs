@@ -95,6 +95,11 @@ impl Client {
         self.read_store(Store::has_unsent_changes)
     }
 
+    /// Returns whether a sent direct text has yet to be copied to the member's other devices.
+    pub fn has_unsent_copies(&self) -> Result<bool> {
+        self.read_store(Store::has_unsent_copies)
+    }
+
     /// See [`ClientCore::adopt_inbox`](crate::ClientCore::adopt_inbox).
     pub fn adopt_inbox(&self, key: &InboxKey, start_time: Timestamp) -> Result<()> {
         self.update_core(Request::Reload, |core, now| core.adopt_inbox(now, key, start_time))?;

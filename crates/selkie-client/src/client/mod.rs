@@ -329,8 +329,20 @@ impl Client {
 
     /// Waits until each message that [`Self::count_pending`] counts is settled or needs the quota of a later epoch. The quota
     /// counts as used up only while the phone is connected, and so knows the network time. It also waits for the
-    /// [due updates](Self::has_due_updates).
+    /// [due updates](Self::has_due_updates), and sends the copies for the member's other devices without waiting for a batch.
     pub async fn wait_until_flushed(&self, end_id: Option<MessageUid>) -> Result<()> {
+        loop {
+            self.wait_until_sent(end_id).await?;
+            if !self.shared.lock_state().core.has_batched_copies(self.shared.get_time())? {
+                // A new epoch can have released them since the wait has ended.
+                return self.wait_until_sent(end_id).await;
+            }
+            self.update_store(Store::release_copies)?;
+        }
+    }
+
+    /// Like [`Self::wait_until_flushed`], for what leaves in this epoch by itself.
+    async fn wait_until_sent(&self, end_id: Option<MessageUid>) -> Result<()> {
         self.wait_for(|state| {
             let (store, quota) = (state.core.store(), state.core.get_quota(self.shared.get_time())?);
             // The ids are read first, so that a binding by another process between the two reads is seen as pending.
@@ -345,7 +357,7 @@ impl Client {
             let (pending_count, bound_count) = store.count_earlier_pending(end_id, quota.epoch)?;
             // Without a connection, `quota` rests on a stored clock offset and registry state, which may be stale.
             let may_send_more = has_free_id || !state.connectivity.is_connected;
-            let has_updates = may_send_more && state.core.has_due_updates(self.shared.get_time())?;
+            let has_updates = state.core.has_due_messages(self.shared.get_time())?;
             Ok((if may_send_more { pending_count } else { bound_count } == 0 && !has_updates).then_some(()))
         })
         .await

@@ -17,6 +17,8 @@ const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// A deadline that is nearer is not worth an alarm. [`Client::handle_alarm`] also waits no longer than this.
 const MIN_SLEEP_TIME: Duration = Duration::from_secs(10);
 const PREPARATION_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a process sleeps while another does the network work, which may end at any time.
+const FOLLOWER_SLEEP_TIME: Duration = Duration::from_secs(20);
 const ALARM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -76,10 +78,16 @@ impl Client {
     }
 
     /// Returns when a sleeping device should wake and call [`Self::handle_alarm`], by the phone's clock. It is `None` while
-    /// the client is suspended or has nothing to do, or another process does the network work.
+    /// the client is suspended or has nothing to do.
     pub fn get_next_deadline(&self) -> Result<Option<Timestamp>> {
         let state = self.shared.lock_state();
-        if state.role == Role::Owner { state.core.get_sleep_deadline() } else { Ok(None) }
+        match state.role {
+            Role::Suspended => Ok(None),
+            // The driver has yet to act on a call, or to find out whether this process owns the home.
+            _ if state.core.needs_pass() => Ok(Some(self.shared.get_time())),
+            Role::Follower => Ok(Some(self.shared.get_time() + FOLLOWER_SLEEP_TIME)),
+            Role::Owner => state.core.get_sleep_deadline(),
+        }
     }
 
     /// Does the work that has become due while the device slept, and returns the next deadline. Keep the device awake until

@@ -12,6 +12,8 @@ use crate::Result;
 const POLL_INTERVALS: Range<Duration> = Duration::from_secs(45 * 60)..Duration::from_secs(60 * 60);
 /// How long it stays connected once its work is done, for the fanouts' replays and for callers that wait for that state.
 const LINGER_TIME: Duration = Duration::from_secs(3);
+/// Otherwise all phones whose items wait for the quota would connect at an epoch's first instant.
+const MAX_ITEM_JITTER_MS: u64 = 5000;
 
 /// What the application is doing, which decides between fast failover and a quiet radio.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,13 +63,28 @@ impl ClientCore {
         self.context.is_catch_up_requested
             || !matches!(self.context.store.count_sendable(), Ok(0))
             || !matches!(self.context.store.has_transfer(), Ok(false))
-            || self.find_item_send_time().map_or(true, |time| time.is_some_and(|time| time <= self.context.now))
+            || self
+                .find_item_send_time(Duration::ZERO)
+                .map_or(true, |time| time.is_some_and(|time| time <= self.context.now))
     }
 
-    /// Returns the phone's time at which a waiting item of the application may take an id.
-    pub(super) fn find_item_send_time(&self) -> Result<Option<Timestamp>> {
-        let plan = self.context.store.plan_application_message(self.context.get_network_time())?;
-        Ok(plan.map(|(_, send_time)| self.context.clock_offset.to_local_time(send_time)))
+    /// Returns the phone's time at which a waiting item of the library or the application may take an id. `jitter` delays the library's.
+    pub(super) fn find_item_send_time(&self, jitter: Duration) -> Result<Option<Timestamp>> {
+        let (store, time) = (&self.context.store, self.context.get_network_time());
+        let library_time = store.plan_library_message(time)?.map(|plan| plan.send_time + jitter);
+        let application_time = store.plan_application_message(time)?.map(|(_, send_time)| send_time);
+        let send_time = library_time.into_iter().chain(application_time).min();
+        Ok(send_time.map(|send_time| self.context.clock_offset.to_local_time(send_time)))
+    }
+
+    /// Connects if a change of the store, such as a muted chat, needs a push record. Those are signed with the network's time.
+    pub(super) fn check_push_records(&mut self) -> Result<()> {
+        if matches!(self.poll_state, PollState::Disconnected { .. })
+            && self.context.store.count_unshared_chats(self.context.get_network_time())? > 0
+        {
+            self.poll_state = PollState::Working;
+        }
+        Ok(())
     }
 
     /// Returns whether the phone is to stay disconnected in this pass, and disconnects it if it has just become so.
@@ -76,7 +93,6 @@ impl ClientCore {
             return false;
         }
         let (has_work, is_finished) = (self.has_requested_work(), self.is_poll_finished());
-        let item_send_time = self.find_item_send_time().unwrap_or_default();
         let context = &mut self.context;
         self.poll_state = match self.poll_state {
             _ if has_work => PollState::Working,
@@ -96,7 +112,9 @@ impl ClientCore {
             PollState::Working => {}
             PollState::Lingering { end_time } => context.wake_at(end_time.max(context.get_idle_time())),
             PollState::Disconnected { poll_time } => {
-                context.wake_at(item_send_time.map_or(poll_time, |time| time.min(poll_time)));
+                let jitter = Duration::from_millis(poll_time.0 % MAX_ITEM_JITTER_MS);
+                let item_send_time = self.find_item_send_time(jitter).unwrap_or_default();
+                self.context.wake_at(item_send_time.map_or(poll_time, |time| time.min(poll_time)));
                 self.go_offline();
                 return true;
             }

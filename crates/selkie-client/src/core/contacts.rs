@@ -7,7 +7,6 @@ use zeroize::Zeroizing;
 use super::ClientCore;
 use crate::contact::code::{ADDRESS_LABEL, ContactCode, INVITE_LABEL};
 use crate::contact::record::{Role, Standing};
-use crate::send_options::TEXT_ID_COUNT;
 use crate::{Contact, ContactRequest, Error, EstablishedContact, MAX_REQUEST_BYTES, MessageUid, Result};
 
 impl ClientCore {
@@ -107,14 +106,26 @@ impl ClientCore {
         self.update_store(now, |store| store.link_devices(start_time))
     }
 
-    /// Returns whether a silent message is pending, or can be queued in this epoch.
+    /// Returns whether a silent message can leave in this epoch, at least with a flush.
     pub fn has_due_updates(&self, now: Timestamp) -> Result<bool> {
+        Ok(self.has_due_messages(now)? || self.has_batched_copies(now)?)
+    }
+
+    /// Whether a silent message leaves in this epoch by itself.
+    pub(crate) fn has_due_messages(&self, now: Timestamp) -> Result<bool> {
         let (store, time) = (self.store(), self.store().estimate_network_time(now)?);
         // In this order, an item that another process packs meanwhile is seen.
-        let is_item_due = store.find_item_due_time()?.is_some_and(|due_time| due_time <= time)
-            && usize::from(store.get_quota(time)?.remaining) > TEXT_ID_COUNT
-            || store.plan_application_message(time)?.is_some_and(|(_, send_time)| send_time < time.epoch().end_time());
-        Ok((is_item_due || store.has_silent_message()?) && store.load_registered_member()?.get_membership().can_send())
+        let is_due = store.plan_library_message(time)?.is_some_and(|plan| plan.send_time <= time)
+            || store.plan_application_message(time)?.is_some_and(|(_, send_time)| send_time < time.epoch().end_time())
+            || store.has_sendable_silent_message(time)?;
+        Ok(is_due && store.load_registered_member()?.get_membership().can_send())
+    }
+
+    /// Whether copies wait for the next epoch's batch, although this epoch has ids to spare.
+    pub(crate) fn has_batched_copies(&self, now: Timestamp) -> Result<bool> {
+        let store = self.store();
+        Ok(store.has_batched_copies(store.estimate_network_time(now)?)?
+            && store.load_registered_member()?.get_membership().can_send())
     }
 
     fn draw_secret(&mut self) -> Zeroizing<[u8; 32]> {

@@ -307,8 +307,13 @@ impl ClientCore {
         let Some(plan_time) = plan_time.map(|time| self.context.clock_offset.to_local_time(time)) else {
             return Ok(self.context.deadline);
         };
-        let item_send_time = self.find_item_send_time()?.filter(|&time| time > self.context.now);
+        let item_send_time = self.find_item_send_time(Duration::ZERO)?.filter(|&time| time > self.context.now);
         Ok(Some(item_send_time.map_or(plan_time, |time| time.min(plan_time))))
+    }
+
+    /// Whether a call has changed the core since the last [`Self::poll_action`].
+    pub(crate) fn needs_pass(&self) -> bool {
+        self.needs_pass
     }
 
     /// Returns a number that grows whenever a message, a send state or the connectivity may have changed.
@@ -434,6 +439,7 @@ impl ClientCore {
         }
         if std::mem::take(&mut self.needs_reload) {
             self.load_state()?;
+            self.check_push_records()?;
         }
         if self.advance_poll() {
             return Ok(());
@@ -448,7 +454,7 @@ impl ClientCore {
             && !roots.is_removed
             && (self.is_connection_requested
                 || self.context.store.has_readable_channel()?
-                || self.context.store.find_item_due_time()?.is_some()
+                || self.context.store.plan_library_message(self.context.get_network_time())?.is_some()
                 || self.context.store.plan_application_message(self.context.get_network_time())?.is_some()
                 || self.context.store.count_pending()? > 0
                 || self.context.store.has_transfer()?)

@@ -1,25 +1,21 @@
 //! Silent items. A queued item leaves with its chat's next text if that has room, or else in a *silent message* once it is due.
 
-use rusqlite::{Params, Row};
-use selkie_protocol::{Epoch, Timestamp, hash_parts, take_prefix};
+mod schedule;
 
+use rusqlite::{Params, Row};
+use selkie_protocol::{Epoch, SIZE_CLASSES, Timestamp, hash_parts, take_prefix};
+
+use self::schedule::IS_URGENT;
 use super::contacts::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND, COPY_KIND, UPDATE_KIND, URGENT_UPDATE_KIND};
 use super::{ChannelId, Store};
 use crate::content::{APPLICATION_KIND, Content, Item, ItemKind, MAX_ITEM_BYTES, MAX_ITEMS};
 use crate::identity::{derive_uid, derive_uid_key};
 use crate::push::record::RECORD_KIND;
 use crate::send_options::Terms;
-use crate::{Error, Invite, MessageUid, Result};
+use crate::{Error, Invite, MessageUid, Priority, Result};
 
-/// How many ids of an epoch one device spends on the others, unless an urgent update or its push address waits.
-const MAX_MESSAGES_PER_EPOCH: u32 = 2;
-const SELECT_ITEMS: &str = "SELECT kind, uid, content FROM outbox_items";
-/// The items of the devices' channel `?1` also wait until `?2`.
-const DUE_TIME: &str = "max(due_time_ms, iif(channel_secret = ?1, ?2, 0))";
-
-/// Selects the library's own items that are part of no message. The application's have a budget of their own.
-const IS_WAITING: &str = "message_sequence IS NULL AND kind != 3";
-const _: () = assert!(APPLICATION_KIND.0 == 3);
+/// Other items make a message with an urgent one no longer than this, so that it is quick on a slow link.
+const MAX_URGENT_BYTES: usize = SIZE_CLASSES[2];
 
 /// An item to send.
 pub(crate) struct NewItem<'a> {
@@ -27,7 +23,8 @@ pub(crate) struct NewItem<'a> {
     pub content: &'a [u8],
     /// The network time from which it takes an id of its own.
     pub due_time: Timestamp,
-    /// It replaces the chat's item of the same kind and key, unless that is part of a message already.
+    /// It replaces the chat's item of the same kind and key, unless that is part of a message already, and keeps an earlier
+    /// due time of that.
     pub replacement_key: Option<&'a [u8]>,
 }
 
@@ -53,8 +50,9 @@ impl Store {
             let (uid, secret) =
                 (derive_uid(&key, nonce, &self.find_latest_invite(invite)?, content), invite.expose_secret());
             let sql = "DELETE FROM outbox_items
-                       WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ? AND replacement_key = ?";
-            self.execute(sql, (secret, kind.0, replacement_key))?;
+                       WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ? AND replacement_key = ? RETURNING due_time_ms";
+            let replaced = self.query_rows(sql, (secret, kind.0, replacement_key), |row| row.get(0).map(Timestamp))?;
+            let due_time = replaced.into_iter().fold(due_time, Timestamp::min);
             let sql =
                 "INSERT OR IGNORE INTO outbox_items (uid, channel_secret, kind, content, due_time_ms, replacement_key)
                        VALUES (?, ?, ?, ?, ?, ?)";
@@ -74,7 +72,8 @@ impl Store {
         // It differs from that of an equal item which is part of a message already.
         let sequence: i64 = self.query_value("SELECT ifnull(max(sequence), 0) FROM outbox", [])?;
         let owner_key = self.load_registered_member()?.identity.owner_key;
-        let parts = [owner_key.expose_seed(), chat.expose_secret(), &sequence.to_le_bytes()[..], &[kind.0], content];
+        let sequence = sequence.to_le_bytes();
+        let parts = [owner_key.expose_seed(), chat.expose_secret(), &sequence[..], &[kind.0], content];
         let nonce = take_prefix(&hash_parts("selkie contact item nonce v1", &parts));
         self.enqueue_item(chat, NewItem { kind, content, due_time: Timestamp(0), replacement_key: key }, nonce)
     }
@@ -86,52 +85,20 @@ impl Store {
         self.query_value(sql, [UPDATE_KIND.0, URGENT_UPDATE_KIND.0, ADDRESS_KIND.0])
     }
 
-    /// Returns the devices' channel, and the time before which no further message may be queued for it. Waiting for the
-    /// pending one makes batches, and keeps a backlog from taking more ids of one epoch.
-    fn find_device_send_time(&self) -> Result<(Option<[u8; 32]>, i64)> {
-        let Some(channel) = self.find_device_channel()? else { return Ok((None, 0)) };
-        let sql = "SELECT is_pending OR is_held, epoch FROM outbox WHERE channel_secret = ?
-                   ORDER BY time_ms DESC, sequence DESC LIMIT ?";
-        let parameters = (channel.invite.expose_secret(), MAX_MESSAGES_PER_EPOCH);
-        let latest = self.query_rows(sql, parameters, |row| <(bool, Option<u64>)>::try_from(row))?;
-        // Until the others have this device's push address, their urgent updates cannot wake it.
-        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items WHERE channel_secret = ? AND message_sequence IS NULL
-                                  AND (kind = ? OR (kind = ? AND due_time_ms = 0)))";
-        let parameters = (channel.invite.expose_secret(), URGENT_UPDATE_KIND.0, RECORD_KIND.0);
-        let is_urgent = || self.query_value::<bool>(sql, parameters);
-        let time_ms = match latest.get(MAX_MESSAGES_PER_EPOCH as usize - 1) {
-            _ if latest.iter().any(|&(is_pending, _)| is_pending) => i64::MAX,
-            Some(&(_, Some(epoch))) if !is_urgent()? => Epoch(epoch).end_time().0.cast_signed(),
-            _ => 0,
-        };
-        Ok((Some(*channel.invite.expose_secret()), time_ms))
-    }
-
-    /// Returns the earliest due time among the items that are part of no message.
-    pub(crate) fn find_item_due_time(&self) -> Result<Option<Timestamp>> {
-        let sql = format!("SELECT min({DUE_TIME}) FROM outbox_items WHERE {IS_WAITING}");
-        Ok(self
-            .query_value::<Option<i64>>(&sql, self.find_device_send_time()?)?
-            .filter(|&time_ms| time_ms < i64::MAX)
-            .map(|time_ms| Timestamp(time_ms.cast_unsigned())))
-    }
-
-    /// Puts a silent message into the outbox for the chat whose item has been due the longest at `time`. The member's
-    /// other devices go first.
-    pub(crate) fn enqueue_silent_message(&self, time: Timestamp) -> Result<()> {
-        self.run_transaction(|| {
-            let sql = format!(
-                "SELECT channel_secret FROM outbox_items WHERE {IS_WAITING} AND {DUE_TIME} <= ?3
-                 ORDER BY channel_secret IS NOT ?1, due_time_ms, sequence LIMIT 1"
-            );
-            let (device_secret, device_time_ms) = self.find_device_send_time()?;
-            let secret = self.query_optional(&sql, (device_secret, device_time_ms, time.0), |row| row.get(0))?;
-            secret.map_or(Ok(()), |secret| self.pack_items(&Invite::from_bytes(secret), time))
-        })
+    /// Whether a text to a contact has yet to be copied to the member's other devices.
+    pub(crate) fn has_unsent_copies(&self) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
+                                  WHERE kind = ? AND ifnull(is_pending, TRUE))";
+        self.query_value(sql, [COPY_KIND.0])
     }
 
     /// Puts a silent message with the waiting items of `chat` into the outbox.
     pub(crate) fn pack_items(&self, chat: &Invite, time: Timestamp) -> Result<()> {
+        self.pack_items_with(chat, Priority::Normal, time)
+    }
+
+    /// Like [`Self::pack_items`]. With [`Priority::High`], the message precedes texts.
+    fn pack_items_with(&self, chat: &Invite, priority: Priority, time: Timestamp) -> Result<()> {
         self.run_transaction(|| {
             // Another process can have cancelled them.
             let sql = "SELECT (SELECT ifnull(max(sequence), 0) FROM outbox) FROM outbox_items
@@ -141,24 +108,29 @@ impl Store {
             };
             let uid =
                 take_prefix(&hash_parts("selkie silent uid v1", &[chat.expose_secret(), &sequence.to_le_bytes()]));
-            self.insert_outgoing(MessageUid(uid), chat, None, Terms::default(), time)
+            self.insert_outgoing(MessageUid(uid), chat, None, Terms { priority, ..Terms::default() }, time)
         })
     }
 
     /// Adds the waiting items of `invite` that fit into `content` to the outbox's message `sequence`.
     pub(super) fn attach_items(&self, sequence: i64, invite: &Invite, mut content: Content) -> Result<()> {
         let sql = format!(
-            "{SELECT_ITEMS} WHERE channel_secret = ? AND message_sequence IS NULL AND NOT (? AND has_left)
-             ORDER BY kind != {}, priority DESC, due_time_ms, sequence LIMIT {MAX_ITEMS}",
-            URGENT_UPDATE_KIND.0
+            "SELECT kind, uid, content, {IS_URGENT} AS is_urgent FROM outbox_items
+             WHERE channel_secret = ? AND message_sequence IS NULL AND NOT (? AND has_left)
+             ORDER BY is_urgent DESC, priority DESC, due_time_ms, sequence LIMIT {MAX_ITEMS}"
         );
         // A push record names a device, so it would show a group who has written the text. An item that has left with an
         // expired text would link this one to that.
         let group_sql = "SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ? AND kind = 'channel')";
         let is_group_text = content.text.is_some() && self.query_value(group_sql, [invite.expose_secret()])?;
-        for item in self.query_rows(&sql, (invite.expose_secret(), is_group_text), read_item)? {
-            let uid = item.uid;
-            if !(is_group_text && item.kind == RECORD_KIND) && content.try_add_item(item) {
+        let parameters = (invite.expose_secret(), is_group_text);
+        let items = self.query_rows(&sql, parameters, |row| Ok((self.read_item(row)?, row.get::<_, bool>(3)?)))?;
+        let has_urgent_item = items.first().is_some_and(|&(_, is_urgent)| is_urgent);
+        for (item, is_urgent) in items {
+            let (uid, length) = (item.uid, content.compute_payload_length() + item.content.len());
+            let is_excluded = (is_group_text && item.kind == RECORD_KIND)
+                || (has_urgent_item && !is_urgent && length > MAX_URGENT_BYTES);
+            if !is_excluded && content.try_add_item(item) {
                 self.execute("UPDATE outbox_items SET message_sequence = ? WHERE uid = ?", (sequence, uid.0))?;
             }
         }
@@ -172,6 +144,7 @@ impl Store {
     /// Erases the items of the accepted message `uid`. An application's item to a contact may have to be
     /// [repeated](Self::repeat_items), and stays until [`Self::erase_direct_texts`] or the end of its lifetime.
     pub(super) fn accept_items(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
+        self.date_waiting_items(epoch)?;
         let condition = "message_sequence = (SELECT sequence FROM outbox WHERE uid = ?1)";
         if !self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM outbox_items WHERE {condition})"), [uid.0])? {
             return Ok(());
@@ -192,7 +165,12 @@ impl Store {
 
     /// Returns the items of the outbox's message `sequence`.
     pub(super) fn load_items(&self, sequence: i64) -> Result<Vec<Item>> {
-        self.query_rows(&format!("{SELECT_ITEMS} WHERE message_sequence = ? ORDER BY sequence"), [sequence], read_item)
+        let sql = "SELECT kind, uid, content FROM outbox_items WHERE message_sequence = ? ORDER BY sequence";
+        self.query_rows(sql, [sequence], |row| self.read_item(row))
+    }
+
+    fn read_item(&self, row: &Row) -> rusqlite::Result<Item> {
+        Ok(Item { kind: ItemKind(row.get(0)?), uid: MessageUid(row.get(1)?), content: row.get(2)? })
     }
 
     /// Acts on a received item, in the transaction that saves its message.
@@ -212,10 +190,6 @@ impl Store {
             }
         }
     }
-}
-
-fn read_item(row: &Row) -> rusqlite::Result<Item> {
-    Ok(Item { kind: ItemKind(row.get(0)?), uid: MessageUid(row.get(1)?), content: row.get(2)? })
 }
 
 #[cfg(test)]

@@ -1,5 +1,7 @@
 //! Silent items share the ids with texts, and never show as messages.
 
+mod scheduling;
+
 use std::time::Duration;
 
 use selkie_client::{Content, ItemKind, MessageUid};

@@ -159,6 +159,7 @@ impl Model {
                     Some(content) if content.items.iter().any(|item| item.kind == URGENT_UPDATE_KIND) => {
                         urgent_count += 1
                     }
+                    Some(content) if content.items.iter().any(|item| is_overdue_copy(item, message.epoch)) => {}
                     Some(_) => epochs.push(message.epoch),
                     None => {}
                 }
@@ -172,6 +173,16 @@ impl Model {
             assert!(epochs.windows(3).all(|window| window[0] != window[2]), "device {device} exceeds two ids");
         }
     }
+}
+
+/// Whether `item` is the copy of a text that was accepted before `epoch`.
+fn is_overdue_copy(item: &crate::Item, epoch: Epoch) -> bool {
+    #[derive(Message)]
+    struct CopyEpoch {
+        #[prost(uint32, tag = "3")]
+        epoch: u32,
+    }
+    item.kind == COPY_KIND && u64::from(CopyEpoch::decode(&item.content[..]).unwrap().epoch) < epoch.0
 }
 
 #[test]
