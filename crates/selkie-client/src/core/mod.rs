@@ -47,7 +47,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use selkie_protocol::{ADMISSION_LIMIT, Directory, Epoch, Network, Rejection, RelayInfo, Timestamp, wire};
+use selkie_protocol::{ADMISSION_LIMIT, Directory, Epoch, Network, Rejection, RelayInfo, Timestamp, hash_parts, wire};
 use selkie_rln::Witness;
 
 pub use self::activity::ActivityMode;
@@ -183,6 +183,7 @@ impl ClientCore {
     pub fn new(store: Store, environment: Environment, seed: [u8; 32], now: Timestamp) -> Result<Self> {
         // A full disk must not keep the home from opening. `load_state` tries again before anything is sent.
         _ = store.follow_copies(now);
+        store.set_item_salt(hash_parts("selkie item salt v1", &[&seed]));
         let genesis = &environment.network.genesis;
         let cached_view = store.load_cached::<wire::View>(CacheKey::View)?;
         let verified_view = cached_view.as_ref().and_then(|view| NetworkView::verify(&environment, view, genesis).ok());

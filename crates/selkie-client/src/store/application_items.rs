@@ -27,8 +27,8 @@ impl Store {
     ) -> Result<MessageUid> {
         self.run_transaction(|| {
             terms.replacement_key.map(|key| self.replace_items(chat, key, time.epoch())).transpose()?;
-            let sql = "SELECT count(*) FROM outbox_items WHERE message_sequence IS NULL";
-            if self.query_value::<usize>(sql, [])? >= MAX_PENDING_MESSAGES {
+            let sql = "SELECT count(*) FROM outbox_items WHERE message_sequence IS NULL AND kind = ?";
+            if self.query_value::<usize>(sql, [APPLICATION_KIND.0])? >= MAX_PENDING_MESSAGES {
                 return Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", limit: MAX_PENDING_MESSAGES });
             }
             let due_time = if terms.priority == Priority::Low { time + EPOCH_DURATION } else { Timestamp(0) };
@@ -68,7 +68,7 @@ impl Store {
                 EPOCH_DURATION * (used_count + 1).saturating_sub(BURST_MESSAGES) / (budget + 1 - BURST_MESSAGES)
             }
         };
-        let free_count = u32::from(self.get_quota(time)?.remaining).saturating_sub(unbound_count);
+        let free_count = u32::from(self.count_free_ids(epoch)?).saturating_sub(unbound_count);
         let text_delay =
             EPOCH_DURATION * (text_id_count + MARGIN_ID_COUNT + 1).saturating_sub(free_count) / text_id_count;
         let send_time = (epoch.start_time() + pace_delay.max(text_delay)).min(epoch.end_time());

@@ -1,6 +1,10 @@
 //! Silent items. A queued item leaves with its chat's next text if that has room, or else in a *silent message* once it is due.
 
 mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::cell::Cell;
 
 use rusqlite::{Params, Row};
 use selkie_protocol::{Epoch, SIZE_CLASSES, Timestamp, hash_parts, take_prefix};
@@ -16,6 +20,18 @@ use crate::{Error, Invite, MessageUid, Priority, Result};
 
 /// Other items make a message with an urgent one no longer than this, so that it is quick on a slow link.
 const MAX_URGENT_BYTES: usize = SIZE_CLASSES[2];
+
+/// What a process knows about the items beyond the database.
+pub(super) struct ItemState {
+    /// See [`Store::set_item_salt`].
+    salt: Cell<[u8; 32]>,
+}
+
+impl Default for ItemState {
+    fn default() -> Self {
+        Self { salt: Cell::new(rand::random()) }
+    }
+}
 
 /// An item to send.
 pub(crate) struct NewItem<'a> {
@@ -61,6 +77,11 @@ impl Store {
         })
     }
 
+    /// Sets what tells this device's items from equal ones of another device, which would take them for its own.
+    pub(crate) fn set_item_salt(&self, salt: [u8; 32]) {
+        self.item_state.salt.set(salt);
+    }
+
     /// Queues an item that is due at once.
     pub(super) fn enqueue_contact_item(
         &self,
@@ -72,8 +93,8 @@ impl Store {
         // It differs from that of an equal item which is part of a message already.
         let sequence: i64 = self.query_value("SELECT ifnull(max(sequence), 0) FROM outbox", [])?;
         let owner_key = self.load_registered_member()?.identity.owner_key;
-        let sequence = sequence.to_le_bytes();
-        let parts = [owner_key.expose_seed(), chat.expose_secret(), &sequence[..], &[kind.0], content];
+        let (salt, sequence) = (self.item_state.salt.get(), sequence.to_le_bytes());
+        let parts = [owner_key.expose_seed(), chat.expose_secret(), &salt, &sequence[..], &[kind.0], content];
         let nonce = take_prefix(&hash_parts("selkie contact item nonce v1", &parts));
         self.enqueue_item(chat, NewItem { kind, content, due_time: Timestamp(0), replacement_key: key }, nonce)
     }
@@ -189,42 +210,5 @@ impl Store {
                 Ok(false)
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::device_state::DeviceState;
-    use crate::store::Member;
-    use crate::store::tests::{TIME, create_store_with_channel};
-    use crate::{Identity, MAX_PENDING_MESSAGES, SendState};
-
-    #[test]
-    fn replaced_item_is_not_sent_and_silent_message_is_not_in_the_history() {
-        let (store, channel) = create_store_with_channel();
-        store.save_member(&Member::new(Identity::generate(&mut rand::rng()), DeviceState::Active, 0)).unwrap();
-        let [_, uid] = [b"old", b"new"].map(|content| {
-            let item = NewItem { kind: ItemKind(200), content, due_time: TIME, replacement_key: Some(b"key") };
-            store.enqueue_item(&channel.invite, item, [0; 16]).unwrap()
-        });
-        store.enqueue_silent_message(TIME).unwrap();
-        let pending = store.load_pending();
-        assert_eq!(pending[0].content.items, [Item { kind: ItemKind(200), uid, content: b"new".into() }]);
-        assert_eq!(store.get_send_state(uid).unwrap(), SendState::Pending);
-        assert_eq!(store.list_history("friends", None, 9).unwrap(), []);
-    }
-
-    #[test]
-    fn full_outbox_still_takes_a_silent_message() {
-        let (store, channel) = create_store_with_channel();
-        store.save_member(&Member::new(Identity::generate(&mut rand::rng()), DeviceState::Active, 0)).unwrap();
-        for index in 0..MAX_PENDING_MESSAGES as u128 {
-            store.enqueue_message(MessageUid(index.to_le_bytes()), &channel.invite, b"", TIME).unwrap();
-        }
-        let item = NewItem { kind: ItemKind(200), content: b"", due_time: TIME, replacement_key: None };
-        store.enqueue_item(&channel.invite, item, [1; 16]).unwrap();
-        store.enqueue_silent_message(TIME).unwrap();
-        assert_eq!(store.find_item_due_time().unwrap(), None);
     }
 }

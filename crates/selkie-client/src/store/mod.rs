@@ -79,11 +79,12 @@ pub struct Store {
     network_id: NetworkId,
     /// Whether this value has written a backup.
     has_backup: Cell<bool>,
+    item_state: items::ItemState,
 }
 
 impl Store {
     fn new(database: Database, network_id: &NetworkId) -> Self {
-        Self { database, network_id: *network_id, has_backup: Cell::new(false) }
+        Self { database, network_id: *network_id, has_backup: Cell::new(false), item_state: Default::default() }
     }
 
     /// Opens the database of the directory `home`, and creates both if they are missing. It first imports a backup

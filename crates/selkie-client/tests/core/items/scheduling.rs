@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use selkie_client::{ActivityMode, Client, ContactState, Invite, Priority, SendOptions};
-use selkie_protocol::{EPOCH_DURATION, Epoch, RejectionCode};
+use selkie_client::{ActivityMode, Client, ContactState, Invite, MAX_PENDING_MESSAGES, Priority, SendOptions};
+use selkie_protocol::push::{DeviceSecret, GatewaySection, Handle, PushAddress};
+use selkie_protocol::{EPOCH_DURATION, Epoch, RejectionCode, RelayKeys};
 
 use crate::contacts::Phones;
 use crate::relays::Verdict;
@@ -148,6 +149,22 @@ fn push_mode_connects_for_a_block() {
 }
 
 #[test]
+fn push_mode_connects_for_a_mute() {
+    let keys = RelayKeys::from_seed(&[9; 32]);
+    let gateway = GatewaySection::new(&keys, "test", "gateway.test:1");
+    let mut world = World::with_edit(9, 1, 0, |file| file.gateways.push(gateway));
+    let address = PushAddress { gateway_id: keys.public_key().into(), handle: Handle([1; 16]) };
+    world.core.adopt_push_registration(world.time, &DeviceSecret::generate(&mut world.rng), address).unwrap();
+    world.core.set_activity_mode(world.time, ActivityMode::Push);
+    world.run_for(EPOCH_DURATION);
+    assert!(world.relays.proxies.is_empty());
+    world.core.set_muted(world.time, CHANNEL, true).unwrap();
+    world.run_for(15 * SECOND);
+    assert!(world.relays.proxies.is_empty());
+    assert_eq!(call_client(&world, Client::get_push_status).unwrap().unshared_count, 0);
+}
+
+#[test]
 fn push_mode_sleeps_until_waiting_items_can_take_an_id() {
     let mut world = World::connect(9, 1);
     world.core.set_activity_mode(world.time, ActivityMode::Push);
@@ -238,4 +255,26 @@ fn chats_take_turns_across_epochs_and_restarts() {
         world.run_for(EPOCH_DURATION);
         assert_eq!(world.list_accepted(&[id]), [epoch.next()], "restarts: {restarts}");
     }
+}
+
+#[test]
+fn library_items_leave_the_limit_of_silent_items_to_the_application() {
+    let mut world = World::new(9, 1, 0);
+    world.execute_sql(&format!(
+        "WITH RECURSIVE numbers(number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM numbers LIMIT {MAX_PENDING_MESSAGES})
+         INSERT INTO outbox_items (uid, channel_secret, kind, content, due_time_ms)
+         SELECT randomblob(16), zeroblob(32), 200, x'', 0 FROM numbers"
+    ));
+    world.core.send_silent(world.time, CHANNEL, b"receipt", &SendOptions::default()).unwrap();
+}
+
+#[test]
+fn device_that_was_absent_for_a_retention_gets_the_first_contact() {
+    let mut phones = Phones::in_world(World::with_edit(9, 1, 0, |file| file.parameters.retention_s = 600));
+    phones.add_device("alice", "laptop");
+    phones.invite("alice", "bob");
+    phones.run(&["alice"]);
+    phones.world.run_for(14 * EPOCH_DURATION);
+    phones.run(&["laptop", "alice", "laptop"]);
+    assert_eq!(phones.world.core.list_contacts().unwrap().len(), 1);
 }

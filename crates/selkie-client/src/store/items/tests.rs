@@ -1,0 +1,107 @@
+use std::time::Duration;
+
+use selkie_protocol::push::{DeviceSecret, GatewayId, Handle};
+use selkie_protocol::{InboxKey, Rejection, wire};
+
+use super::*;
+use crate::device_state::DeviceState;
+use crate::store::Member;
+use crate::store::tests::{TIME, create_store_with_channel};
+use crate::{EstablishedContact, Identity, MAX_PENDING_MESSAGES, PushState, SendState};
+
+#[test]
+fn replaced_item_is_not_sent_and_silent_message_is_not_in_the_history() {
+    let (store, channel) = create_store_with_channel();
+    store.save_member(&Member::new(Identity::generate(&mut rand::rng()), DeviceState::Active, 0)).unwrap();
+    let [_, uid] = [b"old", b"new"].map(|content| {
+        let item = NewItem { kind: ItemKind(200), content, due_time: TIME, replacement_key: Some(b"key") };
+        store.enqueue_item(&channel.invite, item, [0; 16]).unwrap()
+    });
+    store.enqueue_silent_message(TIME).unwrap();
+    let pending = store.load_pending();
+    assert_eq!(pending[0].content.items, [Item { kind: ItemKind(200), uid, content: b"new".into() }]);
+    assert_eq!(store.get_send_state(uid).unwrap(), SendState::Pending);
+    assert_eq!(store.list_history("friends", None, 9).unwrap(), []);
+}
+
+#[test]
+fn full_outbox_still_takes_a_silent_message() {
+    let (store, channel) = create_store_with_channel();
+    store.save_member(&Member::new(Identity::generate(&mut rand::rng()), DeviceState::Active, 0)).unwrap();
+    for index in 0..MAX_PENDING_MESSAGES as u128 {
+        store.enqueue_message(MessageUid(index.to_le_bytes()), &channel.invite, b"", TIME).unwrap();
+    }
+    let item = NewItem { kind: ItemKind(200), content: b"", due_time: TIME, replacement_key: None };
+    store.enqueue_item(&channel.invite, item, [1; 16]).unwrap();
+    store.enqueue_silent_message(TIME).unwrap();
+    assert_eq!(store.find_item_due_time().unwrap(), None);
+}
+
+const TEXT: &[u8] = b"private text";
+const UID: MessageUid = MessageUid([7; 16]);
+
+/// Returns a member with the contact bob and another device.
+fn create_linked_store() -> Store {
+    let (store, _) = create_store_with_channel();
+    store.save_member(&Member::new(Identity::generate(&mut rand::rng()), DeviceState::Active, 0)).unwrap();
+    store.link_devices(TIME).unwrap();
+    store.adopt_inbox(&InboxKey::from_bytes([1; 32]), TIME).unwrap();
+    let address = InboxKey::from_bytes([2; 32]).address();
+    let contact = EstablishedContact { name: "bob".into(), pair_secret: [3; 32], is_inviter: true, address };
+    store.adopt_contacts([contact].into_iter(), TIME).unwrap();
+    store
+}
+
+/// Like [`create_linked_store`], with an accepted text to bob whose copy waits, or `is_packed` into a message.
+fn create_store_with_copy(is_packed: bool) -> Store {
+    let store = create_linked_store();
+    store.enqueue_message(UID, &store.find_writable_chat("bob").unwrap(), TEXT, TIME).unwrap();
+    store.accept_message(UID, TIME.epoch(), true).unwrap();
+    if is_packed {
+        store.enqueue_library_message(TIME).unwrap();
+    }
+    store
+}
+
+/// Has the network accept what the library sends at `time`, and returns those items.
+fn send_library_items(store: &Store, time: Timestamp) -> Vec<Item> {
+    let mut items = Vec::new();
+    loop {
+        store.enqueue_library_message(time).unwrap();
+        let Some(message) = store.load_pending().pop() else { return items };
+        store.accept_message(message.uid, time.epoch(), true).unwrap();
+        items.extend(message.content.items);
+    }
+}
+
+fn count_sent_copies(store: &Store) -> usize {
+    send_library_items(store, TIME)
+        .iter()
+        .filter(|item| item.kind == COPY_KIND && item.content.windows(TEXT.len()).any(|part| part == TEXT))
+        .count()
+}
+
+#[test]
+fn copy_that_a_withdrawal_has_stopped_leaves_after_the_refund() {
+    let store = create_store_with_copy(true);
+    store.abandon_pending(&Rejection::malformed("removed"), false).unwrap();
+    let successor = store.load_registered_member().unwrap().identity.derive_successor();
+    store.save_member(&Member::new(successor, DeviceState::Active, 0)).unwrap();
+    assert_eq!(count_sent_copies(&store), 1);
+}
+
+#[test]
+fn quiet_chats_get_a_new_push_record_before_the_last_one_expires() {
+    let (store, day) = (create_linked_store(), Duration::from_hours(24));
+    store.reset_push_device(GatewayId(7), &DeviceSecret::generate(&mut rand::rng()), &[4; 32]).unwrap();
+    store.save_push_state(PushState::Enabled, &wire::PushEndpoint::default()).unwrap();
+    store.adopt_push_handle(Handle([5; 16]), TIME).unwrap();
+    let sql = "SELECT count(*) FROM outbox_items JOIN channels ON secret = channel_secret
+               WHERE name = 'bob' AND outbox_items.kind = ? AND accepted_epoch IS NOT NULL";
+    let record_counts = Vec::from_iter((0..=180).map(|day_count| {
+        store.share_push_address(TIME + day_count * day, 7 * day).unwrap();
+        send_library_items(&store, TIME + day_count * day);
+        store.query_value::<u64>(sql, [RECORD_KIND.0]).unwrap()
+    }));
+    assert!(record_counts.windows(90).all(|counts| counts[0] < counts[89]), "{record_counts:?}");
+}
