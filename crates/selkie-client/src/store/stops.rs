@@ -33,7 +33,8 @@ impl Store {
             self.stop_messages("uid = ? AND NOT has_left", [uid.0], StopReason::Cancelled)?;
             self.stop_items("item.uid = ? AND NOT is_in_flight", [uid.0], StopReason::Cancelled)?;
             self.stop_uploads("uid = ? AND NOT has_left", [uid.0], StopReason::Cancelled, "it was cancelled")?;
-            Ok(self.get_stop_reason(uid)?.is_some_and(|reason| reason != StopReason::ExpiredInFlight))
+            let is_stopped = self.get_stop_reason(uid)?.is_some_and(|reason| reason != StopReason::ExpiredInFlight);
+            Ok(is_stopped && self.query_value("SELECT NOT has_left FROM outbox WHERE uid = ?", [uid.0])?)
         })
     }
 

@@ -169,8 +169,8 @@ impl Store {
         self.run_transaction(|| {
             let sql = format!("SELECT sequence FROM uploads WHERE is_pending AND {condition}");
             for sequence in self.query_rows(&sql, parameters, |row| row.get(0))? {
-                let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, silent_length, payload)
-                           SELECT uid, channel_secret, time_ms, 0, x'' FROM uploads WHERE sequence = ? RETURNING sequence";
+                let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, silent_length, payload, has_left)
+                           SELECT uid, channel_secret, time_ms, 0, x'', has_left FROM uploads WHERE sequence = ? RETURNING sequence";
                 self.settle_row(self.query_value(sql, [sequence])?, reason)?;
                 self.end_upload(sequence, Some(detail))?;
             }

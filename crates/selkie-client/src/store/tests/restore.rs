@@ -370,3 +370,15 @@ fn home_that_an_earlier_release_still_has_open_is_not_imported() {
     drop(other_process);
     assert_eq!(Store::open(home.path(), &network_id).unwrap().count_pending().unwrap(), 1);
 }
+
+#[test]
+fn restored_home_does_not_cancel_a_failed_upload_that_its_original_can_have_sent() {
+    let ((_home, store), restored_home) = (create_home(), tempdir().unwrap());
+    let sql = "INSERT INTO uploads (uid, channel_secret, time_ms, byte_count) VALUES (?, ?, 0, 1)";
+    store.execute(sql, ([7; 16], [2; 32])).unwrap();
+    fs::write(restored_home.path().join(BACKUP_FILE), write_backup(&store)).unwrap();
+    for (store, expected) in [(store, true), (open_store(&restored_home).unwrap(), false)] {
+        store.fail_upload(MessageUid([7; 16]), "its file is missing").unwrap();
+        assert_eq!(store.cancel_message(MessageUid([7; 16])).unwrap(), expected);
+    }
+}
