@@ -297,7 +297,8 @@ impl Store {
     pub(crate) fn save_cursor(&self, channel: &Channel) -> Result<()> {
         let [complete, lost, reopened] =
             [&channel.complete_epochs, &channel.lost_epochs, &channel.reopened_epochs].map(encode_epochs);
-        let sql = "UPDATE channels SET complete_epochs = ?, lost_epochs = ?, reopened_epochs = ? WHERE id = ? AND rotations = ?";
+        let sql = "UPDATE channels SET complete_epochs = ?, lost_epochs = ?, reopened_epochs = ?,
+                   cursor_commit_number = (SELECT application_id + 1 FROM pragma_application_id) WHERE id = ? AND rotations = ?";
         self.execute(sql, (complete, lost, reopened, channel.id.0, &channel.rotations.encode()[..])).map(drop)
     }
 

@@ -44,10 +44,12 @@ impl Store {
                 return Err(Error::AmbiguousMessageId { count });
             }
             if let Some((sequence, ..)) = received.pop() {
+                self.record_deletion(chat.id, "received", sequence)?;
                 return self.erase_received("received WHERE sequence = ?", [sequence], true).map(|()| true);
             }
             if let Some((sequence, _)) = sent {
                 echoes.iter().try_for_each(|echo| self.erase_received("received WHERE sequence = ?", [echo.0], true))?;
+                self.record_deletion(chat.id, "outbox", sequence)?;
                 self.erase_sent(sequence, true)?;
                 self.stop_message(sequence)?;
                 self.delete_queued_copies(|copied_uid| Ok(copied_uid == uid.0))?;
@@ -65,6 +67,15 @@ impl Store {
             }
             Ok(had_upload || sent.is_some())
         })
+    }
+
+    /// Notes that the text in the row `sequence` of `table` is deleted on request, which a restore repeats.
+    fn record_deletion(&self, chat_id: ChannelId, table: &str, sequence: i64) -> Result<()> {
+        let sql = format!(
+            "INSERT INTO pruned_digests (channel_id, digest, epoch, is_deleted) SELECT ?, digest, epoch, TRUE FROM {table}
+             WHERE sequence = ? AND digest IS NOT NULL ON CONFLICT DO UPDATE SET is_deleted = TRUE"
+        );
+        self.execute(&sql, (chat_id.0, sequence)).map(drop)
     }
 
     /// Applies the retention that the application has set, as of `verified_time`. Returns whether it has deleted a text.

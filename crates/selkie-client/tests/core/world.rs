@@ -286,7 +286,7 @@ impl World {
     pub fn execute_sql(&self, sql: &str) {
         rusqlite::Connection::open(selkie_client::find_database(self.home.path()).unwrap().unwrap())
             .unwrap()
-            .execute_batch(sql)
+            .execute_batch(&format!("{sql}; UPDATE device SET key_digest = NULL"))
             .unwrap();
     }
 

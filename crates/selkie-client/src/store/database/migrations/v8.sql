@@ -48,3 +48,12 @@ CREATE INDEX outbox_deadlines ON outbox (deadline_ms) WHERE is_pending AND deadl
 UPDATE outbox SET expiry_time_ms = NULL WHERE expiry_time_ms IS NOT NULL AND NOT is_pending AND NOT is_held;
 UPDATE outbox SET deadline_ms = expiry_time_ms + (SELECT clock_offset_ms FROM device), expiry_time_ms = NULL
     WHERE expiry_time_ms IS NOT NULL AND uid IN (SELECT uid FROM uploads);
+
+-- Integrity and restores.
+
+-- Covers the rows of the key file. Whatever changes one outside a Store must set it to NULL.
+ALTER TABLE device ADD COLUMN key_digest BLOB;
+-- Above the header's number before the commit that has saved the cursor, and not above it afterwards.
+ALTER TABLE channels ADD COLUMN cursor_commit_number INTEGER NOT NULL DEFAULT 0;
+-- Whether the text was deleted on request, so that a restored backup loses it too.
+ALTER TABLE pruned_digests ADD COLUMN is_deleted INTEGER NOT NULL DEFAULT 0;
