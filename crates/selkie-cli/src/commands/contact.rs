@@ -91,6 +91,12 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
 async fn apply_command(command: Command, client: &Client, output: Output) -> Result<()> {
     let print_change =
         |verb: &str, name: &str| output.print_result(format_args!("{verb} {name}"), json!({ "contact": name }));
+    // Another device can have given the name to another person, or withdrawn the address.
+    if matches!(command, Command::Block { .. } | Command::Remove { .. } | Command::Publish)
+        && client.has_other_devices()?
+    {
+        refresh_contacts(client).await?;
+    }
     match command {
         Command::Invite { name } => {
             let code = client.invite_contact(&name)?;

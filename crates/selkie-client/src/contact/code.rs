@@ -8,6 +8,10 @@ use crate::code::{CodeError, decode_code, encode_code};
 
 pub const INVITE_LABEL: &str = "selkie-contact1-";
 pub const ADDRESS_LABEL: &str = "selkie-address1-";
+/// The longest [`ContactCode::record_key_prefix`], which is a whole key.
+const MAX_KEY_PREFIX_BYTES: usize = 32;
+/// It exceeds the length of a code with that prefix.
+const MAX_CODE_BYTES: usize = 256;
 
 /// The address of one of a member's inboxes, after its big-endian generation. The member's current inbox has the greatest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +86,15 @@ impl ContactCode {
     }
 
     pub fn from_text(label: &'static str, text: &str) -> Result<Self, CodeError> {
-        Self::decode(&decode_code(label, text)?).ok_or(CodeError::Malformed)
+        Self::decode(&decode_code(label, text)?)
+            .filter(|code| code.record_key_prefix.len() <= MAX_KEY_PREFIX_BYTES)
+            .ok_or(CodeError::Malformed)
+    }
+
+    /// Returns the `encoded` code of a record without an oversized field, which release 0.4.0 can have stored.
+    pub fn remove_oversized_field(encoded: Vec<u8>) -> Vec<u8> {
+        let code =
+            Some(&encoded).filter(|encoded| encoded.len() > MAX_CODE_BYTES).and_then(|encoded| Self::decode(encoded));
+        code.map_or(encoded, |code| Self { record_key_prefix: Vec::new(), ..code }.encode())
     }
 }

@@ -82,6 +82,9 @@ pub struct ContactRecord {
     /// The [`Self::derive_pair_record_id`] of an invite before it became [`Standing::AcceptorRemoved`].
     #[prost(sfixed64, optional, tag = "14")]
     pub removed_acceptor_id: Option<i64>,
+    /// The blocking device had read a [`Standing::Blocked`] contact's texts of the epochs before this one, so the others show them too.
+    #[prost(uint32, tag = "15")]
+    pub block_epoch: u32,
 }
 
 /// One of a contact's inboxes.
@@ -145,7 +148,8 @@ impl ContactRecord {
     #[must_use]
     pub fn to_split(&self) -> Self {
         let standing = Standing::Split.into();
-        Self { standing, pair_secret: vec![], announcements: vec![], acknowledged_location: vec![], ..self.clone() }
+        let (pair_secret, announcements, acknowledged_location) = Default::default();
+        Self { standing, pair_secret, announcements, acknowledged_location, block_epoch: 0, ..self.clone() }
     }
 
     /// Returns the record of this contact's removal.
@@ -212,6 +216,9 @@ impl ContactRecord {
                 merged.set_standing(Standing::Split);
             }
         }
+        merged.code = ContactCode::remove_oversized_field(std::mem::take(&mut merged.code));
+        let blocks = [self, other].into_iter().filter(|record| record.standing() == Standing::Blocked);
+        merged.block_epoch = blocks.map(|record| record.block_epoch).min().unwrap_or_default();
         if merged.standing() == Standing::Split { merged.to_split() } else { merged }
     }
 
@@ -344,7 +351,7 @@ mod tests {
         match rng.random_range(0..8) {
             0 => ContactRecord::from_standing(record.id, Standing::Removed),
             1 => ContactRecord::from_standing(record.id, Standing::Ignored),
-            2 => ContactRecord { standing: Standing::Blocked.into(), ..record },
+            2 => ContactRecord { standing: Standing::Blocked.into(), block_epoch: rng.random_range(0..3), ..record },
             3 => record.to_split(),
             _ => record,
         }

@@ -36,6 +36,7 @@ pub struct Online {
     channel_change_quota: TokenBucket,
     /// Whether the application's catch-up request has to cover the next change of the channels. Its own messages can cause that.
     has_open_request: bool,
+    has_advanced: bool,
     secret: IdentitySecret,
 }
 
@@ -51,6 +52,7 @@ impl Online {
             push_sharing: PushSharing::default(),
             channel_change_quota: TokenBucket::new(CHANNEL_CHANGE_RATE),
             has_open_request: false,
+            has_advanced: false,
             secret: secret.clone(),
         })
     }
@@ -59,7 +61,10 @@ impl Online {
         let is_connected = self.requests.connections.is_admitted();
         let is_subscribed =
             is_connected && !receive_state.is_stale && self.subscriber.is_subscribed(context.get_network_time());
-        let is_caught_up = is_subscribed && self.catch_up.has_finished_round && !context.is_catch_up_requested;
+        let is_caught_up = is_subscribed
+            && self.catch_up.has_finished_round
+            && !context.is_catch_up_requested
+            && !receive_state.device_wait.is_active();
         Connectivity { is_connected, is_subscribed, is_caught_up }
     }
 
@@ -104,6 +109,11 @@ impl Online {
         roots: &mut Roots,
         receive_state: &mut ReceiveState,
     ) -> Result<()> {
+        // Another process can have moved the cursors while this one was offline.
+        if !std::mem::replace(&mut self.has_advanced, true) && receive_state.has_unsaved_reads() {
+            *receive_state = ReceiveState::default();
+            receive_state.is_stale = true;
+        }
         if let Some(view) = self.requests.connections.get_view() {
             receive_state.record_verified_time(view.checkpoint.time);
         }
@@ -119,6 +129,7 @@ impl Online {
             self.requests.start_pass(context);
             self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
+            self.sender.awaits_other_devices |= self.update_device_wait(context, receive_state);
             if self.requests.connections.get_view().is_some() {
                 self.sender.is_outbox_changed |=
                     self.push_sharing.advance(context, self.catch_up.has_finished_round)?;
@@ -136,7 +147,12 @@ impl Online {
             self.requests.connections.advance(context)?;
             self.requests.fail_orphaned_requests();
             if !self.requests.has_replies() {
+                let is_waiting = self.update_device_wait(context, receive_state);
                 let has_changed = receive_state.save(context)?;
+                // The held shares leave in the next pass, after the sender has followed the saved changes.
+                if std::mem::replace(&mut self.sender.awaits_other_devices, is_waiting) && !is_waiting {
+                    context.wake_at(context.now);
+                }
                 if self.has_open_request && !context.is_catch_up_requested {
                     receive_state.release_holds(context)?;
                 }
@@ -151,10 +167,18 @@ impl Online {
         }
     }
 
+    /// Returns whether the [`DeviceWait`](super::catch_up::DeviceWait) is active.
+    fn update_device_wait(&self, context: &mut Context, receive_state: &mut ReceiveState) -> bool {
+        let ReceiveState { device_wait, channels, .. } = receive_state;
+        device_wait.update(context, channels, &self.subscriber, self.requests.connections.is_admitted());
+        device_wait.is_active()
+    }
+
     fn reload_channels(&mut self, context: &mut Context, receive_state: &mut ReceiveState) -> Result<()> {
         let now = Duration::from_millis(context.now.0);
         let quota_time = context.now + self.channel_change_quota.get_refill_delay(now).unwrap_or_default();
         if receive_state.is_stale
+            && !receive_state.has_unsaved_reads()
             && self.requests.connections.is_admitted()
             && context.is_due(quota_time)
             && receive_state.reload(context)?

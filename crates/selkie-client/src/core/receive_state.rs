@@ -6,18 +6,33 @@ use std::ops::{Range, RangeInclusive};
 use bytes::Bytes;
 use rangemap::RangeSet;
 use selkie_protocol::wire::RollbackRange;
-use selkie_protocol::{CertifiedMessage, Epoch, MessageId, TagPrefix, Timestamp, WRITE_QUORUM};
+use selkie_protocol::{CertifiedMessage, Epoch, MessageId, Tag, TagPrefix, Timestamp, WRITE_QUORUM};
 
+use super::catch_up::DeviceWait;
 use super::context::Context;
 use super::holds::Holds;
 use crate::rollback_counts::{RollbackCounts, create_range};
 use crate::store::{Channel, ChannelId, ChannelKind, Delivery, InboxMessage, ReceivedItem};
-use crate::{Result, Stamp};
+use crate::{Result, Store};
 
 /// Forgetting an id costs only a second download.
 const MAX_REMEMBERED_IDS: usize = 65_536;
 /// Keeps a request within a frame.
 pub const MAX_IDS_PER_REQUEST: usize = 8192;
+/// The messages that a [`DeviceWait`] keeps in memory. A block or rotation drops the unread ones that were saved before it.
+const MAX_UNSAVED_BYTES: usize = 8 << 20;
+
+/// A certified message. It is decrypted in the transaction that saves it, because any process can rotate a secret until then.
+struct UnsavedMessage {
+    channel_id: ChannelId,
+    /// That of the channel when the message arrived.
+    kind: ChannelKind,
+    epoch: Epoch,
+    tag: Tag,
+    /// `None` if the epoch is complete, so that no request will name the message.
+    id: Option<MessageId>,
+    ciphertext: Bytes,
+}
 
 #[derive(Default)]
 pub struct ReceiveState {
@@ -37,14 +52,14 @@ pub struct ReceiveState {
     /// The messages received in epochs that are not complete yet, which relays need not send again.
     known_ids: BTreeSet<(Epoch, ChannelId, MessageId)>,
     has_loaded_ids: bool,
-    unsaved_ids: Vec<(Epoch, ChannelId, MessageId)>,
+    unsaved_messages: Vec<UnsavedMessage>,
+    unsaved_bytes: usize,
     /// The complete epochs whose ids the store still has.
     unsaved_completions: Vec<(Epoch, ChannelId)>,
-    unsaved_deliveries: Vec<(Delivery, Stamp)>,
     /// Only the process that stays online holds texts.
     pub holds: Option<Holds>,
-    unsaved_items: Vec<ReceivedItem>,
-    unsaved_inbox_messages: Vec<InboxMessage>,
+    /// While it is active, messages and cursors stay unsaved.
+    pub device_wait: DeviceWait,
     /// The epoch of the last [`Self::maintain_contacts`], unless the store has changed since.
     maintained_epoch: Option<Epoch>,
     unsaved_cursors: BTreeSet<ChannelId>,
@@ -92,9 +107,15 @@ impl ReceiveState {
             channels.get(channel_id).is_some_and(|channel| channel.needs_epoch(*epoch))
                 && !reopened_ids.contains(channel_id)
         });
+        self.device_wait.channel_id = context.store.find_shared_device_channel()?;
         (self.channels, self.is_stale, self.maintained_epoch) = (channels, false, None);
         self.has_new_gaps |= has_changed;
         Ok(has_changed)
+    }
+
+    /// Whether a [`DeviceWait`] has left messages or cursors unsaved. [`Self::reload`] would lose those cursors.
+    pub fn has_unsaved_reads(&self) -> bool {
+        !self.unsaved_messages.is_empty() || !self.unsaved_cursors.is_empty()
     }
 
     pub fn verified_time(&self) -> Timestamp {
@@ -113,21 +134,11 @@ impl ReceiveState {
             self.known_ids.pop_first();
         }
         let is_new = self.known_ids.insert((epoch, channel_id, envelope.id()));
-        let channel = self.channels.get(&channel_id).filter(|_| is_new);
-        if channel.is_some_and(|channel| channel.needs_epoch(epoch)) {
-            self.unsaved_ids.push((epoch, channel_id, envelope.id()));
-        }
-        if let Some(Channel { kind, .. }) = channel.filter(|channel| channel.kind.is_inbox()) {
-            let (kind, ciphertext) = (kind.clone(), Bytes::copy_from_slice(envelope.payload()));
-            self.unsaved_inbox_messages.push(InboxMessage { inbox_id: channel_id, kind, epoch, ciphertext });
-        } else if let Some(content) =
-            channel.and_then(|channel| channel.get_secret(epoch).decrypt_content(epoch, envelope.payload()))
-        {
-            let stamp = content.get_stamp(epoch);
-            let delivery = content.text.map(|(uid, payload)| Delivery { channel_id, uid, epoch, payload });
-            self.unsaved_deliveries.extend(delivery.map(|delivery| (delivery, stamp)));
-            let items = content.items.into_iter();
-            self.unsaved_items.extend(items.map(|item| ReceivedItem { channel_id, epoch, time: stamp.time, item }));
+        if let Some(channel) = self.channels.get(&channel_id).filter(|_| is_new) {
+            let (kind, id) = (channel.kind.clone(), channel.needs_epoch(epoch).then(|| envelope.id()));
+            let (tag, ciphertext) = (envelope.tag(), Bytes::copy_from_slice(envelope.payload()));
+            self.unsaved_bytes += ciphertext.len();
+            self.unsaved_messages.push(UnsavedMessage { channel_id, kind, epoch, tag, id, ciphertext });
         }
         is_new
     }
@@ -237,6 +248,7 @@ impl ReceiveState {
         let epoch = Some(context.get_network_time().epoch());
         if !is_caught_up
             || self.is_stale
+            || self.device_wait.is_active()
             || std::mem::replace(&mut self.maintained_epoch, epoch) == epoch
             || self.channels.values().all(|channel| matches!(channel.kind, ChannelKind::Channel))
         {
@@ -251,28 +263,21 @@ impl ReceiveState {
     /// may have changed the channels or the outbox.
     pub fn save(&mut self, context: &mut Context) -> Result<bool> {
         let is_time_saved = self.verified_time.epoch() == self.saved_verified_epoch;
-        let has_messages = !self.unsaved_deliveries.is_empty()
-            || !self.unsaved_items.is_empty()
-            || !self.unsaved_ids.is_empty()
-            || !self.unsaved_inbox_messages.is_empty();
+        let has_messages = !self.unsaved_messages.is_empty();
+        if has_messages && self.device_wait.is_active() && self.unsaved_bytes < MAX_UNSAVED_BYTES {
+            return Ok(false);
+        }
         let is_hold_due = self.holds.as_ref().is_some_and(|holds| holds.is_due(context));
         if !has_messages && !is_hold_due && self.unsaved_cursors.is_empty() && is_time_saved {
             return Ok(false);
         }
-        let (store, mut has_changed) = (&context.store, false);
+        let (store, mut has_changed, mut has_activity) = (&context.store, false, false);
         store.run_transaction(|| {
             store.record_verified_time(self.verified_time)?;
-            for item in std::mem::take(&mut self.unsaved_items) {
-                has_changed |= store.apply_item(&item, context.now)?;
-            }
-            for message in &self.unsaved_inbox_messages {
-                has_changed |= store.receive_inbox_message(message, context.now)?;
-            }
-            self.unsaved_deliveries.iter().try_for_each(|(delivery, stamp)| store.insert_delivery(delivery, *stamp))?;
+            (has_changed, has_activity) = save_messages(store, &mut self.unsaved_messages, context.now)?;
             if let Some(holds) = self.holds.as_mut().filter(|_| has_messages || is_hold_due) {
                 holds.update(context)?;
             }
-            store.insert_known_ids(&self.unsaved_ids, MAX_REMEMBERED_IDS)?;
             self.unsaved_completions.iter().try_for_each(|&(epoch, id)| store.delete_known_ids(epoch, id))?;
             for (&channel_id, epochs) in &self.unsaved_uncertain_epochs {
                 store.update_uncertain_epochs(channel_id, |stored| stored.extend(epochs.iter().cloned()))?;
@@ -283,12 +288,11 @@ impl ReceiveState {
             let mut channels = self.unsaved_cursors.iter().filter_map(|channel_id| self.channels.get(channel_id));
             channels.try_for_each(|channel| store.save_cursor(channel))
         })?;
-        if std::mem::take(&mut self.unsaved_deliveries).len() + std::mem::take(&mut self.unsaved_inbox_messages).len()
-            > 0
-        {
+        if has_activity {
             context.last_activity_time = context.now;
         }
-        (self.unsaved_ids, self.unsaved_completions, self.unsaved_uncertain_epochs) = Default::default();
+        (self.unsaved_messages, self.unsaved_bytes) = Default::default();
+        (self.unsaved_completions, self.unsaved_uncertain_epochs) = Default::default();
         self.unsaved_cursors.clear();
         // This arms the timer of a new hold.
         self.holds.as_ref().map(|holds| holds.is_due(context));
@@ -296,6 +300,42 @@ impl ReceiveState {
         context.revision += 1;
         Ok(has_changed)
     }
+}
+
+/// Applies the messages of the devices' channel, oldest first, and then the others. Returns whether the channels or the outbox
+/// may have changed, and whether there was a text or a message of an inbox.
+fn save_messages(store: &Store, messages: &mut [UnsavedMessage], now: Timestamp) -> Result<(bool, bool)> {
+    messages
+        .sort_by_key(|message| if matches!(message.kind, ChannelKind::Devices) { message.epoch.0 } else { u64::MAX });
+    let (mut has_changed, mut has_activity, mut ids) = (false, false, Vec::new());
+    for messages in messages.chunk_by(|first, second| first.channel_id == second.channel_id) {
+        let Some(channel) = store.query_channels("id = ?", [messages[0].channel_id.0])?.pop() else { continue };
+        for &UnsavedMessage { channel_id, ref kind, epoch, tag, id, ref ciphertext } in messages {
+            let secret = channel.get_secret(epoch);
+            if kind.is_inbox() {
+                let message =
+                    InboxMessage { inbox_id: channel_id, kind: kind.clone(), epoch, ciphertext: ciphertext.clone() };
+                has_changed |= store.receive_inbox_message(&message, now)?;
+                has_activity = true;
+            } else if let Some(content) = secret.decrypt_content(epoch, ciphertext) {
+                let stamp = content.get_stamp(epoch);
+                for item in content.items {
+                    has_changed |=
+                        store.try_apply_item(&ReceivedItem { channel_id, epoch, time: stamp.time, item }, now)?;
+                }
+                if let Some((uid, payload)) = content.text {
+                    store.insert_delivery(&Delivery { channel_id, uid, epoch, payload }, stamp)?;
+                    has_activity = true;
+                }
+            } else if secret.derive_tag(epoch) != tag {
+                // A request that named its id would link the former secret's tag to the current one.
+                continue;
+            }
+            ids.extend(id.map(|id| (epoch, channel_id, id)));
+        }
+    }
+    store.insert_known_ids(&ids, MAX_REMEMBERED_IDS)?;
+    Ok((has_changed, has_activity))
 }
 
 fn select_ids(epoch: Epoch, channel_id: ChannelId) -> RangeInclusive<(Epoch, ChannelId, MessageId)> {

@@ -1,5 +1,7 @@
 //! Direct chats. The members take turns on one phone, and share its leaf: contacts depend only on the owner key.
 
+mod read_order;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -83,6 +83,11 @@ impl Gap {
         self.lacks_confirmation() && usize::from(self.intact_count) < self.get_intersecting_count()
     }
 
+    /// Whether the phone has every accepted message unless a store has lied, or all that it can get.
+    pub fn has_answer(&self) -> bool {
+        self.first_complete_store.is_some() || !self.lacks_answers() || self.is_blocked()
+    }
+
     /// Whether the phone has all that its side of a partition can supply.
     pub fn is_blocked(&self) -> bool {
         self.max_answer_count.is_some_and(|count| {

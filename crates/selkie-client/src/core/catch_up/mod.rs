@@ -2,6 +2,7 @@
 
 mod batch;
 mod blocked;
+mod device_wait;
 mod gap;
 mod id_listing;
 mod plan;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, Network, Timestamp};
 
 use self::blocked::BlockedGaps;
+pub(super) use self::device_wait::DeviceWait;
 pub(super) use self::gap::{Gap, Quorum};
 use self::round::Round;
 use super::context::Context;

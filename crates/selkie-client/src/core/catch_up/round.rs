@@ -488,6 +488,7 @@ impl Round {
             batch.progress_time = context.now;
             self.wave_deadline = self.wave_deadline.max(context.now + WAVE_MARGIN);
             self.delivery_time = context.now;
+            receive_state.device_wait.record_progress(context.now);
         } else {
             batch.has_duplicate = true;
         }
@@ -525,9 +526,13 @@ impl Round {
             } else if gap.is_lost() {
                 receive_state.mark_lost(gap.channel_id, gap.epoch);
             }
+            if gap.has_answer() {
+                receive_state.device_wait.record_answer(gap.channel_id, gap.epoch);
+            }
         }
         if final_count > 0 {
             batch.progress_time = context.now;
+            receive_state.device_wait.record_progress(context.now);
         }
         let is_advancing =
             final_count > 0 || (!listing.cursor.is_empty() && context.now < batch.progress_time + READ_TIMEOUT);

@@ -9,7 +9,7 @@ use super::{Store, get_chat, read_record};
 use crate::contact::code::Location;
 use crate::contact::record::{Announcement, ContactRecord, Standing};
 use crate::store::{ReceivedItem, get_oldest_retained_epoch};
-use crate::{Invite, ItemKind, MessageUid, Result};
+use crate::{Invite, ItemKind, MessageUid, Priority, Result};
 
 /// The sender's current [`Location`], and then the last one that it knows the receiver to have acknowledged, if any.
 pub const ADDRESS_KIND: ItemKind = ItemKind(16);
@@ -135,10 +135,11 @@ impl Store {
     }
 
     /// Releases the messages that have waited for the contact's address, and repeats those that it may not have read:
-    /// a request, and each text that went to an inbox after a newer one was announced. Another device may have acknowledged that.
+    /// a request, and each text that went to an inbox two epochs or more after a newer one was announced. Another device may have
+    /// acknowledged that. A phone that is online has read the announcement by then, so no contact can make it repeat a text.
     pub(super) fn redirect_messages(&self, record: &ContactRecord) -> Result<()> {
         for Announcement { location, epoch } in &record.announcements {
-            let condition = "location < ?2 AND (epoch >= ?3 OR location = x'')";
+            let condition = "location < ?2 AND (epoch >= ?3 + 2 OR location = x'')";
             self.repeat_texts(condition, false, (&record.secret, location, epoch))?;
         }
         let sql = "UPDATE outbox SET is_waiting = FALSE WHERE channel_secret = ? AND is_waiting AND ?";
@@ -156,7 +157,8 @@ impl Store {
         self.execute(&sql, parameters).map(drop)
     }
 
-    /// Makes the accepted texts and items of the chat `?1` that meet `condition` pending again, each by itself.
+    /// Makes the accepted texts and items of the chat `?1` that meet `condition` pending again, each by itself. A resupply can
+    /// cover the whole history, so it leaves ids to the other chats.
     fn repeat_texts(&self, condition: &str, is_resupply: bool, parameters: impl Params + Copy) -> Result<()> {
         let sequences = format!("SELECT sequence FROM outbox WHERE channel_secret = ?1 AND {condition}");
         self.repeat_items(condition, parameters)?;
@@ -164,7 +166,9 @@ impl Store {
         self.execute(&format!("DELETE FROM outbox_items WHERE message_sequence IN ({sequences})"), parameters)?;
         let sql = format!(
             "UPDATE outbox SET is_pending = TRUE, has_receipt = FALSE, is_deferred = FALSE, epoch = 0, location = NULL,
-             was_resupplied = was_resupplied OR {is_resupply} WHERE sequence IN ({sequences})"
+             was_resupplied = was_resupplied OR {is_resupply}, priority = iif({is_resupply}, {}, priority)
+             WHERE sequence IN ({sequences})",
+            Priority::Low as i8
         );
         self.execute(&sql, parameters).map(drop)
     }

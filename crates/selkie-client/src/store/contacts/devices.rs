@@ -11,19 +11,18 @@ use zeroize::Zeroize;
 
 use super::copies::COPY_KIND;
 use super::read_record;
-use crate::contact::record::{ContactRecord, InboxRecord};
+use crate::contact::code::ContactCode;
+use crate::contact::record::{ContactRecord, InboxRecord, Standing};
 use crate::invite::InviteDate;
 use crate::store::channel_changes::ChannelRecord;
 use crate::store::channels::{ChannelKind, check_chat_name};
 use crate::store::{Channel, ChannelId, ExportedChannel, ReceivedItem, Store};
-use crate::{CodeError, ItemKind, MessageUid, Result};
+use crate::{CodeError, ItemKind, MAX_ITEM_BYTES, MessageUid, Result};
 
 /// A [`DeviceUpdate`].
 pub const UPDATE_KIND: ItemKind = ItemKind(18);
 /// A [`DeviceUpdate`] that wakes the other devices, because it changes what their pushes may show.
 pub const URGENT_UPDATE_KIND: ItemKind = ItemKind(20);
-/// Fewer than 64 KiB with the longest names.
-const MAX_CONTACTS_PER_UPDATE: usize = 100;
 
 #[derive(Message, Clone, Zeroize)]
 #[prost(skip_debug)]
@@ -59,6 +58,12 @@ impl Store {
 
     pub(crate) fn has_other_devices(&self) -> Result<bool> {
         self.query_value("SELECT has_other_devices FROM device", [])
+    }
+
+    /// Returns the devices' channel if another device, or the original of this home, may have written to it.
+    pub(crate) fn find_shared_device_channel(&self) -> Result<Option<ChannelId>> {
+        let sql = "SELECT id FROM channels, device WHERE kind = 'devices' AND (has_other_devices OR needs_linking)";
+        self.query_optional(sql, [], |row| row.get(0).map(ChannelId))
     }
 
     /// Makes this device exchange copies too with the member's others, from `start_time` on.
@@ -116,7 +121,14 @@ impl Store {
     }
 
     fn load_all_records(&self) -> Result<DeviceUpdate> {
-        let contacts = self.query_rows("SELECT record FROM contacts ORDER BY channel_id", [], read_record)?;
+        let sql =
+            "SELECT record, name FROM contacts LEFT JOIN channels ON channels.id = channel_id ORDER BY channel_id";
+        let contacts = self.query_rows(sql, [], |row| {
+            let record: ContactRecord = read_record(row)?;
+            // A device that lacks the chat takes this one's name for it. The others keep theirs.
+            let name = row.get::<_, Option<String>>(1)?.unwrap_or(record.name);
+            Ok(ContactRecord { name, code: ContactCode::remove_oversized_field(record.code), ..record })
+        })?;
         Ok(DeviceUpdate { contacts, inboxes: self.load_inbox_records("TRUE")?, ..Default::default() })
     }
 
@@ -124,8 +136,7 @@ impl Store {
         let DeviceUpdate { contacts, inboxes, .. } = self.load_all_records()?;
         let inbox_updates =
             inboxes.into_iter().map(|inbox| DeviceUpdate { inboxes: vec![inbox], ..Default::default() });
-        let contact_updates = (contacts.chunks(MAX_CONTACTS_PER_UPDATE))
-            .map(|contacts| DeviceUpdate { contacts: contacts.into(), ..Default::default() });
+        let contact_updates = pack_contacts(contacts);
         let channel_updates = (self.list_channel_records()?.into_iter())
             .map(|record| DeviceUpdate { channels: vec![record], ..Default::default() });
         let mut updates = (0u32..).zip(inbox_updates.chain(contact_updates).chain(channel_updates));
@@ -174,6 +185,12 @@ impl Store {
         };
         let is_asked = update.requests_all && is_foreign;
         let has_changed = self.merge_update(&update, now)?;
+        // These texts are from after the block, and have overtaken it.
+        for record in update.contacts.iter().filter(|record| record.standing() == Standing::Blocked) {
+            if let Some(chat_id) = self.load_contact(record.id)?.and_then(|stored| stored.channel_id) {
+                self.discard_unread_texts(chat_id, &(received.epoch.next().0..i64::MAX.cast_unsigned()))?;
+            }
+        }
         if is_asked {
             self.share_all_records()?;
         }
@@ -193,6 +210,10 @@ impl Store {
             }
         }
         if self.find_current_location()? != previous_location {
+            // A home that was read-only at its export has not recorded that, and learns of this device from any update.
+            if previous_location.is_none() {
+                self.share_update(&DeviceUpdate::default(), None)?;
+            }
             self.execute("UPDATE contacts SET announcement_time_ms = ? WHERE has_acknowledged", [time.0])?;
         }
         self.enforce_exclusions()?;
@@ -204,6 +225,12 @@ impl Store {
             has_changed |= self.merge_channel_record(record)?;
         }
         Ok(has_changed)
+    }
+
+    /// Merges the contacts and inboxes of the `home` whose database this backup replaces.
+    #[allow(dead_code)]
+    pub(in crate::store) fn merge_contacts_of(&self, home: &Store) -> Result<()> {
+        self.merge_update(&home.load_all_records()?, Timestamp(0)).map(drop)
     }
 
     /// Returns the contacts for an identity code, and links this device to those that import it.
@@ -254,13 +281,24 @@ impl Store {
                 self.import_position(channel, position)?;
             }
         }
-        // A source that was read-only has not recorded the export, and learns of this device from any update.
-        if !exported.records.inboxes.is_empty() {
-            self.share_update(&DeviceUpdate::default(), None)?;
-        }
         // A restored backup can have contacts that the other devices lack.
         if has_contacts { self.share_all_records() } else { Ok(()) }
     }
+}
+
+/// Returns updates with all `records`, each of which fits one item.
+fn pack_contacts(records: Vec<ContactRecord>) -> Vec<DeviceUpdate> {
+    let (mut updates, mut free_bytes) = (Vec::<DeviceUpdate>::new(), 0);
+    for record in records {
+        let record_bytes = prost::encoding::message::encoded_len(1, &record);
+        if record_bytes > free_bytes {
+            updates.push(DeviceUpdate::default());
+            free_bytes = MAX_ITEM_BYTES;
+        }
+        free_bytes = free_bytes.saturating_sub(record_bytes);
+        updates.last_mut().expect("the first record adds an update").contacts.push(record);
+    }
+    updates
 }
 
 impl DeviceUpdate {

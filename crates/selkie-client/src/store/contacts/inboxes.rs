@@ -200,6 +200,13 @@ impl Store {
         Ok(location)
     }
 
+    /// Returns the first epoch in which an open inbox can have a text that this device has yet to read.
+    pub(super) fn find_unread_inbox_epoch(&self) -> Result<Epoch> {
+        let inboxes = self.query_channels("kind = 'inbox'", [])?;
+        let gaps = inboxes.iter().flat_map(|inbox| inbox.list_unread_gaps(inbox.dismissed_end_epoch..Epoch(u64::MAX)));
+        Ok(Epoch(gaps.map(|gap| gap.start).min().unwrap_or_default()))
+    }
+
     /// Reads the inboxes from `first_location` on up to the present, and returns how many were closed.
     pub(super) fn reopen_inboxes(&self, first_location: &[u8]) -> Result<usize> {
         let inboxes = "inboxes WHERE location >= ? AND end_epoch IS NOT NULL";

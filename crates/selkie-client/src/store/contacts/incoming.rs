@@ -11,7 +11,7 @@ use crate::contact::cipher::{CodeKey, HintKey, Target};
 use crate::contact::record::Standing;
 use crate::store::channels::{ChannelKind, decode_epochs, encode_epochs};
 use crate::store::{ChannelId, Delivery, ReceivedItem, Store};
-use crate::{Content, Result};
+use crate::{Content, Error, Result};
 
 const MAX_HELD_MESSAGES: usize = 512;
 const MAX_HELD_BYTES: usize = 4 << 20;
@@ -65,7 +65,7 @@ impl Store {
         self.query_optional("SELECT record, channel_id FROM contacts WHERE id = ?", [found_id], read_contact)
     }
 
-    /// Saves what `writer` has sent, unless it is blocked.
+    /// Saves what `writer` has sent. Of a blocked one, it takes only a text from before the block.
     pub(super) fn deliver_content(
         &self,
         writer: &StoredContact,
@@ -73,12 +73,14 @@ impl Store {
         content: Content,
         now: Timestamp,
     ) -> Result<bool> {
-        let Some(channel_id) = writer.channel_id.filter(|_| writer.record.standing() == Standing::Open) else {
+        let is_open = writer.record.standing() == Standing::Open;
+        let Some(channel_id) = writer.channel_id.filter(|_| is_open || epoch.0 < writer.record.block_epoch.into())
+        else {
             return Ok(false);
         };
         let (stamp, mut has_changed) = (content.get_stamp(epoch), false);
-        for item in content.items {
-            has_changed |= self.apply_item(&ReceivedItem { channel_id, epoch, time: stamp.time, item }, now)?;
+        for item in content.items.into_iter().filter(|_| is_open) {
+            has_changed |= self.try_apply_item(&ReceivedItem { channel_id, epoch, time: stamp.time, item }, now)?;
         }
         let delivery = content.text.map(|(uid, payload)| Delivery { channel_id, uid, epoch, payload });
         // A contact that returns this member's text under its id would have it shown as the member's own.
@@ -88,6 +90,30 @@ impl Store {
             self.insert_delivery(&delivery, stamp)?;
         }
         Ok(has_changed)
+    }
+
+    /// Like [`Self::apply_item`], but undoes and skips an item that fails because of its content. Otherwise the core would
+    /// read its message again and again, and commit no message of any chat.
+    pub(crate) fn try_apply_item(&self, received: &ReceivedItem, now: Timestamp) -> Result<bool> {
+        self.skip_invalid_input(|| self.apply_item(received, now))
+    }
+
+    pub(super) fn skip_invalid_input(&self, apply: impl FnOnce() -> Result<bool>) -> Result<bool> {
+        self.run_transaction(|| {
+            self.execute("SAVEPOINT input", [])?;
+            let has_changed = apply().or_else(|error| {
+                let is_invalid = match &error {
+                    Error::Database(cause) => matches!(**cause, rusqlite::Error::ToSqlConversionFailure(_)),
+                    error => matches!(error, Error::TooLong { .. } | Error::LimitReached { .. } | Error::Code(_)),
+                };
+                if !is_invalid {
+                    return Err(error);
+                }
+                tracing::warn!(%error, "skipping an invalid item");
+                self.execute("ROLLBACK TO input", []).map(|_| false)
+            })?;
+            self.execute("RELEASE input", []).map(|_| has_changed)
+        })
     }
 
     /// Keeps `message` until a new key arrives, or until the request `request_id` is accepted.

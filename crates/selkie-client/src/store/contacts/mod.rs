@@ -129,7 +129,10 @@ impl Store {
         match (record.standing(), standing) {
             (Standing::Split, Standing::Removed) => self.delete_unbound_chat(self.find_channel(name)?.id, &record),
             (_, Standing::Removed) => self.merge_and_share_urgently(&record.to_removed()),
-            _ => self.merge_and_share_urgently(&ContactRecord { standing: standing.into(), ..record }),
+            _ => {
+                let block_epoch = self.find_unread_inbox_epoch()?.0.try_into().unwrap_or_default();
+                self.merge_and_share_urgently(&ContactRecord { standing: standing.into(), block_epoch, ..record })
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use crate::{Content, MAX_CONTACT_REQUESTS, MAX_REQUEST_BYTES, SendState};
 const NO_LINES: [&str; 0] = [];
 
 /// Returns Alice and her contacts Bob and Carol.
-fn create_triangle() -> (Phones, [Device; 3]) {
+pub(super) fn create_triangle() -> (Phones, [Device; 3]) {
     let mut phones = Phones::new(1);
     let [alice, bob, carol] = [(); 3].map(|()| phones.add_member());
     phones.connect((alice, "alice"), (bob, "bob"));

@@ -3,7 +3,9 @@
 mod acceptors;
 mod cases;
 mod copied_homes;
+mod hostile_input;
 mod model;
+mod read_order;
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
