@@ -2,10 +2,12 @@
 
 mod admission;
 mod attachments;
+mod authorship;
 mod background;
 mod catch_up_request;
 mod chain;
 mod channels;
+mod clock_steps;
 mod cluster;
 mod contacts;
 mod costs;

@@ -1,0 +1,1 @@
+//! Which messages a member's other devices recognize as its own.
