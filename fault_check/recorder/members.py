@@ -159,6 +159,7 @@ class Members:
     def rotate_channel(self, rotator: str) -> None:
         """Remove Dave from #rotated. The other first devices get the code in turn, Ivan's offline, and tell their siblings."""
         self.history.record_event("chat_ending", member="dave", chat="#rotated")
+        self.devices[rotator].run_call("catch_up", timeout_s=30)  # A rotation needs the network's time.
         with self.scanner.lock:
             self.add_invite("#rotated", self.devices[rotator].run_call("rotate_channel", name="#rotated"))
         self.history.record_event("excluded", sender=rotator, member="dave", chat="#rotated")

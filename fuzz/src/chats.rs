@@ -140,7 +140,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
     let (Home { mut core, time, .. }, database) = open_home(directory.path());
     database.execute("DELETE FROM outbox_items", []).unwrap();
     core.change_inbox(time).unwrap();
-    core.rotate_channel(time, "group").unwrap();
+    core.apply_rotation(time, "group", &Invite::from_bytes([7; 32]).with_first_epoch(time.epoch().next())).unwrap();
     core.archive_channel(time, "group").unwrap();
     core.invite_contact(time, "other").unwrap();
     core.block_contact(time, "contact").unwrap();

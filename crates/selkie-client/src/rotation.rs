@@ -31,9 +31,12 @@ impl Rotations {
     }
 
     pub fn encode(&self) -> Zeroizing<Vec<u8>> {
-        let entries = self
-            .0
-            .iter()
+        self.encode_last(self.0.len())
+    }
+
+    /// Encodes the latest `rotation_count` rotations.
+    pub fn encode_last(&self, rotation_count: usize) -> Zeroizing<Vec<u8>> {
+        let entries = (self.0.iter().skip(self.0.len().saturating_sub(rotation_count)))
             .flat_map(|(epoch, invite)| (epoch.0 as u32).to_le_bytes().into_iter().chain(*invite.expose_secret()));
         Zeroizing::new(entries.collect())
     }
@@ -50,6 +53,27 @@ impl Rotations {
     /// Returns the secret of `epoch`, unless that is the channel's first.
     pub fn find_secret(&self, epoch: Epoch) -> Option<&Invite> {
         self.0.range(..=epoch).next_back().map(|(_, invite)| invite)
+    }
+
+    /// Returns the secret that starts in `first_epoch`.
+    pub fn get_starting_secret(&self, first_epoch: Epoch) -> Option<&Invite> {
+        self.0.get(&first_epoch)
+    }
+
+    /// Returns an invite from `secret` that takes precedence over all rotations, and starts as early from `min_epoch` on as that
+    /// allows. It replaces a latest rotation that starts no earlier, whose secret then fixes at most 8 bytes of it.
+    pub fn create_successor(&self, mut secret: [u8; 32], min_epoch: Epoch) -> Invite {
+        let get_prefix = |secret: &[u8; 32]| u64::from_be_bytes(*secret.first_chunk().expect("it has 32 bytes"));
+        let first_epoch = match self.0.range(min_epoch..).next_back() {
+            None => min_epoch,
+            Some((&epoch, latest)) => {
+                get_prefix(latest.expose_secret()).checked_add(1).map_or(epoch.next(), |prefix| {
+                    secret[..8].copy_from_slice(&prefix.to_be_bytes());
+                    epoch
+                })
+            }
+        };
+        Invite::from_bytes(secret).with_first_epoch(first_epoch)
     }
 
     /// Adds `invite` from `first_epoch` on, and returns the epochs that it governs if it is new. Of two secrets for one epoch, the

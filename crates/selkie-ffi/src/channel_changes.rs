@@ -8,7 +8,8 @@ use crate::{Client, Result};
 #[uniffi::export]
 impl Client {
     /// Replaces the secret of a channel from the next epoch on, and returns the new invite code. Give it in private to each
-    /// member who stays, for `apply_rotation`.
+    /// member who stays, for `apply_rotation`. It fails as `Unavailable` unless the home was online in the last minutes; repeat it
+    /// after `wait_until_caught_up`.
     pub fn rotate_channel(&self, name: String) -> Result<String> {
         Ok(self.0.rotate_channel(&name)?.to_code())
     }

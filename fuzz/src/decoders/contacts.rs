@@ -1,6 +1,7 @@
 //! Contact codes, and the records that identity codes and a member's devices carry.
 
-use selkie_client::{Client, DeviceLink, Identity};
+use selkie_client::{Client, DeviceLink, Identity, Invite};
+use selkie_protocol::Epoch;
 use selkie_protocol::push::{GatewayId, Handle, PushAddress};
 
 use super::{read_code, use_client, write_code};
@@ -16,6 +17,10 @@ pub fn use_member<T>(body: impl FnOnce(&Client) -> T) -> T {
         client.adopt_identity(Identity::generate(&mut create_rng()), 0).unwrap();
         body(client)
     })
+}
+
+fn create_rotation() -> Invite {
+    Invite::from_bytes([7; 32]).with_first_epoch(Epoch(1))
 }
 
 /// The code of another member than that of [`use_member`].
@@ -43,7 +48,7 @@ pub fn build_identity_code() -> Vec<u8> {
         client.publish_address().unwrap();
         client.change_inbox().unwrap();
         client.create_channel("group").unwrap();
-        client.rotate_channel("group").unwrap();
+        client.apply_rotation("group", &create_rotation()).unwrap();
         read_code(IDENTITY_LABEL, &client.export_identity().unwrap())
     })
 }
@@ -83,9 +88,7 @@ pub fn open_link(input: &[u8]) -> bool {
 
 /// Returns the version in the code's label, and its content.
 pub fn build_rotated_invite() -> Vec<u8> {
-    let code = use_member(|client| client.create_channel("group").and_then(|_| client.rotate_channel("group")))
-        .unwrap()
-        .to_code();
+    let code = create_rotation().to_code();
     let label_length = code.rfind('-').unwrap() + 1;
     [vec![code.as_bytes()[label_length - 2]], read_code(&code[..label_length], &code)].concat()
 }

@@ -1,9 +1,12 @@
-//! `selkie channel`: the channels of one home. They use the network only to tell a channel or the member's other devices of a change.
+//! `selkie channel`: the channels of one home. They use the network only to date a rotation, and to tell a channel or the member's other devices of a change.
+
+use std::time::Duration;
 
 use anyhow::Result;
 use selkie_client::Invite;
 use serde_json::json;
 
+use super::network_wait::wait_for_network;
 use super::outbox::flush_outbox;
 use crate::home::Home;
 use crate::output::{Output, print_notice};
@@ -70,7 +73,12 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
             client.join_channel(&name, &invite.concat().parse()?)?;
             output.print_result(format_args!("joined {name}"), json!({ "channel": name }))?;
         }
-        Command::Rotate { name, invite } if invite.is_empty() => print_invite(&name, client.rotate_channel(&name)?)?,
+        Command::Rotate { name, invite } if invite.is_empty() => {
+            // The catch-up confirms the time, and brings the rotations of the member's other devices, which the new one has to follow.
+            client.get_invite(&name)?;
+            wait_for_network(&client, Duration::ZERO, async { client.wait_until_caught_up().await.map(drop) }).await?;
+            print_invite(&name, client.rotate_channel(&name)?)?
+        }
         Command::Rotate { name, invite } => {
             client.apply_rotation(&name, &invite.concat().parse()?)?;
             output.print_result(format_args!("rotated {name}"), json!({ "channel": name }))?;

@@ -2,18 +2,25 @@
 
 use super::Client;
 use crate::home::ownership::Request;
-use crate::{Invite, Result, Store};
+use crate::{Error, Invite, Result, Store};
 
 impl Client {
     /// Replaces the secret of a channel from the next epoch on, and returns the new invite. Give it in private to each member
     /// who stays, for [`Self::apply_rotation`]. [`Self::get_invite`] returns it from now on.
+    ///
+    /// It fails with [`Error::UnconfirmedTime`] unless the home was online in the last minutes. Repeat it after
+    /// [`Self::wait_until_caught_up`].
     pub fn rotate_channel(&self, name: &str) -> Result<Invite> {
-        self.update_secret(|core, now| core.rotate_channel(now, name))
+        let result = self.update_secret(|core, now| core.rotate_channel(now, name));
+        if matches!(result, Err(Error::UnconfirmedTime)) {
+            self.update_core(Request::Connect, crate::ClientCore::request_connection);
+        }
+        result
     }
 
     /// Makes `invite` the secret of the channel `name` from its [first epoch](Invite::with_first_epoch) on, on all devices.
     /// Queued and new messages wait for that epoch. If it has begun, the phone reads the time since then again, drops the
-    /// unread messages of the former secret, and repeats the texts that it has sent under that.
+    /// unread messages of the former secret, and repeats the messages that it has sent under that.
     pub fn apply_rotation(&self, name: &str, invite: &Invite) -> Result<()> {
         self.update_secret(|core, now| core.apply_rotation(now, name, invite))
     }

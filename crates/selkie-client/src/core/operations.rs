@@ -32,7 +32,8 @@ impl ClientCore {
         self.update_store(now, |store| store.remove_channel(name))
     }
 
-    /// Replaces a channel's secret from the next epoch on, and returns the new invite.
+    /// Replaces a channel's secret from the next epoch on, and returns the new invite. After [`Error::UnconfirmedTime`], a
+    /// [catch-up](Self::request_catch_up) confirms the time.
     pub fn rotate_channel(&mut self, now: Timestamp, name: &str) -> Result<Invite> {
         let secret = rand::RngExt::random(&mut self.context.rng);
         self.update_store(now, |store| store.rotate_channel(name, secret, now))

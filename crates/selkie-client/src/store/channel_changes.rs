@@ -4,6 +4,7 @@
 //! only under the latest, so nothing that it sends after a rotation reaches a removed member.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use selkie_protocol::{Epoch, Timestamp};
 use zeroize::Zeroize;
@@ -14,6 +15,10 @@ use crate::{Error, Invite, Result};
 
 /// How far ahead a rotation can start. The channel's messages wait until then.
 const MAX_LEAD_EPOCHS: u64 = 60;
+/// How far the phone's estimate of the network time can precede and follow the verified time, and still date a rotation. An online
+/// phone verifies the time once per epoch.
+const MAX_ESTIMATE_LAG: Duration = Duration::from_secs(5);
+const MAX_ESTIMATE_LEAD: Duration = Duration::from_secs(180);
 
 /// What a member's devices tell each other about a channel. Records merge in any order.
 #[derive(prost::Message, Clone, Zeroize)]
@@ -27,21 +32,35 @@ pub(crate) struct ChannelRecord {
     /// Grows with each archiving and each return, so that it is odd while the channel is archived.
     #[prost(uint32, tag = "3")]
     pub archive_count: u32,
+    /// In place of the other fields, a record that only the holders of its channel can read. See [`Store::record_leave`].
+    #[prost(bytes, tag = "4")]
+    pub sealed: Vec<u8>,
 }
 
 impl Channel {
     pub(super) fn to_record(&self) -> ChannelRecord {
         let first_secret = self.invite.expose_secret().into();
-        ChannelRecord { first_secret, rotations: self.rotations.encode().to_vec(), archive_count: self.archive_count }
+        let (rotations, archive_count) = (self.rotations.encode().to_vec(), self.archive_count);
+        ChannelRecord { first_secret, rotations, archive_count, ..Default::default() }
+    }
+
+    /// Returns the first secret, and those of the rotations.
+    pub(super) fn list_invites(&self) -> impl Iterator<Item = &Invite> {
+        [&self.invite].into_iter().chain(self.rotations.list_invites())
     }
 }
 
 impl Store {
-    /// Makes `secret` that of the channel `name` from the next epoch on, and returns its invite.
+    /// Replaces the secret of the channel `name` from the next epoch on, and returns the invite that it has made from `secret`.
+    ///
+    /// No correction of the clock can change an invite. One that started too early would discard accepted messages, and one that
+    /// started too late would stop the channel until then.
     pub(crate) fn rotate_channel(&self, name: &str, secret: [u8; 32], now: Timestamp) -> Result<Invite> {
-        let latest_epoch = self.find_joined_channel(name)?.get_latest_invite().first_epoch();
-        let first_epoch = self.estimate_network_time(now)?.epoch().max(latest_epoch.unwrap_or_default()).next();
-        let invite = Invite::from_bytes(secret).with_first_epoch(first_epoch);
+        let (channel, time) = (self.find_joined_channel(name)?, self.load_clock_offset()?.to_network_time(now));
+        let agrees =
+            |&verified: &Timestamp| verified <= time + MAX_ESTIMATE_LAG && time <= verified + MAX_ESTIMATE_LEAD;
+        let verified_time = self.load_verified_time()?.filter(agrees).ok_or(Error::UnconfirmedTime)?;
+        let invite = channel.rotations.create_successor(secret, time.max(verified_time).epoch().next());
         self.apply_rotation(name, &invite, now).map(|()| invite)
     }
 
@@ -66,7 +85,7 @@ impl Store {
     pub(crate) fn follow_copies(&self, now: Timestamp) -> Result<()> {
         let read_records = || {
             self.query_rows("SELECT secret, rotations FROM replaced_rotations", [], |row| {
-                Ok(ChannelRecord { first_secret: row.get(0)?, rotations: row.get(1)?, archive_count: 0 })
+                Ok(ChannelRecord { first_secret: row.get(0)?, rotations: row.get(1)?, ..Default::default() })
             })
         };
         if !read_records()?.is_empty() {
@@ -86,18 +105,24 @@ impl Store {
     /// Returns whether the rotation was new.
     pub(super) fn insert_rotation(&self, channel: &mut Channel, first_epoch: Epoch, invite: &Invite) -> Result<bool> {
         let has_other_secret = channel.get_secret(first_epoch) != invite;
+        if let Some(rival) = channel.rotations.get_starting_secret(first_epoch).filter(|&rival| rival != invite) {
+            let sql = "UPDATE channels SET losing_secrets = CAST(losing_secrets || ?1 AS BLOB)
+                       WHERE id = ?2 AND NOT instr(losing_secrets, ?1)";
+            self.execute(sql, (rival.expose_secret().min(invite.expose_secret()), channel.id.0))?;
+        }
+        // `send_to` can have used the secret before this phone knew its channel.
+        let secrets = (channel.invite.expose_secret(), invite.expose_secret());
+        self.execute(
+            "UPDATE outbox SET channel_secret = ?1, first_epoch = NULL, revision = revision + 1
+             WHERE channel_secret = ?2 AND ?1 != ?2",
+            secrets,
+        )?;
+        self.execute("UPDATE uploads SET channel_secret = ?1 WHERE channel_secret = ?2 AND ?1 != ?2", secrets)?;
         let Some(epochs) = channel.rotations.insert(first_epoch, invite) else { return Ok(false) };
         self.execute(
             "UPDATE channels SET rotations = ? WHERE id = ?",
             (&channel.rotations.encode()[..], channel.id.0),
         )?;
-        // `send_to` can have used the secret before this phone knew its channel.
-        let secrets = (channel.invite.expose_secret(), invite.expose_secret());
-        self.execute(
-            "UPDATE outbox SET channel_secret = ?1, first_epoch = NULL WHERE channel_secret = ?2 AND ?1 != ?2",
-            secrets,
-        )?;
-        self.execute("UPDATE uploads SET channel_secret = ? WHERE channel_secret = ?", secrets)?;
         let sql = "UPDATE outbox SET revision = revision + 1 WHERE is_pending AND channel_secret = ?";
         self.execute(sql, [channel.invite.expose_secret()])?;
         if has_other_secret {
@@ -120,9 +145,12 @@ impl Store {
             let rows = format!("{rows} channel_id = ? AND epoch >= ? AND epoch < ?");
             self.delete_in_batches(&rows, (channel.id.0, epochs.start, epochs.end))?;
         }
-        // Nobody who has the rotation reads these. What is erased already cannot be sent again, and becomes unconfirmed.
+        // Nobody who has the rotation reads these. What was deleted or has expired is not sent again, and becomes unconfirmed.
         let accepted = "outbox WHERE channel_secret = ?1 AND NOT is_pending AND rejection_code IS NULL AND epoch >= ?2 AND epoch < ?3";
         let parameters = (channel.invite.expose_secret(), epochs.start, epochs.end);
+        for sequence in self.query_rows(&format!("SELECT sequence FROM {accepted}"), parameters, |row| row.get(0))? {
+            self.restore_payloads(channel, sequence)?;
+        }
         let is_kept = "silent_length IS NULL AND length(payload) = length";
         let is_in_kept_text = format!("message_sequence IN (SELECT sequence FROM {accepted} AND {is_kept})");
         self.abandon_items(&is_in_kept_text, parameters)?;
@@ -145,9 +173,10 @@ impl Store {
         if self.raise_archive_count(&mut channel, archive_count)? { self.share_channel(&channel) } else { Ok(()) }
     }
 
-    /// Reads `channel` again if it is archived, from where it has stopped.
-    pub(super) fn restore_channel(&self, mut channel: Channel) -> Result<()> {
-        let archive_count = channel.archive_count.saturating_add(1) & !1;
+    /// Reads `channel` again if it is archived, from where it has stopped. A join with `invite` also outdates the records of
+    /// an archiving from before the channel was left.
+    pub(super) fn restore_channel(&self, mut channel: Channel, invite: &Invite) -> Result<()> {
+        let archive_count = channel.archive_count.max(self.take_archive_count(invite)?).saturating_add(1) & !1;
         if self.raise_archive_count(&mut channel, archive_count)? { self.share_channel(&channel) } else { Ok(()) }
     }
 
@@ -174,6 +203,8 @@ impl Store {
 
     /// Takes another device's `record`, if this home has that channel. Returns whether anything was new.
     pub(super) fn merge_channel_record(&self, record: &ChannelRecord) -> Result<bool> {
+        let unsealed = if record.sealed.is_empty() { None } else { self.unseal_record(&record.sealed)? };
+        let record = unsealed.as_ref().unwrap_or(record);
         let Some(mut channel) = self.find_by_record(record)? else { return Ok(false) };
         let mut has_changed = false;
         for invite in Rotations::decode(&record.rotations).list_invites() {
@@ -192,7 +223,7 @@ impl Store {
     /// Returns the joined or archived channel that has or has had `secret`.
     pub(super) fn find_by_secret(&self, secret: &[u8]) -> Result<Option<Channel>> {
         let condition = "length(?1) = 32 AND id IN (SELECT id FROM channels WHERE secret = ?1
-                         UNION ALL SELECT id FROM channels WHERE rotations != x'' AND instr(rotations, ?1))";
+                         UNION ALL SELECT id FROM channels WHERE rotations != x'' AND (instr(rotations, ?1) OR instr(losing_secrets, ?1)))";
         let channels = self.query_channels(condition, [secret])?;
         Ok(channels.into_iter().find(|channel| matches!(channel.kind, ChannelKind::Channel | ChannelKind::Archived)))
     }

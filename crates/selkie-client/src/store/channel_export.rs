@@ -57,6 +57,7 @@ impl ExportedChannel {
             first_secret: self.secret.clone(),
             rotations: self.rotations.clone(),
             archive_count: self.archive_count,
+            ..Default::default()
         }
     }
 

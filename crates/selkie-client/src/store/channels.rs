@@ -166,6 +166,7 @@ impl Store {
     pub(crate) fn add_channel(&self, name: &str, invite: &Invite, now: Timestamp) -> Result<()> {
         self.run_transaction(|| {
             invite.first_epoch().map(|epoch| self.check_first_epoch(epoch, now)).transpose()?;
+            let channel_count = self.count_channels()?;
             match self.find_by_secret(invite.expose_secret())? {
                 Some(channel) if channel.invite == *invite => self.insert_channel(name, invite, now)?,
                 Some(channel) if channel.name != name => return Err(Error::ChannelJoined(channel.name)),
@@ -174,7 +175,12 @@ impl Store {
             }
             let mut channel = self.find_own_channel(name)?;
             invite.first_epoch().map(|epoch| self.insert_rotation(&mut channel, epoch, invite)).transpose()?;
-            self.restore_channel(channel)
+            self.restore_channel(channel, invite)?;
+            // Only a join has the limit. A member's devices can exceed it together, and an import has to take what they have.
+            if channel_count >= MAX_CHANNELS && self.count_channels()? > channel_count {
+                return Err(Error::LimitReached { name: "MAX_CHANNELS", limit: MAX_CHANNELS });
+            }
+            Ok(())
         })
     }
 
@@ -188,9 +194,6 @@ impl Store {
                     return Err(self.find_channel(name)?.kind.reject_used_name(name));
                 }
                 Some((existing_name, false)) => return Err(Error::ChannelJoined(existing_name)),
-                None if self.count_channels()? >= MAX_CHANNELS => {
-                    return Err(Error::LimitReached { name: "MAX_CHANNELS", limit: MAX_CHANNELS });
-                }
                 None => {}
             }
             let date = self.get_invite_date(invite, now)?;
@@ -233,6 +236,7 @@ impl Store {
     pub(crate) fn remove_channel(&self, name: &str) -> Result<()> {
         self.run_transaction(|| {
             let channel = self.find_own_channel(name)?;
+            self.record_leave(&channel)?;
             self.leave_push_chat(&channel.invite, || self.delete_chat(channel.id, &channel.invite))
         })
     }

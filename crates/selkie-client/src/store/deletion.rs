@@ -136,6 +136,7 @@ impl Store {
         let sql = "UPDATE outbox SET payload = x'', payload_hash = NULL, silent_length = 0, replacement_key = NULL, location = NULL,
                    awaits_erasure = FALSE, is_held = FALSE WHERE sequence = ?";
         self.execute(sql, [sequence])?;
+        self.execute("DELETE FROM sealed_payloads WHERE message_sequence = ?", [sequence])?;
         self.delete_orphaned_downloads(&payload_hashes)
     }
 

@@ -247,6 +247,7 @@ impl Store {
         self.run_transaction(|| {
             self.copy_to_devices(uid, epoch)?;
             self.record_location(uid)?;
+            self.seal_payloads(uid, epoch, keeps_payload)?;
             self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
             self.announce_shared_inbox(uid, epoch)?;
             self.delete_withdrawal(uid)?;

@@ -53,6 +53,7 @@ impl Store {
             for table in ["held_messages WHERE request_id IS NULL AND", "copy_parts WHERE", "received_items WHERE"] {
                 self.execute(&format!("DELETE FROM {table} epoch < ?"), [cutoff_time.epoch().0])?;
             }
+            self.delete_in_batches("sealed_payloads WHERE epoch < ?", [(signed_time - network_retention).epoch().0])?;
             self.prune_transfers(cutoff_time)?;
             self.execute("DELETE FROM admissions WHERE hour + 1 < ?", [signed_time.hour()])?;
             self.prune_bindings(signed_time.open_epochs().start().previous())

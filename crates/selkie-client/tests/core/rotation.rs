@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_client::{Client, Environment, Error, Invite, SendState};
+use selkie_client::{Client, Environment, Error, Invite, SendOptions, SendState};
 use selkie_protocol::{EPOCH_DURATION, Epoch};
 
 use crate::channels::FixedClock;
@@ -111,14 +111,105 @@ fn text_that_the_app_is_handling_during_a_late_rotation_is_not_delivered_again()
 }
 
 #[test]
-fn late_rotation_leaves_the_item_of_a_repeated_text_unconfirmed() {
+fn late_rotation_repeats_silent_items_and_texts_without_history() {
+    for keeps_history in [true, false] {
+        let mut world = World::connect(9, 2);
+        world.environment.keeps_history = keeps_history;
+        world.restart_phone();
+        let send_item = |world: &mut World, payload: &str, lifetime| {
+            let options = SendOptions { lifetime, ..Default::default() };
+            world.core.send_silent(world.time, CHANNEL, payload.as_bytes(), &options).unwrap()
+        };
+        let mut ids = vec![send_item(&mut world, "with a text", None), world.send("unaware"), world.send("deleted")];
+        world.run_for(3 * SECOND);
+        ids.extend([send_item(&mut world, "item only", None), send_item(&mut world, "expired", Some(5 * SECOND))]);
+        world.run_for(10 * SECOND);
+        assert_eq!((world.list_accepted(&ids).len(), world.take_texts().len()), (5, 2));
+        world.core.mark_items_read(&world.core.list_silent_items(None, 9).unwrap()).unwrap();
+        call_client(&world, |client| client.delete_message(CHANNEL, ids[2])).unwrap();
+        assert!(!world.has_stored_text("item only") && world.has_stored_text("unaware") == keeps_history);
+
+        let new = create_rotation(7, world.time.epoch());
+        world.core.apply_rotation(world.time, CHANNEL, &new).unwrap();
+        world.run_for(Duration::ZERO);
+        let states = Vec::from_iter(ids.iter().map(|&id| world.core.get_send_state(id).unwrap()));
+        let (pending, unconfirmed) = (SendState::Pending, SendState::Unconfirmed);
+        assert_eq!(states, [pending.clone(), pending.clone(), unconfirmed.clone(), pending, unconfirmed]);
+        world.run_for(30 * SECOND);
+        let envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
+        let payloads = BTreeSet::from_iter(
+            (envelopes.filter_map(|envelope| new.decrypt_content(envelope.epoch(), envelope.payload())))
+                .flat_map(|content| {
+                    content.items.into_iter().map(|item| item.content).chain(content.text.map(|(_, text)| text))
+                })
+                .map(|payload| String::from_utf8(payload).unwrap()),
+        );
+        assert_eq!(
+            Vec::from_iter(payloads),
+            ["item only", "unaware", "with a text"],
+            "keeps_history = {keeps_history}"
+        );
+        assert_eq!((world.list_accepted(&ids).len(), world.has_stored_text("unaware")), (3, keeps_history));
+    }
+}
+
+#[test]
+fn rotation_needs_a_clock_that_agrees_with_a_recent_contact() {
+    for step_ms in [-86_400_000, -600_000, 600_000, 86_400_000] {
+        let mut world = World::connect(9, 2);
+        world.core.suspend(world.time);
+        world.run_for(2 * EPOCH_DURATION);
+        world.clock_skew_ms = step_ms;
+        let error = world.core.rotate_channel(world.get_phone_time(), CHANNEL).map(drop).unwrap_err();
+        assert!(matches!(error, Error::UnconfirmedTime) && error.is_retryable(), "step_ms = {step_ms}");
+        world.core.resume(world.get_phone_time());
+        world.run_for(5 * SECOND);
+        let new = world.core.rotate_channel(world.get_phone_time(), CHANNEL).unwrap();
+        assert_eq!(new.first_epoch(), Some(world.time.epoch().next()), "step_ms = {step_ms}");
+    }
+}
+
+#[test]
+fn idle_phone_that_is_online_can_rotate_at_any_time() {
     let mut world = World::connect(9, 2);
-    let item_id = world.core.send_silent(world.time, CHANNEL, b"receipt", &Default::default()).unwrap();
-    let id = world.send("unaware");
-    world.run_for(SECOND);
-    world.core.apply_rotation(world.time, CHANNEL, &create_rotation(7, world.time.epoch())).unwrap();
-    let states = [id, item_id].map(|id| world.core.get_send_state(id).unwrap());
-    assert_eq!(states, [SendState::Pending, SendState::Unconfirmed]);
+    world.use_coarse_timers();
+    for _ in 0..6 {
+        world.run_for(7 * EPOCH_DURATION + 11 * SECOND);
+        let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+        assert_eq!(new.first_epoch(), Some(world.time.epoch().next()));
+    }
+}
+
+#[test]
+fn further_rotations_in_one_epoch_replace_the_first() {
+    let mut world = World::connect(9, 2);
+    let epoch = world.time.epoch().next();
+    let invites = Vec::from_iter((0..20).map(|_| world.core.rotate_channel(world.time, CHANNEL).unwrap()));
+    assert!(invites.iter().all(|invite| invite.first_epoch() == Some(epoch)));
+    assert!(invites.is_sorted_by(|earlier, later| earlier.expose_secret() < later.expose_secret()));
+    assert!(call_client(&world, |client| client.get_invite(CHANNEL)).unwrap() == invites[19]);
+
+    // No greater secret exists for this epoch.
+    world.core.apply_rotation(world.time, CHANNEL, &create_rotation(u8::MAX, epoch)).unwrap();
+    assert_eq!(world.core.rotate_channel(world.time, CHANNEL).unwrap().first_epoch(), Some(epoch.next()));
+}
+
+#[test]
+fn losing_secret_of_two_rotations_stands_for_the_latest() {
+    for bytes in [[7, 8], [8, 7]] {
+        let mut world = World::connect(9, 2);
+        let [losing, winning] = [7, 8].map(|byte| create_rotation(byte, world.time.epoch()));
+        world.core.suspend(world.time);
+        world.core.send_to(world.time, &losing, b"queued").unwrap();
+        for byte in bytes {
+            world.core.apply_rotation(world.time, CHANNEL, &create_rotation(byte, world.time.epoch())).unwrap();
+        }
+        world.core.send_to(world.time, &losing, b"later").unwrap();
+        assert!(matches!(world.core.join_channel(world.time, "again", &losing), Err(Error::ChannelJoined(_))));
+        world.core.resume(world.time);
+        world.run_for(5 * SECOND);
+        assert_eq!((list_readable(&world, &losing).len(), list_readable(&world, &winning).len()), (0, 2));
+    }
 }
 
 #[test]
