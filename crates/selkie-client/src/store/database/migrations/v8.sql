@@ -57,3 +57,23 @@ ALTER TABLE device ADD COLUMN key_digest BLOB;
 ALTER TABLE channels ADD COLUMN cursor_commit_number INTEGER NOT NULL DEFAULT 0;
 -- Whether the text was deleted on request, so that a restored backup loses it too.
 ALTER TABLE pruned_digests ADD COLUMN is_deleted INTEGER NOT NULL DEFAULT 0;
+
+-- Contacts.
+
+-- Whether an announcement of the contact waits for its acknowledgement.
+ALTER TABLE contacts ADD COLUMN is_acknowledgement_due INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX due_acknowledgements ON contacts (id) WHERE is_acknowledgement_due;
+-- Grows with each removal that this device has made or merged.
+ALTER TABLE contacts ADD COLUMN removal_number INTEGER;
+CREATE INDEX removed_contacts ON contacts (removal_number) WHERE removal_number IS NOT NULL;
+-- For an invitee, the epochs of its latest text and of its first unanswered one.
+ALTER TABLE contacts ADD COLUMN last_sent_epoch INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE contacts ADD COLUMN unanswered_epoch INTEGER;
+CREATE INDEX unanswered_contacts ON contacts (unanswered_epoch) WHERE unanswered_epoch IS NOT NULL;
+-- The epochs in which the contact can read this device's new push address, until it has written in one of them.
+ALTER TABLE contacts ADD COLUMN push_address_start_epoch INTEGER;
+ALTER TABLE contacts ADD COLUMN push_address_end_epoch INTEGER;
+-- The epoch in which publish_address has returned this inbox, until the device has caught up.
+ALTER TABLE inboxes ADD COLUMN publication_epoch INTEGER;
+-- The network time at which this home changes its inbox, unless another device has sent its inboxes by then.
+ALTER TABLE device ADD COLUMN inbox_change_time_ms INTEGER;
