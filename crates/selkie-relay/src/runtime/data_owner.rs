@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use selkie_protocol::{NetworkId, PublicKey};
+use selkie_protocol::{NetworkId, PublicKey, RelayKeys};
 use selkie_storage::{SCRUB_INTERVAL, SegmentId, Storage, StorageError};
 use tracing::warn;
 
@@ -12,35 +12,41 @@ use crate::{Config, read_key_file};
 /// Its one record is the network's id, followed by the relay's public key.
 const SEGMENT: SegmentId = SegmentId { kind: "owner-v1", number: 0 };
 
-/// Returns the key of the relay whose configuration lies beside `data_directory` and names it, as after `relay init`.
-pub(super) fn find_configured_owner(data_directory: &Path) -> Option<PublicKey> {
+/// Returns the keys of the relay whose configuration lies beside `data_directory` and names it, as after `relay init`.
+pub(super) fn find_configured_owner(data_directory: &Path) -> Option<Vec<PublicKey>> {
     let config = Config::load(&data_directory.with_file_name("relay.toml")).ok()?;
     let is_named = config.data_directory.canonicalize().ok()? == data_directory.canonicalize().ok()?;
-    Some(is_named.then(|| read_key_file(&config.key_file))?.ok()?.get_first_key())
+    Some(list_public_keys(&is_named.then(|| read_key_file(&config.key_file))?.ok()?))
+}
+
+/// Oldest first.
+pub(super) fn list_public_keys(keys: &RelayKeys) -> Vec<PublicKey> {
+    keys.list_versions().map(RelayKeys::public_key).collect()
 }
 
 pub(super) fn encode_owner(network_id: &NetworkId, public_key: &PublicKey) -> Vec<u8> {
     [&network_id.0[..], public_key.as_bytes()].concat()
 }
 
-/// Records the owner of `storage` if it has none, and returns whether it is `public_key` in the network `network_id`.
+/// Records the owner of `storage` if it has none, and returns whether it is the relay with `public_keys` in the network
+/// `network_id`. The first key identifies the relay, and any can have signed its last start.
 pub(super) fn claim_storage(
     storage: &Storage,
     network_id: &NetworkId,
-    public_key: &PublicKey,
-    find_configured_owner: impl FnOnce() -> Option<PublicKey>,
+    public_keys: &[PublicKey],
+    find_configured_owner: impl FnOnce() -> Option<Vec<PublicKey>>,
 ) -> Result<bool, StorageError> {
-    let owner = encode_owner(network_id, public_key);
+    let owner = encode_owner(network_id, &public_keys[0]);
     let is_inherited = storage.get_length(SEGMENT) == 0;
     if let Some((_, record)) = storage.scan_intact(SEGMENT)?.first() {
         return Ok(*record == owner);
     }
     // Releases before 0.3.0 recorded no owner, and their claims include those of the neighbors.
-    let is_foreign_to = |key: &PublicKey| has_only_foreign_claims(storage, network_id, key);
+    let is_foreign_to = |keys: &[PublicKey]| keys.iter().all(|key| has_only_foreign_claims(storage, network_id, key));
     if is_inherited
-        && (is_foreign_to(public_key)
+        && (is_foreign_to(public_keys)
             || find_configured_owner()
-                .is_some_and(|key| key != *public_key && storage.get_used_bytes() > 0 && !is_foreign_to(&key)))
+                .is_some_and(|keys| keys[0] != public_keys[0] && storage.get_used_bytes() > 0 && !is_foreign_to(&keys)))
     {
         return Ok(false);
     }
@@ -95,9 +101,9 @@ mod tests {
 
         // The second round meets the record that the first has written.
         for _ in 0..2 {
-            assert!(!claim_storage(&storage, &other.network.id, &public_key, || None).unwrap());
-            assert!(!claim_storage(&storage, &network.id, &other.relay_keys[0].public_key(), || None).unwrap());
-            assert!(claim_storage(&storage, &network.id, &public_key, || None).unwrap());
+            assert!(!claim_storage(&storage, &other.network.id, &[public_key], || None).unwrap());
+            assert!(!claim_storage(&storage, &network.id, &[other.relay_keys[0].public_key()], || None).unwrap());
+            assert!(claim_storage(&storage, &network.id, &[public_key], || None).unwrap());
         }
     }
 
@@ -105,9 +111,20 @@ mod tests {
     fn directory_without_an_owner_is_refused_to_a_neighbor_while_it_lies_beside_its_configuration() {
         let ((network, public_key, storage), other) = (load_fixture(), TestNetwork::new(5));
         let neighbor = network.genesis.relays().find(|relay| relay.public_key != public_key).unwrap();
-        assert!(!claim_storage(&storage, &network.id, &neighbor.public_key, || Some(public_key)).unwrap());
+        assert!(!claim_storage(&storage, &network.id, &[neighbor.public_key], || Some(vec![public_key])).unwrap());
         // A configuration whose key has never run in the network says nothing.
-        assert!(claim_storage(&storage, &network.id, &public_key, || Some(other.relay_keys[0].public_key())).unwrap());
+        assert!(
+            claim_storage(&storage, &network.id, &[public_key], || Some(vec![other.relay_keys[0].public_key()]))
+                .unwrap()
+        );
+    }
+
+    #[test]
+    fn directory_without_an_owner_opens_for_a_relay_whose_later_key_has_signed_its_claim() {
+        let ((network, public_key, storage), other) = (load_fixture(), TestNetwork::new(5));
+        let first_key = other.relay_keys[0].public_key();
+        assert!(claim_storage(&storage, &network.id, &[first_key, public_key], || None).unwrap());
+        assert!(claim_storage(&storage, &network.id, &[first_key], || None).unwrap());
     }
 
     #[test]
@@ -116,7 +133,7 @@ mod tests {
         let config = Config::new("network.toml", "relay.key", "data", ([127, 0, 0, 1], 7400).into());
         std::fs::write(directory.path().join("relay.toml"), config.to_toml()).unwrap();
         crate::write_key_file(&directory.path().join("relay.key"), keys).unwrap();
-        for (name, expected) in [("data", Some(keys.public_key())), ("other-data", None)] {
+        for (name, expected) in [("data", Some(vec![keys.public_key()])), ("other-data", None)] {
             std::fs::create_dir(directory.path().join(name)).unwrap();
             assert!(find_configured_owner(&directory.path().join(name)) == expected, "{name}");
         }
@@ -135,7 +152,7 @@ mod tests {
             } else {
                 disk.truncate(&claims.to_string(), storage.get_length(claims) - 1).unwrap();
             }
-            assert!(claim_storage(&Storage::new(disk).unwrap(), &network.id, &public_key, || None).unwrap());
+            assert!(claim_storage(&Storage::new(disk).unwrap(), &network.id, &[public_key], || None).unwrap());
         }
     }
 
@@ -145,9 +162,9 @@ mod tests {
         let (network_id, [owner, neighbor]) =
             (test.network.id, [0, 1].map(|index| test.relay_keys[index].public_key()));
         let storage = Storage::new(disk.clone()).unwrap();
-        assert!(claim_storage(&storage, &network_id, &owner, || None).unwrap());
+        assert!(claim_storage(&storage, &network_id, &[owner], || None).unwrap());
         disk.flip_bit(&SEGMENT.to_string(), 8 * 45);
         _ = tokio::time::timeout(SCRUB_INTERVAL * 3 / 2, scrub_owner(storage, encode_owner(&network_id, &owner))).await;
-        assert!(!claim_storage(&Storage::new(disk).unwrap(), &network_id, &neighbor, || None).unwrap());
+        assert!(!claim_storage(&Storage::new(disk).unwrap(), &network_id, &[neighbor], || None).unwrap());
     }
 }

@@ -105,7 +105,7 @@ async fn run_event_loop(
     let to_storage_error = |cause| RunError::Storage { path: config.data_directory.clone(), cause };
     let storage = open_storage(&config, &*environment).map_err(to_storage_error)?;
     let find_owner = || data_owner::find_configured_owner(&config.data_directory);
-    if !data_owner::claim_storage(&storage, &setup.network.id, &setup.keys.get_first_key(), find_owner)
+    if !data_owner::claim_storage(&storage, &setup.network.id, &data_owner::list_public_keys(&setup.keys), find_owner)
         .map_err(to_storage_error)?
     {
         return Err(RunError::ForeignData(config.data_directory));
