@@ -12,7 +12,7 @@ use crate::roster::order_ring;
 use crate::seats::{SeatTable, check_revisions, plan_revision};
 use crate::{
     CellsSection, Checkpoint, Epoch, FormerKey, Hash, KeyList, MIN_RELAY_COUNT, NetworkId, PublicKey, Rejection,
-    RejectionCode, RelayId, ReplicaSet, Roster, SealingKey, VersionSchedule, hash_bytes, wire,
+    RejectionCode, RelayId, ReplicaSet, Roster, SealingKey, VERSION_5, VersionSchedule, hash_bytes, wire,
 };
 
 /// The longest name, address or region of a relay.
@@ -349,14 +349,31 @@ impl Directory {
     /// Returns this directory with seats for the relays of `first_epoch`, in place of any revision from then on. The first
     /// call activates the seat table. The registry calls it after each change, with an epoch that it has not leased.
     pub fn plan_seats(&self, first_epoch: Epoch) -> Self {
+        self.plan_seats_with(first_epoch, self.versions.get_version(first_epoch))
+    }
+
+    /// The same by the rules of `version`. From version 5, a roster can also change after `first_epoch`.
+    pub(crate) fn plan_seats_with(&self, first_epoch: Epoch, version: u32) -> Self {
         let mut directory = wire::Directory::decode(self.encoded.clone()).expect("self was decoded from these bytes");
         directory.seat_revisions.retain(|revision| revision.first_epoch < first_epoch.0);
-        let previous = SeatTable::replay_revisions(&directory.seat_revisions, first_epoch).unwrap_or_default();
+        let changes =
+            self.relays().flat_map(|relay| relay.list_service_changes()).chain(self.cell_layouts.keys().copied());
+        let later_epochs = changes.filter(|&epoch| version >= VERSION_5 && epoch > first_epoch);
         let default_layout = wire::CellLayout { max_count: CellsSection::default().max_count, ..Default::default() };
-        let layout = self.get_cell_layout(first_epoch).unwrap_or(&default_layout);
-        let relays = order_ring(self.list_active_relays(first_epoch));
-        if relays.len() >= MIN_RELAY_COUNT {
-            directory.seat_revisions.extend(plan_revision(&self.network_id, first_epoch, &relays, layout, &previous));
+        for epoch in BTreeSet::from_iter(later_epochs.chain([first_epoch])) {
+            let previous = SeatTable::replay_revisions(&directory.seat_revisions, epoch).unwrap_or_default();
+            let layout = self.get_cell_layout(epoch).unwrap_or(&default_layout);
+            let relays = order_ring(self.list_active_relays(epoch));
+            if relays.len() >= MIN_RELAY_COUNT {
+                directory.seat_revisions.extend(plan_revision(
+                    &self.network_id,
+                    epoch,
+                    version,
+                    &relays,
+                    layout,
+                    &previous,
+                ));
+            }
         }
         Self::decode_from_genesis(self.network_id, self.first_replicas.clone(), directory.encode_to_vec().into())
             .expect("a planned revision is valid")

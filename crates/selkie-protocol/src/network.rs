@@ -365,9 +365,14 @@ impl Network {
     /// Fixes `genesis` and `keys` as the directory from which the registry starts, whatever later edits of the file say.
     pub fn sign_first_directory(mut self, operator_keys: &RelayKeys) -> Self {
         let keys = self.file.keys.as_ref().map(|_| self.keys.to_wire());
+        // The registry would plan the first seats by the rules of the first version.
+        let first_epoch = Epoch(self.file.first_epoch);
+        let planned = self.genesis.plan_seats_with(first_epoch, crate::VERSION_5);
+        let directory =
+            if planned.hash() == self.genesis.plan_seats(first_epoch).hash() { &*self.genesis } else { &planned };
         // Concatenated messages decode as one.
         let encoded =
-            [&self.genesis.encoded()[..], &wire::Directory { keys, ..Default::default() }.encode_to_vec()].concat();
+            [&directory.encoded()[..], &wire::Directory { keys, ..Default::default() }.encode_to_vec()].concat();
         let signature = operator_keys.sign_digest(&self.hash_first_directory(&encoded));
         self.file.first_directory = Some(BASE64.encode(&[&signature[..], &encoded].concat()));
         self
@@ -396,7 +401,8 @@ impl Network {
 
     /// Returns the directory that a new registry publishes first.
     pub fn plan_first_directory(&self) -> Directory {
-        self.genesis.plan_seats(Epoch(self.file.first_epoch))
+        let signed = self.verify_first_directory().ok().flatten().filter(Directory::has_seat_table);
+        signed.unwrap_or_else(|| self.genesis.plan_seats(Epoch(self.file.first_epoch)))
     }
 
     /// The periods that all relays agree on.

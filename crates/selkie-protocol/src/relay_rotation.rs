@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Directory, Epoch, Hash, PublicKey, Rejection, RelayInfo, RelayKeys, Roster, wire};
+use crate::{Directory, Epoch, Hash, PublicKey, Rejection, RelayInfo, RelayKeys, Roster, hash_parts, wire};
 
 /// A relay tries each of its keys on a sealed request that it cannot open.
 pub const MAX_RELAY_KEY_COUNT: usize = 8;
@@ -36,6 +36,13 @@ impl wire::RelayEntry {
     /// Returns the key from which the relay's id is derived.
     pub fn decode_first_key(&self) -> Result<PublicKey, Rejection> {
         PublicKey::from_bytes(self.former_keys.first().map_or(&self.public_key, |former| &former.public_key))
+    }
+
+    /// Returns what a former key signs to show that the relay has chosen the entry's newer keys.
+    pub fn hash_keys(&self) -> Hash {
+        let former_keys = self.former_keys.iter().map(|former| &former.public_key);
+        let keys = former_keys.chain([&self.public_key, &self.sealing_key]).map(|key| &key[..]);
+        hash_parts("selkie relay keys v1", &Vec::from_iter(keys))
     }
 }
 

@@ -9,7 +9,10 @@ use crate::{Epoch, Rejection, RejectionCode, wire};
 /// The version of all epochs before the directory's first activation.
 pub const FIRST_VERSION: u32 = 4;
 
-static MAX_VERSION: AtomicU32 = AtomicU32::new(FIRST_VERSION);
+/// From this version, the registry plans a row's seats together, and delays a routine delegate's changes by a lease.
+pub const VERSION_5: u32 = 5;
+
+static MAX_VERSION: AtomicU32 = AtomicU32::new(VERSION_5);
 
 /// The versions that this program supports.
 pub fn get_supported_versions() -> RangeInclusive<u32> {
@@ -18,7 +21,7 @@ pub fn get_supported_versions() -> RangeInclusive<u32> {
 
 /// A version that no release has. It differs from its predecessor only in its rosters' hashes.
 #[cfg(feature = "testing")]
-pub const TEST_VERSION: u32 = FIRST_VERSION + 1;
+pub const TEST_VERSION: u32 = VERSION_5 + 1;
 
 /// Makes this process support [`TEST_VERSION`]. Call it before any directory is decoded or connection is made.
 #[cfg(feature = "testing")]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::registry_request::Body;
@@ -37,8 +38,9 @@ pub enum Request {
     #[non_exhaustive]
     Slash { commitment: Commitment, secret: IdentitySecret },
     /// Signed by the root key, a delegate, or the relay that it removes. `digest` identifies the command.
+    /// `relay_signature` is unverified, and empty in the log.
     #[non_exhaustive]
-    Command { sequence: u64, action: Action, digest: Hash, controls_registry: bool },
+    Command { sequence: u64, action: Action, digest: Hash, controls_registry: bool, relay_signature: Bytes },
     /// Signed by the root key or its successor. The list may be outdated.
     #[non_exhaustive]
     ChangeKeys { keys: KeyList },
@@ -63,8 +65,8 @@ impl Request {
                 hash_parts("locate", &[commitment.as_bytes(), owner_key.as_bytes(), &leaf_bytes, &nonce.to_le_bytes()])
             }
             Self::Slash { commitment, .. } => hash_parts("slash", &[commitment.as_bytes()]),
-            Self::Command { digest, controls_registry, .. } => {
-                hash_parts("command", &[digest, &[(*controls_registry).into()]])
+            Self::Command { digest, controls_registry, relay_signature, .. } => {
+                hash_parts("command", &[digest, &[(*controls_registry).into()], relay_signature])
             }
             Self::ChangeKeys { keys } => hash_parts("change keys", &[keys.signature()]),
             Self::GetBucket { bucket_index } => hash_parts("get bucket", &[&bucket_index.to_le_bytes()]),
@@ -159,7 +161,8 @@ pub fn sign_command(network: &Network, keys: &RelayKeys, sequence: u64, action: 
 
 pub(crate) fn sign_encoded_command(network: &Network, keys: &RelayKeys, command: Vec<u8>) -> wire::RegistryRequest {
     let signature = keys.sign_digest(&hash_command(network, &command));
-    wire::RegistryRequest { body: Some(Body::Command(wire::SignedCommand { command: command.into(), signature })) }
+    let signed = wire::SignedCommand { command: command.into(), signature, ..Default::default() };
+    wire::RegistryRequest { body: Some(Body::Command(signed)) }
 }
 
 fn verify_registration(
@@ -203,10 +206,12 @@ fn verify_command(network: &Network, keys: &KeyList, signed: &wire::SignedComman
     if !controls_registry && !is_routine_action(&action) {
         return Err(reject_routine_delegate("this command"));
     }
-    Ok(Request::Command { sequence: command.sequence, action, digest, controls_registry })
+    let relay_signature = signed.relay_signature.clone();
+    Ok(Request::Command { sequence: command.sequence, action, digest, controls_registry, relay_signature })
 }
 
-/// Whether `action` can neither hand the registry to other relays nor be irreversible.
+/// Whether `action` can neither hand the registry to other relays nor be irreversible. A rotation is irreversible, so it
+/// also needs the relay's signature.
 fn is_routine_action(action: &Action) -> bool {
     matches!(
         action,

@@ -33,8 +33,12 @@ pub struct RestoreOrder {
     pub operator_keys: RelayKeys,
     /// The next replicas. Those that the directory lacks are admitted from the end of the first lease that they sign.
     pub replicas: Vec<wire::RelayEntry>,
-    /// The operator's clock, which only orders this restore after earlier ones.
+    /// The operator's clock, which orders this restore after earlier ones, and dates the backup if the chain may be old.
     pub now: Timestamp,
+    /// The time of the last restore that the operator has written, or 0. No chain shows one that was blocked.
+    pub previous_restore_time: Timestamp,
+    /// Whether the chain may end long before the registry has stopped.
+    pub allow_unconfirmed_chain: bool,
     /// Accepts a backup that is older than the unbonding period, although refunded stakes may then be valid again.
     pub allow_old_backup: bool,
     /// Accepts a chain that lacks changes since the backup, although they are then undone.
@@ -90,7 +94,8 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         return Err(to_invalid_data(detail));
     }
     if !allow_old_backup {
-        registry.check_backup_age(chain)?;
+        let is_head_last = !order.discard_later_checkpoints && !order.allow_unconfirmed_chain;
+        registry.check_backup_age(if is_head_last { chain.head.time } else { chain.head.time.max(*now) })?;
     }
     let unknown_checkpoint_count = registry.replay_chain(chain)?;
     if unknown_checkpoint_count > 0 && !allow_incomplete_chain {
@@ -101,7 +106,8 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         )));
     }
 
-    let used_number = estimate_used_number(&log.read_log(), &machine, chain, backup_height);
+    let used_number =
+        estimate_used_number(&log.read_log(), &machine, chain, backup_height).max(order.previous_restore_time.0);
     let wall_time = chain.head.time.max(*now);
     let restore_time =
         Timestamp(used_number.max(keys.roots().get_start_time().0.saturating_add(wall_time.0)).saturating_add(1));

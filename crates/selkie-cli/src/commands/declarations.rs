@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use selkie_protocol::{CapacitySection, RelayInfo, RelaySection, wire};
 
 /// The declarations of one relay.
@@ -39,6 +39,31 @@ impl Declarations {
         }
         Ok(())
     }
+}
+
+/// Fails if a label of one of the `changed` entries differs only in case from that of another relay, which would split one
+/// domain in two. A label that the `known` entries already have is accepted, so that a roster with both can be corrected.
+pub fn check_label_case(changed: &[wire::RelayEntry], known: &[wire::RelayEntry]) -> Result<()> {
+    fn list_labels(entry: &wire::RelayEntry) -> [&String; 3] {
+        [&entry.owner, &entry.provider, &entry.region]
+    }
+    let unchanged = known.iter().filter(|entry| changed.iter().all(|other| other.public_key != entry.public_key));
+    let others = Vec::from_iter(unchanged.chain(changed));
+    for (index, kind) in ["owner", "provider", "region"].into_iter().enumerate() {
+        for label in changed.iter().map(|entry| list_labels(entry)[index]) {
+            let is_variant = |other: &String| other != label && other.eq_ignore_ascii_case(label);
+            if known.iter().all(|entry| list_labels(entry)[index] != label)
+                && let Some(other) = others.iter().find(|other| is_variant(list_labels(other)[index]))
+            {
+                bail!(
+                    "the {kind} {label:?} differs only in case from {:?} of relay {}, and would count as another; use one spelling",
+                    list_labels(other)[index],
+                    other.name
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The parts of a relay's capacity to declare anew.
@@ -88,10 +113,11 @@ pub struct RosterDeclarations {
 }
 
 impl RosterDeclarations {
-    /// Fails if an option is malformed, or names a relay that `relays` lacks.
+    /// Fails if an option is malformed, names a relay that `relays` lacks, or if two labels differ only in case.
     pub fn apply_to(&self, relays: &mut [RelaySection]) -> Result<()> {
         set_labels("--owner", &self.owner, relays, |relay| &mut relay.owner)?;
-        set_labels("--provider", &self.provider, relays, |relay| &mut relay.provider)
+        set_labels("--provider", &self.provider, relays, |relay| &mut relay.provider)?;
+        check_label_case(&relays.iter().map(RelaySection::to_wire).collect::<Result<Vec<_>, _>>()?, &[])
     }
 }
 
@@ -110,4 +136,35 @@ fn set_labels(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn first_roster_with_two_spellings_of_a_label_is_refused() {
+        for (second_label, is_accepted) in [("AS1", true), ("AS2", true), ("as1", false)] {
+            let mut relays = TestNetwork::new(5).network.file.relays.clone();
+            let provider = vec![format!("AS1={}", relays[0].name), format!("{second_label}={}", relays[1].name)];
+            let result = RosterDeclarations { owner: Vec::new(), provider }.apply_to(&mut relays);
+            assert_eq!(result.is_ok(), is_accepted, "{second_label}");
+        }
+    }
+
+    #[test]
+    fn changed_relay_takes_a_known_spelling_unless_no_other_relay_has_the_label() {
+        let create_entry = |key: u8, owner: &str| wire::RelayEntry {
+            public_key: vec![key].into(),
+            owner: owner.into(),
+            ..Default::default()
+        };
+        let known = [(1, "alice"), (2, "bob"), (3, "Bob"), (4, "Bob")].map(|(key, owner)| create_entry(key, owner));
+        for (key, owner, is_accepted) in [(5, "Alice", false), (1, "Alice", true), (3, "bob", true), (3, "BOB", false)]
+        {
+            assert_eq!(check_label_case(&[create_entry(key, owner)], &known).is_ok(), is_accepted, "{key}, {owner}");
+        }
+    }
 }

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use data_encoding::HEXLOWER;
+use selkie_protocol::wire;
 use selkie_protocol::{Network, Parameters, RelayInfo, RelayKeys, RelaySection, parse_toml, read_text_file};
 use selkie_relay::{Config, SystemEnvironment, append_key, create_first_start_file, read_key_file, write_key_file};
 use selkie_transport::PublicAddress;
@@ -174,7 +176,9 @@ fn rotate_key(config_file: &Path, output: Output) -> Result<()> {
     let entry = RelaySection { public_key, sealing_key, former_keys, ..entry };
     RelayInfo::from_wire(entry.to_wire()?)?;
     append_key(&key_file, &keys)?;
+    let signatures = format_key_signatures(&keys, &entry.to_wire()?);
     write_entry_file(&entry_file, entry)?;
+    fs_err::write(&entry_file, fs_err::read_to_string(&entry_file)? + &signatures)?;
     let text = format!(
         "Relay {} has a new key. Restart it, back up {}, and then send {} to the network's operator.",
         keys.relay_id(),
@@ -182,6 +186,22 @@ fn rotate_key(config_file: &Path, output: Output) -> Result<()> {
         entry_file.display()
     );
     Ok(output.print_result(text, json!({ "id": keys.relay_id().to_string(), "entry_file": entry_file }))?)
+}
+
+/// Starts a line of an entry file with a former key's signature. It is a comment, because programs refuse unknown keys.
+const KEY_SIGNATURE_PREFIX: &str = "# key_signature = ";
+
+/// Returns a line for each former key. The roster can have any of them.
+fn format_key_signatures(keys: &RelayKeys, entry: &wire::RelayEntry) -> String {
+    let signatures =
+        keys.list_versions().take(entry.former_keys.len()).map(|keys| keys.sign_digest(&entry.hash_keys()));
+    signatures.map(|signature| format!("{KEY_SIGNATURE_PREFIX}{}\n", HEXLOWER.encode(&signature))).collect()
+}
+
+/// Returns the signatures that `selkie relay rotate-key` has written to the entry file at `path`.
+pub fn read_key_signatures(path: &Path) -> Result<Vec<Vec<u8>>> {
+    let decode_line = |line: &str| HEXLOWER.decode(line.strip_prefix(KEY_SIGNATURE_PREFIX)?.trim().as_bytes()).ok();
+    Ok(read_text_file(path)?.lines().filter_map(decode_line).collect())
 }
 
 fn build_config(arguments: &InitArguments) -> Result<Config> {

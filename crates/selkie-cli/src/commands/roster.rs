@@ -30,7 +30,7 @@ use self::replica_count::CountChange;
 pub use self::replica_count::describe_change;
 pub use self::standbys::describe_standbys;
 use crate::commands::cells::{describe_seats, read_cells_file};
-use crate::commands::declarations::{CapacityChanges, Declarations};
+use crate::commands::declarations::{CapacityChanges, Declarations, check_label_case};
 use crate::commands::network::connect_to_network;
 use crate::commands::relay::read_entry_file;
 use crate::output::{Output, describe_epoch, start_spinner};
@@ -200,6 +200,8 @@ struct OperatorFiles {
 struct CommandSigner {
     client: RegistryClient,
     keys: RelayKeys,
+    /// Empty except for the rotation of a relay's key.
+    relay_signature: Vec<u8>,
 }
 
 /// A command's result, as text and as JSON.
@@ -236,7 +238,7 @@ async fn execute_command(command: Command) -> Result<Summary> {
         }
         Command::Remove { relay, files } => CommandSigner::load(&files)?.remove_relay(&relay).await,
         Command::RotateKey { relay, entry, allow_unreachable, files } => {
-            CommandSigner::load(&files)?.rotate_relay_key(&relay, &read_entry_file(&entry)?, allow_unreachable).await
+            CommandSigner::load(&files)?.rotate_relay_key(&relay, &entry, allow_unreachable).await
         }
         Command::Leave { config } => {
             let Config { network_file, key_file, listen_address, .. } = Config::load(&config)?;
@@ -276,14 +278,17 @@ async fn execute_command(command: Command) -> Result<Summary> {
 
 impl CommandSigner {
     fn load(files: &OperatorFiles) -> Result<Self> {
-        Ok(Self { client: RegistryClient::new(Environment::load(&files.network)?), keys: read_key_file(&files.key)? })
+        let client = RegistryClient::new(Environment::load(&files.network)?);
+        Ok(Self { client, keys: read_key_file(&files.key)?, relay_signature: Vec::new() })
     }
 
     async fn admit_relay(&self, mut entry: RelaySection, declarations: &Declarations) -> Result<Summary> {
         declarations.apply_to(&mut entry.owner, &mut entry.provider);
         let mut expected = RelayInfo::from_wire(entry.to_wire()?)?;
         let (id, name, entry_capacity) = (expected.id, &expected.name, expected.capacity);
-        if let Some(known) = self.client.fetch_directory().await?.get_relay(id) {
+        let directory = self.client.fetch_directory().await?;
+        check_label_case(&[entry.to_wire()?], &list_admitted_entries(&directory))?;
+        if let Some(known) = directory.get_relay(id) {
             ensure!(
                 known.public_key == expected.public_key,
                 "relay {} has other keys than the entry: use its newest entry, with `selkie roster rotate-key` if it has a new key",
@@ -317,6 +322,13 @@ impl CommandSigner {
     async fn declare_relays(&self, labels: &[String], declaration: wire::Declaration) -> Result<Summary> {
         let directory = self.client.fetch_directory().await?;
         let relays = labels.iter().map(|label| resolve_label(&directory, label)).collect::<Result<Vec<_>>>()?;
+        let wire::Declaration { owner, provider, .. } = &declaration;
+        let declare_labels = |relay: &&RelayInfo| wire::RelayEntry {
+            owner: owner.clone(),
+            provider: provider.clone(),
+            ..relay.to_wire()
+        };
+        check_label_case(&Vec::from_iter(relays.iter().map(declare_labels)), &list_admitted_entries(&directory))?;
         for (index, relay) in relays.iter().enumerate() {
             let public_key = relay.public_key.as_bytes().to_vec().into();
             let result =
@@ -355,8 +367,7 @@ impl CommandSigner {
 
     async fn set_cells(&self, cells: &CellsSection) -> Result<Summary> {
         let directory = self.client.fetch_directory().await?;
-        let relays = directory.relays().filter(|relay| relay.end_epoch.is_none()).map(|relay| relay.to_wire());
-        let layout = cells.to_wire(Epoch(0), &Vec::from_iter(relays)).context("invalid [cells] table")?;
+        let layout = cells.to_wire(Epoch(0), &list_admitted_entries(&directory)).context("invalid [cells] table")?;
         self.submit_action(Action::SetCompactCellLayout(layout.compact_regions(&directory)?)).await?;
         let get_first_epoch = |directory: &Directory| {
             Some(directory.get_newest_cell_layout().filter(|newest| newest.has_same_cells(&layout))?.first_epoch)
@@ -421,7 +432,10 @@ impl CommandSigner {
 
     /// Signs `action` as the command after `last_sequence`. Returns its number, or `None` if it is outdated.
     async fn submit_after(&self, last_sequence: u64, action: Action) -> Result<Option<u64>> {
-        let request = sign_command(&self.client.environment.network, &self.keys, last_sequence + 1, action.clone());
+        let mut request = sign_command(&self.client.environment.network, &self.keys, last_sequence + 1, action.clone());
+        if let Some(wire::registry_request::Body::Command(command)) = &mut request.body {
+            command.relay_signature = self.relay_signature.clone().into();
+        }
         let Err(error) = self.client.call_registry(&request).await else { return Ok(Some(last_sequence + 1)) };
         sleep(RETRY_DELAY).await;
         let is_conflict = matches!(&error, Error::Refused(rejection) if rejection.code == RejectionCode::Conflict);
@@ -468,6 +482,10 @@ fn describe_local_relay(keys: &RelayKeys, mut address: SocketAddr) -> RelayInfo 
         suspensions: Vec::new(),
         coordination_toggle_epochs: Vec::new(),
     }
+}
+
+fn list_admitted_entries(directory: &Directory) -> Vec<wire::RelayEntry> {
+    directory.relays().filter(|relay| relay.end_epoch.is_none()).map(|relay| relay.to_wire()).collect()
 }
 
 /// Returns whether `relay` has the owner, the provider and the capacity of `expected`, as far as that declares them.

@@ -3,6 +3,8 @@
 //! The directory holds it as revisions, each of which lists the seats that change from its `first_epoch` on. So a change
 //! leaves earlier epochs as they are. `journal/seat-table.md` has the alternatives.
 
+#[cfg(test)]
+mod matching_tests;
 mod planner;
 mod shortfalls;
 #[cfg(test)]

@@ -4,6 +4,8 @@
 //! A vacant seat goes to the relay with the least [`Rank`]. A holder keeps its seat unless another relay breaks fewer
 //! rules there, or is much less loaded. So one arrival or departure changes few seats.
 
+mod matching;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +14,7 @@ use super::{MAX_STORE_GROUP_COUNT, ROW_STRIDE, SeatTable, Seats};
 use crate::cells::{COORDINATOR_LOAD, FULL_LOAD};
 use crate::domains::{Domains, Excess};
 use crate::{
-    COORDINATOR_SEATS, Epoch, NetworkId, RelayId, RelayInfo, Role, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE,
+    COORDINATOR_SEATS, Epoch, NetworkId, RelayId, RelayInfo, Role, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, VERSION_5,
     WRITE_QUORUM, WeightScale, hash_parts, wire,
 };
 
@@ -29,11 +31,12 @@ const MAX_PASS_COUNT: usize = 8;
 pub(crate) fn plan_revision(
     network_id: &NetworkId,
     first_epoch: Epoch,
+    version: u32,
     relays: &[Arc<RelayInfo>],
     layout: &wire::CellLayout,
     previous: &SeatTable,
 ) -> Option<wire::SeatRevision> {
-    let input = Input { first_epoch, relays, domains: Domains::number_domains(relays, first_epoch), layout };
+    let input = Input { first_epoch, version, relays, domains: Domains::number_domains(relays, first_epoch), layout };
     let mut cells = Planner::new(&input, Role::Validator, layout.count_cells(relays.len()), &previous.cells);
     cells.prefer_zones(network_id);
     let group_count = relays.len().min(MAX_STORE_GROUP_COUNT as usize);
@@ -46,6 +49,7 @@ pub(crate) fn plan_revision(
 
 struct Input<'a> {
     first_epoch: Epoch,
+    version: u32,
     relays: &'a [Arc<RelayInfo>],
     domains: Vec<Domains>,
     layout: &'a wire::CellLayout,
@@ -71,6 +75,8 @@ struct Candidate {
 struct Penalty {
     declines_coordination: bool,
     domains: Excess,
+    /// Takes the place of `declines_coordination` once the planner keeps the domains.
+    declines_within_domains: bool,
     is_overloaded: bool,
     region_excess: u32,
     /// Cells leave their zone before a relay of the mean weight coordinates twice, or gets more than [`FULL_LOAD`].
@@ -116,6 +122,8 @@ struct Planner<'a> {
     zone_ranks: Vec<Vec<u8>>,
     /// By continent: the seats that it should have in each group of stores.
     continent_seat_counts: Vec<usize>,
+    /// Set once the rows are matched. No choice of a coordinator then adds to a cell's excess.
+    keeps_domains: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -140,6 +148,7 @@ impl<'a> Planner<'a> {
             max_load: 0,
             zone_ranks: Vec::new(),
             continent_seat_counts: Vec::new(),
+            keeps_domains: false,
         };
         let total_cost: u64 = planner.list_seat_numbers().map(|number| planner.get_cost(number)).sum();
         planner.max_load =
@@ -205,6 +214,14 @@ impl<'a> Planner<'a> {
 
     fn plan_seats(mut self) -> Seats {
         self.fill_vacancies();
+        self.improve_seats();
+        if self.input.version >= VERSION_5 && self.match_rows() {
+            self.improve_seats();
+        }
+        Seats(self.holders.iter().map(|holder| holder.map(|index| self.input.relays[index].id)).collect())
+    }
+
+    fn improve_seats(&mut self) {
         for _ in 0..MAX_PASS_COUNT {
             let mut numbers = Vec::from_iter(self.list_seat_numbers());
             numbers.sort_by_key(|&number| Reverse(self.holders[number].map(|index| self.candidates[index].load)));
@@ -212,7 +229,6 @@ impl<'a> Planner<'a> {
                 break;
             }
         }
-        Seats(self.holders.iter().map(|holder| holder.map(|index| self.input.relays[index].id)).collect())
     }
 
     fn fill_vacancies(&mut self) {
@@ -265,6 +281,12 @@ impl<'a> Planner<'a> {
         let (mut domains, region_excess) =
             self.input.domains[rank.candidate_index].compute_excess(&vacancy.member_domains);
         if self.role == Role::Validator {
+            if self.keeps_domains && vacancy.is_coordinator {
+                let others =
+                    self.get_row(vacancy.number).iter().flatten().filter(|&&index| index != rank.candidate_index);
+                let members = Vec::from_iter(others.map(|&index| self.input.domains[index]));
+                domains = self.input.domains[rank.candidate_index].compute_excess(&members).0;
+            }
             let is_swap = self.get_row(vacancy.number).contains(&Some(rank.candidate_index));
             domains = vacancy.holder_excess.filter(|_| is_swap).unwrap_or(Excess { write_quorum: 0, ..domains });
         }
@@ -298,7 +320,9 @@ impl<'a> Planner<'a> {
         let mut penalty = Penalty { is_overloaded: load > self.max_load, ..Penalty::default() };
         let order = match self.role {
             Role::Validator => {
-                penalty.declines_coordination = vacancy.is_coordinator && candidate.declines_coordination;
+                let declines = vacancy.is_coordinator && candidate.declines_coordination;
+                penalty.declines_coordination = declines && !self.keeps_domains;
+                penalty.declines_within_domains = declines && self.keeps_domains;
                 penalty.excess_load = match vacancy.is_coordinator {
                     true => (2 * candidate.coordinator_seat_count + 1) * candidate.seat_load / (2 * LOAD_UNIT),
                     false => candidate.load / (FULL_LOAD as u64 * LOAD_UNIT),

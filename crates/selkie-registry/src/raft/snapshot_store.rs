@@ -83,9 +83,14 @@ impl SnapshotStore {
         Ok(storage.get_length(SEGMENT) > 0 || snapshot_v1::list_segments(storage)?.next().is_some())
     }
 
+    /// Returns a store that knows no snapshot yet, whatever blocks `storage` has.
+    pub fn new(storage: Storage) -> Self {
+        Self { blocks: BlockStore::new(storage.clone()), storage, catalog: Arc::default() }
+    }
+
     /// Returns the store and the state in its snapshot. A damaged snapshot counts as none, like an empty disk.
     pub fn open(storage: Storage, network: Arc<Network>) -> io::Result<(Self, Option<Applied>)> {
-        let store = Self { blocks: BlockStore::new(storage.clone()), storage, catalog: Arc::default() };
+        let store = Self::new(storage);
         let descriptor = match store.storage.scan_prefix(SEGMENT).map_err(io::Error::other)?.pop() {
             Some((_, record)) => codec::decode(&record)?,
             None => match snapshot_v1::convert_snapshot(&store.storage, &store.blocks)? {
@@ -179,7 +184,7 @@ impl SnapshotStore {
 
     /// Makes the complete snapshot `descriptor` the only one in `storage`. Blocks that are intact there are not written again.
     pub fn copy_snapshot(&self, descriptor: &Descriptor, storage: &Storage) -> io::Result<()> {
-        let copy = Self { blocks: BlockStore::new(storage.clone()), storage: storage.clone(), catalog: Arc::default() };
+        let copy = Self::new(storage.clone());
         for block in self.read_listing(descriptor.clone())?.blocks.values() {
             if copy.blocks.read_block(block).is_err() {
                 copy.blocks.write_block(block.id, &self.blocks.read_block(block)?)?;

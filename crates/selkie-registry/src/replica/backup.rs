@@ -20,7 +20,7 @@ use crate::run_blocking;
 /// Relays keep the changes of 23 minutes for a restore, at 50 changes per second.
 const BACKUP_INTERVAL: Duration = Duration::from_secs(30);
 /// The whole copy is checked and its log rewritten at least this often, which repairs damaged files.
-const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
+pub const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Opens the backup's directory, and creates it if necessary. It may block.
 pub type BackupOpener = Arc<dyn Fn() -> io::Result<Storage> + Send + Sync>;

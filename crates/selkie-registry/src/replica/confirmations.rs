@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use selkie_protocol::{Directory, DomainKind, EPOCH_DURATION, Epoch, Hash, RelayId, RelayInfo, Timestamp};
+use selkie_protocol::{
+    Directory, DomainKind, EPOCH_DURATION, Epoch, Hash, RelayId, RelayInfo, STORE_GROUP_SIZE, Timestamp,
+    VALIDATOR_GROUP_SIZE,
+};
 use tokio::time::Instant;
 
 use super::calls::MAX_LAG_HEIGHT;
@@ -158,11 +161,19 @@ impl Confirmations {
         let list_ids = |is_listed: &dyn Fn(&RelayInfo) -> bool| {
             directory.relays().filter(|relay| relay.end_epoch.is_none() && is_listed(relay)).map(|it| it.id).collect()
         };
-        Absences {
-            silent_ids: list_ids(&|relay| relay.is_staying() && is_silent(relay)),
-            lost_ids: list_ids(&is_lost),
-            returned_ids: list_ids(&has_returned),
+        let mut silent_ids: Vec<_> = list_ids(&|relay| relay.is_staying() && is_silent(relay));
+        let (lost_ids, staying_count): (Vec<_>, _) =
+            (list_ids(&is_lost), directory.relays().filter(|relay| relay.is_staying()).count());
+        // The only cell of six or eight relays keeps its vote quorum without one of them. So that relay's suspension would
+        // gain nothing, and cost the cell a spare once it runs again. Among eight, its messages can still need a successor.
+        if let [relay_id] = silent_ids[..]
+            && staying_count <= VALIDATOR_GROUP_SIZE
+            && staying_count.is_multiple_of(2)
+            && (staying_count <= STORE_GROUP_SIZE || !lost_ids.contains(&relay_id))
+        {
+            silent_ids.clear();
         }
+        Absences { silent_ids, lost_ids, returned_ids: list_ids(&has_returned) }
     }
 
     /// [`Directory::list_custodian_sets`], which takes too long for each heartbeat.
@@ -238,6 +249,25 @@ mod tests {
             }
         }
         (network, confirmations, start_time + delay)
+    }
+
+    #[test]
+    fn lone_silent_relay_stays_in_a_roster_whose_quorum_would_not_shrink() {
+        let count_silent = |relay_count, silent_count, delay| {
+            let (network, mut confirmations, start_time) =
+                (TestNetwork::new(relay_count), Confirmations::default(), Instant::now());
+            confirmations.track_relays(&network.directory, start_time, Epoch(0));
+            for relay_id in network.list_relay_ids().skip(silent_count) {
+                confirmations.record_height(relay_id, 9, start_time + delay);
+            }
+            confirmations
+                .list_absences(&network.directory, (start_time + delay, Epoch(0)), 9, [DAY; 2])
+                .silent_ids
+                .len()
+        };
+        assert_eq!([6, 7, 8, 9].map(|relay_count| count_silent(relay_count, 1, SUSPENSION_TIMEOUT)), [0, 1, 0, 1]);
+        assert_eq!([6, 8].map(|relay_count| count_silent(relay_count, 1, HANDOVER_TIMEOUT)), [0, 1]);
+        assert_eq!([6, 8].map(|relay_count| count_silent(relay_count, 2, DAY)), [2, 2]);
     }
 
     #[test]

@@ -45,7 +45,8 @@ impl Node {
         }
     }
 
-    /// Returns the first failed replica that a running standby may replace, or else a standby that has failed as a successor.
+    /// Returns the first failed replica that a running standby may replace, or else the cancellation of a successor that has
+    /// failed. One that the operator has named stays pending unless it blocks such a replacement.
     fn propose_replacement(
         &self,
         registry: &Registry,
@@ -62,17 +63,18 @@ impl Node {
         if replicas.ids().filter(|&id| get_condition(id) == Condition::Running).count() >= replicas.majority() {
             failures.record_conditions(replicas.ids().chain(successor_id).map(|id| (id, get_condition(id))), now);
         }
-        if registry.get_next_replicas().is_some() {
-            let standby_id =
-                successor_id.filter(|&id| failures.has_failed(id) && directory.standby_ids().contains(&id))?;
-            return Some(wire::PendingReplacement { old_id: None, new_id: Some(standby_id.0) });
-        }
         let is_running = |&id: &RelayId| confirmations.get_presence(id, now, self.get_signed_height()).is_some();
-        replicas.ids().filter(|&id| failures.has_failed(id) && !directory.standby_ids().is_empty()).find_map(
-            |replica_id| {
-                let standby_id = directory.rank_standbys(replica_id).into_iter().find(is_running)?;
-                Some(wire::PendingReplacement { old_id: Some(replica_id.0), new_id: Some(standby_id.0) })
-            },
-        )
+        let mut failed_ids =
+            replicas.ids().filter(|&id| failures.has_failed(id) && !directory.standby_ids().is_empty());
+        let replacement = failed_ids.find_map(|replica_id| {
+            let standby_id = directory.rank_standbys(replica_id).into_iter().find(is_running)?;
+            Some(wire::PendingReplacement { old_id: Some(replica_id.0), new_id: Some(standby_id.0) })
+        });
+        if registry.get_next_replicas().is_none() {
+            return replacement;
+        }
+        let is_cancellable = |id: &RelayId| replacement.is_some() || directory.standby_ids().contains(id);
+        let successor_id = successor_id.filter(|&id| failures.has_failed(id)).filter(is_cancellable)?;
+        Some(wire::PendingReplacement { old_id: None, new_id: Some(successor_id.0) })
     }
 }

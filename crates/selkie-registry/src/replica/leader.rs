@@ -87,15 +87,16 @@ impl Node {
         let findings = heartbeats.values().map(|heartbeat| &heartbeat.observation.observation.findings);
         self.read_registry(|registry| {
             let reports = Reports::decode(findings, registry.get_directory().replicas().majority());
-            let are_marks_due =
-                elapsed >= CHECKPOINT_INTERVAL && registry.plan_marks(&reports) != registry.list_marked_relays();
+            let are_findings_due = elapsed >= CHECKPOINT_INTERVAL
+                && (registry.plan_marks(&reports) != registry.list_marked_relays()
+                    || registry.are_findings_due(&reports));
             // Replicas sign an old checkpoint only together with a timely one after it.
             let is_signing_stalled = registry.get_checkpoints().back().is_some_and(|committed| {
                 committed.checkpoint.height > signed_height
                     && now.duration_since(committed.checkpoint.time).min(elapsed) > CLOCK_TOLERANCE / 2
             });
             is_signing_stalled
-                || are_marks_due
+                || are_findings_due
                 || registry.is_checkpoint_due(now, confirmed_height.unwrap_or(0), elapsed, is_new_leader)
         })
     }

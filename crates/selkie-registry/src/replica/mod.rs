@@ -28,6 +28,7 @@ mod signer;
 mod signing_record;
 mod single_flight;
 mod snapshots;
+mod standby_backup;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -54,6 +55,7 @@ pub use backup::BackupOpener;
 use discard_guard::DiscardGuard;
 use fork_guard::ForkGuard;
 use node::Node;
+use peers::Peers;
 
 /// The wait before the state is loaded again after a failure.
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -73,7 +75,7 @@ pub struct ReplicaConfig {
     pub keys: Arc<RelayKeys>,
     /// The relay's data directory.
     pub storage: Storage,
-    /// Where the replica keeps a backup, if anywhere.
+    /// Where a replica or standby keeps a backup, if anywhere.
     pub open_backup: Option<BackupOpener>,
     /// The network time.
     pub clock: Clock,
@@ -104,6 +106,8 @@ struct Host {
     has_failed: AtomicBool,
     /// The replicas that have sent replication messages while this one was idle.
     inviter_ids: watch::Sender<BTreeSet<RelayId>>,
+    /// The calls with which an idle standby fetches its backup.
+    standby_calls: Peers,
     runtime: Handle,
     tasks: TaskTracker,
     shutdown: CancellationToken,
@@ -114,6 +118,7 @@ impl Replica {
     pub fn start(config: ReplicaConfig, outbound: Outbound) -> Self {
         let host = Arc::new(Host {
             id: config.keys.relay_id(),
+            standby_calls: Peers::new(config.keys.relay_id(), outbound.clone()),
             directory: watch::Sender::new(config.network.genesis.clone()),
             config,
             outbound,
@@ -160,6 +165,8 @@ impl Replica {
             (Body::Replication(encoded) | Body::BulkReplication(encoded), Some(node)) => {
                 node.handle_replication(from, &encoded)
             }
+            (Body::Replication(encoded) | Body::BulkReplication(encoded), None)
+                if self.host.handle_standby_response(from, &encoded) => {}
             (Body::Replication(encoded), None) => {
                 let directory = self.host.directory.borrow().clone();
                 self.host.discard_guard.record_message(directory.replicas(), from, &encoded);
@@ -225,6 +232,7 @@ async fn open_node(host: &Arc<Host>) -> Arc<Node> {
         tokio::select! {
             _ = directory.wait_for(is_replica) => {}
             _ = inviter_ids.wait_for(|ids| ids.len() >= MIN_INVITER_COUNT) => {}
+            never = host.maintain_standby_backup() => match never {},
         }
     }
     loop {

@@ -213,7 +213,7 @@ impl Node {
     /// Handles a message from another replica.
     pub fn handle_replication(self: &Arc<Self>, from: RelayId, encoded: &[u8]) {
         if !self.peers.is_trusted(from) {
-            return;
+            return self.answer_standby(from, encoded);
         }
         let message = match decode_message(encoded) {
             Ok(Some(message)) => message,

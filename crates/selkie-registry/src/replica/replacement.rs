@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use openraft::ChangeMembers;
 use selkie_protocol::{RelayId, compute_signing_quorum, wire};
 use tokio::time::{sleep, timeout};
@@ -19,7 +20,7 @@ use super::calls::MAX_LAG_HEIGHT;
 use super::messages::Attestation;
 use super::node::Node;
 use crate::raft::{Command, Raft};
-use crate::state::{Registry, collect_key_ids};
+use crate::state::{Registry, Reports, collect_key_ids};
 
 const STEP_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A step that has not committed after this long is planned again.
@@ -31,6 +32,8 @@ pub enum ReplacementStep {
     /// Adds and removes learners, so that these are all of Raft's nodes.
     SetNodes(BTreeSet<u32>),
     CommitHandover,
+    /// Ends the operator's change to the replicas with these keys, whose successor has failed.
+    CancelChange(Vec<Bytes>),
     SetVoters(BTreeSet<u32>),
 }
 
@@ -93,8 +96,19 @@ impl Node {
             return has_quorum(&replica_ids).then_some(ReplacementStep::SetVoters(replica_ids));
         }
         let next_ids = next_ids?;
-        (next_ids.difference(&replica_ids).all(is_caught_up) && has_quorum(&next_ids))
-            .then_some(ReplacementStep::CommitHandover)
+        if next_ids.difference(&replica_ids).all(is_caught_up) && has_quorum(&next_ids) {
+            return Some(ReplacementStep::CommitHandover);
+        }
+        let findings = heartbeats.values().map(|heartbeat| &heartbeat.observation.observation.findings);
+        self.read_registry(|registry| {
+            let directory = registry.get_directory();
+            // A checkpoint cancels the change of a standby.
+            let successor_id = registry.find_successor().filter(|id| !directory.standby_ids().contains(id))?;
+            let cancellation = wire::PendingReplacement { old_id: None, new_id: Some(successor_id.0) };
+            let is_agreed =
+                Reports::decode(findings, directory.replicas().majority()).find_replacement() == Some(cancellation);
+            registry.list_handover_keys().filter(|_| is_agreed).map(ReplacementStep::CancelChange)
+        })
     }
 
     async fn perform_step(&self, raft: &Raft, step: ReplacementStep) -> Option<()> {
@@ -105,6 +119,14 @@ impl Node {
             }
             ReplacementStep::CommitHandover => {
                 raft.client_write(Command::Handover(self.collect_handover().await?)).await.ok()?;
+            }
+            ReplacementStep::CancelChange(public_keys) => {
+                // Every release refuses a handover without signatures, and thereby ends the change.
+                let handover = wire::ReplicaHandover { public_keys, ..Default::default() };
+                raft.client_write(Command::Handover(handover)).await.ok()?;
+                tracing::warn!(
+                    "cancelled the pending change of the replicas, whose successor has failed, for a standby"
+                );
             }
             ReplacementStep::SetVoters(voter_ids) => {
                 raft.change_membership(voter_ids, false).await.ok()?;

@@ -137,7 +137,12 @@ impl Node {
                 if let Err(rejection) = self.check_expiry(encoded) {
                     return Some(Err(rejection));
                 }
-                raft.client_write(Command::Request(encoded.clone())).await.ok()?.data.map_err(Into::into)
+                let mut encoded = encoded.clone();
+                // A replica that does not know the field would store another entry.
+                if let Some(Body::Command(command)) = &mut encoded.body {
+                    command.relay_signature.clear();
+                }
+                raft.client_write(Command::Request(encoded)).await.ok()?.data.map_err(Into::into)
             }
         })
     }

@@ -24,7 +24,7 @@ use crate::run_blocking;
 /// A chunk occupies a link of 1 Mbit/s for a quarter of a second, so heartbeats still pass in time.
 const PAGES_PER_CHUNK: usize = 8;
 pub const CHUNK_BYTES: usize = PAGES_PER_CHUNK * PAGE_BYTES;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
+pub const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 /// For each source: 100 Mbit/s at a round trip of 310 ms, and a quarter of a link's send queue.
 const MAX_WINDOW_CHUNKS: usize = 128;
 /// The window grows while a chunk takes less than twice the shortest round trip plus this, and shrinks otherwise.
@@ -34,7 +34,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// How often a download checks that the peers still hold its snapshot, and how long it waits for their answers.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// An honest replica has its current snapshot, and at most one more for each peer.
-const MAX_OFFERED_SNAPSHOT_COUNT: usize = 8;
+pub const MAX_OFFERED_SNAPSHOT_COUNT: usize = 8;
 
 impl Node {
     /// Returns a snapshot from `min_number` on that enough of `reports` list: the one in progress, or else the newest.

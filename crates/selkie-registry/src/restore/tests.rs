@@ -73,18 +73,23 @@ async fn restore_storage(
     chain: &PublishedChain,
     allow_incomplete_chain: bool,
 ) -> io::Result<Restored> {
+    restore_backup(&RestoreOrder { allow_incomplete_chain, ..make_order(keys) }, chain, storage).await
+}
+
+fn make_order(keys: &TestNetwork) -> RestoreOrder {
     let network = keys.network.clone();
     let replicas = network.genesis.replicas().ids().map(|id| network.genesis.get_relay(id).unwrap().to_wire());
-    let order = RestoreOrder {
+    RestoreOrder {
         replicas: replicas.collect(),
         network,
         operator_keys: keys.operator_keys.clone(),
         now: START_EPOCH.start_time(),
         allow_old_backup: false,
         discard_later_checkpoints: false,
-        allow_incomplete_chain,
-    };
-    restore_backup(&order, chain, storage).await
+        allow_incomplete_chain: false,
+        allow_unconfirmed_chain: false,
+        previous_restore_time: Timestamp(0),
+    }
 }
 
 #[tokio::test]
@@ -260,5 +265,36 @@ async fn truncated_restore_file_is_refused_and_replaces_nothing() {
         let error = open_file().install_snapshot(&keys.network).await.unwrap_err();
         assert!(error.to_string().contains("copy the file again"), "{error}");
         assert_eq!(count_members_and_entries(&keys, &disk), (1, 0));
+    }
+}
+
+/// Restores a registry from a backup and a chain that end at the same checkpoint.
+async fn restore_with_order(order: &RestoreOrder) -> io::Result<Restored> {
+    let steps = [Order, Register(1), Order];
+    let storage = Storage::new(make_snapshot_disk(&order.network, &steps, 3)).unwrap();
+    restore_backup(order, &make_chain(&order.network, &steps), &storage).await
+}
+
+#[tokio::test]
+async fn backup_is_dated_by_the_clock_if_later_checkpoints_can_exist() {
+    let keys = make_network(5);
+    let now = START_EPOCH.start_time() + 2 * keys.network.parameters().unbonding();
+    restore_with_order(&RestoreOrder { now, ..make_order(&keys) }).await.unwrap();
+    for (discard_later_checkpoints, allow_unconfirmed_chain) in [(true, false), (false, true)] {
+        let order = RestoreOrder { now, discard_later_checkpoints, allow_unconfirmed_chain, ..make_order(&keys) };
+        let result = restore_with_order(&order).await;
+        assert!(result.is_err_and(|error| error.to_string().contains("--allow-old-backup")));
+        restore_with_order(&RestoreOrder { allow_old_backup: true, ..order }).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn repeated_restore_is_later_than_the_previous_one_whatever_the_clock_shows() {
+    let (keys, mut previous_restore_time) = (make_network(5), Timestamp(0));
+    for now in [Timestamp(1), Timestamp(2), START_EPOCH.next().start_time(), START_EPOCH.start_time()] {
+        let restored =
+            restore_with_order(&RestoreOrder { now, previous_restore_time, ..make_order(&keys) }).await.unwrap();
+        assert!(restored.restore_time > previous_restore_time, "now = {now:?}");
+        previous_restore_time = restored.restore_time;
     }
 }

@@ -7,6 +7,7 @@ use prost::Message;
 use selkie_protocol::{Directory, RelayId, wire};
 
 use super::Registry;
+use super::replica_changes::StandbyChange;
 use super::suspensions::Absences;
 
 /// The recent findings in an order, at most one for each replica.
@@ -29,6 +30,20 @@ impl Reports {
         }
         counts.into_iter().filter(|&(_, count)| count >= self.majority).map(|(id, _)| RelayId(id)).collect()
     }
+
+    /// Returns the replacement or cancellation that a majority asks for.
+    pub fn find_replacement(&self) -> Option<wire::PendingReplacement> {
+        let proposals = self.findings.iter().filter_map(|findings| findings.replacement);
+        proposals.clone().find(|proposal| proposals.clone().filter(|other| other == proposal).count() >= self.majority)
+    }
+
+    fn list_absences(&self) -> Absences {
+        Absences {
+            silent_ids: self.list_agreed(|findings| &findings.silent_relay_ids),
+            lost_ids: self.list_agreed(|findings| &findings.lost_relay_ids),
+            returned_ids: self.list_agreed(|findings| &findings.returned_relay_ids),
+        }
+    }
 }
 
 impl Registry {
@@ -40,16 +55,19 @@ impl Registry {
             return;
         }
         self.apply_replacement_findings(reports);
-        let absences = Absences {
-            silent_ids: reports.list_agreed(|findings| &findings.silent_relay_ids),
-            lost_ids: reports.list_agreed(|findings| &findings.lost_relay_ids),
-            returned_ids: reports.list_agreed(|findings| &findings.returned_relay_ids),
-        };
-        if let Some(directory) = self.edit_directory().apply_absences(&absences) {
+        if let Some(directory) = self.edit_directory().apply_absences(&reports.list_absences()) {
             log_suspensions(&self.directory, &directory);
             self.directory = directory;
         }
         self.apply_load_findings(reports);
+    }
+
+    /// Whether a checkpoint with `reports` would change a suspension or the pending replacement.
+    pub fn are_findings_due(&self, reports: &Reports) -> bool {
+        self.edit_directory().plan_absences(&reports.list_absences()).is_some()
+            || self
+                .plan_replacement(reports)
+                .is_some_and(|change| !matches!(change, StandbyChange::Start { next_keys: Err(_), .. }))
     }
 
     /// Whether suspensions and returns may start with the next checkpoint.

@@ -1,10 +1,13 @@
 //! Changes of the operator's key list, and the limits of a delegate.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use selkie_protocol::{Directory, KeyList, Rejection};
+use selkie_protocol::wire::operator_command::Action;
+use selkie_protocol::{Directory, Epoch, KeyList, Rejection, VERSION_5};
 
-use super::roster::{DirectoryEditor, to_conflict};
+use super::roster::{DirectoryEditor, UNSCHEDULED_EPOCH, to_conflict};
+use crate::Request;
 use crate::request::reject_routine_delegate;
 
 impl DirectoryEditor<'_> {
@@ -19,6 +22,32 @@ impl DirectoryEditor<'_> {
                 rejection.detail
             ))
         })
+    }
+
+    /// Returns the epoch from which an admission, a removal or a cell layout applies. That of a routine delegate stays
+    /// unleased for a lease, so that the root key can undo it. The next epoch's checkpoint leases any other.
+    pub fn get_change_epoch(&self, controls_registry: bool) -> Epoch {
+        if controls_registry || !self.has_version(VERSION_5) || self.lease_end_epoch == UNSCHEDULED_EPOCH {
+            return self.lease_end_epoch;
+        }
+        (self.lease_end_epoch.start_time() + self.network.parameters().lease() - Duration::from_millis(1))
+            .epoch()
+            .next()
+    }
+
+    /// Refuses a routine delegate's rotation that the relay's present key has not signed, because no command undoes one.
+    /// The log lacks that signature, so only a preview can check it.
+    pub fn check_routine_rotation(&self, request: &Request) -> Result<(), Rejection> {
+        let Request::Command {
+            action: Action::RotateRelayKey(entry), controls_registry: false, relay_signature, ..
+        } = request
+        else {
+            return Ok(());
+        };
+        match self.directory.get_relay(entry.decode_first_key()?.relay_id()) {
+            Some(known) if known.public_key.has_signed(&entry.hash_keys(), relay_signature) => Ok(()),
+            _ => Err(reject_routine_delegate("an entry without the signature that `selkie relay rotate-key` writes")),
+        }
     }
 
     /// Refuses `next` if it changes a replica or standby. A stolen delegate could otherwise stop its own revocation.

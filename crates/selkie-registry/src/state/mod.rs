@@ -177,7 +177,8 @@ impl Registry {
     }
 
     fn drop_relay(&mut self, relay_id: RelayId) -> Result<(), Rejection> {
-        self.directory = self.edit_directory().remove_relay(relay_id)?;
+        let editor = self.edit_directory();
+        self.directory = editor.remove_relay(relay_id, editor.lease_end_epoch)?;
         Ok(())
     }
 

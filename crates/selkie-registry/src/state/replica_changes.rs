@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{
-    Directory, PublicKey, RECOMMENDED_REPLICA_COUNT, Rejection, RelayId, RelayKeys, check_replica_count,
+    Directory, PublicKey, RECOMMENDED_REPLICA_COUNT, Rejection, RelayId, RelayInfo, RelayKeys, check_replica_count,
     decode_replica_keys, encode_replica_keys, wire,
 };
 
@@ -17,6 +17,12 @@ use super::roster::{collect_key_ids, decode_directory, to_conflict};
 const MAX_HANDOVER_COUNT: u32 = 300;
 /// What [`MAX_HANDOVER_COUNT`] handovers among five replicas take. Those of larger sets reach it first.
 const MAX_HANDOVER_BYTES: usize = 115_000;
+
+/// What a majority's findings do to the pending replacement.
+pub(super) enum StandbyChange {
+    Start { replica: Arc<RelayInfo>, standby: Arc<RelayInfo>, next_keys: Result<Vec<Bytes>, Rejection> },
+    Cancel(Arc<RelayInfo>),
+}
 
 impl Registry {
     /// Returns the keys of the replica set that the operator has named, until it is installed.
@@ -75,33 +81,33 @@ impl Registry {
             .find(|&id| !self.directory.replicas().contains(id))
     }
 
+    /// Returns the change that a majority asks for, if it concerns a standby and fits the state.
+    pub(super) fn plan_replacement(&self, reports: &Reports) -> Option<StandbyChange> {
+        let wire::PendingReplacement { old_id, new_id } = reports.find_replacement()?;
+        let standby =
+            self.directory.get_relay(RelayId(new_id?)).filter(|it| self.directory.standby_ids().contains(&it.id))?;
+        let Some(old_id) = old_id else {
+            return (self.find_successor() == Some(standby.id)).then(|| StandbyChange::Cancel(standby.clone()));
+        };
+        let replica = self.directory.get_relay(RelayId(old_id)).filter(|_| self.metadata.next_replicas.is_none())?;
+        let [old_public_key, new_public_key] = [replica, standby].map(|it| it.to_wire().public_key);
+        let next_keys = self.list_next_replicas(&wire::ReplaceReplica { old_public_key, new_public_key });
+        Some(StandbyChange::Start { replica: replica.clone(), standby: standby.clone(), next_keys })
+    }
+
     /// Starts or cancels a replacement by a standby, if a majority asks for the same one.
     pub(super) fn apply_replacement_findings(&mut self, reports: &Reports) {
-        let proposals = reports.findings.iter().filter_map(|findings| findings.replacement);
-        let has_majority =
-            |proposal: &_| proposals.clone().filter(|other| other == proposal).count() >= reports.majority;
-        let Some(wire::PendingReplacement { old_id, new_id: Some(new_id) }) = proposals.clone().find(has_majority)
-        else {
-            return;
-        };
-        let directory = self.directory.clone();
-        let Some(standby) = directory.get_relay(RelayId(new_id)).filter(|it| directory.standby_ids().contains(&it.id))
-        else {
-            return;
-        };
-        match old_id.map(|id| directory.get_relay(RelayId(id))) {
-            None if self.find_successor() == Some(standby.id) => {
+        match self.plan_replacement(reports) {
+            Some(StandbyChange::Cancel(standby)) => {
                 tracing::warn!(standby = standby.name, "the standby has not caught up, and leaves the list");
                 (self.directory, self.metadata.next_replicas) = (self.remove_successor_from_standbys(), None);
             }
-            Some(Some(replica)) if self.metadata.next_replicas.is_none() => {
-                let [old_public_key, new_public_key] = [replica, standby].map(|it| it.to_wire().public_key);
-                let result = self.list_next_replicas(&wire::ReplaceReplica { old_public_key, new_public_key });
-                let error = result.as_ref().err().map(Rejection::to_string);
+            Some(StandbyChange::Start { replica, standby, next_keys }) => {
+                let error = next_keys.as_ref().err().map(Rejection::to_string);
                 tracing::warn!(replica = replica.name, standby = standby.name, error, "replacing a failed replica");
-                self.metadata.next_replicas = result.ok();
+                self.metadata.next_replicas = next_keys.ok();
             }
-            _ => {}
+            None => {}
         }
     }
 

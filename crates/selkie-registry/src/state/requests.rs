@@ -102,7 +102,10 @@ impl Registry {
             Ok(Plan::Change(Change::Register { .. })) if !self.publishes_registrations() => Preview::Refused(
                 Rejection::new(RejectionCode::NotReady, "the registry has no version 2 checkpoint yet"),
             ),
-            Ok(Plan::Change(_)) => Preview::Effective,
+            Ok(Plan::Change(_)) => self
+                .edit_directory()
+                .check_routine_rotation(request)
+                .map_or_else(Preview::Refused, |()| Preview::Effective),
             Err(rejection) => Preview::Refused(rejection),
         }
     }
@@ -142,8 +145,8 @@ impl Registry {
                 self.plan_location(commitment, owner_key, *vacated_leaf_index, avoided_leaves)?
             }
             Request::Slash { commitment, secret } => self.plan_slashing(commitment, secret)?,
-            Request::Command { sequence, action, digest, controls_registry } => {
-                let plan = self.plan_command(*sequence, action, *digest)?;
+            Request::Command { sequence, action, digest, controls_registry, .. } => {
+                let plan = self.plan_command(*sequence, action, *digest, *controls_registry)?;
                 if let (Plan::Change(Change::Command { directory, .. }), false) = (&plan, controls_registry) {
                     self.edit_directory().check_routine_change(directory)?;
                 }
@@ -251,7 +254,13 @@ impl Registry {
         })
     }
 
-    fn plan_command<'a>(&self, sequence: u64, action: &Action, digest: Hash) -> Result<Plan<'a>, Rejection> {
+    fn plan_command<'a>(
+        &self,
+        sequence: u64,
+        action: &Action,
+        digest: Hash,
+        controls_registry: bool,
+    ) -> Result<Plan<'a>, Rejection> {
         if digest == self.metadata.last_command_digest {
             return Ok(Plan::Settled(Ok(Outcome::Done)));
         }
@@ -269,14 +278,17 @@ impl Registry {
             return Err(to_conflict("no replacement of a replica is pending"));
         }
         let editor = self.edit_directory();
+        let change_epoch = editor.get_change_epoch(controls_registry);
         let (directory, next_replicas) = match action {
-            Action::AdmitRelay(entry) => (editor.admit_relay(entry.clone())?, None),
+            Action::AdmitRelay(entry) => (editor.admit_relay(entry.clone(), change_epoch)?, None),
             Action::RotateRelayKey(entry) => (self.rotate_relay_key(entry)?, None),
             Action::Declare(declaration) => (editor.declare_relay(declaration)?, None),
-            Action::RemoveRelay(public_key) => (editor.remove_relay(editor.resolve_key(public_key)?)?, None),
-            Action::SetCellLayout(layout) => (editor.set_cell_layout(layout.clone())?, None),
+            Action::RemoveRelay(public_key) => {
+                (editor.remove_relay(editor.resolve_key(public_key)?, change_epoch)?, None)
+            }
+            Action::SetCellLayout(layout) => (editor.set_cell_layout(layout.clone(), change_epoch)?, None),
             Action::SetCompactCellLayout(layout) => {
-                (editor.set_cell_layout(layout.expand_regions(&self.directory)?)?, None)
+                (editor.set_cell_layout(layout.expand_regions(&self.directory)?, change_epoch)?, None)
             }
             Action::ActivateVersion(version) => (editor.activate_version(*version)?, None),
             Action::AddGateway(entry) => (editor.add_gateway(entry.clone())?, None),

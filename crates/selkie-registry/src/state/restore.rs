@@ -13,6 +13,7 @@ use selkie_voucher::OwnerPublicKey;
 use super::checkpoints::CHECKPOINT_VERSION;
 use super::leaves::MAX_OPEN_BUCKET_COUNT;
 use super::members::{Member, Registration, Status};
+use super::roster::UNSCHEDULED_EPOCH;
 use super::{CommittedCheckpoint, Registry};
 use crate::codec::to_invalid_data;
 
@@ -55,17 +56,15 @@ impl PublishedChain {
 }
 
 impl Registry {
-    /// Fails if a stake can have been both withdrawn and refunded between this state and the head of `chain`.
-    pub fn check_backup_age(&self, chain: &PublishedChain) -> io::Result<()> {
+    /// Fails if a stake can have been both withdrawn and refunded between this state and `end_time`.
+    pub fn check_backup_age(&self, end_time: Timestamp) -> io::Result<()> {
         let first_time = Epoch(self.network.file.first_epoch).start_time();
-        let age = chain
-            .head
-            .time
-            .duration_since(self.checkpoints.back().map_or(first_time, |committed| committed.checkpoint.time));
+        let age =
+            end_time.duration_since(self.checkpoints.back().map_or(first_time, |committed| committed.checkpoint.time));
         let parameters = self.network.parameters();
         if age >= parameters.unbonding() {
             return Err(to_invalid_data(format!(
-                "the backup is {} s older than the chain, and unbonding_s is {}: a member that was refunded meanwhile \
+                "the backup is {} s older than the chain's last checkpoint may be, and unbonding_s is {}: a member that was refunded meanwhile \
                  could regain its stake. Use a newer backup, or pass --allow-old-backup",
                 age.as_secs(),
                 parameters.unbonding_s
@@ -147,7 +146,7 @@ impl Registry {
             if let Ok(directory) = self.edit_directory().rotate_relay_key(entry.clone()) {
                 self.directory = directory;
             }
-            self.directory = self.edit_directory().admit_relay(entry).map_err(to_invalid_data)?;
+            self.directory = self.edit_directory().admit_relay(entry, UNSCHEDULED_EPOCH).map_err(to_invalid_data)?;
         }
         let public_keys = encode_replica_keys(&replica_keys);
         let handover = sign_restore(operator_keys, self.directory.replicas(), public_keys, restore_time);

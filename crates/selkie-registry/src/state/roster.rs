@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{
     Directory, Epoch, FormerKey, KeyList, MIN_RELAY_COUNT, Network, PublicKey, Rejection, RejectionCode, RelayId,
-    RelayInfo, decode_replica_keys, wire,
+    RelayInfo, VERSION_5, decode_replica_keys, wire,
 };
 
 use super::credit::set_initial_credit;
@@ -31,12 +31,36 @@ pub struct DirectoryEditor<'a> {
 }
 
 impl DirectoryEditor<'_> {
-    /// Adds a relay. For a known one, updates its name, address, owner, provider and choice to coordinate, and undoes a
+    /// Whether the rules of `version` apply to the epochs that can still change.
+    pub fn has_version(&self, version: u32) -> bool {
+        self.directory.versions().get_version(self.lease_end_epoch) >= version
+    }
+
+    /// Whether `relays` fill every roster if `relay_id` is absent from `epoch` on.
+    pub fn can_spare_relay<'a>(
+        &self,
+        relays: impl Iterator<Item = &'a RelayInfo>,
+        relay_id: RelayId,
+        epoch: Epoch,
+    ) -> bool {
+        let get_start = |relay: &RelayInfo| {
+            relay
+                .suspensions
+                .iter()
+                .filter_map(|suspension| suspension.end_epoch)
+                .map(Epoch)
+                .fold(relay.first_epoch, Epoch::max)
+        };
+        let epoch = self.directory.get_relay(relay_id).map_or(epoch, |relay| get_start(relay).max(epoch));
+        let is_delayed = |relay: &RelayInfo| self.has_version(VERSION_5) && get_start(relay) > epoch;
+        relays.filter(|relay| relay.is_staying() && !is_delayed(relay)).count() > MIN_RELAY_COUNT
+    }
+
+    /// Adds a relay from `first_epoch`. For a known one, updates its name, address, owner, provider and choice to coordinate, and undoes a
     /// removal. A suspension ends only when the relay confirms again. A declared capacity stays, because an entry file lacks
     /// the changes of [`Self::declare_relay`].
-    pub fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Arc<Directory>, Rejection> {
-        let mut relay =
-            RelayInfo { first_epoch: self.lease_end_epoch, end_epoch: None, ..RelayInfo::from_wire(entry)? };
+    pub fn admit_relay(&self, entry: wire::RelayEntry, first_epoch: Epoch) -> Result<Arc<Directory>, Rejection> {
+        let mut relay = RelayInfo { first_epoch, end_epoch: None, ..RelayInfo::from_wire(entry)? };
         let declines_coordination = relay.declines_coordination(self.lease_end_epoch);
         relay.coordination_toggle_epochs.clear();
         relay.former_domains.clear();
@@ -52,7 +76,7 @@ impl DirectoryEditor<'_> {
             if known.is_removed(self.lease_end_epoch.previous()) && !self.directory.has_seat_table() {
                 return Err(to_conflict(format!("relay {} can return only once the seat table exists", relay.id)));
             }
-            relay.suspensions = self.list_suspensions_at_admission(known);
+            relay.suspensions = self.list_suspensions_at_admission(known, first_epoch);
             relay.first_epoch = known.first_epoch;
             relay.former_keys.clone_from(&known.former_keys);
             relay.capacity = known.capacity.or(relay.capacity);
@@ -131,10 +155,13 @@ impl DirectoryEditor<'_> {
         Arc::new(directory.plan_seats(self.lease_end_epoch.max(Epoch(self.network.file.first_epoch))))
     }
 
-    /// Starts `layout` when the lease ends, and replaces any layout that is not yet leased.
-    pub fn set_cell_layout(&self, layout: wire::CellLayout) -> Result<Arc<Directory>, Rejection> {
+    /// Starts `layout` at `first_epoch`, and replaces any layout that starts then or later.
+    pub fn set_cell_layout(
+        &self,
+        layout: wire::CellLayout,
+        Epoch(first_epoch): Epoch,
+    ) -> Result<Arc<Directory>, Rejection> {
         layout.check_values()?;
-        let first_epoch = self.lease_end_epoch.0;
         check_size(self.edit_roster(|directory| {
             directory.cell_layouts.retain(|layout| layout.first_epoch < first_epoch);
             if !directory.cell_layouts.last().is_some_and(|leased| leased.has_same_cells(&layout)) {
@@ -152,19 +179,19 @@ impl DirectoryEditor<'_> {
         let activation = wire::VersionActivation { first_epoch: self.lease_end_epoch.0, version };
         let directory = self.edit_directory(|directory| directory.version_activations.push(activation));
         directory.versions().check_supported(self.lease_end_epoch)?;
-        Ok(directory)
+        Ok(if directory.has_seat_table() { self.plan_seats(&directory) } else { directory })
     }
 
-    /// Ends a relay's service with the lease.
-    pub fn remove_relay(&self, relay_id: RelayId) -> Result<Arc<Directory>, Rejection> {
+    /// Ends a relay's service before `end_epoch`.
+    pub fn remove_relay(&self, relay_id: RelayId, end_epoch: Epoch) -> Result<Arc<Directory>, Rejection> {
         let relay = self.get_admitted_relay(relay_id)?;
         if self.directory.replicas().contains(relay_id) {
             return Err(to_conflict(format!("relay {relay_id} is a registry replica; replace the replica first")));
         }
-        if relay.is_staying() && self.directory.relays().filter(|relay| relay.is_staying()).count() <= MIN_RELAY_COUNT {
+        if relay.is_staying() && !self.can_spare_relay(self.directory.relays().map(Arc::as_ref), relay_id, end_epoch) {
             return Err(to_conflict(format!("the roster would have fewer than {MIN_RELAY_COUNT} relays")));
         }
-        Ok(self.replace_relay(&RelayInfo { end_epoch: Some(self.lease_end_epoch), ..relay.clone() }))
+        Ok(self.replace_relay(&RelayInfo { end_epoch: Some(end_epoch), ..relay.clone() }))
     }
 
     /// Returns the id of the relay that has `public_key` and is not leaving. Ids alone are short enough to forge.
@@ -199,7 +226,10 @@ impl DirectoryEditor<'_> {
 
     /// Moves every change from [`UNSCHEDULED_EPOCH`] to `epoch`.
     pub fn schedule_changes(&self, epoch: Epoch) -> Arc<Directory> {
-        self.edit_directory(|directory| {
+        // A routine delegate's changes can start after `epoch`, so the seats from then on are planned anew.
+        let replans_seats = self.has_version(VERSION_5) && self.directory.has_seat_table();
+        let directory = self.edit_directory(|directory| {
+            directory.seat_revisions.retain(|revision| !replans_seats || revision.first_epoch < epoch.0);
             let relay_epochs = directory.relays.iter_mut().flat_map(|relay| {
                 let former_epochs = relay.former_domains.iter_mut().map(|former| &mut former.end_epoch);
                 let former_epochs =
@@ -212,7 +242,8 @@ impl DirectoryEditor<'_> {
             let epochs = epochs.chain(directory.version_activations.iter_mut().map(|entry| &mut entry.first_epoch));
             let epochs = epochs.chain(directory.seat_revisions.iter_mut().map(|revision| &mut revision.first_epoch));
             epochs.filter(|number| **number == UNSCHEDULED_EPOCH.0).for_each(|number| *number = epoch.0);
-        })
+        });
+        if replans_seats { Arc::new(directory.plan_seats(epoch)) } else { directory }
     }
 
     /// Forgets the relays, suspensions, domains, cell layouts and seats that no roster from `first_retained_epoch` on needs. Returns

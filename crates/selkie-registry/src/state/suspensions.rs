@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use selkie_protocol::{Directory, Epoch, MIN_RELAY_COUNT, RelayId, RelayInfo, wire};
+use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, VERSION_5, wire};
 
 use super::roster::{DirectoryEditor, MAX_DIRECTORY_BYTES};
 
@@ -39,12 +39,20 @@ impl DirectoryEditor<'_> {
     /// Whether a change that the operator has not ordered may start now: it joins the last one, or follows it at a distance.
     pub fn is_batch_due(&self) -> bool {
         let interval = self.directory.relays().count().div_ceil(RELAYS_PER_BATCH_EPOCH) as u64;
-        let last_change = self.directory.list_roster_changes().last().unwrap_or_default();
+        let is_delayed = |epoch: &Epoch| self.has_version(VERSION_5) && *epoch > self.lease_end_epoch;
+        let last_change =
+            self.directory.list_roster_changes().filter(|epoch| !is_delayed(epoch)).last().unwrap_or_default();
         last_change == self.lease_end_epoch || last_change.0 + interval <= self.lease_end_epoch.0
     }
 
     /// Returns the directory after `absences`, or `None` if they change nothing.
     pub fn apply_absences(&self, absences: &Absences) -> Option<Arc<Directory>> {
+        let entries = self.plan_absences(absences)?;
+        Some(self.edit_roster(|directory| directory.relays = entries.iter().map(RelayInfo::to_wire).collect()))
+    }
+
+    /// Returns all entries after `absences`, or `None` if they change nothing.
+    pub fn plan_absences(&self, absences: &Absences) -> Option<Vec<RelayInfo>> {
         let Absences { silent_ids, lost_ids, returned_ids } = absences;
         if [silent_ids, lost_ids, returned_ids].iter().all(|ids| ids.is_empty()) || !self.is_batch_due() {
             return None;
@@ -62,7 +70,7 @@ impl DirectoryEditor<'_> {
         }
         let has_room = self.directory.encoded().len() + RESERVED_DIRECTORY_BYTES <= MAX_DIRECTORY_BYTES;
         for &relay_id in silent_ids.iter().filter(|_| has_room) {
-            if entries.iter().filter(|relay| relay.is_staying()).count() > MIN_RELAY_COUNT
+            if self.can_spare_relay(entries.iter(), relay_id, self.lease_end_epoch)
                 && let Some(relay) = find_entry(&mut entries, relay_id).filter(|relay| relay.is_staying())
             {
                 relay.suspensions.push(wire::Suspension { first_epoch: epoch, ..wire::Suspension::default() });
@@ -77,19 +85,23 @@ impl DirectoryEditor<'_> {
         }
         let has_changes =
             entries.iter().zip(self.directory.relays()).any(|(new, old)| new.suspensions != old.suspensions);
-        has_changes
-            .then(|| self.edit_roster(|directory| directory.relays = entries.iter().map(RelayInfo::to_wire).collect()))
+        has_changes.then_some(entries)
     }
 
-    /// Returns the suspensions that `known` has after a new admission. If its removal has been leased, that becomes one.
-    pub(super) fn list_suspensions_at_admission(&self, known: &RelayInfo) -> Vec<wire::Suspension> {
+    /// Returns the suspensions that `known` has after a new admission. If its removal has been leased, that becomes one,
+    /// until `return_epoch`.
+    pub(super) fn list_suspensions_at_admission(
+        &self,
+        known: &RelayInfo,
+        return_epoch: Epoch,
+    ) -> Vec<wire::Suspension> {
         let mut suspensions = known.suspensions.clone();
         if let Some(Epoch(removal_epoch)) = known.end_epoch.filter(|&epoch| epoch < self.lease_end_epoch) {
             let open = suspensions.pop_if(|suspension| suspension.end_epoch.is_none());
             suspensions.push(wire::Suspension {
                 first_epoch: open.map_or(removal_epoch, |open| open.first_epoch),
                 handover_epoch: open.and_then(|open| open.handover_epoch).or(Some(removal_epoch)),
-                end_epoch: Some(self.lease_end_epoch.0),
+                end_epoch: Some(return_epoch.0),
             });
         }
         suspensions

@@ -60,11 +60,14 @@ pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage:
     let follower = load_follower(storage)?;
     let (segment, mut directory) = (file.get_segment(), follower.get_directory().clone());
     let is_new_restore = directory.replicas().revocation_time() < file.restore_time;
-    if is_new_restore {
+    let load_file = || {
         let (records, staging) =
             (file.read_chain()?, Storage::new(Arc::new(MemoryDisk::new())).map_err(io::Error::other)?);
         staging.replace(SEGMENT, &records).map_err(io::Error::other)?;
-        let restored = load_follower(&staging)?;
+        io::Result::Ok((records, load_follower(&staging)?))
+    };
+    if is_new_restore {
+        let (records, restored) = load_file()?;
         directory = restored.get_directory().clone();
         if directory.replicas().restore_time() != file.restore_time {
             return Err(io::Error::other(format!(
@@ -86,7 +89,24 @@ pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage:
         let marker = follower.has_had_no_chain().then(|| ONLY_RESTORE_RECORD.encode_to_vec());
         file.storage.replace(SEGMENT, records.into_iter().chain(marker)).map_err(io::Error::other)?;
     }
-    let is_current = directory.replicas().restore_time() == file.restore_time;
+    let held_head = follower.chain_state().map(|chain_state| chain_state.checkpoint());
+    let is_other_restore = !is_new_restore
+        && held_head.is_some_and(|head| {
+            head.restore_kind != wire::RestoreKind::Unspecified
+                && load_file().is_ok_and(|(_, other)| {
+                    other.chain_state().is_some_and(|other| {
+                        other.checkpoint().height >= head.height && other.checkpoint().hash != head.hash
+                    })
+                })
+        });
+    if is_other_restore {
+        tracing::error!(
+            %segment,
+            "ignored the restore file, which is not later than this relay's restore; to replace that, run `selkie network \
+             restore` with its network.toml"
+        );
+    }
+    let is_current = !is_other_restore && directory.replicas().restore_time() == file.restore_time;
     if is_current && directory.replicas().contains(relay_id) {
         file.install_snapshot(network).await?;
     }

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use selkie_client::{Environment, Session};
 use selkie_protocol::wire::{RestoreKind, Statistics};
 use selkie_protocol::{
-    CapacitySection, Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection, check_replica_count,
+    CapacitySection, Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection, Timestamp, check_replica_count,
 };
 use selkie_registry::{PublishedChain, RestoreOrder, Restored};
 use selkie_relay::read_key_file;
@@ -41,6 +41,9 @@ pub struct Arguments {
     /// Continue the backup's last checkpoint instead, and undo all later ones, because a thief has replaced the relays' chain
     #[arg(long, conflicts_with = "chain")]
     without_chain: bool,
+    /// Keep only the keys of --network, because a thief has changed those in the backup
+    #[arg(long, requires = "without_chain", conflicts_with = "chain")]
+    discard_published: bool,
     /// The entry.toml files of the five to seven relays that take over the registry: former replicas, other relays or new ones
     #[arg(long, value_name = "ENTRY", num_args = 1.., required = true)]
     replicas: Vec<PathBuf>,
@@ -69,11 +72,14 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let network = Arc::new(Network::load(&arguments.network)?);
     // The relays can lack the file's keys, and their chains count all the same.
     let environment = Environment::new(Arc::new(network.replace_keys(None)?));
+    let time_file = arguments.key.with_added_extension("restored");
     let order = RestoreOrder {
         network: network.clone(),
         operator_keys: read_key_file(&arguments.key)?,
         replicas: arguments.replicas.iter().map(|path| Ok(read_entry_file(path)?.to_wire()?)).collect::<Result<_>>()?,
         now: environment.clock.get_time(),
+        previous_restore_time: read_restore_time(&time_file),
+        allow_unconfirmed_chain: arguments.allow_unconfirmed_chain,
         allow_old_backup: arguments.allow_old_backup,
         allow_incomplete_chain: arguments.allow_incomplete_chain,
         discard_later_checkpoints: arguments.discard_later_checkpoints || arguments.without_chain,
@@ -94,9 +100,9 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let (chain, restored) =
         selkie_relay::restore_registry(&order, &input_storage, arguments.chain.is_some(), output_storage).await?;
     ensure!(
-        arguments.without_chain || network.select_keys(&chain.directory).descends_from(chain.directory.keys()),
+        arguments.discard_published || network.select_keys(&chain.directory).descends_from(chain.directory.keys()),
         "--network is an edited outdated file, and could bring back a revoked key: use the last published one. If a thief \
-         has changed the chain's keys, pass --without-chain"
+         has changed the chain's keys, pass --without-chain, and if those in the backup too, --discard-published"
     );
     let relay_count = if arguments.without_chain { 0 } else { confirm_chain(&environment, &chain, arguments).await? };
     let network = make_next_network(&network, &restored)?;
@@ -104,6 +110,9 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     copy_proving_key(&arguments.network, &network, staging_directory.path())?;
     fs_err::rename(staging_directory.path(), &arguments.dir)?;
     drop(spinner);
+    if let Err(error) = fs_err::write(&time_file, format!("{}\n", restored.restore_time.0)) {
+        tracing::warn!(%error, "to repeat this restore, pass {output_directory}/network.toml as --network");
+    }
 
     let Restored { backup_height, member_count, unknown_checkpoint_count, .. } = restored;
     let height = chain.head.height;
@@ -130,6 +139,11 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
         "unknown_checkpoint_count": unknown_checkpoint_count,
     });
     Ok(output.print_result(text, json)?)
+}
+
+/// Returns 0 unless `time_file` has the time of the last restore that this machine has signed.
+fn read_restore_time(time_file: &Path) -> Timestamp {
+    Timestamp(fs_err::read_to_string(time_file).ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0))
 }
 
 /// Fails unless `chain` is the latest one, as far as the options require. Returns how many relays confirm it.

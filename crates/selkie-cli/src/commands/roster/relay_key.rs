@@ -1,23 +1,27 @@
 //! `selkie roster rotate-key`.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use selkie_client::Session;
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{Directory, RelayInfo, RelaySection};
+use selkie_protocol::{Directory, RelayInfo};
 use serde_json::json;
 
 use super::{CommandSigner, Summary};
+use crate::commands::relay::{read_entry_file, read_key_signatures};
 use crate::output::describe_epoch;
 
 impl CommandSigner {
     /// The operator names the relay, because anyone can write an entry that claims another relay's former keys.
     pub(super) async fn rotate_relay_key(
-        &self,
+        &mut self,
         label: &str,
-        entry: &RelaySection,
+        entry_file: &Path,
         allows_unreachable: bool,
     ) -> Result<Summary> {
-        let (known, next) = (self.find_relay(label).await?, RelayInfo::from_wire(entry.to_wire()?)?);
+        let entry = read_entry_file(entry_file)?.to_wire()?;
+        let (known, next) = (self.find_relay(label).await?, RelayInfo::from_wire(entry.clone())?);
         let RelayInfo { id, name, .. } = &known;
         ensure!(next.id == *id, "the entry belongs to relay {}, not to {name} ({id})", next.id);
         ensure!(!next.former_keys.is_empty(), "the entry has no new key; `selkie relay rotate-key` adds one");
@@ -30,7 +34,10 @@ impl CommandSigner {
                     )
                 })?;
             }
-            self.submit_action(Action::RotateRelayKey(entry.to_wire()?)).await?;
+            let mut signatures = read_key_signatures(entry_file)?.into_iter();
+            let signature = signatures.find(|signature| known.public_key.has_signed(&entry.hash_keys(), signature));
+            self.relay_signature = signature.unwrap_or_default();
+            self.submit_action(Action::RotateRelayKey(entry)).await?;
         }
         let find_first_epoch = |directory: &Directory| {
             let replicas = directory.replicas();

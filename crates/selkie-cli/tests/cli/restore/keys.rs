@@ -55,6 +55,9 @@ async fn successor_recovers_the_network_from_a_thiefs_restore_with_a_backup_from
     let inputs = "--backup backup --allow-unconfirmed-chain --discard-later-checkpoints";
     let outdated = "network restore --network net/old.toml --key net/successor.key --chain f/data --dir outdated";
     deployment.workspace.expect_failure(&format!("{outdated} {inputs} {REPLICAS}"), 1, "revoked key").await;
+    let outdated = outdated.replace("--chain f/data", "--without-chain --backup b/data");
+    deployment.workspace.expect_failure(&format!("{outdated} {REPLICAS}"), 1, "revoked key").await;
+    deployment.workspace.run(&format!("{outdated} {REPLICAS} --discard-published")).await;
     deployment.workspace.run(&format!("network restore {thief} {inputs} --chain f/data --dir stolen {REPLICAS}")).await;
     names.iter().for_each(|name| deployment.copy_segments("stolen", &format!("{name}/data")));
     deployment.start_relays(&names);

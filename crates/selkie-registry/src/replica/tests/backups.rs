@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use selkie_protocol::wire::{self, operator_command::Action};
 use selkie_storage::{Disk, DiskFault, MemoryDisk, Storage};
 use tokio::time::{advance, sleep};
 
 use super::cluster::Cluster;
 use crate::raft::log_store::LogStore;
 use crate::raft::state_machine::StateMachine;
+use crate::replica::messages::{Message, PeerResponse};
 use crate::testing::TestMember;
 
 const BACKUP_DELAY: Duration = Duration::from_secs(35);
@@ -73,4 +75,31 @@ async fn deleted_backup_is_written_again_in_the_next_round() {
     disk.list_files().unwrap().iter().for_each(|(name, _)| disk.remove(name).unwrap());
     sleep(BACKUP_DELAY).await;
     assert_eq!(count_backed_up_members(&cluster, 0), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_keeps_a_backup_despite_a_lying_replica_and_after_the_loss_of_all() {
+    let cluster = Cluster::start().await;
+    let relay_ids = vec![cluster.get_keys(5).relay_id().0];
+    cluster.run_command(1, Action::SetStandbys(wire::Standbys { relay_ids })).await.unwrap();
+    cluster.edit_messages(0, |message| match message {
+        Message::Response { response: PeerResponse::SnapshotChunk(chunk), .. } => *chunk = vec![0; chunk.len()].into(),
+        Message::Response { response: PeerResponse::Entries(Some(entries)), .. } => {
+            entries.iter_mut().for_each(|entry| entry.payload = openraft::EntryPayload::Blank)
+        }
+        _ => {}
+    });
+    for member_count in 1..=3 {
+        cluster.register_member(&TestMember::new(member_count)).await;
+        sleep(BACKUP_DELAY).await;
+        assert_eq!(count_backed_up_members(&cluster, 5), member_count);
+    }
+    assert_eq!(cluster.get_backup_disk(6).list_files().unwrap(), []);
+    assert_eq!(cluster.get_replica(5).unwrap().get_member_count(), None, "the standby runs a replica");
+
+    (0..5).for_each(|index| cluster.replace_disk(index, MemoryDisk::new()));
+    cluster.kill_relay(5);
+    (0..6).for_each(|index| cluster.start_relay(index));
+    sleep(3 * BACKUP_DELAY).await;
+    assert_eq!(count_backed_up_members(&cluster, 5), 3);
 }

@@ -9,7 +9,7 @@ use super::replacement::expect_replicas;
 use super::suspensions::pass_minutes;
 use crate::raft::Command;
 use crate::state::{AttestedOrder, Observation};
-use crate::testing::TestMember;
+use crate::testing::{TestMember, encode_public_key};
 
 /// Starts six replicas, with the relays at `indices` as standbys.
 async fn start_with_standbys(indices: &[usize]) -> Cluster {
@@ -118,4 +118,23 @@ async fn wiped_replica_that_recovers_is_not_replaced() {
         cluster.wait_until_running([5]).await;
     }
     assert_eq!(list_roles(&cluster), [vec![0, 1, 2, 3, 4, 5], vec![6]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_whose_successor_is_down_gives_way_to_a_standby_once_a_replica_fails() {
+    for replaces in [false, true] {
+        let cluster = start_with_standbys(&[6]).await;
+        cluster.kill_relay(7);
+        let [old_key, new_public_key] = [0, 7].map(|index| encode_public_key(&cluster.get_keys(index)));
+        let change = wire::ReplaceReplica {
+            old_public_key: if replaces { old_key } else { Default::default() },
+            new_public_key,
+        };
+        cluster.run_command(2, Action::ReplaceReplica(change)).await.unwrap();
+        pass_minutes(7).await;
+        assert!(cluster.get_status(0).await.pending_replacement.is_some());
+        cluster.kill_relay(5);
+        pass_minutes(7).await;
+        assert_eq!(list_roles(&cluster), [vec![0, 1, 2, 3, 4, 6], vec![]]);
+    }
 }

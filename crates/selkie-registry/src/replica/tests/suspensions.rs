@@ -87,3 +87,13 @@ async fn leader_cannot_suspend_a_relay_that_only_it_and_one_honest_replica_name(
     pass_minutes(1).await;
     assert_eq!(list_suspensions(&cluster), []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn quiet_registry_suspends_a_relay_without_waiting_for_the_next_epoch() {
+    let cluster = Cluster::start().await;
+    sleep(cluster.get_time().epoch().end_time().duration_since(cluster.get_time()) + Duration::from_secs(20)).await;
+    cluster.kill_relay(8);
+    // This takes 310 s.
+    pass_minutes(5).await;
+    assert!(matches!(list_suspensions(&cluster)[..], [(8, _)]));
+}

@@ -18,6 +18,7 @@ fn gateways_have_distinct_names_and_a_limit_and_change_no_seat() {
             action,
             digest: [sequence as u8 + 1; 32],
             controls_registry: true,
+            relay_signature: Default::default(),
         };
         fixture.registry.apply_request(&request).map_err(|rejection| rejection.code)?;
         sequence += 1;

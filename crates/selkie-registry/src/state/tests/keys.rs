@@ -1,17 +1,19 @@
+use bytes::Bytes;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::{self, registry_request::Body};
 use selkie_protocol::{RejectionCode, RelayKeys};
 
 use super::{Fixture, Outcome};
 use crate::request::sign_encoded_command;
-use crate::sign_command;
+use crate::state::Preview;
 use crate::testing::{
     NEXT_ISSUER_KEY, TestMember, UNKNOWN_FIELD, add_delegate, encode_public_key, make_key_change, make_new_relay,
     make_request, rotate_issuer_key, rotate_relay_keys,
 };
+use crate::{RequestKeys, sign_command, verify_request};
 
 impl Fixture {
-    fn run_command_as(&mut self, keys: &RelayKeys, action: Action) -> Result<(), RejectionCode> {
+    pub(super) fn run_command_as(&mut self, keys: &RelayKeys, action: Action) -> Result<(), RejectionCode> {
         let request = sign_command(&self.network, keys, self.registry.get_command_sequence() + 1, action);
         self.apply_request(&request).map(drop)
     }
@@ -208,4 +210,39 @@ fn restore_takes_a_replicas_newest_key_from_the_chain_or_from_its_entry() {
         assert_eq!(relay.get_signing_key(fixture.registry.get_lease_end_epoch()), keys.public_key());
         assert!(fixture.registry.list_handover_keys().is_none());
     }
+}
+
+#[test]
+fn routine_delegate_replaces_only_a_key_that_has_signed_its_successor() {
+    let (mut fixture, delegate) = (Fixture::new(9), RelayKeys::from_seed(&[9; 32]));
+    let (root, relay_keys) = (fixture.keys.operator_keys.clone(), fixture.keys.relay_keys[8].clone());
+    fixture
+        .expect_outcome(&make_key_change(&add_delegate(&fixture.network.keys, &root, &delegate, false)), Outcome::Done);
+    let (next_keys, entry) = rotate_relay_keys(&relay_keys);
+    let other_entry = wire::RelayEntry { public_key: encode_public_key(&delegate), ..entry.clone() };
+    let is_accepted = |signer, entry: &wire::RelayEntry, relay_signature| {
+        let mut request = sign_command(&fixture.network, signer, 1, Action::RotateRelayKey(entry.clone()));
+        let Some(Body::Command(command)) = &mut request.body else { unreachable!() };
+        command.relay_signature = relay_signature;
+        let keys = RequestKeys::new(&fixture.network, fixture.registry.get_directory().keys());
+        let request = verify_request(&fixture.network, &keys, &request).unwrap();
+        matches!(fixture.registry.preview_request(&request), Preview::Effective)
+    };
+    let [signature, own_signature] = [&relay_keys, &next_keys].map(|keys| keys.sign_digest(&entry.hash_keys()));
+    assert!(is_accepted(&root, &entry, Bytes::new()) && is_accepted(&delegate, &entry, signature.clone()));
+    for (entry, relay_signature) in [(&entry, Bytes::new()), (&entry, own_signature), (&other_entry, signature)] {
+        assert!(!is_accepted(&delegate, entry, relay_signature));
+    }
+    // The logs of release 0.4.0 have such entries.
+    fixture.run_command_as(&delegate, Action::RotateRelayKey(entry)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the first successor is the thief's")]
+fn known_issue_operator_cannot_replace_the_successor_that_a_thief_has_committed_first() {
+    let (mut fixture, thief) = (Fixture::new(5), RelayKeys::from_seed(&[9; 32]));
+    let stolen = fixture.network.keys.commit_successor(&fixture.keys.operator_keys, thief.public_key()).unwrap();
+    _ = fixture.apply_request(&make_key_change(&stolen));
+    let result = fixture.apply_request(&make_key_change(&fixture.keys.commit_successor()));
+    assert!(result.is_ok(), "known issue: the first successor is the thief's");
 }

@@ -1,5 +1,6 @@
 mod checkpoints;
 mod credit;
+mod delegates;
 mod gateways;
 mod keys;
 mod members;

@@ -249,10 +249,10 @@ fn backup_is_refused_once_a_later_member_can_have_been_refunded() {
     let mut accepted_count = 0;
     while fixture.apply_request(&withdrawal).unwrap() != Outcome::Refunded {
         fixture.create_checkpoint_after(3600 * SECOND);
-        accepted_count += usize::from(backup.check_backup_age(&fixture.describe_chain()).is_ok());
+        accepted_count += usize::from(backup.check_backup_age(fixture.describe_chain().head.time).is_ok());
     }
     assert_eq!(accepted_count, 47);
-    let error = backup.check_backup_age(&fixture.describe_chain()).unwrap_err();
+    let error = backup.check_backup_age(fixture.describe_chain().head.time).unwrap_err();
     assert!(error.to_string().contains("unbonding_s is 172800"), "{error}");
 }
 

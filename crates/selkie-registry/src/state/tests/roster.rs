@@ -212,7 +212,13 @@ fn replacement_is_refused_before_the_handovers_outgrow_a_member_certificate() {
             Directory::decode(&fixture.network, directory.encode_to_vec().into()).unwrap().into();
         let [old_public_key, new_public_key] = [0, 5].map(|index| encode_public_key(&fixture.keys.relay_keys[index]));
         let action = Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key });
-        let request = Request::Command { sequence: 1, action, digest: [1; 32], controls_registry: true };
+        let request = Request::Command {
+            sequence: 1,
+            action,
+            digest: [1; 32],
+            controls_registry: true,
+            relay_signature: Default::default(),
+        };
         assert_eq!(matches!(fixture.registry.preview_request(&request), Preview::Refused(_)), is_refused);
     }
 }

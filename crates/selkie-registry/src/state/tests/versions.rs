@@ -14,6 +14,7 @@ fn activation_of_an_unsupported_or_active_version_changes_nothing() {
             action: Action::ActivateVersion(version),
             digest: [1; 32],
             controls_registry: true,
+            relay_signature: Default::default(),
         };
         assert_eq!(fixture.registry.apply_request(&request).err().unwrap().code, expected);
         assert!(encode_snapshot(&fixture.registry) == snapshot);

@@ -1,0 +1,90 @@
+//! The changes of a routine delegate under protocol version 5.
+
+use std::time::Duration;
+
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
+use selkie_protocol::wire::operator_command::Action;
+use selkie_protocol::{Epoch, Hash, RelayKeys, VERSION_5, wire};
+
+use super::roster::make_layout;
+use super::{Fixture, Outcome};
+use crate::testing::{add_delegate, encode_public_key, make_key_change, make_new_relay};
+
+const LEASE: Duration = Duration::from_secs(3600);
+
+/// Returns a registry of version 5, and the keys of its routine delegate.
+fn start_with_delegate(relay_count: usize) -> (Fixture, RelayKeys) {
+    let (mut fixture, delegate) = (Fixture::new(relay_count), RelayKeys::from_seed(&[99; 32]));
+    let keys = add_delegate(&fixture.network.keys, &fixture.keys.operator_keys, &delegate, false);
+    fixture.expect_outcome(&make_key_change(&keys), Outcome::Done);
+    fixture.run_command(Action::ActivateVersion(VERSION_5)).unwrap();
+    (fixture, delegate)
+}
+
+/// Fails unless each of the `count` epochs from `first_epoch` has a roster.
+fn list_roster_hashes(fixture: &Fixture, first_epoch: Epoch, count: u64) -> Vec<Hash> {
+    let get_hash = |offset| *fixture.registry.get_directory().get_roster(Epoch(first_epoch.0 + offset)).unwrap().hash();
+    (0..count).map(get_hash).collect()
+}
+
+#[test]
+fn changes_that_the_root_key_undoes_within_a_lease_reach_no_roster() {
+    let (mut fixture, delegate) = start_with_delegate(20);
+    let (first_epoch, (new_keys, entry)) = (fixture.registry.get_lease_end_epoch(), make_new_relay(1));
+    let expected = list_roster_hashes(&fixture, first_epoch, 130);
+    for action in [Action::AdmitRelay(entry), fixture.make_removal(8), fixture.make_removal(9), make_layout(1)] {
+        fixture.run_command_as(&delegate, action).unwrap();
+    }
+    assert_eq!([59, 60].map(|offset| fixture.count_relays(Epoch(first_epoch.0 + offset))), [20, 19]);
+    fixture.create_checkpoint_after(LEASE);
+    let removal = Action::RemoveRelay(encode_public_key(&new_keys));
+    for action in [removal, fixture.make_admission(8, false), fixture.make_admission(9, false), make_layout(50)] {
+        fixture.run_command(action).unwrap();
+    }
+    assert_eq!(list_roster_hashes(&fixture, first_epoch, 130), expected);
+}
+
+#[test]
+fn delayed_change_postpones_no_suspension() {
+    let (mut fixture, delegate) = start_with_delegate(9);
+    fixture.run_command_as(&delegate, Action::AdmitRelay(make_new_relay(1).1)).unwrap();
+    let epoch = fixture.registry.get_lease_end_epoch();
+    fixture.report_absences([&[8], &[], &[]]);
+    assert_eq!([0, 60].map(|offset| fixture.count_relays(Epoch(epoch.0 + offset))), [8, 9]);
+}
+
+#[test]
+fn every_epoch_has_a_roster_and_no_leased_one_changes_under_random_commands_and_restores() {
+    for seed in 0..6 {
+        let ((mut fixture, delegate), rng) = (start_with_delegate(9), &mut ChaCha20Rng::seed_from_u64(seed));
+        let (root, genesis) = (fixture.keys.operator_keys.clone(), fixture.network.genesis.clone());
+        let replicas = Vec::from_iter(genesis.replicas().ids().map(|id| genesis.get_relay(id).unwrap().to_wire()));
+        for _ in 0..80 {
+            let (epoch, lease_end_epoch) = (fixture.now.epoch(), fixture.registry.get_lease_end_epoch());
+            let leased_hashes = list_roster_hashes(&fixture, epoch, lease_end_epoch.0 - epoch.0);
+            let (index, (new_keys, entry)) = (rng.random_range(0..9), make_new_relay(rng.random_range(1..6)));
+            let action = match rng.random_range(0..9) {
+                0 | 1 => Some(Action::AdmitRelay(entry)),
+                2 => Some(Action::RemoveRelay(encode_public_key(&new_keys))),
+                3 | 4 => Some(fixture.make_removal(index)),
+                5 => Some(fixture.make_admission(index, rng.random())),
+                6 => Some(make_layout(rng.random_range(1..3))),
+                7 => {
+                    fixture.report_absences([&[index], &[index], &[rng.random_range(0..9)]]);
+                    None
+                }
+                _ => {
+                    let (chain, kind) = (fixture.describe_chain(), wire::RestoreKind::Conditional);
+                    fixture.registry.continue_chain(&chain, &root, &replicas, fixture.now, kind).unwrap();
+                    None
+                }
+            };
+            // A command can be refused.
+            _ = action.map(|action| fixture.run_command_as(if rng.random() { &root } else { &delegate }, action));
+            fixture.create_checkpoint_after(Duration::from_secs(rng.random_range(1..900)));
+            let hashes = list_roster_hashes(&fixture, epoch, 160);
+            assert!(hashes.starts_with(&leased_hashes), "seed = {seed}");
+        }
+    }
+}
