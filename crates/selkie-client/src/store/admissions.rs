@@ -26,7 +26,7 @@ impl Store {
 
     /// Stores `admit`, whose root expires at `end_time`. The next use sets its `is_transfer` anew.
     pub(crate) fn save_admission(&self, relay_id: RelayId, admit: &wire::Admit, end_time: Timestamp) -> Result<()> {
-        let sql = "REPLACE INTO admissions VALUES (?, ?, ?, ?, NULL, ?)";
+        let sql = "REPLACE INTO admissions (hour, relay_id, end_time_ms, admit, is_transfer) VALUES (?, ?, ?, ?, ?)";
         self.execute(sql, (admit.hour, relay_id.0, end_time.0, admit.encode_to_vec(), admit.is_transfer)).map(drop)
     }
 

@@ -101,7 +101,7 @@ impl Store {
                        AND channel_secret = (SELECT channel_secret FROM outbox WHERE sequence = ?2)
                    FROM outbox WHERE sequence = text_sequence)";
         self.execute(sql, (get_first_live_epoch(time).0, sequence))?;
-        let sql = "INSERT INTO push_wakes SELECT sequence, sequence, ? FROM outbox WHERE sequence = ?";
+        let sql = "INSERT INTO push_wakes (sequence, text_sequence, addresses) SELECT sequence, sequence, ? FROM outbox WHERE sequence = ?";
         self.execute(sql, (encode_addresses(addresses), sequence)).map(drop)
     }
 
@@ -133,7 +133,7 @@ impl Store {
             let uid = MessageUid(take_prefix(&hash_parts("selkie follow-up uid v1", &parts)));
             self.insert_outgoing(uid, &invite, None, Default::default(), time)?;
             self.execute(
-                "INSERT INTO push_wakes SELECT sequence, ?, ? FROM outbox WHERE uid = ?",
+                "INSERT INTO push_wakes (sequence, text_sequence, addresses) SELECT sequence, ?, ? FROM outbox WHERE uid = ?",
                 (text_sequence, encoded, uid.0),
             )?;
             Ok(true)

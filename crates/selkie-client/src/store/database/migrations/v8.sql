@@ -77,3 +77,29 @@ ALTER TABLE contacts ADD COLUMN push_address_end_epoch INTEGER;
 ALTER TABLE inboxes ADD COLUMN publication_epoch INTEGER;
 -- The network time at which this home changes its inbox, unless another device has sent its inboxes by then.
 ALTER TABLE device ADD COLUMN inbox_change_time_ms INTEGER;
+
+-- Push.
+
+-- The latest messages that a wake-up can name and that received lacks: requests, acceptances and erased texts.
+CREATE TABLE push_arrivals (
+    sequence INTEGER PRIMARY KEY,
+    -- The chat or the published inbox.
+    channel_id INTEGER NOT NULL REFERENCES channels ON DELETE CASCADE,
+    uid BLOB NOT NULL,
+    -- Whether its next wake-up is no abuse of the handle.
+    is_expected INTEGER NOT NULL,
+    -- The request that shows this text, and whether a push has returned it.
+    request_id INTEGER,
+    is_notified INTEGER NOT NULL DEFAULT 0,
+    UNIQUE (uid, channel_id)
+) STRICT;
+-- The first epoch with a message of a push's result that the application has not received.
+ALTER TABLE push_device ADD COLUMN unshown_epoch INTEGER;
+-- Whether the published address was shown without this handle's gateway.
+ALTER TABLE push_handles ADD COLUMN is_unadvertised INTEGER NOT NULL DEFAULT 0;
+-- Whether the application waits for the text's follow-ups, which then take any free id.
+ALTER TABLE push_wakes ADD COLUMN is_flushed INTEGER NOT NULL DEFAULT 0;
+-- Whether the proof precedes a revocation, so that a restore can have voided its root.
+ALTER TABLE admissions ADD COLUMN is_outdated INTEGER NOT NULL DEFAULT 0;
+-- The directory's revocation time when the admissions and the cached bucket were last compared with it.
+ALTER TABLE device ADD COLUMN followed_revocation_time_ms INTEGER;
