@@ -159,13 +159,42 @@ impl Invite {
     /// The nonce is a keyed hash of the epoch and the plaintext. A retry in the same epoch therefore has the same bytes
     /// and reveals no second share, and a retry in another epoch has no bytes in common with it.
     pub fn encrypt_content(&self, epoch: Epoch, content: &Content) -> Result<Bytes> {
-        let plaintext = content.encode(epoch)?;
-        let aad = epoch.0.to_le_bytes();
-        let mut nonce = XNonce::default();
-        let mut hasher = blake3::Hasher::new_derive_key("selkie channel nonce v1");
-        hasher.update(&self.secret).update(&aad).update(&plaintext).finalize_xof().fill(&mut nonce);
+        self.encrypt_with_mark(epoch, content, None)
+    }
+
+    /// Like [`Self::encrypt_content`]. With an `author_key`, the nonce depends on that too, which [`Self::has_mark`] detects.
+    pub(crate) fn encrypt_with_mark(
+        &self,
+        epoch: Epoch,
+        content: &Content,
+        author_key: Option<&[u8; 32]>,
+    ) -> Result<Bytes> {
+        let (plaintext, aad) = (content.encode(epoch)?, epoch.0.to_le_bytes());
+        let nonce = self.derive_nonce(epoch, &plaintext);
+        let nonce = author_key.map_or(nonce, |key| mark_nonce(&nonce, key));
         let ciphertext = self.create_cipher().encrypt(&nonce, Payload { msg: &plaintext, aad: &aad });
         Ok([&nonce[..], &ciphertext.expect("a size class is far below the AEAD's limit")].concat().into())
+    }
+
+    /// Whether `ciphertext`, which has `content`, was encrypted with one of `author_keys`.
+    pub(crate) fn has_mark(
+        &self,
+        epoch: Epoch,
+        content: &Content,
+        ciphertext: &[u8],
+        author_keys: &[[u8; 32]],
+    ) -> bool {
+        content.encode(epoch).is_ok_and(|plaintext| {
+            let nonce = self.derive_nonce(epoch, &plaintext);
+            author_keys.iter().any(|key| ciphertext.starts_with(&mark_nonce(&nonce, key)))
+        })
+    }
+
+    fn derive_nonce(&self, epoch: Epoch, plaintext: &[u8]) -> XNonce {
+        let mut nonce = XNonce::default();
+        let mut hasher = blake3::Hasher::new_derive_key("selkie channel nonce v1");
+        hasher.update(&self.secret).update(&epoch.0.to_le_bytes()).update(plaintext).finalize_xof().fill(&mut nonce);
+        nonce
     }
 
     /// Returns the uid and payload of the text that [`Self::decrypt_content`] finds.
@@ -184,6 +213,16 @@ impl Invite {
     fn create_cipher(&self) -> XChaCha20Poly1305 {
         XChaCha20Poly1305::new((&self.encryption_key).into())
     }
+}
+
+fn mark_nonce(nonce: &XNonce, author_key: &[u8; 32]) -> XNonce {
+    let mut marked = XNonce::default();
+    blake3::Hasher::new_derive_key("selkie author mark v1")
+        .update(author_key)
+        .update(nonce)
+        .finalize_xof()
+        .fill(&mut marked);
+    marked
 }
 
 impl FromStr for Invite {

@@ -218,14 +218,14 @@ impl Client {
     /// Erases the message `id` of `channel` from this home's files, and returns whether it was there. It is not delivered again.
     /// Other subscribers and devices keep it. A pending message is stopped, and so is a download of its file. A saved file stays.
     ///
-    /// Any writer can reuse an id. If several messages have it, the call fails unless `sort_key` is that of one of them.
-    #[uniffi::method(default(sort_key = None))]
-    pub fn delete_message(&self, channel: String, id: Vec<u8>, sort_key: Option<String>) -> Result<bool> {
-        let id = types::parse_id(&id)?;
-        Ok(match sort_key {
-            Some(sort_key) => self.0.delete_message_at(&channel, id, sort_key.parse()?)?,
-            None => self.0.delete_message(&channel, id)?,
-        })
+    /// Any writer can reuse an id. If several messages have it, the call fails.
+    pub fn delete_message(&self, channel: String, id: Vec<u8>) -> Result<bool> {
+        Ok(self.0.delete_message(&channel, types::parse_id(&id)?)?)
+    }
+
+    /// Like `delete_message`, for the one message that has both `id` and `sort_key`.
+    pub fn delete_message_at(&self, channel: String, id: Vec<u8>, sort_key: String) -> Result<bool> {
+        Ok(self.0.delete_message_at(&channel, types::parse_id(&id)?, sort_key.parse()?)?)
     }
 
     /// Returns the oldest retained epoch that is not yet read completely in some channel, or nothing without a channel.

@@ -275,6 +275,9 @@ impl ReceiveState {
         store.run_transaction(|| {
             store.record_verified_time(self.verified_time)?;
             (has_changed, has_activity) = save_messages(store, &mut self.unsaved_messages, context.now)?;
+            if has_activity {
+                store.record_receipt_time(context.get_network_time())?;
+            }
             if let Some(holds) = self.holds.as_mut().filter(|_| has_messages || is_hold_due) {
                 holds.update(context)?;
             }
@@ -319,6 +322,7 @@ fn save_messages(store: &Store, messages: &mut [UnsavedMessage], now: Timestamp)
                 has_activity = true;
             } else if let Some(content) = secret.decrypt_content(epoch, ciphertext) {
                 let stamp = content.get_stamp(epoch);
+                let own_digests = store.list_marked_digests(secret, epoch, &content, ciphertext)?;
                 for item in content.items {
                     has_changed |=
                         store.try_apply_item(&ReceivedItem { channel_id, epoch, time: stamp.time, item }, now)?;
@@ -327,6 +331,7 @@ fn save_messages(store: &Store, messages: &mut [UnsavedMessage], now: Timestamp)
                     store.insert_delivery(&Delivery { channel_id, uid, epoch, payload }, stamp)?;
                     has_activity = true;
                 }
+                store.claim_authorship(channel_id, &own_digests)?;
             } else if secret.derive_tag(epoch) != tag {
                 // A request that named its id would link the former secret's tag to the current one.
                 continue;

@@ -1,5 +1,7 @@
 //! Received messages. The unique key of this table makes delivery exactly-once.
 
+mod author_marks;
+
 use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
 use super::message_keys::compute_payload_hash;

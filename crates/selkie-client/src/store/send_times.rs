@@ -50,6 +50,11 @@ impl Store {
         Ok((time.max(min_time), is_clock_behind || time + MAX_CLOCK_ERROR < min_time))
     }
 
+    /// Notes that texts are being saved at `network_time`. Replies follow those, even if the clock is then set back.
+    pub(crate) fn record_receipt_time(&self, network_time: Timestamp) -> Result<()> {
+        self.execute("UPDATE device SET receipt_time_ms = ?", [network_time.0]).map(drop)
+    }
+
     /// Dates the unsent messages at `network_time` whose time is unknown, or later. Call it before a connection's
     /// first delivery, which would otherwise stop the correction. Returns whether it has changed a message.
     pub(crate) fn correct_send_times(&self, network_time: Timestamp) -> Result<bool> {
