@@ -35,8 +35,8 @@ pub enum Standing {
     /// A bound invite that the user has removed. The record has only its id and `removed_acceptor_id`. A device that has bound
     /// another acceptor splits it.
     AcceptorRemoved = 3,
-    /// An invite whose acceptors have records of their own, because the devices had bound different ones. It has no pair,
-    /// and gets no chat.
+    /// An invite whose acceptors have records of their own, because the devices had bound different ones, or the user has removed
+    /// one of several. It has no pair, and gets no chat.
     Split = 4,
     /// The record has only its id.
     Removed = 5,
@@ -85,6 +85,9 @@ pub struct ContactRecord {
     /// The blocking device had read a [`Standing::Blocked`] contact's texts of the epochs before this one, so the others show them too.
     #[prost(uint32, tag = "15")]
     pub block_epoch: u32,
+    /// Whether the user has removed this [`Standing::Split`] invite, so that its code makes no further request.
+    #[prost(bool, tag = "16")]
+    pub is_closed: bool,
 }
 
 /// One of a contact's inboxes.
@@ -206,6 +209,7 @@ impl ContactRecord {
             merged.first_own_location = merged.first_own_location.min(record.first_own_location.clone());
             merged.first_epoch = merged.first_epoch.min(record.first_epoch);
             merged.is_contested |= record.is_contested;
+            merged.is_closed |= record.is_closed;
             if record.pair_secret == merged.pair_secret {
                 record
                     .announcements
@@ -274,10 +278,9 @@ impl ContactRecord {
         is_invite.then(|| HintKey::from_code(&CodeKey::derive(&self.secret).compute_public_key()))
     }
 
-    /// Returns the introduction that the messages to the contact still need, and the code's location.
+    /// Returns the introduction of an invitee or requester, and the code's location.
     pub fn build_introduction(&self, own_location: Location) -> Option<(Introduction, Location)> {
-        let is_needed = matches!(self.get_state(), ContactState::Accepted | ContactState::Requested);
-        let ContactCode { location, public_key, .. } = is_needed.then(|| ContactCode::decode(&self.code))??;
+        let ContactCode { location, public_key, .. } = ContactCode::decode(&self.code)?;
         Some((Introduction { public_key, pair_seed: self.derive_pair_seed(), location: own_location }, location))
     }
 
@@ -316,6 +319,9 @@ pub struct InboxRecord {
     /// For a published inbox, the `shared_seed` of its push handle.
     #[prost(bytes, tag = "8")]
     pub push_seed: Vec<u8>,
+    /// How often a later publication has overruled a withdrawal. The greatest count decides `is_withdrawn`.
+    #[prost(uint32, tag = "9")]
+    pub republication_count: u32,
 }
 
 impl InboxRecord {

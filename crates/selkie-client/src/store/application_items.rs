@@ -83,7 +83,8 @@ impl Store {
         // A contact can only have reflected an item of this member.
         let sql = "INSERT OR IGNORE INTO received_items (channel_id, digest, uid, epoch, time_ms, is_own, payload)
                    SELECT id, substr(?2, 1, 16), ?3, ?4, ?5, ?6, ?7 FROM channels
-                   WHERE id = ?1 AND (kind = 'channel' OR kind = 'contact' AND NOT ?6)";
+                   WHERE id = ?1 AND (kind = 'channel' OR kind = 'contact' AND NOT ?6)
+                   AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = substr(?2, 1, 16))";
         let (digest, is_own) = (compute_digest(&item.uid, &item.content), self.is_own_message(&delivery)?);
         self.execute(sql, (channel_id.0, digest, item.uid.0, epoch.0, time.0, is_own, &item.content)).map(drop)
     }

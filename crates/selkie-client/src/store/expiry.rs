@@ -7,6 +7,9 @@ use selkie_protocol::{Epoch, Network, Timestamp};
 use super::{Channel, ChannelKind, DeviceNumber, Store};
 use crate::{CatchUpResult, ExpiredPeriod, Result};
 
+/// Selects the inboxes of direct texts in `channels`, closed ones too.
+const IS_INBOX: &str = "id IN (SELECT channel_id FROM inboxes WHERE NOT is_published)";
+
 /// Returns the oldest epoch that the stores hold at `time`.
 pub(crate) fn get_oldest_retained_epoch(network: &Network, time: Timestamp) -> Epoch {
     (time - network.parameters().retention()).epoch().max(Epoch(network.file.first_epoch))
@@ -88,8 +91,11 @@ impl Store {
         } else if let Some(Channel { kind: ChannelKind::Archived, .. }) = chat {
             return Ok(Vec::new());
         }
-        let mut channels = self.query_channels("kind = 'inbox' OR kind = 'channel' AND ?", [chat.is_none()])?;
-        for inbox in channels.iter_mut().filter(|channel| channel.kind.is_inbox()) {
+        let mut channels = self.query_channels(&format!("{IS_INBOX} OR kind = 'channel' AND ?"), [chat.is_none()])?;
+        for inbox in channels.iter_mut().filter(|channel| !matches!(channel.kind, ChannelKind::Channel)) {
+            let sql = "SELECT end_epoch FROM inboxes WHERE channel_id = ?";
+            let end_epoch = self.query_value::<Option<u64>>(sql, [inbox.id.0])?;
+            inbox.complete_epochs.extend(end_epoch.map(|end_epoch| end_epoch..u64::MAX));
             inbox.name = channel.unwrap_or_default().into();
             if let Some(contact) = &chat {
                 inbox.first_epoch = inbox.first_epoch.max(contact.first_epoch);
@@ -115,8 +121,9 @@ impl Store {
             return self
                 .update_uncertain_epochs(channel.id, |uncertain_epochs| uncertain_epochs.remove(epochs.clone()));
         }
-        let sql = "UPDATE channels SET dismissed_end_epoch = max(dismissed_end_epoch, ?1)
-                   WHERE name = ?2 OR kind = 'inbox' AND ?2 = ''";
+        let sql = &format!(
+            "UPDATE channels SET dismissed_end_epoch = max(dismissed_end_epoch, ?1) WHERE name = ?2 OR {IS_INBOX} AND ?2 = ''"
+        );
         // A repeated dismissal of an uncertain period arrives here too.
         self.execute(sql, (epochs.end.min(self.get_expiry_end(network)?.0), name)).map(drop)
     }

@@ -102,7 +102,7 @@ impl Store {
     /// Whether the other devices or a contact have yet to be sent a change of the contacts or inboxes.
     pub(crate) fn has_unsent_changes(&self) -> Result<bool> {
         let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
-                                  WHERE kind IN (?, ?, ?) AND ifnull(is_pending, TRUE))";
+                                  WHERE kind IN (?, ?, ?) AND (kind != ?3 OR due_time_ms = 0) AND ifnull(is_pending, TRUE))";
         self.query_value(sql, [UPDATE_KIND.0, URGENT_UPDATE_KIND.0, ADDRESS_KIND.0])
     }
 
@@ -165,6 +165,11 @@ impl Store {
     /// Erases the items of the accepted message `uid`. An application's item to a contact may have to be
     /// [repeated](Self::repeat_items), and stays until [`Self::erase_direct_texts`] or the end of its lifetime.
     pub(super) fn accept_items(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
+        self.erase_accepted_items(uid, epoch)?;
+        self.follow_acceptance(uid, epoch)
+    }
+
+    fn erase_accepted_items(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
         self.date_waiting_items(epoch)?;
         let condition = "message_sequence = (SELECT sequence FROM outbox WHERE uid = ?1)";
         if !self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM outbox_items WHERE {condition})"), [uid.0])? {

@@ -12,7 +12,7 @@ use crate::Result;
 pub(crate) struct ReadMark {
     #[prost(uint64, tag = "1")]
     epoch: u64,
-    /// The message's key in the table `received`.
+    /// The message's key in the table `received` or `received_items`.
     #[prost(bytes, tag = "2")]
     digest: Vec<u8>,
 }
@@ -25,6 +25,7 @@ impl Store {
         read_epochs: &RangeSet<u64>,
     ) -> Result<Vec<ReadMark>> {
         let sql = "SELECT epoch, digest FROM received WHERE channel_id = ?1 AND is_read
+                   UNION SELECT epoch, digest FROM received_items WHERE channel_id = ?1 AND payload IS NULL
                    UNION SELECT epoch, digest FROM pruned_digests WHERE channel_id = ?1 AND epoch IS NOT NULL";
         let mut marks =
             self.query_rows(sql, [channel_id.0], |row| Ok(ReadMark { epoch: row.get(0)?, digest: row.get(1)? }))?;

@@ -2,9 +2,11 @@
 
 use selkie_protocol::Timestamp;
 
+use super::devices::DeviceUpdate;
 use super::requests::read_request;
 use super::{StoredContact, get_chat, read_record};
 use crate::Result;
+use crate::contact::cipher::CodeKey;
 use crate::contact::record::{ContactRecord, Role, Standing};
 use crate::store::{ChannelId, Store};
 
@@ -53,6 +55,12 @@ impl Store {
         let acceptor = record.extract_acceptor();
         let invite = match merged.standing() {
             Standing::Split => Some(merged),
+            // The device that has removed it did not know of the approval.
+            Standing::AcceptorRemoved
+                if stored.as_ref().map_or(Ok(false), |invite| self.has_other_acceptor(invite, false))? =>
+            {
+                stored.map(|invite| ContactRecord { is_closed: true, ..invite })
+            }
             Standing::AcceptorRemoved => stored.into_iter().chain([record.clone()]).find(|invite| {
                 invite.extract_acceptor().is_some_and(|acceptor| Some(acceptor.id) != merged.removed_acceptor_id)
             }),
@@ -69,6 +77,35 @@ impl Store {
         self.split_invite(&invite)?;
         acceptor.map(|acceptor| self.merge_and_share(&acceptor)).transpose()?;
         Ok(Some(invite.to_split()))
+    }
+
+    /// Whether `invite` has an approved acceptor besides its own pair or, with `counts_requests`, a listed one.
+    pub(super) fn has_other_acceptor(&self, invite: &ContactRecord, counts_requests: bool) -> Result<bool> {
+        if !invite.has_chat() || invite.role() != Role::Inviter {
+            return Ok(false);
+        }
+        let sql = "SELECT EXISTS (SELECT 1 FROM requests WHERE invite_id = ?)";
+        if counts_requests && !invite.pair_secret.is_empty() && self.query_value(sql, [invite.id])? {
+            return Ok(true);
+        }
+        let sql = "SELECT record FROM contacts WHERE known_location IS NOT NULL AND code_hint_key IS NULL";
+        let code_key = CodeKey::derive(&invite.secret);
+        Ok(self.query_rows(sql, [], read_record::<ContactRecord>)?.iter().any(|record| {
+            let pair_secret = record.pair_secret.as_slice().try_into();
+            pair_secret.is_ok_and(|pair_secret| code_key.derive_request_secret(pair_secret)[..] == record.secret)
+        }))
+    }
+
+    /// Removes the pair and the chat of `invite`, and keeps its key, under which its other acceptors write until they are confirmed.
+    pub(super) fn close_invite(&self, invite: &ContactRecord) -> Result<()> {
+        let removed = invite.extract_acceptor().map(|acceptor| acceptor.to_removed());
+        let contacts =
+            Vec::from_iter(removed.into_iter().chain([ContactRecord { is_closed: true, ..invite.to_split() }]));
+        contacts.iter().try_for_each(|record| self.merge_contact(record).map(drop))?;
+        if let Some(chat_id) = self.load_contact(invite.id)?.and_then(|stored| stored.channel_id) {
+            self.delete_unbound_chat(chat_id, invite)?;
+        }
+        self.share_urgent_update(&DeviceUpdate { contacts, ..Default::default() }).map(drop)
     }
 
     /// Whether the user has accepted `acceptor` as a requester, and maybe blocked or removed it since.

@@ -5,30 +5,56 @@
 use rusqlite::Params;
 use selkie_protocol::{Epoch, Network, Timestamp};
 
+use super::devices::UPDATE_KIND;
 use super::{Store, get_chat, read_record};
 use crate::contact::code::Location;
-use crate::contact::record::{Announcement, ContactRecord, Standing};
+use crate::contact::record::{Announcement, ContactRecord, Role, Standing};
 use crate::store::{ReceivedItem, get_oldest_retained_epoch};
 use crate::{Invite, ItemKind, MessageUid, Priority, Result};
 
-/// The sender's current [`Location`], and then the last one that it knows the receiver to have acknowledged, if any.
+/// The sender's current [`Location`], and then the last one that it knows the receiver to have acknowledged, if any. With two
+/// equal ones it is a *reminder*, which needs no acknowledgement.
 pub const ADDRESS_KIND: ItemKind = ItemKind(16);
 /// The receiver's [`Location`] that the sender writes to.
 pub const ACKNOWLEDGEMENT_KIND: ItemKind = ItemKind(17);
+/// More would let one contact take the ids that files and silent items need.
+const MAX_ACKNOWLEDGEMENTS_PER_EPOCH: u32 = 2;
 
 impl Store {
     /// Queues the current inbox's address for the contact.
     pub(super) fn announce_address(&self, record: &ContactRecord, now: Timestamp) -> Result<()> {
         let Some(location) = self.find_offered_location(record)? else { return Ok(()) };
-        let content = [&location.0[..], &record.acknowledged_location].concat();
+        // The inbox to which an approved acceptor has written can have been closed for longer than the retention.
+        let needs_resupply = record.role() == Role::Addressee
+            && !record.has_acknowledged()
+            && record.first_own_location[..] < location.0[..];
+        let known_location = if needs_resupply { &[0; Location::BYTES] } else { &record.acknowledged_location[..] };
+        let content = [&location.0[..], known_location].concat();
         self.enqueue_contact_item(&get_chat(record), ADDRESS_KIND, &content, Some(b""))?;
         self.postpone_announcement(record, now)
+    }
+
+    /// Announces the address to an open contact that was last told before `epoch`, and returns whether it did.
+    pub(super) fn repeat_announcement(&self, record: &ContactRecord, epoch: Epoch, now: Timestamp) -> Result<bool> {
+        let sql = "SELECT known_location IS NOT NULL AND announcement_time_ms < ? FROM contacts WHERE id = ?";
+        let is_due = self.query_value(sql, (epoch.start_time().0, record.id))?;
+        if is_due { self.announce_address(record, now).map(|()| true) } else { Ok(false) }
     }
 
     /// Records that the contact is being told the current address.
     pub(super) fn postpone_announcement(&self, record: &ContactRecord, now: Timestamp) -> Result<()> {
         let sql = "UPDATE contacts SET announcement_time_ms = ? WHERE id = ?";
         self.execute(sql, (self.estimate_network_time(now)?.0, record.id)).map(drop)
+    }
+
+    /// Updates the pairs after the acceptance of the message `uid` in `epoch`.
+    pub(in crate::store) fn follow_acceptance(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
+        let sql = "SELECT channel_secret FROM outbox WHERE uid = ? AND location IS NOT NULL";
+        let chat = self.query_optional(sql, [uid.0], |row| row.get(0).map(Invite::from_bytes))?;
+        if let Some(record) = chat.map(|chat| self.find_chat_contact(&chat)).transpose()?.flatten() {
+            self.record_sent_text(&record, epoch)?;
+        }
+        self.enqueue_acknowledgements(epoch).map(drop)
     }
 
     /// Tells the contacts of a new inbox if the message `uid`, which was accepted in `epoch`, has told the other devices.
@@ -70,16 +96,27 @@ impl Store {
         let (location, known_location) = item.content.split_at_checked(Location::BYTES).unwrap_or_default();
         let Some((mut record, location)) = record.zip(Location::decode(location)) else { return Ok(false) };
         if item.kind == ADDRESS_KIND {
+            let is_new = record.get_location() < Some(location);
             record.add_location(&location.0, epoch.0);
             // An outdated sender writes to an old inbox, which this member's other devices may have closed.
-            self.merge_and_share(&record)?;
+            let has_changed = self.merge_and_share(&record)?;
+            if known_location == location.0 {
+                // The announcement that this one repeats can be in any epoch that this device has not read.
+                if let Some(channel) = self.find_device_channel()?.filter(|_| is_new) {
+                    let first_epoch = channel.list_unread_gaps(Epoch(0)..Epoch(u64::MAX)).first().map(|gap| gap.start);
+                    let condition = "location < ?2 AND epoch >= ?3 AND NOT was_resupplied";
+                    self.repeat_texts(condition, true, (&record.secret, location.0, first_epoch))?;
+                }
+                return Ok(has_changed);
+            }
             if known_location.len() == Location::BYTES {
                 // The contact can have restored a backup that lacks the inboxes in between. It gets each text only once more,
                 // so that it cannot use up this member's quota.
                 let condition = "location < ?2 AND location > ?3 AND NOT was_resupplied";
                 self.repeat_texts(condition, true, (&record.secret, location.0, known_location))?;
             }
-            return self.acknowledge_address(&record).map(|()| true);
+            self.execute("UPDATE contacts SET is_acknowledgement_due = TRUE WHERE id = ?", [record.id])?;
+            return self.enqueue_acknowledgements(*epoch).map(|_| true);
         }
         // The inbox can be one that another device has made, and of which this one has yet to learn.
         record.acknowledged_location = location.0.into();
@@ -87,6 +124,40 @@ impl Store {
                    WHERE channel_secret = ? AND message_sequence IS NULL AND kind = ? AND substr(content, 1, ?) <= ?";
         self.execute(sql, (&record.secret, ADDRESS_KIND.0, Location::BYTES, location.0))?;
         Ok(self.merge_contact(&record)?.is_some())
+    }
+
+    /// Queues the due acknowledgements that may leave in `epoch`, and returns whether there was one.
+    ///
+    /// A contact closes its old inbox after the first one. So the member's other devices have to be told of the new inbox first.
+    pub(super) fn enqueue_acknowledgements(&self, epoch: Epoch) -> Result<bool> {
+        let sql = "SELECT record FROM contacts WHERE is_acknowledgement_due AND +known_location IS NOT NULL";
+        let mut has_queued = false;
+        for record in self.query_rows(sql, [], read_record::<ContactRecord>)? {
+            let items =
+                "outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence WHERE outbox_items.channel_secret";
+            let sql = format!(
+                "SELECT (SELECT count(*) FROM {items} = ?1 AND kind = ?2 AND (is_pending OR accepted_epoch >= ?3)) < ?4
+                 AND NOT (?5 AND has_other_devices AND EXISTS (
+                     SELECT 1 FROM {items} = (SELECT secret FROM channels WHERE kind = 'devices') AND kind = ?6
+                     AND outbox_items.replacement_key = ?7 AND ifnull(is_pending OR is_held, TRUE))) FROM device"
+            );
+            let has_moved = record.announcements.len() > 1;
+            let parameters = (
+                &record.secret,
+                ACKNOWLEDGEMENT_KIND.0,
+                epoch.0,
+                MAX_ACKNOWLEDGEMENTS_PER_EPOCH,
+                has_moved,
+                UPDATE_KIND.0,
+                record.id.to_le_bytes(),
+            );
+            if self.query_value(&sql, parameters)? {
+                self.execute("UPDATE contacts SET is_acknowledgement_due = FALSE WHERE id = ?", [record.id])?;
+                self.acknowledge_address(&record)?;
+                has_queued = true;
+            }
+        }
+        Ok(has_queued)
     }
 
     pub(super) fn acknowledge_address(&self, record: &ContactRecord) -> Result<()> {

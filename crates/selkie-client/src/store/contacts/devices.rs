@@ -4,6 +4,8 @@
 //! copied. Unlike an inbox it never changes, so a device that was absent for any time finds the others there, and no contact can
 //! flood it or see when it is used. Only the copies of sent texts wait until another device is known.
 
+use std::collections::BTreeMap;
+
 use prost::Message;
 use rangemap::RangeSet;
 use selkie_protocol::{Epoch, Network, Timestamp};
@@ -17,12 +19,14 @@ use crate::invite::InviteDate;
 use crate::store::channel_changes::ChannelRecord;
 use crate::store::channels::{ChannelKind, check_chat_name};
 use crate::store::{Channel, ChannelId, ExportedChannel, ReceivedItem, Store};
-use crate::{CodeError, ItemKind, MAX_ITEM_BYTES, MessageUid, Result};
+use crate::{CodeError, ItemKind, MAX_CHANNEL_NAME_BYTES, MAX_ITEM_BYTES, MessageUid, Result};
 
 /// A [`DeviceUpdate`].
 pub const UPDATE_KIND: ItemKind = ItemKind(18);
 /// A [`DeviceUpdate`] that wakes the other devices, because it changes what their pushes may show.
 pub const URGENT_UPDATE_KIND: ItemKind = ItemKind(20);
+/// How many of the latest removals accompany a contact's record.
+const MAX_SHARED_REMOVALS: usize = 8;
 
 #[derive(Message, Clone, Zeroize)]
 #[prost(skip_debug)]
@@ -49,6 +53,18 @@ pub(crate) struct ExportedContacts {
     /// The read positions of the inboxes, and the read marks of the contacts.
     #[prost(message, repeated, tag = "3")]
     positions: Vec<ExportedChannel>,
+    #[prost(message, repeated, tag = "4")]
+    inbox_ends: Vec<InboxEnd>,
+}
+
+/// An inbox that no contact writes to from `end_epoch` on. Another device's contact can reopen it, so it is no part of the record.
+#[derive(Message, Clone, Zeroize)]
+#[prost(skip_debug)]
+struct InboxEnd {
+    #[prost(bytes, tag = "1")]
+    location: Vec<u8>,
+    #[prost(uint32, tag = "2")]
+    end_epoch: u32,
 }
 
 impl Store {
@@ -102,7 +118,15 @@ impl Store {
 
     pub(super) fn share_record(&self, record: ContactRecord) -> Result<()> {
         let key = record.id.to_le_bytes();
-        self.share_update(&DeviceUpdate { contacts: vec![record], ..Default::default() }, Some(&key))
+        self.share_update(&self.build_contact_update(record)?, Some(&key))
+    }
+
+    /// Returns an update with `record`. It starts with the latest removals, because it can overtake the one that has freed its name.
+    pub(super) fn build_contact_update(&self, record: ContactRecord) -> Result<DeviceUpdate> {
+        let sql = "SELECT record FROM contacts WHERE removal_number IS NOT NULL AND id != ? ORDER BY removal_number DESC LIMIT ?";
+        let limit = if record.has_chat() { MAX_SHARED_REMOVALS } else { 0 };
+        let removals = self.query_rows(sql, (record.id, limit), read_record)?;
+        Ok(DeviceUpdate { contacts: removals.into_iter().rev().chain([record]).collect(), ..Default::default() })
     }
 
     pub(super) fn share_update(&self, update: &DeviceUpdate, replacement_key: Option<&[u8]>) -> Result<()> {
@@ -145,18 +169,20 @@ impl Store {
 
     /// Exchanges all records if a part of the devices' channel has expired unread, or this home has found that
     /// it is one of several. Returns whether it did.
-    pub(super) fn resynchronize_devices(&self, network: &Network) -> Result<bool> {
+    pub(super) fn resynchronize_devices(&self, network: &Network, now: Timestamp) -> Result<bool> {
         let Some(channel) = self.find_device_channel()? else { return Ok(false) };
         let start_epoch = channel.dismissed_end_epoch.max(Epoch(network.file.first_epoch));
         let end_epoch = self.get_expiry_end(network)?;
         let is_new_device = self.execute("UPDATE device SET needs_linking = FALSE WHERE needs_linking", [])? > 0;
-        let has_gap =
-            !channel.list_unread_gaps(start_epoch..end_epoch).is_empty() || !channel.uncertain_epochs.is_empty();
-        if !has_gap && !is_new_device {
+        let has_expired_gap = !channel.list_unread_gaps(start_epoch..end_epoch).is_empty();
+        if !has_expired_gap && channel.uncertain_epochs.is_empty() && !is_new_device {
             return Ok(false);
         }
         if is_new_device && self.record_other_devices()? {
             self.copy_recent_texts(end_epoch)?;
+        }
+        if has_expired_gap {
+            self.schedule_inbox_change(is_new_device, network, now)?;
         }
         let sql = "UPDATE channels SET dismissed_end_epoch = ?, uncertain_epochs = x'' WHERE id = ?";
         self.execute(sql, (end_epoch.0, channel.id.0))?;
@@ -185,6 +211,12 @@ impl Store {
         };
         let is_asked = update.requests_all && is_foreign;
         let has_changed = self.merge_update(&update, now)?;
+        if !update.inboxes.is_empty() {
+            self.republish_addresses(received.epoch)?;
+        }
+        if is_foreign && update.inboxes.iter().any(|inbox| !inbox.is_published) {
+            self.cancel_inbox_change()?;
+        }
         // These texts are from after the block, and have overtaken it.
         for record in update.contacts.iter().filter(|record| record.standing() == Standing::Blocked) {
             if let Some(chat_id) = self.load_contact(record.id)?.and_then(|stored| stored.channel_id) {
@@ -239,6 +271,7 @@ impl Store {
         self.record_other_devices()?;
         // The importing home reads each epoch again in which something is unread or held.
         let sql = "SELECT epoch FROM received WHERE NOT is_read AND channel_id IN (SELECT channel_id FROM contacts)
+                   UNION SELECT epoch FROM received_items WHERE payload IS NOT NULL AND channel_id IN (SELECT channel_id FROM contacts)
                    UNION SELECT epoch FROM held_messages";
         let unread_epochs: Vec<u64> = self.query_rows(sql, [], |row| row.get(0))?;
         let mut positions = Vec::new();
@@ -262,10 +295,14 @@ impl Store {
                 .extend(Some(self.export_channel(&contact, &expired_epochs)?).filter(ExportedChannel::has_read_marks));
         }
         let device_channel = self.export_channel(&device_channel, &copied_epochs)?;
-        Ok(ExportedContacts { records: self.load_all_records()?, device_channel, positions })
+        let sql = "SELECT location, end_epoch FROM inboxes WHERE end_epoch IS NOT NULL";
+        let inbox_ends =
+            self.query_rows(sql, [], |row| Ok(InboxEnd { location: row.get(0)?, end_epoch: row.get(1)? }))?;
+        Ok(ExportedContacts { records: self.load_all_records()?, device_channel, positions, inbox_ends })
     }
 
-    /// Merges the contacts of an identity code. An inbox that this home already has keeps its own position.
+    /// Merges the contacts of an identity code. A home that has contacts reads all inboxes itself, also new ones, because those
+    /// carry the texts of its contacts too.
     pub(crate) fn import_contacts(&self, exported: &ExportedContacts, now: Timestamp) -> Result<()> {
         if !exported.records.is_valid() {
             return Err(CodeError::Malformed.into());
@@ -275,9 +312,14 @@ impl Store {
         let device_channel = &exported.device_channel;
         self.merge_hidden_channel(&device_channel.get_invite()?, &ChannelKind::Devices, device_channel.get_date(now))?;
         self.record_other_devices()?;
-        self.merge_update(&exported.records, now)?;
+        self.merge_update(&exported.resolve_names(), now)?;
+        for InboxEnd { location, end_epoch } in &exported.inbox_ends {
+            let sql = "UPDATE inboxes SET end_epoch = ? WHERE location = ? AND channel_id > ? AND NOT is_published";
+            self.execute(sql, (end_epoch, location, last_id))?;
+        }
         for position in exported.positions.iter().chain([device_channel]) {
-            if let Some(channel) = self.query_channels("secret = ? AND id > ?", (&position.secret, last_id))?.pop() {
+            let condition = "secret = ? AND id > ? AND NOT (? AND id IN (SELECT channel_id FROM inboxes))";
+            if let Some(channel) = self.query_channels(condition, (&position.secret, last_id, has_contacts))?.pop() {
                 self.import_position(channel, position)?;
             }
         }
@@ -299,6 +341,27 @@ fn pack_contacts(records: Vec<ContactRecord>) -> Vec<DeviceUpdate> {
         updates.last_mut().expect("the first record adds an update").contacts.push(record);
     }
     updates
+}
+
+impl ExportedContacts {
+    /// Returns the records with the exporting device's names. A code of release 0.4.0 has those only for chats with read marks.
+    /// A name that two of its records claim goes to neither, and nor does a suffix that the exporting device can have used.
+    fn resolve_names(&self) -> DeviceUpdate {
+        let names = BTreeMap::from_iter(self.positions.iter().map(|position| (&position.secret, &position.name)));
+        let (mut update, mut claims) = (self.records.clone(), BTreeMap::<_, Vec<_>>::new());
+        for record in
+            update.contacts.iter_mut().filter(|record| matches!(record.standing(), Standing::Open | Standing::Blocked))
+        {
+            let name = names.get(&record.secret).filter(|name| check_chat_name(name).is_ok());
+            record.name = name.map_or(&record.name, |name| name).clone();
+            claims.entry(record.name.clone()).or_default().push(record);
+        }
+        for (name, records) in claims.into_iter().filter(|(_, records)| records.len() > 1) {
+            let name = &name[..name.floor_char_boundary(MAX_CHANNEL_NAME_BYTES - "-8192".len())];
+            (records.len() + 1..).zip(records).for_each(|(number, record)| record.name = format!("{name}-{number}"));
+        }
+        update
+    }
 }
 
 impl DeviceUpdate {

@@ -66,6 +66,7 @@ impl Store {
             self.query_rows("SELECT record FROM contacts WHERE known_location IS NULL", [], read_record)?;
         let has_ended = |record: &&ContactRecord| matches!(record.standing(), Standing::Blocked | Standing::Removed);
         let ended_ids = records.iter().filter(has_ended).map(ContactRecord::derive_pair_record_id);
+        self.cancel_inbox_change()?;
         self.add_successor(secret, ended_ids.collect(), self.get_current_date(now)?)
     }
 
@@ -103,14 +104,36 @@ impl Store {
     /// Returns the published address, and creates one from `secret` if there is none.
     pub(crate) fn publish_address(&self, secret: &[u8; 32], now: Timestamp) -> Result<String> {
         self.require_inbox(now)?;
-        if let Some(address) = self.find_published_address()? {
-            return Ok(address);
+        if let Some(record) = self.load_published_records()?.into_iter().rfind(|record| !record.is_withdrawn) {
+            let sql = "UPDATE inboxes SET publication_epoch = ? WHERE location = ?";
+            let location = Location::new(record.generation, derive_key(&record).address());
+            self.execute(sql, (self.estimate_network_time(now)?.epoch().0, location.0))?;
+            return self.format_address(&record);
         }
         let push_seed = self.find_spare_seed()?.unwrap_or(hash_parts("selkie published handle v1", &[secret]).into());
         let record =
             InboxRecord { is_published: true, push_seed, ..InboxRecord::new(secret, 0, self.get_current_date(now)?) };
         self.add_inbox(&record)?;
         self.format_address(&record)
+    }
+
+    /// Undoes another device's withdrawal of `epoch` if this one has returned the address later, without knowing of that.
+    pub(super) fn republish_addresses(&self, epoch: Epoch) -> Result<()> {
+        let sql = "SELECT record FROM inboxes WHERE publication_epoch > ?";
+        for record in self.query_rows(sql, [epoch.0], read_record::<InboxRecord>)? {
+            if record.is_withdrawn {
+                let republication_count = record.republication_count.saturating_add(1);
+                self.share_inbox(InboxRecord { is_withdrawn: false, republication_count, ..record })?;
+            }
+        }
+        let sql = "UPDATE inboxes SET publication_epoch = NULL
+                   WHERE publication_epoch IS NOT NULL AND (SELECT kind FROM channels WHERE id = channel_id) = 'closed_inbox'";
+        self.execute(sql, []).map(drop)
+    }
+
+    /// Call it when no earlier withdrawal can be unread.
+    pub(super) fn confirm_publications(&self) -> Result<()> {
+        self.execute("UPDATE inboxes SET publication_epoch = NULL WHERE publication_epoch IS NOT NULL", []).map(drop)
     }
 
     pub(crate) fn find_published_address(&self) -> Result<Option<String>> {
@@ -132,11 +155,13 @@ impl Store {
     /// Stops reading the published addresses. Two devices can each have made one.
     pub(crate) fn withdraw_address(&self) -> Result<()> {
         let mut records = self.load_published_records()?.into_iter().filter(|record| !record.is_withdrawn);
-        records.try_for_each(|record| {
-            let record = InboxRecord { is_withdrawn: true, ..record };
-            self.merge_inbox(&record)?;
-            self.share_urgent_update(&DeviceUpdate { inboxes: vec![record], ..Default::default() }).map(drop)
-        })
+        self.confirm_publications()?;
+        records.try_for_each(|record| self.share_inbox(InboxRecord { is_withdrawn: true, ..record }))
+    }
+
+    fn share_inbox(&self, record: InboxRecord) -> Result<()> {
+        self.merge_inbox(&record)?;
+        self.share_urgent_update(&DeviceUpdate { inboxes: vec![record], ..Default::default() }).map(drop)
     }
 
     pub(super) fn find_current_location(&self) -> Result<Option<Location>> {
@@ -183,7 +208,8 @@ impl Store {
         let mut merged = stored.clone().unwrap_or_else(|| record.clone());
         merged.first_epoch = merged.first_epoch.min(record.first_epoch);
         merged.invite_epoch = merged.invite_epoch.min(record.invite_epoch);
-        merged.is_withdrawn |= record.is_withdrawn;
+        (merged.republication_count, merged.is_withdrawn) =
+            (merged.republication_count, merged.is_withdrawn).max((record.republication_count, record.is_withdrawn));
         if stored.as_ref() != Some(&merged) {
             let id = self.merge_hidden_channel(
                 &Invite::from_bytes(*key.expose_secret()),

@@ -78,6 +78,7 @@ impl Store {
         else {
             return Ok(false);
         };
+        self.record_answer(&writer.record, epoch)?;
         let (stamp, mut has_changed) = (content.get_stamp(epoch), false);
         for item in content.items.into_iter().filter(|_| is_open) {
             has_changed |= self.try_apply_item(&ReceivedItem { channel_id, epoch, time: stamp.time, item }, now)?;
@@ -141,9 +142,14 @@ impl Store {
         self.execute(sql, (encode_epochs(&epochs), inbox_id.0)).map(drop)
     }
 
+    /// Has the skipped epochs read again, because their messages may now have a key or room.
+    pub(super) fn request_rereading(&self) -> Result<()> {
+        self.execute("UPDATE inboxes SET needs_rereading = TRUE WHERE skipped_epochs != x''", []).map(drop)
+    }
+
     /// Tries the held messages and copies again. Call it after a contact has gained a key.
     pub(super) fn retry_held_messages(&self, now: Timestamp) -> Result<()> {
-        self.execute("UPDATE inboxes SET needs_rereading = TRUE WHERE skipped_epochs != x''", [])?;
+        self.request_rereading()?;
         let sql = "SELECT sequence FROM held_messages WHERE request_id IS NULL ORDER BY epoch, sequence";
         for sequence in self.query_rows(sql, [], |row| row.get::<_, i64>(0))? {
             let sql = "DELETE FROM held_messages WHERE sequence = ? RETURNING inbox_id, epoch, ciphertext,
@@ -170,7 +176,9 @@ impl Store {
                 self.list_skipped_epochs(id)?.into_iter().for_each(|epochs| inbox.complete_epochs.remove(epochs));
                 self.save_cursor(&inbox)?;
                 self.execute("DELETE FROM known_ids WHERE channel_id = ?", [id.0])?;
-                self.execute("UPDATE channels SET kind = 'inbox' WHERE id = ?", [id.0])?;
+                let sql = "UPDATE channels SET kind = 'inbox'
+                           WHERE id = (SELECT channel_id FROM inboxes WHERE channel_id = ? AND NOT is_published)";
+                self.execute(sql, [id.0])?;
                 self.execute(
                     "UPDATE inboxes SET skipped_epochs = x'', needs_rereading = FALSE WHERE channel_id = ?",
                     [id.0],

@@ -7,6 +7,7 @@ mod devices;
 mod inboxes;
 mod incoming;
 mod push;
+mod recovery;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -18,7 +19,6 @@ use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
 pub(super) use self::addresses::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND};
 pub(super) use self::copies::COPY_KIND;
-use self::devices::DeviceUpdate;
 pub(crate) use self::devices::ExportedContacts;
 pub(super) use self::devices::{UPDATE_KIND, URGENT_UPDATE_KIND};
 pub(crate) use self::incoming::InboxMessage;
@@ -128,6 +128,7 @@ impl Store {
         let record = self.find_contact(name)?;
         match (record.standing(), standing) {
             (Standing::Split, Standing::Removed) => self.delete_unbound_chat(self.find_channel(name)?.id, &record),
+            (_, Standing::Removed) if self.has_other_acceptor(&record, true)? => self.close_invite(&record),
             (_, Standing::Removed) => self.merge_and_share_urgently(&record.to_removed()),
             _ => {
                 let block_epoch = self.find_unread_inbox_epoch()?.0.try_into().unwrap_or_default();
@@ -166,7 +167,8 @@ impl Store {
     /// Returns where the messages of `chat` go. A blocked contact has no destination, nor has an invite before its acceptance.
     pub(crate) fn find_destination(&self, chat: &Invite) -> Result<Option<Destination>> {
         let Some(record) = self.find_chat_contact(chat)? else {
-            return Ok(Some(Destination::Channel(self.find_latest_invite(chat)?)));
+            let destination = self.find_introduction_destination(chat)?;
+            return destination.map_or_else(|| self.find_latest_invite(chat).map(Destination::Channel), Ok).map(Some);
         };
         let Some(key) = record.derive_sending_key().filter(|_| record.standing() == Standing::Open) else {
             return Ok(None);
@@ -227,7 +229,7 @@ impl Store {
     /// Like [`Self::merge_and_share`], for a change of who may wake the other devices.
     fn merge_and_share_urgently(&self, record: &ContactRecord) -> Result<()> {
         let Some(merged) = self.merge_contact(record)? else { return Ok(()) };
-        self.share_urgent_update(&DeviceUpdate { contacts: vec![merged], ..Default::default() }).map(drop)
+        self.share_urgent_update(&self.build_contact_update(merged)?).map(drop)
     }
 
     /// Merges `record` into the stored one, and brings the chat and the outbox in line. Returns the result if that is new.
@@ -264,8 +266,14 @@ impl Store {
                 merged.has_acknowledged(),
             ),
         )?;
-        if !is_open && previous.as_ref().is_some_and(|previous| previous.standing() == Standing::Open) {
+        if let Some(previous) = previous.as_ref().filter(|previous| !is_open && previous.standing() == Standing::Open) {
             self.replace_push_handle()?;
+            self.delete_introductions(&get_chat(previous))?;
+        }
+        if merged.is_closed || (!merged.has_chat() && merged.standing() != Standing::Ignored) {
+            let sql = "UPDATE contacts SET removal_number = (SELECT ifnull(max(removal_number), 0) + 1 FROM contacts
+                       WHERE removal_number IS NOT NULL) WHERE id = ?";
+            self.execute(sql, [merged.id])?;
         }
         // Another device's contact can have written to an inbox after this device had closed it, and have left it since.
         if is_open && previous.as_ref().is_none_or(|previous| previous.first_own_location != merged.first_own_location)
@@ -307,10 +315,14 @@ impl Store {
     pub(crate) fn maintain_contacts(&self, network: &selkie_protocol::Network, now: Timestamp) -> Result<bool> {
         self.run_transaction(|| {
             let has_bound = self.bind_acceptances(now)?;
-            let has_asked = self.resynchronize_devices(network)?;
+            let has_asked = self.resynchronize_devices(network, now)?;
             self.erase_direct_texts(network, now)?;
             let has_announced = self.repeat_announcements(network, now)?;
-            Ok(self.update_open_inboxes(network, now)? || has_bound || has_asked || has_announced)
+            let has_acknowledged = self.enqueue_acknowledgements(self.estimate_network_time(now)?.epoch())?;
+            let has_repaired = self.repair_pairs(network, now)?;
+            self.confirm_publications()?;
+            let has_queued = has_bound || has_asked || has_announced || has_acknowledged || has_repaired;
+            Ok(self.update_open_inboxes(network, now)? || has_queued)
         })
     }
 }

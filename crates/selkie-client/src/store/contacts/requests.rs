@@ -38,23 +38,29 @@ impl Store {
         let pair_secret = derive_pair_secret(&introduction.public_key, &introduction.pair_seed);
         let secret = code_key.derive_request_secret(&pair_secret);
         let request_id = derive_contact_id(&secret);
-        let invite_state = invite.as_ref().map(|invite| (invite.record.id, invite.record.standing()));
+        let invite_state = invite.as_ref().map(|StoredContact { record, .. }| {
+            (record.id, record.is_closed || record.standing() == Standing::Blocked)
+        });
         let acceptor = invite.filter(|invite| invite.record.pair_secret == pair_secret);
         if let Some(mut writer) = acceptor.map_or_else(|| self.load_contact(request_id), |writer| Ok(Some(writer)))? {
             writer.record.add_location(&location.0, epoch.0);
             let has_moved = writer.record.standing() == Standing::Open && self.merge_and_share(&writer.record)?;
-            return Ok(self.deliver_content(&writer, epoch, content, now)? || has_moved);
+            // A requester that still writes to the published address lacks the approval.
+            let has_announced = invite_state.is_none() && self.repeat_announcement(&writer.record, epoch, now)?;
+            return Ok(self.deliver_content(&writer, epoch, content, now)? || has_moved || has_announced);
         }
-        let (invite_id, standing) = invite_state.unzip();
-        if standing.is_some_and(|standing| !matches!(standing, Standing::Open | Standing::Split)) {
-            return Ok(false);
+        let (invite_id, is_closed) = invite_state.unzip();
+        let sql = "SELECT NOT EXISTS (SELECT 1 FROM requests WHERE id = ?)";
+        if is_closed == Some(true) && self.query_value(sql, [request_id])? {
+            // Another device can have listed it before the invite ended, and the user can approve it there.
+            return self.hold_message(message, None).map(|()| false);
         }
         let text =
             content.text.map(|(_, text)| text).filter(|text| text.len() <= MAX_REQUEST_BYTES).unwrap_or_default();
         let limit = if invite_id.is_some() { MAX_REQUESTS_PER_INVITE } else { MAX_CONTACT_REQUESTS };
         let sql = "SELECT count(*) < ? FROM requests WHERE invite_id IS ? AND id != ?";
         if !self.query_value::<bool>(sql, (limit, invite_id, request_id))? {
-            return invite_id.map_or(Ok(()), |_| self.skip_epoch(message.inbox_id, epoch)).map(|()| false);
+            return self.skip_epoch(message.inbox_id, epoch).map(|()| false);
         }
         self.execute(
             "INSERT INTO requests (id, invite_id, pair_secret, location, epoch, text, secret) VALUES (?, ?, ?, ?4, ?5, ?6, ?7)
@@ -71,19 +77,25 @@ impl Store {
         Ok(invite_id.is_some())
     }
 
-    /// Deletes the request that has become `record`, and for a blocked or removed invite all of its requests.
+    /// Deletes the request that has become `record`, and all requests of an invite that is cancelled or has lost its key.
     pub(super) fn settle_request(&self, record: &ContactRecord) -> Result<()> {
-        if record.standing() == Standing::AcceptorRemoved {
-            // Another device can have bound one of the requesters, and will then supply its key.
-            let sql = "UPDATE held_messages SET request_id = NULL WHERE request_id IN (SELECT id FROM requests WHERE invite_id = ?)";
-            self.execute(sql, [record.id])?;
+        let keeps_requests = match record.standing() {
+            Standing::Blocked => !record.pair_secret.is_empty(),
+            standing => matches!(standing, Standing::Open | Standing::Split),
+        };
+        let condition = "pair_secret = ?1 OR NOT ?2 AND ?3 IN (id, invite_id)";
+        let parameters = (&record.pair_secret, keeps_requests, record.id);
+        // Another device can have bound or approved one of the requesters, and will then supply its key.
+        if record.has_chat() || record.standing() == Standing::AcceptorRemoved {
+            let sql = format!(
+                "UPDATE held_messages SET request_id = NULL WHERE request_id IN (SELECT id FROM requests WHERE {condition})"
+            );
+            self.execute(&sql, parameters)?;
         }
-        if !matches!(record.standing(), Standing::Open | Standing::Split) {
-            return self.execute("DELETE FROM requests WHERE ? IN (id, invite_id)", [record.id]).map(drop);
+        match self.execute(&format!("DELETE FROM requests WHERE {condition}"), parameters)? {
+            0 => Ok(()),
+            _ => self.request_rereading(),
         }
-        let sql = "UPDATE held_messages SET request_id = NULL WHERE request_id IN (SELECT id FROM requests WHERE pair_secret = ?)";
-        self.execute(sql, [&record.pair_secret])?;
-        self.execute("DELETE FROM requests WHERE pair_secret = ?", [&record.pair_secret]).map(drop)
     }
 
     /// Returns the requests, oldest first.
@@ -105,8 +117,12 @@ impl Store {
     /// can be that of the contested invite which the sender has used.
     pub(crate) fn accept_contact_request(&self, id: &str, name: &str, now: Timestamp) -> Result<()> {
         let own_location = self.require_inbox(now)?;
-        let record =
-            ContactRecord { name: name.into(), first_own_location: own_location.0.into(), ..self.find_request(id)? };
+        let request = self.find_request(id)?;
+        // The acceptor of an invite writes to the inbox of its code, which can be closed by now.
+        let sql = format!("SELECT record FROM {REQUESTS} WHERE requests.id = ? AND invite_id IS NOT NULL");
+        let invite = self.query_optional(&sql, [request.id], read_record::<ContactRecord>)?;
+        let first_own_location = invite.map_or(own_location.0.into(), |invite| invite.first_own_location);
+        let record = ContactRecord { name: name.into(), first_own_location, ..request };
         let sql = "SELECT record FROM requests JOIN contacts ON contacts.id = invite_id JOIN channels ON channels.id = channel_id
                    WHERE requests.id = ? AND name = ? AND hint_key IS NULL AND known_location IS NOT NULL";
         let record = match self.query_optional(sql, (record.id, name), read_record)? {

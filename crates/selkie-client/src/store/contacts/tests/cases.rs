@@ -20,7 +20,7 @@ pub(super) fn create_triangle() -> (Phones, [Device; 3]) {
 }
 
 /// Runs `devices` for half of the retention period, twice, and a little more.
-fn outlast_retention(phones: &mut Phones, devices: &[Device]) {
+pub(super) fn outlast_retention(phones: &mut Phones, devices: &[Device]) {
     for _ in 0..3 {
         phones.skip_time(NETWORK.parameters().retention() * 2 / 5);
         phones.run(devices);

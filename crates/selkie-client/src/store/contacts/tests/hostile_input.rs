@@ -65,7 +65,7 @@ fn records_with_the_longest_names_reach_another_device() {
 }
 
 #[test]
-fn contact_that_keeps_announcing_inboxes_gets_no_repeats() {
+fn contact_that_keeps_announcing_inboxes_gets_no_repeats_and_two_acknowledgements_per_epoch() {
     let (mut phones, [alice, mallory, _]) = create_triangle();
     phones.skip_time(EPOCH_DURATION);
     (0..20).for_each(|index| _ = phones.send(alice, "bob", &index.to_string()));
@@ -79,7 +79,7 @@ fn contact_that_keeps_announcing_inboxes_gets_no_repeats() {
         }
         // Two of them are for the devices' channel.
         let id_count = phones.messages[message_count..].iter().filter(|message| message.sender == alice).count();
-        assert!(id_count <= 10, "Alice has spent {id_count} ids");
+        assert!(id_count <= 4, "Alice has spent {id_count} ids");
         phones.skip_time(EPOCH_DURATION);
     }
 }

@@ -3,6 +3,7 @@
 mod acceptors;
 mod cases;
 mod copied_homes;
+mod deliveries;
 mod hostile_input;
 mod model;
 mod read_order;

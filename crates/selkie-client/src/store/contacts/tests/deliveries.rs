@@ -1,0 +1,321 @@
+//! An accepted direct text arrives, or its loss is reported: with reused invites, changes of the inbox, imports and old backups.
+
+use tempfile::TempDir;
+
+use super::cases::{create_triangle, outlast_retention};
+use super::*;
+use crate::MAX_CONTACT_REQUESTS;
+use crate::store::Expiry;
+
+/// Returns Alice's phone and laptop, the stranger that her invite `bob` is bound to, and Bob, whom the phone lists as a request.
+fn create_second_acceptor(seed: u64) -> (Phones, [Device; 4], String) {
+    let mut phones = Phones::new(seed);
+    let [phone, stranger, bob] = [(); 3].map(|()| phones.add_member());
+    let (laptop, code) = (phones.add_device(phone), phones.invite(phone, "bob"));
+    phones.accept(stranger, "alice", &code).unwrap();
+    phones.run(&[stranger, phone, stranger]);
+    phones.accept(bob, "alice", &code).unwrap();
+    phones.send(bob, "alice", "1");
+    phones.run(&[bob, phone]);
+    (phones, [phone, laptop, stranger, bob], code)
+}
+
+fn approve_request(phones: &Phones, device: Device, name: &str) {
+    let store = &phones.stores[device];
+    let [request] = &store.list_contact_requests().unwrap()[..] else { panic!("expected one request") };
+    store.accept_contact_request(&request.id, name, phones.time).unwrap();
+}
+
+fn write_backup(phones: &Phones, device: Device) -> TempDir {
+    let home = tempfile::tempdir().unwrap();
+    phones.stores[device].write_backup(&home.path().join("client.sqlite")).unwrap();
+    home
+}
+
+fn restore_backup(phones: &mut Phones, device: Device, home: &TempDir) {
+    phones.stores[device] = Store::open(home.path(), &NETWORK.id).unwrap();
+}
+
+fn count_expired_periods(phones: &Phones, device: Device) -> usize {
+    phones.stores[device].list_expired(&NETWORK, None, Expiry::Expired).unwrap().len()
+}
+
+#[test]
+fn end_of_the_first_acceptor_keeps_all_texts_of_the_second_on_all_devices() {
+    for seed in 0..16 {
+        let (mut phones, [phone, laptop, stranger, bob], code) = create_second_acceptor(seed);
+        let (standing, is_approved_first) = ([Standing::Blocked, Standing::Removed][seed as usize % 2], seed % 4 < 2);
+        phones.send(bob, "alice", "2");
+        phones.run(&[bob]);
+        if is_approved_first {
+            approve_request(&phones, phone, "real");
+        }
+        phones.stores[phone].end_contact("bob", standing).unwrap();
+        phones.flush(phone);
+        // The stranger writes in its chat, and then uses the code again.
+        for _ in 0..2 {
+            phones.send(stranger, "alice", "unwanted");
+            phones.run(&[stranger, stranger]);
+            phones.stores[stranger].end_contact("alice", Standing::Removed).unwrap();
+            phones.accept(stranger, "alice", &code).unwrap();
+        }
+        phones.send(bob, "alice", "3");
+        phones.run(&[bob, laptop, phone]);
+        if !is_approved_first {
+            approve_request(&phones, phone, "real");
+        }
+        phones.run(&[phone, laptop, bob, phone, laptop]);
+        for device in [phone, laptop] {
+            assert_eq!(phones.take_lines(device), ["real: 1", "real: 2", "real: 3"], "seed {seed}");
+            let store = &phones.stores[device];
+            assert_eq!(store.list_contacts().unwrap().len(), 1 + usize::from(standing == Standing::Blocked));
+            assert!(device == laptop || store.list_contact_requests().unwrap().is_empty(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn removal_of_a_contested_invite_keeps_the_texts_of_its_approved_acceptor() {
+    for seed in 0..4 {
+        let mut phones = Phones::new(seed);
+        let [phone, stranger, bob] = [(); 3].map(|()| phones.add_member());
+        let (laptop, code) = (phones.add_device(phone), phones.invite(phone, "bob"));
+        [stranger, bob].into_iter().for_each(|device| phones.accept(device, "alice", &code).unwrap());
+        phones.send(bob, "alice", "1");
+        phones.run(&[stranger, bob, phone]);
+        let store = &phones.stores[phone];
+        store.ignore_contact_request(&store.list_contact_requests().unwrap()[0].id).unwrap();
+        approve_request(&phones, phone, "real");
+        store.end_contact("bob", Standing::Removed).unwrap();
+        phones.send(bob, "alice", "2");
+        phones.run(&[bob, phone, laptop]);
+        for device in [phone, laptop] {
+            assert_eq!(phones.take_lines(device), ["real: 1", "real: 2"], "seed {seed}");
+            assert_eq!(phones.stores[device].list_contacts().unwrap().len(), 1, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn second_acceptor_loses_no_text_to_a_change_of_the_inbox_before_its_approval() {
+    for is_text_expired in [false, true] {
+        let (mut phones, [phone, _, stranger, bob], _) = create_second_acceptor(1);
+        phones.change_inbox(phone).unwrap();
+        phones.run(&[phone, stranger, phone, phone, phone, phone, phone]);
+        phones.send(bob, "alice", "2");
+        phones.run(&[bob, phone, phone, phone]);
+        if is_text_expired {
+            outlast_retention(&mut phones, &[phone, bob]);
+        }
+        approve_request(&phones, phone, "real");
+        phones.run(&[phone, bob, phone]);
+        assert_eq!(phones.take_lines(phone), ["real: 1", "real: 2"], "is_text_expired = {is_text_expired}");
+    }
+}
+
+#[test]
+fn backup_from_before_an_acceptance_regains_the_chat() {
+    for has_changed_inbox in [false, true] {
+        let mut phones = Phones::new(1);
+        let [alice, bob] = [(); 2].map(|()| phones.add_member());
+        let (code, backup) = (phones.invite(alice, "bob"), write_backup(&phones, alice));
+        phones.accept(bob, "alice", &code).unwrap();
+        phones.run(&[bob, alice, bob]);
+        if has_changed_inbox {
+            phones.change_inbox(alice).unwrap();
+            phones.run(&[alice, bob, alice]);
+        }
+        outlast_retention(&mut phones, &[alice, bob]);
+        restore_backup(&mut phones, alice, &backup);
+        phones.send(alice, "bob", "question");
+        phones.send(bob, "alice", "hello");
+        outlast_retention(&mut phones, &[bob, alice, bob, alice]);
+        let lines = [phones.take_lines(alice), phones.take_lines(bob)];
+        assert_eq!(lines, [["bob: hello"], ["alice: question"]], "has_changed_inbox = {has_changed_inbox}");
+    }
+}
+
+#[test]
+fn unanswered_invitee_introduces_itself_once_and_an_answered_one_never() {
+    for (is_answered, expected) in [(false, 1), (true, 0)] {
+        let (mut phones, [alice, bob, _]) = create_triangle();
+        phones.send(bob, "alice", "hello");
+        phones.run(&[bob]);
+        let message_count = phones.messages.len();
+        if is_answered {
+            phones.send(alice, "bob", "answer");
+            phones.run(&[alice]);
+        }
+        (0..2).for_each(|_| outlast_retention(&mut phones, &[bob, alice]));
+        let count = phones.messages[message_count..].iter().filter(|message| message.sender == bob).count();
+        assert_eq!(count, expected);
+        assert_eq!(phones.messages.len() - message_count, 1, "Alice spends no id on the introduction");
+    }
+}
+
+#[test]
+fn backup_from_before_the_approval_of_its_request_regains_the_chat() {
+    let mut phones = Phones::new(1);
+    let [alice, carol] = [(); 2].map(|()| phones.add_member());
+    let address = phones.publish(alice);
+    phones.request(carol, "alice", &address, "1");
+    phones.run(&[carol, alice]);
+    let backup = write_backup(&phones, carol);
+    approve_request(&phones, alice, "carol");
+    phones.run(&[alice, carol, alice]);
+    outlast_retention(&mut phones, &[alice, carol]);
+    restore_backup(&mut phones, carol, &backup);
+    phones.send(carol, "alice", "2");
+    phones.run(&[carol, alice, carol, alice]);
+    assert_eq!(phones.take_lines(alice), ["carol: 1", "carol: 2"]);
+}
+
+#[test]
+fn restored_backup_learns_the_current_inbox_of_its_contact_and_repeats_its_texts() {
+    for is_contact_quiet in [false, true] {
+        let (mut phones, [alice, bob, carol]) = create_triangle();
+        let backup = write_backup(&phones, bob);
+        phones.change_inbox(alice).unwrap();
+        phones.run(&[alice, bob, carol, alice, alice, alice, alice, alice]);
+        outlast_retention(&mut phones, &[alice, bob]);
+        restore_backup(&mut phones, bob, &backup);
+        phones.send(bob, "alice", "hello");
+        phones.run(&[bob, bob, bob]);
+        if is_contact_quiet {
+            (0..3).for_each(|_| outlast_retention(&mut phones, &[alice, bob]));
+        } else {
+            phones.send(alice, "bob", "news");
+        }
+        phones.run(&[alice, bob, alice]);
+        assert_eq!(phones.take_lines(alice), ["bob: hello"], "is_contact_quiet = {is_contact_quiet}");
+    }
+}
+
+#[test]
+fn reminder_of_an_inbox_takes_no_id_on_either_side() {
+    let (mut phones, [alice, bob, carol]) = create_triangle();
+    phones.change_inbox(alice).unwrap();
+    phones.run(&[alice, bob, carol, alice]);
+    let message_count = phones.messages.len();
+    for _ in 0..4 {
+        outlast_retention(&mut phones, &[alice, bob, carol]);
+        assert!(!phones.stores[alice].has_unsent_changes().unwrap());
+        ["bob", "carol"].into_iter().for_each(|name| _ = phones.send(alice, name, "text"));
+    }
+    phones.run(&[alice, bob, carol]);
+    assert_eq!(phones.messages.len() - message_count, 8);
+}
+
+#[test]
+fn home_that_lacks_an_expired_change_of_its_inbox_gets_the_texts_of_its_contacts() {
+    for source in ["backup", "identity code", "spare device"] {
+        let (mut phones, [alice, bob, _]) = create_triangle();
+        let (backup, spare) = (write_backup(&phones, alice), phones.add_device(alice));
+        let code = phones.stores[alice].export_contacts(&NETWORK, phones.time).unwrap();
+        phones.change_inbox(alice).unwrap();
+        phones.run(&[alice, bob, alice]);
+        outlast_retention(&mut phones, &[alice, bob]);
+        if source == "backup" {
+            restore_backup(&mut phones, spare, &backup);
+        } else if source == "identity code" {
+            let identity = phones.stores[alice].load_registered_member().unwrap().identity;
+            phones.add_store(Store::open_in_memory(&NETWORK.id).unwrap(), identity);
+            phones.stores.swap_remove(spare);
+            phones.stores[spare].import_contacts(&code, phones.time).unwrap();
+        }
+        phones.send(bob, "alice", "hello");
+        phones.run(&[bob, spare, spare, bob, spare]);
+        if source != "backup" {
+            outlast_retention(&mut phones, &[spare, spare, bob, spare]);
+        }
+        assert_eq!(phones.take_lines(spare), ["bob: hello"], "{source}");
+    }
+}
+
+#[test]
+fn absent_device_keeps_the_inbox_if_another_device_answers() {
+    let (mut phones, [alice, ..]) = create_triangle();
+    let (laptop, location) = (phones.add_device(alice), phones.stores[alice].find_current_location().unwrap());
+    outlast_retention(&mut phones, &[alice]);
+    (0..2).for_each(|_| outlast_retention(&mut phones, &[laptop, alice, alice, laptop]));
+    assert!(phones.stores[laptop].find_current_location().unwrap() == location);
+}
+
+#[test]
+fn second_import_skips_no_text_of_a_new_inbox() {
+    let (mut phones, [alice, bob, _]) = create_triangle();
+    let laptop = phones.add_device(alice);
+    phones.change_inbox(alice).unwrap();
+    phones.run(&[alice, bob]);
+    phones.send(bob, "alice", "hello");
+    phones.run(&[bob, alice]);
+    assert_eq!(phones.take_lines(alice), ["bob: hello"]);
+    let code = phones.stores[alice].export_contacts(&NETWORK, phones.time).unwrap();
+    phones.stores[laptop].import_contacts(&code, phones.time).unwrap();
+    phones.run(&[laptop]);
+    assert_eq!(phones.take_lines(laptop), ["bob: hello"]);
+}
+
+#[test]
+fn request_beyond_the_limit_is_listed_as_soon_as_there_is_room() {
+    let mut phones = Phones::new(1);
+    let [alice, stranger, bob] = [(); 3].map(|()| phones.add_member());
+    let address = phones.publish(alice);
+    for _ in 0..MAX_CONTACT_REQUESTS {
+        phones.request(stranger, "alice", &address, "spam");
+        phones.flush(stranger);
+        phones.stores[stranger].end_contact("alice", Standing::Removed).unwrap();
+    }
+    phones.run(&[alice]);
+    phones.request(bob, "alice", &address, "hello");
+    phones.run(&[bob, alice]);
+    let store = &phones.stores[alice];
+    store.ignore_contact_request(&store.list_contact_requests().unwrap()[0].id).unwrap();
+    phones.run(&[alice]);
+    assert_eq!(phones.stores[alice].list_contact_requests().unwrap().pop().unwrap().text, b"hello");
+    assert_eq!(phones.stores[alice].list_published_hint_secrets().unwrap().len(), 1);
+}
+
+#[test]
+fn imported_device_reports_no_expiry_for_the_time_after_an_inbox_was_closed() {
+    let (mut phones, [alice, bob, carol]) = create_triangle();
+    phones.change_inbox(alice).unwrap();
+    phones.run(&[alice, bob, carol, alice, alice, alice, alice, alice]);
+    outlast_retention(&mut phones, &[alice]);
+    let laptop = phones.add_device(alice);
+    phones.run(&[laptop]);
+    assert_eq!([alice, laptop].map(|device| count_expired_periods(&phones, device)), [0; 2]);
+    assert_eq!(phones.list_inbox_tags(laptop).len(), 1);
+}
+
+#[test]
+fn expired_period_of_a_closed_inbox_is_reported_until_its_dismissal() {
+    let (mut phones, [alice, bob, carol]) = create_triangle();
+    let laptop = phones.add_device(alice);
+    phones.send(bob, "alice", "expires");
+    outlast_retention(&mut phones, &[bob, alice]);
+    phones.change_inbox(alice).unwrap();
+    phones.run(&[alice, bob, carol, alice, laptop, alice, bob, carol, laptop, laptop, laptop, laptop, laptop]);
+    assert_eq!((phones.list_inbox_tags(laptop).len(), count_expired_periods(&phones, laptop)), (1, 1));
+    let store = &phones.stores[laptop];
+    store.dismiss_expired(&NETWORK, &store.list_expired(&NETWORK, None, Expiry::Expired).unwrap()[0]).unwrap();
+    outlast_retention(&mut phones, &[laptop]);
+    assert_eq!(count_expired_periods(&phones, laptop), 0);
+}
+
+#[test]
+fn imported_device_gets_exactly_the_unread_items() {
+    let (mut phones, [alice, bob, _]) = create_triangle();
+    let chat = phones.stores[bob].find_writable_chat("alice").unwrap();
+    for content in [&b"read"[..], b"unread"] {
+        phones.stores[bob].enqueue_application_item(&chat, content, Default::default(), phones.time, [0; 16]).unwrap();
+    }
+    phones.stores[bob].pack_items(&chat, phones.time).unwrap();
+    phones.run(&[bob, alice]);
+    let store = &phones.stores[alice];
+    store.mark_items_read(&store.list_unread_items(None, 1).unwrap()).unwrap();
+    let laptop = phones.add_device(alice);
+    phones.run(&[laptop]);
+    let items = phones.stores[laptop].list_unread_items(None, 9).unwrap();
+    assert_eq!(Vec::from_iter(items.iter().map(|item| &item.payload[..])), [b"unread"]);
+}
