@@ -33,7 +33,7 @@ impl Client {
         self.read_store(Store::list_contacts)
     }
 
-    /// Drops the contact's further messages, for good. It is not told. Pending texts to it become unconfirmed, and an open
+    /// Drops the contact's further messages, for good. It is not told. Other users of its invite stay requests. Pending texts to it become unconfirmed, and an open
     /// invite is cancelled. The phone still downloads what the contact writes, until [`Self::change_inbox`].
     pub fn block_contact(&self, name: &str) -> Result<()> {
         self.update_core(Request::Reload, |core, now| core.block_contact(now, name))
@@ -51,6 +51,7 @@ impl Client {
     }
 
     /// Returns an address at which anybody can [make a request](Self::request_contact), and creates it if there is none.
+    /// The call overrules an earlier withdrawal on another device that this one has not read yet.
     pub fn publish_address(&self) -> Result<String> {
         self.update_core(Request::Reload, |core, now| core.publish_address(now))
     }
@@ -60,7 +61,7 @@ impl Client {
         self.read_store(Store::find_published_address)
     }
 
-    /// Stops reading the published address, for good. The contacts and the requests that have arrived stay.
+    /// Stops reading the published address. The contacts and the requests that have arrived stay.
     pub fn withdraw_address(&self) -> Result<()> {
         self.update_core(Request::Reload, |core, now| core.withdraw_address(now))
     }

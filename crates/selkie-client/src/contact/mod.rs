@@ -16,7 +16,7 @@ use crate::Content;
 
 /// The most contacts of one member, including open invites and blocked contacts.
 pub const MAX_CONTACTS: usize = 4096;
-/// The most requests to a published address that a phone keeps. A further one is dropped, and its sender repeats it.
+/// The most requests to a published address that a phone keeps. A further one is listed once there is room.
 pub const MAX_CONTACT_REQUESTS: usize = 256;
 /// The longest text of a request.
 pub const MAX_REQUEST_BYTES: usize = 1024;

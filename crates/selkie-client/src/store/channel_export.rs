@@ -77,7 +77,8 @@ impl Store {
         let mut read_epochs = channel.collect_finished_epochs();
         // The importing home then reports them too.
         channel.uncertain_epochs.iter().for_each(|epochs| read_epochs.remove(epochs.clone()));
-        let sql = "SELECT DISTINCT epoch FROM received WHERE channel_id = ? AND NOT is_read";
+        let sql = "SELECT epoch FROM received WHERE channel_id = ?1 AND NOT is_read
+                   UNION SELECT epoch FROM received_items WHERE channel_id = ?1 AND payload IS NOT NULL";
         for epoch in self.query_rows(sql, [channel.id.0], |row| row.get::<_, u64>(0))? {
             read_epochs.remove(epoch..epoch + 1);
         }

@@ -165,11 +165,6 @@ impl Store {
     /// Erases the items of the accepted message `uid`. An application's item to a contact may have to be
     /// [repeated](Self::repeat_items), and stays until [`Self::erase_direct_texts`] or the end of its lifetime.
     pub(super) fn accept_items(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
-        self.erase_accepted_items(uid, epoch)?;
-        self.follow_acceptance(uid, epoch)
-    }
-
-    fn erase_accepted_items(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
         self.date_waiting_items(epoch)?;
         let condition = "message_sequence = (SELECT sequence FROM outbox WHERE uid = ?1)";
         if !self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM outbox_items WHERE {condition})"), [uid.0])? {

@@ -250,6 +250,7 @@ impl Store {
             self.seal_payloads(uid, epoch, keeps_payload)?;
             self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
             self.announce_shared_inbox(uid, epoch)?;
+            self.follow_acceptance(uid, epoch)?;
             self.delete_withdrawal(uid)?;
             self.accept_items(uid, epoch)
         })

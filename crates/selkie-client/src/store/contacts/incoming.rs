@@ -79,6 +79,7 @@ impl Store {
             return Ok(false);
         };
         self.record_answer(&writer.record, epoch)?;
+        self.end_address_period(writer.record.id, epoch)?;
         let (stamp, mut has_changed) = (content.get_stamp(epoch), false);
         for item in content.items.into_iter().filter(|_| is_open) {
             has_changed |= self.try_apply_item(&ReceivedItem { channel_id, epoch, time: stamp.time, item }, now)?;

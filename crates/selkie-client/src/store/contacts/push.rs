@@ -1,4 +1,11 @@
-//! The secrets from which the hints of direct texts and of requests are made.
+//! The secrets from which the hints of direct texts and of requests are made, and which contacts may lack a new push address.
+//!
+//! A contact is assumed to have that address once it has written in the *period* in which the network has retained the record.
+
+use std::time::Duration;
+
+use selkie_protocol::push::PushAddress;
+use selkie_protocol::{EPOCH_DURATION, Epoch, Timestamp};
 
 use super::Store;
 use crate::contact::cipher::{CodeKey, HintKey};
@@ -23,6 +30,44 @@ impl Store {
         // A published address's handle serves only the request.
         let code = code.filter(|_| is_introducing || record.role() == Role::Invitee);
         Ok((hint_key.map_or(*chat.expose_secret(), |key| key.0), code))
+    }
+
+    /// Starts a period at `time` if `address` replaces the one that the contact `chat_id` has. Call it before the record is saved.
+    pub(in crate::store) fn start_address_period(
+        &self,
+        chat_id: ChannelId,
+        address: Option<PushAddress>,
+        time: Timestamp,
+    ) -> Result<()> {
+        let sql = "UPDATE contacts SET push_address_start_epoch = ?1, push_address_end_epoch = NULL WHERE channel_id = ?2
+                   AND EXISTS (SELECT 1 FROM push_records WHERE channel_id = ?2 AND origin = 'device' AND address != ?3)";
+        self.execute(sql, (time.epoch().next().0, chat_id.0, address.map(|address| address.to_bytes()))).map(drop)
+    }
+
+    /// Gives the new periods their ends.
+    pub(in crate::store) fn limit_address_periods(&self, retention: Duration) -> Result<()> {
+        let sql = "UPDATE contacts SET push_address_end_epoch = push_address_start_epoch + ? - 1
+                   WHERE push_address_start_epoch IS NOT NULL AND push_address_end_epoch IS NULL";
+        self.execute(sql, [retention.as_secs() / EPOCH_DURATION.as_secs()]).map(drop)
+    }
+
+    /// Starts the period of a repeat at `time`, and returns whether the contact `chat_id` needs one.
+    pub(in crate::store) fn renew_address_period(
+        &self,
+        chat_id: ChannelId,
+        time: Timestamp,
+        retention: Duration,
+    ) -> Result<bool> {
+        let sql = "UPDATE contacts SET push_address_start_epoch = iif(push_address_end_epoch > ?1, push_address_start_epoch, ?1),
+                   push_address_end_epoch = ?2 WHERE channel_id = ?3 AND push_address_start_epoch IS NOT NULL";
+        Ok(self.execute(sql, (time.epoch().next().0, (time + retention).epoch().0, chat_id.0))? > 0)
+    }
+
+    /// Ends the period of the contact `contact_id` if that contains `epoch`, in which it has written.
+    pub(super) fn end_address_period(&self, contact_id: i64, epoch: Epoch) -> Result<()> {
+        let sql = "UPDATE contacts SET push_address_start_epoch = NULL, push_address_end_epoch = NULL
+                   WHERE id = ?1 AND push_address_start_epoch <= ?2 AND push_address_end_epoch > ?2";
+        self.execute(sql, (contact_id, epoch.0)).map(drop)
     }
 
     /// Returns each published inbox with the secret of its requests' hints.

@@ -2,7 +2,8 @@
 //!
 //! A device sends its record when its address in a chat changes, and signs it again every 30 days. In a group, whichever
 //! member is online repeats all records before the network deletes them, and after a device has joined that cannot have read
-//! them. A contact's texts repeat the device's record instead, which takes no id. A group's texts carry no record.
+//! them. A contact's texts repeat the device's record instead, which takes no id. Only a replaced address takes one, until the
+//! contact has written. A group's texts carry no record.
 //!
 //! A new contact also gets records of the member's other devices, which can be suspended. Their own records replace those.
 
@@ -50,11 +51,13 @@ impl Store {
             self.expire_handles(time)?;
             self.enqueue_record_updates(None, time)?;
             self.introduce_other_devices(time)?;
+            self.limit_address_periods(retention)?;
             let sql = "SELECT channel_id, record FROM push_records WHERE origin = 'device' AND seen_epoch < ?";
             let old_epoch = (time - retention / 2).epoch();
             for (id, record) in self.query_rows(sql, [old_epoch.0], |row| <(i64, Vec<u8>)>::try_from(row))? {
                 if let Some(chat) = self.find_push_chat("id", id)?.filter(|chat| chat.is_direct()) {
-                    self.enqueue_records(&chat, &record, &[0], NEVER, time)?;
+                    let due_time = if self.renew_address_period(chat.id, time, retention)? { time } else { NEVER };
+                    self.enqueue_records(&chat, &record, &[0], due_time, time)?;
                     let sql = "UPDATE push_records SET seen_epoch = ? WHERE channel_id = ? AND origin = 'device'";
                     self.execute(sql, (time.epoch().0, id))?;
                 }
@@ -66,6 +69,7 @@ impl Store {
     /// Queues this device's changed record for the direct chat of `invite`, or for every chat.
     pub(crate) fn enqueue_record_updates(&self, invite: Option<&Invite>, time: Timestamp) -> Result<()> {
         self.list_updates(invite, time)?.iter().try_for_each(|update| {
+            self.start_address_period(update.chat.id, update.statement.address, time)?;
             self.enqueue_records(&update.chat, &self.sign_record(update, time)?.0, OWN_KEY, update.due_time, time)
         })
     }

@@ -93,19 +93,22 @@ fn returning_device_sends_nothing_to_a_removed_contact_while_a_store_is_silent()
 #[test]
 fn accepted_text_of_a_returning_device_is_in_an_open_inbox() {
     let mut phones = create_linked_contacts();
-    let world = phones.open("bob");
-    let change_epoch = world.time.epoch();
-    world.core.change_inbox(world.time).unwrap();
-    phones.run(&["bob", "alice", "bob"]);
+    // Alice moves first, so that the laptop reads Bob's announcement only after the devices' channel.
+    let mut change_epoch = Epoch(0);
+    for (name, contact) in [("alice", "bob"), ("bob", "alice")] {
+        let world = phones.open(name);
+        world.run_until(world.time.epoch().end_time() + SECOND);
+        change_epoch = world.time.epoch();
+        world.core.change_inbox(world.time).unwrap();
+        phones.run(&[name, contact, name]);
+    }
     phones.world.run_for(6 * EPOCH_DURATION);
     let uid = phones.send("laptop", "bob", "text");
-    let (start_time, deadline) = (phones.world.time, phones.world.time + 5 * SECOND);
-    phones.world.proving_time = Duration::ZERO;
+    phones.world.relays.unanswered_read = Some(change_epoch);
+    let deadline = phones.world.time + 5 * SECOND;
     while phones.world.core.get_send_state(uid).unwrap() == SendState::Pending {
         assert!(phones.world.time < deadline, "the text is still pending");
-        phones.world.relays.unanswered_read =
-            Some(change_epoch).filter(|_| phones.world.time < start_time + SECOND / 2);
-        phones.world.run_for(POLL_INTERVAL / 5);
+        phones.world.run_for(POLL_INTERVAL);
     }
     assert_eq!(phones.receive("bob"), ["alice: text"]);
 }

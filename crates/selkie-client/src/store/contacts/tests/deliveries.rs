@@ -1,11 +1,12 @@
 //! An accepted direct text arrives, or its loss is reported: with reused invites, changes of the inbox, imports and old backups.
 
+use selkie_protocol::push::{DeviceSecret, GatewayId};
 use tempfile::TempDir;
 
 use super::cases::{create_triangle, outlast_retention};
 use super::*;
-use crate::MAX_CONTACT_REQUESTS;
 use crate::store::Expiry;
+use crate::{MAX_CONTACT_REQUESTS, PushState};
 
 /// Returns Alice's phone and laptop, the stranger that her invite `bob` is bound to, and Bob, whom the phone lists as a request.
 fn create_second_acceptor(seed: u64) -> (Phones, [Device; 4], String) {
@@ -318,4 +319,50 @@ fn imported_device_gets_exactly_the_unread_items() {
     phones.run(&[laptop]);
     let items = phones.stores[laptop].list_unread_items(None, 9).unwrap();
     assert_eq!(Vec::from_iter(items.iter().map(|item| &item.payload[..])), [b"unread"]);
+}
+
+#[test]
+fn imported_device_reads_the_epoch_of_a_channels_unread_item_again() {
+    let (store, mut channel) = crate::store::tests::create_store_with_channel();
+    let epoch = channel.first_epoch;
+    channel.complete_epochs.insert(epoch.0..epoch.0 + 2);
+    let item =
+        crate::Item { kind: crate::content::APPLICATION_KIND, uid: MessageUid([1; 16]), content: b"item".into() };
+    store.apply_item(&ReceivedItem { channel_id: channel.id, epoch, time: TIME, item }, TIME).unwrap();
+    assert!(store.collect_read_epochs(&channel).unwrap().into_iter().flatten().eq([epoch.0 + 1]));
+}
+
+#[test]
+fn contact_that_has_missed_a_new_push_handle_gets_it_until_it_writes() {
+    let (mut phones, [alice, bob, _]) = create_triangle();
+    let (store, secret) = (&phones.stores[alice], DeviceSecret::generate(&mut phones.rng));
+    store.reset_push_device(GatewayId(7), &secret, &[1; 32]).unwrap();
+    store.save_push_state(PushState::Enabled, &Default::default()).unwrap();
+    store.add_push_handles(phones.time).unwrap();
+    let retention = NETWORK.parameters().retention();
+    let share_handle = |phones: &mut Phones| {
+        let (store, message_count) = (&phones.stores[alice], phones.messages.len());
+        let settings = store.list_handle_settings().unwrap();
+        let handles = Vec::from_iter(settings.iter().map(|setting| [setting.slot as u8; 16]));
+        store.save_handles(&settings, &handles).unwrap();
+        store.share_push_address(phones.time, retention).unwrap();
+        phones.run(&[alice]);
+        phones.messages.len() - message_count
+    };
+    share_handle(&mut phones);
+    phones.run(&[bob]);
+    phones.skip_time(retention / 3);
+    phones.run(&[alice]);
+    phones.stores[alice].end_contact("carol", Standing::Blocked).unwrap();
+    for _ in 0..4 {
+        share_handle(&mut phones);
+        phones.skip_time(retention * 3 / 5);
+    }
+    phones.run(&[bob]);
+    let address: Vec<u8> = phones.stores[bob].query_value("SELECT address FROM push_records", []).unwrap();
+    assert!(address == phones.stores[alice].load_push_address().unwrap().unwrap().to_bytes());
+
+    phones.send(bob, "alice", "hello");
+    phones.run(&[bob, alice]);
+    assert_eq!(share_handle(&mut phones), 0);
 }
