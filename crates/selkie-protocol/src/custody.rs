@@ -121,11 +121,15 @@ impl Directory {
     pub fn hash_recent_departures(&self, current_epoch: Epoch) -> Hash {
         let end_epochs =
             self.find_last_departure(current_epoch).into_iter().chain(self.list_departures_after(current_epoch));
-        let rosters = end_epochs.filter_map(|end_epoch| self.get_roster(end_epoch));
-        hash_parts(
-            "selkie departures v1",
-            &[Vec::from_iter(rosters.map(|roster| *roster.hash_with_domains())).as_flattened()],
-        )
+        let end_epochs = BTreeSet::from_iter(end_epochs);
+        let rosters = end_epochs.iter().filter_map(|&end_epoch| self.get_roster(end_epoch));
+        let roster_hashes = Vec::from_iter(rosters.map(|roster| *roster.hash_with_domains()));
+        // The departure of a suspended relay changes no roster.
+        let leavers = self.relays().flat_map(|relay| {
+            let epochs = relay.list_handover_epochs().filter(|epoch| end_epochs.contains(epoch));
+            epochs.flat_map(|epoch| [relay.id.0.into(), epoch.0].map(u64::to_le_bytes))
+        });
+        hash_parts("selkie departures v1", &[roster_hashes.as_flattened(), Vec::from_iter(leavers).as_flattened()])
     }
 
     /// Returns the custodians as of `current_epoch`, and calls `visit` with each successor.
@@ -212,6 +216,18 @@ mod tests {
         let departures = [(0, 0, Some(10)), (1, 0, Some(10))];
         let [first, second] = [1, 2].map(|count| make_directory(12, &departures[..count]));
         assert_ne!(first.hash_recent_departures(Epoch(11)), second.hash_recent_departures(Epoch(11)));
+    }
+
+    #[test]
+    fn removal_of_a_suspended_relay_beside_another_departure_changes_the_hash() {
+        let [first, second] = [None, Some(70)].map(|end_epoch| {
+            TestNetwork::new(12).edit_directory(|wire::Directory { relays, .. }| {
+                relays[0].end_epoch = Some(70);
+                relays[1].suspensions = vec![wire::Suspension { first_epoch: 5, ..Default::default() }];
+                relays[1].end_epoch = end_epoch;
+            })
+        });
+        assert_ne!(first.hash_recent_departures(Epoch(10)), second.hash_recent_departures(Epoch(10)));
     }
 
     /// Two relays leave at the epochs 10 and 11. Ten of the 24 relays have one owner, and six one provider.

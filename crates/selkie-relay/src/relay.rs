@@ -199,8 +199,8 @@ impl Relay {
     }
 
     /// The number of epochs, frozen or open, for which the store lacks messages or cannot tell yet. It is zero only if
-    /// the relay counts as a full copy, so that another one can be taken down. For a departed relay it is one while
-    /// its shares are needed, and otherwise zero.
+    /// the relay counts as a full copy, so that another one can be taken down. For a relay that has handed its
+    /// messages over, it is one while its shares are needed, and otherwise zero.
     pub fn get_repair_backlog(&self) -> u64 {
         self.status.store.repair_backlog_epochs
     }
@@ -523,8 +523,13 @@ impl Relay {
         (self.status.store, self.status.shards) = (self.store.get_status().clone(), self.shard_store.get_status());
         // The relays that stay report whether they need a departed relay's messages.
         let own_entry = self.chain.get_directory().get_relay(self.context.id);
-        if own_entry.is_some_and(|relay| relay.has_departed(self.context.now.epoch())) {
-            self.status.store.repair_backlog_epochs = self.validator.has_unforwarded_shares().into();
+        let epoch = self.context.now.epoch();
+        if let Some(relay) = own_entry.filter(|relay| relay.has_departed(epoch)) {
+            let backlog = &mut self.status.store.repair_backlog_epochs;
+            // A suspended relay is a custodian until its handover.
+            let is_custodian = relay.end_epoch.is_none()
+                && relay.suspensions.last().is_some_and(|it| it.handover_epoch.is_none_or(|end| epoch.0 < end));
+            *backlog = if is_custodian { *backlog } else { 0 }.max(self.validator.has_unforwarded_shares().into());
         }
         self.proxy.set_status(self.status.clone());
     }

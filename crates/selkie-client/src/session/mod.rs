@@ -106,18 +106,31 @@ impl Session {
     }
 
     /// Connects to whichever relay of the network file answers, trying those of the environment's region first.
+    ///
+    /// It tries all, because most relays of an old file can have left.
     pub async fn connect_any(environment: &Environment) -> Result<Self> {
-        Self::connect_among(environment, &environment.network.genesis, &Downloads::default(), &[]).await
+        Self::try_relays(environment, &environment.network.genesis, &Downloads::default(), &[], usize::MAX).await
     }
 
-    /// Tries the relays of `avoided_ids` last, and takes one that cannot reach the registry only if no other answers.
-    ///
-    /// A region's relays fail together, so after two attempts in the environment's region the order is round-robin.
+    /// Like [`Self::try_relays`], for a caller that retries.
     pub(crate) async fn connect_among(
         environment: &Environment,
         directory: &Directory,
         downloads: &Downloads,
         avoided_ids: &[RelayId],
+    ) -> Result<Self> {
+        Self::try_relays(environment, directory, downloads, avoided_ids, MAX_CONNECT_ATTEMPTS).await
+    }
+
+    /// Tries the relays of `avoided_ids` last, and takes one that cannot reach the registry only if no other answers.
+    ///
+    /// A region's relays fail together, so after two attempts in the environment's region the order is round-robin.
+    async fn try_relays(
+        environment: &Environment,
+        directory: &Directory,
+        downloads: &Downloads,
+        avoided_ids: &[RelayId],
+        max_attempt_count: usize,
     ) -> Result<Self> {
         let epoch = environment.clock.get_time().epoch();
         let (mut attempts, mut tried) = (JoinSet::new(), Vec::<Arc<RelayInfo>>::new());
@@ -125,7 +138,8 @@ impl Session {
         let mut search_end_time = None;
         while search_end_time.is_none_or(|time| Instant::now() < time) {
             let rank = |relay: &RelayInfo| {
-                let is_allowed = tried.len() < MAX_CONNECT_ATTEMPTS && tried.iter().all(|other| other.id != relay.id);
+                let max_count = if fallbacks.is_empty() { max_attempt_count } else { MAX_CONNECT_ATTEMPTS };
+                let is_allowed = tried.len() < max_count && tried.iter().all(|other| other.id != relay.id);
                 let is_home = environment.region.as_ref() == Some(&relay.region);
                 let attempt_count = tried.iter().filter(|other| other.region == relay.region).count();
                 let round = attempt_count.saturating_sub(is_home.into());
@@ -462,6 +476,8 @@ mod tests {
 
         let mut dialed_ids = dialer.0.lock().unwrap().clone();
         dialed_ids.dedup();
+        let is_dialed = |relay_id| dialed_ids.contains(&relay_id);
+        assert!(test.list_relay_ids().all(is_dialed), "connect_any has given up before it has tried every relay");
         let get_region = |&relay_id| test.network.genesis.get_relay(relay_id).unwrap().region.as_str();
         let mut regions: Vec<_> = dialed_ids.iter().take(4).map(get_region).collect();
         regions[2..].sort_unstable();

@@ -5,18 +5,18 @@
 //! lack one relay already, if it has the relays for its quorum. A running relay that is not ready or has a repair backlog is
 //! recovering, and is waited for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
-use selkie_protocol::{Directory, Epoch, Group, MAX_LOST_SHARDS, RelayId, RelayInfo, Roster, WRITE_QUORUM};
+use selkie_protocol::{Directory, DomainKind, Epoch, MAX_LOST_SHARDS, RelayId, RelayInfo, Shortfall, WRITE_QUORUM};
 
 use super::departures::{Departure, Handover};
+use super::duties::{Duty, DutyKind, MAX_MISSING_COUNT, collect_member_ids, list_duties, list_rosters};
 use super::links::{BrokenLinks, find_cut_off_relays};
 use super::status::RelayReport;
 use crate::commands::roster::resolve_label;
+use crate::output::describe_epoch;
 
-/// The most relays of one cell or group of stores that planned work may take down, with those that are missing already.
-const MAX_MISSING_COUNT: usize = 2;
 /// One relay in this many may be missing. The registry would take more for a partition.
 const MAX_MISSING_DIVISOR: usize = 5;
 
@@ -34,68 +34,70 @@ pub(super) struct CheckInput<'a> {
     pub allows_lost_epochs: bool,
     /// Whether the relay that goes down is certain to return with its disk.
     pub keeps_disk: bool,
+    /// Whether the operator accepts that one host, owner or provider has a write quorum.
+    pub allows_domain_quorum: bool,
 }
 
-/// The input, and the relays that do not count although they have answered.
+/// What a relay contributes to its duties.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Condition {
+    Serving,
+    NotReady,
+    /// It lacks messages of this many epochs, but counts for the quorums.
+    Repairing(u64),
+    /// It is ignored, cut off, or has not answered. It may still serve others.
+    Absent,
+}
+
+/// The input, who holds what, and the relays that do not count although they have answered.
 struct Check<'a> {
     input: &'a CheckInput<'a>,
+    duties: Vec<Duty>,
+    custodian_ids: BTreeSet<RelayId>,
     ignored_ids: BTreeSet<RelayId>,
     cut_off_ids: BTreeSet<RelayId>,
 }
 
-/// Returns relays among `candidate_labels` that can go down together now, or among all if there are none.
+/// Returns those of `candidate_labels` whose relays can go down together now. Without any, all names are candidates.
 ///
-/// A relay that is recovering counts as missing, but still serves. So only an unreachable one may go down in any case.
-pub(super) fn list_stoppable_relays<'a>(
-    input: &'a CheckInput,
-    candidate_labels: &[String],
-) -> Result<Vec<&'a RelayReport>> {
-    let resolve_candidate = |label: &String| {
-        let relay = resolve_label(input.directory, label)?;
-        ensure!(!relay.is_removed(input.epoch), "relay {label} has been removed; its handover says when it may stop");
-        Ok(relay.id)
-    };
-    let candidate_ids = candidate_labels.iter().map(resolve_candidate).collect::<Result<BTreeSet<_>>>()?;
+/// A relay that is recovering counts as missing, but still serves. So only one that is down may go down in any case.
+pub(super) fn list_stoppable_relays(input: &CheckInput, candidate_labels: &[String]) -> Result<Vec<String>> {
+    let candidates = input.resolve_candidates(candidate_labels)?;
     let (check, _) = Check::new(input)?;
     let mut reasons = [input.registry_problems, input.find_leader_reason().as_slice()].concat();
     reasons.extend(check.list_custody_reasons());
     ensure!(reasons.is_empty(), "it is not safe to take a relay down: {}", reasons.join("; "));
 
-    let is_missing = |relay: &&RelayReport| {
-        check.is_absent(relay)
-            || relay.replica.as_deref().is_some_and(|phase| !["leader", "running"].contains(&phase))
-            || !relay.is_inactive && (relay.state != "ready" || relay.repair_backlog_epochs > Some(0))
-    };
+    let is_missing =
+        |relay: &&RelayReport| check.get_condition(relay) != Condition::Serving || relay.is_lagging_replica();
     let mut missing_ids = BTreeSet::from_iter(input.relays.iter().filter(is_missing).map(|relay| relay.id));
-    let get_limit =
-        |(group, quorum): (Group, usize)| (Vec::from_iter(group.ids()), MAX_MISSING_COUNT.min(group.size() - quorum));
-    let mut limits = Vec::from_iter(input.list_rosters().flat_map(|(_, roster)| list_groups(roster)).map(get_limit));
-    limits.extend(input.list_custodian_sets().into_iter().map(|ids| (ids, MAX_MISSING_COUNT)));
-    limits.push((input.relays.iter().filter(|relay| relay.replica.is_some()).map(|relay| relay.id).collect(), 1));
+    let replica_ids = Vec::from_iter(input.relays.iter().filter(|it| it.replica.is_some()).map(|relay| relay.id));
     let active_ids = Vec::from_iter(input.relays.iter().filter(|relay| !relay.is_inactive).map(|relay| relay.id));
-    let max_total_count = (active_ids.len() / MAX_MISSING_DIVISOR).max(MAX_MISSING_COUNT);
-    limits.push((active_ids, max_total_count));
+    let mut limits = Vec::from_iter(check.duties.iter().map(|duty| (&duty.member_ids, duty.get_max_missing_count())));
+    limits.extend([(&replica_ids, 1), (&active_ids, (active_ids.len() / MAX_MISSING_DIVISOR).max(MAX_MISSING_COUNT))]);
 
-    // Replicas need a round each, so they come first.
-    let mut relays =
-        Vec::from_iter(input.relays.iter().filter(|it| candidate_ids.is_empty() || candidate_ids.contains(&it.id)));
-    relays.sort_by_key(|relay| relay.replica.is_none());
-    relays.retain(|relay| {
-        let has_room = |(ids, max_count): &(Vec<RelayId>, usize)| {
-            !ids.contains(&relay.id)
-                || ids.iter().filter(|&&id| id != relay.id && missing_ids.contains(&id)).count() < *max_count
+    let mut labels = Vec::new();
+    for (label, relays) in candidates {
+        let mut next_missing_ids = missing_ids.clone();
+        next_missing_ids.extend(relays.iter().map(|relay| relay.id));
+        let is_stoppable = |relay: &&RelayReport| {
+            let has_room = |&(ids, max_count): &(&Vec<RelayId>, usize)| {
+                !ids.contains(&relay.id) || ids.iter().filter(|id| next_missing_ids.contains(id)).count() <= max_count
+            };
+            limits.iter().all(has_room) || input.is_down(relay)
         };
-        let is_stoppable = ["unreachable", "incompatible"].contains(&relay.state) || limits.iter().all(has_room);
-        missing_ids.extend(is_stoppable.then_some(relay.id));
-        is_stoppable
-    });
+        if relays.iter().all(is_stoppable) {
+            missing_ids = next_missing_ids;
+            labels.push(label.to_owned());
+        }
+    }
     let missing_names = Vec::from_iter(input.relays.iter().filter(is_missing).map(|relay| relay.name.as_str()));
     ensure!(
-        !relays.is_empty(),
+        !labels.is_empty(),
         "no relay can go down while these are absent or recovering: {}",
         missing_names.join(", ")
     );
-    Ok(relays)
+    Ok(labels)
 }
 
 /// Fails with every reason not to take a relay down.
@@ -104,6 +106,7 @@ pub(super) fn check_network(input: &CheckInput) -> Result<()> {
     let mut reasons = check.list_relay_reasons();
     reasons.extend_from_slice(input.registry_problems);
     reasons.extend(check.find_roster_reason());
+    reasons.extend(input.find_domain_reason().filter(|_| !input.allows_domain_quorum));
     reasons.extend(check.list_custody_reasons());
     reasons.extend(check.find_shard_reason().filter(|_| !input.keeps_disk));
     if reasons.is_empty() {
@@ -127,28 +130,54 @@ pub(super) struct Margins {
 /// Counts the members that are ready and not absent. A repair backlog does not keep a relay out of a quorum.
 pub(super) fn compute_margins(input: &CheckInput) -> Result<Margins> {
     let (check, _) = Check::new(input)?;
-    let serving_relays = input.relays.iter().filter(|relay| relay.state == "ready" && !check.is_absent(relay));
-    let serving_ids = BTreeSet::from_iter(serving_relays.map(|relay| relay.id));
-    let roster = input.directory.get_roster(input.epoch);
-    let mut cells =
-        Vec::from_iter(roster.into_iter().flat_map(|roster| list_groups(roster)).map(|(group, quorum)| {
-            group.ids().filter(|id| serving_ids.contains(id)).count() as isize - quorum as isize
-        }));
-    let store_groups = cells.split_off(roster.map_or(0, |roster| roster.list_cells().len()));
-    Ok(Margins { cells, store_groups })
+    let is_counted = |relay: &&RelayReport| relay.state == "ready" && !check.is_absent(relay);
+    let serving_ids = BTreeSet::from_iter(input.relays.iter().filter(is_counted).map(|relay| relay.id));
+    let list_margins = |kind| {
+        let duties = check.duties.iter().filter(|duty| duty.kind == kind);
+        let count_serving = |duty: &Duty| duty.member_ids.iter().filter(|id| serving_ids.contains(id)).count();
+        duties.map(|duty| count_serving(duty) as isize - duty.quorum as isize).collect()
+    };
+    Ok(Margins {
+        cells: list_margins(DutyKind::Cell(input.epoch)),
+        store_groups: list_margins(DutyKind::Stores(input.epoch)),
+    })
 }
 
 pub(super) fn describe_uncertain_period([first_epoch, last_epoch]: &[u64; 2]) -> String {
     format!("a restore has left the epochs {first_epoch} to {last_epoch} uncertain")
 }
 
-/// Lists the cells and the groups of stores, each with its quorum.
-fn list_groups(roster: &Roster) -> impl Iterator<Item = (Group<'_>, usize)> {
-    let cells = roster.list_cells().map(|cell| (cell, cell.vote_quorum()));
-    cells.chain(roster.list_store_groups().map(|stores| (stores, WRITE_QUORUM)))
-}
-
 impl CheckInput<'_> {
+    /// Pairs each label with the relays that have it and are not removed. Replicas need a round each, so they come first.
+    fn resolve_candidates<'a>(&'a self, labels: &'a [String]) -> Result<Vec<(&'a str, Vec<&'a RelayReport>)>> {
+        let mut indices = BTreeMap::<&str, Vec<usize>>::new();
+        for (index, relay) in self.relays.iter().enumerate() {
+            let id = relay.id.to_string();
+            let own_labels = labels.iter().filter(|&label| *label == relay.name || *label == id);
+            for label in own_labels.chain(labels.is_empty().then_some(&relay.name)) {
+                indices.entry(label).or_default().push(index);
+            }
+        }
+        if let Some(label) = labels.iter().find(|label| !indices.contains_key(label.as_str())) {
+            resolve_label(self.directory, label)?;
+            return Err(anyhow!("relay {label} has been removed; its handover says when it may stop"));
+        }
+        let mut candidates = Vec::from_iter(indices);
+        candidates
+            .sort_by_key(|(_, indices)| (indices.iter().all(|&it| self.relays[it].replica.is_none()), indices[0]));
+        let list_relays = |indices: Vec<usize>| indices.into_iter().map(|index| &self.relays[index]).collect();
+        Ok(candidates.into_iter().map(|(label, indices)| (label, list_relays(indices))).collect())
+    }
+
+    /// Whether `relay` serves nobody: it has not answered, and most of the roster has and does not reach it either.
+    fn is_down(&self, relay: &RelayReport) -> bool {
+        let active_relays = self.relays.iter().filter(|relay| !relay.is_inactive);
+        let witnesses = active_relays.clone().filter(|witness| witness.repair_backlog_epochs.is_some());
+        ["unreachable", "incompatible"].contains(&relay.state)
+            && 2 * witnesses.clone().count() > active_relays.count()
+            && witnesses.clone().all(|witness| witness.unreachable_ids.contains(&relay.id))
+    }
+
     /// Finds the relay that `label` names. A departed relay without pending shares does not make a name ambiguous.
     fn resolve_ignored(&self, label: &str) -> Result<RelayId> {
         let find_departure = |relay: &RelayInfo| self.departures.iter().find(|departure| departure.id == relay.id);
@@ -177,16 +206,21 @@ impl CheckInput<'_> {
         (!has_leader).then(|| "the registry has no leader".into())
     }
 
-    /// Lists each set of relays that holds the messages of one group in a retained epoch.
-    fn list_custodian_sets(&self) -> BTreeSet<Vec<RelayId>> {
-        self.directory.list_custodian_sets(self.first_retained_epoch, self.epoch)
-    }
-
-    /// Lists the current roster and each published one, with its first epoch.
-    fn list_rosters(&self) -> impl Iterator<Item = (Epoch, &Roster)> {
-        let changes = self.directory.list_roster_changes();
-        let epochs: BTreeSet<_> = changes.filter(|&epoch| epoch > self.epoch).chain([self.epoch]).collect();
-        epochs.into_iter().filter_map(|epoch| Some((epoch, &**self.directory.get_roster(epoch)?)))
+    /// Names a host, owner or provider that can accept a message alone, and so lose it.
+    ///
+    /// A roster that is all in one domain without a declaration is a test network on one machine or subnet.
+    fn find_domain_reason(&self) -> Option<String> {
+        let is_declared =
+            |name: &String| self.directory.relays().any(|relay| [&relay.owner, &relay.provider].contains(&name));
+        let is_quorum = |Shortfall { kind, name, domain_count, store_seat_count, .. }: &Shortfall| {
+            *kind != DomainKind::Region && *store_seat_count >= WRITE_QUORUM && (*domain_count > 1 || is_declared(name))
+        };
+        let mut shortfalls = list_rosters(self.directory, self.epoch).flat_map(|(_, roster)| roster.list_shortfalls());
+        let (kind, name) = shortfalls.find(is_quorum).map(|it| (it.kind, it.name)).or_else(|| {
+            self.directory.find_stored_quorum(self.first_retained_epoch..self.epoch).map(|it| (it.kind, it.name))
+        })?;
+        let kind = kind.name();
+        Some(format!("the {kind} {name} has a write quorum, so its loss can lose messages (see --allow-domain-quorum)"))
     }
 }
 
@@ -195,13 +229,30 @@ impl<'a> Check<'a> {
     fn new(input: &'a CheckInput<'a>) -> Result<(Self, BrokenLinks)> {
         let ignored_ids =
             input.ignored_names.iter().map(|label| input.resolve_ignored(label)).collect::<Result<_>>()?;
-        let mut check = Self { input, ignored_ids, cut_off_ids: BTreeSet::new() };
+        let duties = list_duties(input.directory, input.first_retained_epoch, input.epoch);
+        let custodian_ids = collect_member_ids(duties.iter().filter(|duty| duty.kind == DutyKind::Custody));
+        let mut check = Self { input, duties, custodian_ids, ignored_ids, cut_off_ids: BTreeSet::new() };
         let present_relays =
             Vec::from_iter(input.relays.iter().filter(|relay| !check.is_unreachable_or_ignored(relay)));
-        let cut_off_relays =
-            find_cut_off_relays(&present_relays, &Vec::from_iter(input.list_rosters().map(|(_, roster)| roster)));
+        let rosters = Vec::from_iter(list_rosters(input.directory, input.epoch).map(|(_, roster)| roster));
+        let cut_off_relays = find_cut_off_relays(&present_relays, &rosters);
         check.cut_off_ids.extend(cut_off_relays.keys());
         Ok((check, cut_off_relays))
+    }
+
+    /// A relay outside the current roster is never ready, and its backlog matters only while it is a custodian.
+    fn get_condition(&self, relay: &RelayReport) -> Condition {
+        let holds_messages = !relay.is_inactive || self.custodian_ids.contains(&relay.id);
+        match relay.repair_backlog_epochs {
+            _ if self.is_unreachable_or_ignored(relay) => Condition::Absent,
+            _ if relay.state != "ready" && !relay.is_inactive => Condition::NotReady,
+            // It has refused the query, as after the loss of its disk.
+            None if holds_messages => Condition::NotReady,
+            Some(epoch_count @ 1..) if holds_messages => Condition::Repairing(epoch_count),
+            // This comes last, because a relay that has just started also looks cut off.
+            _ if self.cut_off_ids.contains(&relay.id) => Condition::Absent,
+            _ => Condition::Serving,
+        }
     }
 
     fn is_absent(&self, relay: &RelayReport) -> bool {
@@ -215,25 +266,18 @@ impl<'a> Check<'a> {
     fn list_relay_reasons(&self) -> Vec<String> {
         let (mut reasons, mut absent_relays) = (Vec::from_iter(self.input.find_leader_reason()), Vec::new());
         for relay in self.input.relays {
-            let RelayReport { name, replica, state, repair_backlog_epochs, .. } = relay;
-            let is_absent = self.is_absent(relay);
-            match (replica.as_deref(), repair_backlog_epochs) {
-                (Some(_), _) if is_absent => reasons.push(format!("replica {name} is absent")),
-                (Some(phase), _) if !["leader", "running"].contains(&phase) => {
-                    reasons.push(format!("replica {name} is {phase}"))
-                }
-                _ if relay.is_inactive => {}
-                _ if self.is_unreachable_or_ignored(relay) => absent_relays.push(relay),
-                _ if *state != "ready" => reasons.push(format!("{name} is not ready")),
-                (_, Some(epoch_count @ 1..)) => reasons.push(format!("{name} has {epoch_count} epoch(s) to repair")),
-                // This comes last, because a relay that has just started also looks cut off.
-                _ if is_absent => absent_relays.push(relay),
-                _ => {}
+            let name = &relay.name;
+            match (relay.replica.as_deref(), self.get_condition(relay)) {
+                (Some(_), _) if self.is_absent(relay) => reasons.push(format!("replica {name} is absent")),
+                (Some(phase), _) if relay.is_lagging_replica() => reasons.push(format!("replica {name} is {phase}")),
+                (_, Condition::Absent) => absent_relays.push(relay),
+                (_, Condition::NotReady) => reasons.push(format!("{name} is not ready")),
+                (_, Condition::Repairing(count)) => reasons.push(format!("{name} has {count} epoch(s) to repair")),
+                (_, Condition::Serving) => {}
             }
         }
         let mut crowded_ids = BTreeSet::<RelayId>::new();
-        let groups = self.input.list_rosters().flat_map(|(_, roster)| list_groups(roster));
-        for member_ids in groups.map(|(group, _)| Vec::from_iter(group.ids())).chain(self.input.list_custodian_sets()) {
+        for Duty { member_ids, .. } in &self.duties {
             let ids = Vec::from_iter(absent_relays.iter().map(|relay| relay.id).filter(|id| member_ids.contains(id)));
             crowded_ids.extend(ids.iter().filter(|_| ids.len() >= MAX_MISSING_COUNT));
         }
@@ -247,14 +291,19 @@ impl<'a> Check<'a> {
 
     /// Names the first roster, from the current one on, with a cell or a group of stores that has no relay to spare.
     fn find_roster_reason(&self) -> Option<String> {
+        let &CheckInput { directory, epoch, .. } = self.input;
+        if directory.get_roster(epoch).is_none() {
+            let next_epoch = list_rosters(directory, epoch).next().map(|(epoch, _)| describe_epoch(epoch));
+            let next = next_epoch.map_or(String::new(), |epoch| format!(", and no message flows before {epoch}"));
+            return Some(format!("epoch {epoch} has no roster{next}"));
+        }
         let absent_relays = Vec::from_iter(self.input.relays.iter().filter(|relay| self.is_absent(relay)));
-        let mut groups =
-            self.input.list_rosters().flat_map(|(epoch, roster)| list_groups(roster).map(move |it| (epoch, it)));
-        groups.find_map(|(epoch, (group, quorum))| {
-            let absent_members = absent_relays.iter().filter(|relay| group.contains(relay.id));
+        self.duties.iter().find_map(|Duty { kind, member_ids, quorum }| {
+            let (DutyKind::Cell(epoch) | DutyKind::Stores(epoch)) = kind else { return None };
+            let absent_members = absent_relays.iter().filter(|relay| member_ids.contains(&relay.id));
             let absent_names: Vec<_> = absent_members.map(|relay| relay.name.as_str()).collect();
-            (absent_names.len() + quorum >= group.size()).then(|| {
-                let (relay_count, names) = (group.size(), absent_names.join(", "));
+            (absent_names.len() + quorum >= member_ids.len()).then(|| {
+                let (relay_count, names) = (member_ids.len(), absent_names.join(", "));
                 format!("the {relay_count} relays of epoch {epoch} have none to spare without {names}")
             })
         })
@@ -266,7 +315,8 @@ impl<'a> Check<'a> {
             true => (relay.id, &relay.name, u64::MAX),
             false => (relay.id, &relay.name, relay.lost_end_epoch),
         });
-        let departures = self.input.departures.iter().filter(|departure| departure.end_epoch <= self.input.epoch.0);
+        let is_removed = |departure: &&Departure| self.input.relays.iter().all(|relay| relay.id != departure.id);
+        let departures = self.input.departures.iter().filter(is_removed);
         let losses = relays.chain(departures.map(|it| (it.id, &it.name, it.get_lost_end_epoch())));
         let losses = Vec::from_iter(losses.filter(|&(.., end_epoch)| end_epoch > 0));
         self.input.relays.iter().filter(|relay| !self.is_unreachable_or_ignored(relay)).find_map(|relay| {
@@ -301,9 +351,11 @@ impl<'a> Check<'a> {
 
 #[cfg(test)]
 mod tests {
+    mod faults;
+
     use prost::Message;
     use selkie_protocol::testing::TestNetwork;
-    use selkie_protocol::wire;
+    use selkie_protocol::{Group, wire};
 
     use super::super::departures::list_departures;
     use super::*;
@@ -320,6 +372,7 @@ mod tests {
         uncertain_periods: Vec<[u64; 2]>,
         allows_lost_epochs: bool,
         keeps_disk: bool,
+        allows_domain_quorum: bool,
         first_retained_epoch: Epoch,
         /// The first epoch of the seat table.
         seat_table_epoch: Option<Epoch>,
@@ -344,6 +397,7 @@ mod tests {
                 uncertain_periods: Vec::new(),
                 allows_lost_epochs: false,
                 keeps_disk: false,
+                allows_domain_quorum: false,
                 first_retained_epoch: Epoch(0),
                 seat_table_epoch: None,
             }
@@ -359,8 +413,10 @@ mod tests {
         fn judge_input<T>(&self, judge: impl FnOnce(&CheckInput) -> T) -> T {
             let encoded = wire::Directory { relays: self.entries.clone(), ..Default::default() }.encode_to_vec();
             let directory = Directory::decode(&TestNetwork::new(5).network, encoded.into()).unwrap();
-            let directory = &self.seat_table_epoch.map(|epoch| directory.plan_seats(epoch)).unwrap_or(directory);
-            let departures = &mut list_departures(directory, Epoch(0), &Default::default());
+            let changes = directory.list_roster_changes().filter(|&epoch| Some(epoch) > self.seat_table_epoch);
+            let epochs = self.seat_table_epoch.map_or(Vec::new(), |epoch| [epoch].into_iter().chain(changes).collect());
+            let directory = &epochs.into_iter().fold(directory, |directory, epoch| directory.plan_seats(epoch));
+            let departures = &mut list_departures(directory, Epoch(0), EPOCH, &Default::default());
             departures
                 .iter_mut()
                 .for_each(|departure| departure.handover = self.handover.unwrap_or(departure.handover));
@@ -376,6 +432,7 @@ mod tests {
                 ignored_names,
                 allows_lost_epochs,
                 keeps_disk: self.keeps_disk,
+                allows_domain_quorum: self.allows_domain_quorum,
             };
             judge(&input)
         }
@@ -397,8 +454,11 @@ mod tests {
         /// Returns the indices of the stoppable relays among `indices`.
         fn list_stoppable(&self, indices: impl IntoIterator<Item = usize>) -> Vec<usize> {
             let labels = Vec::from_iter(indices.into_iter().map(|index| index.to_string()));
-            let parse_names = |relays: Vec<&RelayReport>| relays.iter().map(|it| it.name.parse().unwrap()).collect();
-            self.judge_input(|input| list_stoppable_relays(input, &labels).map(parse_names).unwrap_or_default())
+            self.list_stoppable_labels(&labels).iter().map(|label| label.parse().unwrap()).collect()
+        }
+
+        fn list_stoppable_labels(&self, labels: &[String]) -> Vec<String> {
+            self.judge_input(|input| list_stoppable_relays(input, labels).unwrap_or_default())
         }
 
         /// Removes the last `relay_count` relays in epoch 5.
@@ -434,10 +494,10 @@ mod tests {
 
         /// Returns the most of `indices` in one cell or group of stores.
         fn count_in_one_group(&self, indices: &[usize]) -> usize {
-            let count_members =
-                |(group, _): (Group, _)| indices.iter().filter(|&&it| group.contains(self.relays[it].id)).count();
+            let count_members = |group: Group| indices.iter().filter(|&&it| group.contains(self.relays[it].id)).count();
             self.judge_input(|input| {
-                list_groups(input.directory.get_roster(EPOCH).unwrap()).map(count_members).max().unwrap()
+                let roster = input.directory.get_roster(EPOCH).unwrap();
+                roster.list_cells().chain(roster.list_store_groups()).map(count_members).max().unwrap()
             })
         }
     }
@@ -552,7 +612,7 @@ mod tests {
         fixture.relays[6].repair_backlog_epochs = Some(1);
         assert_eq!([fixture.list_stoppable([0, 2, 5]), fixture.list_stoppable([5, 6])], [vec![], vec![6]]);
         fixture.relays.iter_mut().for_each(|relay| relay.repair_backlog_epochs = Some(1));
-        fixture.relays[5].state = "unreachable";
+        fixture.kill_relay(5);
         assert_eq!(fixture.list_stoppable(0..7), [5]);
     }
 

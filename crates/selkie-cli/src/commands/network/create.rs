@@ -19,7 +19,7 @@ use crate::commands::cells::read_cells_file;
 use crate::commands::declarations::RosterDeclarations;
 use crate::commands::relay::{NETWORK_FILE, read_entry_file};
 use crate::commands::roster::describe_standbys;
-use crate::output::{Output, start_spinner};
+use crate::output::{Output, describe_epoch, start_spinner};
 
 const PROVING_KEY_FILE: &str = "proving.key";
 const OPERATOR_KEY_FILE: &str = "operator.key";
@@ -142,10 +142,12 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     let directory = network.plan_first_directory();
     let roster = directory.get_roster(Epoch(network.file.first_epoch)).context("the network has no first roster")?;
     let shortfalls = String::from_iter(roster.list_shortfalls().iter().map(|it| format!("\nPlacement: {it}")));
-    let standbys = describe_standbys(&directory);
+    let standbys = describe_standbys(&directory, |_| true);
+    let start = describe_epoch(Epoch(network.file.first_epoch));
     let id = HEXLOWER.encode(&network.id.0);
     let text = format!(
-        "Created network {id}.\nPublish {} and {}.\nMove {} and {} offline, to two different locations.\n\
+        "Created network {id}.\nBy this machine's clock, it starts in {start}.\n\
+         Publish {} and {}.\nMove {} and {} offline, to two different locations.\n\
          Keep secret, and back up, {} and {}.\nStandbys: {standbys}.{shortfalls}",
         network_file.display(),
         proving_key_file.display(),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use selkie_protocol::{Directory, Epoch, Holder, RelayId, RelayInfo, WRITE_QUORUM, wire};
 use serde::Serialize;
 
+use super::duties::{collect_member_ids, list_duties};
 use super::status::serialize_id;
 use crate::output::{describe_epoch, render_table};
 
@@ -27,7 +28,7 @@ pub(super) struct Departure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Handover {
-    /// One of the relay's groups is complete on fewer than [`WRITE_QUORUM`] relays that stay.
+    /// The relay still has a duty, or one of its groups is complete on fewer than [`WRITE_QUORUM`] relays that stay.
     Pending,
     /// An unrecoverable epoch lacks the relay's copy.
     Missing,
@@ -70,13 +71,24 @@ impl Departure {
     }
 }
 
-/// Lists the relays that have an `end_epoch`. `first_epoch` is the oldest retained one.
-pub(super) fn list_departures(directory: &Directory, first_epoch: Epoch, reports: &CustodyReports) -> Vec<Departure> {
-    let pending_ids = list_pending_relays(directory, first_epoch, reports);
+/// Lists the relays that have an `end_epoch`, and the suspended ones whose copy a lost epoch needs.
+///
+/// `first_epoch` is the oldest retained epoch, and `open_epoch` the oldest that takes messages.
+pub(super) fn list_departures(
+    directory: &Directory,
+    first_epoch: Epoch,
+    open_epoch: Epoch,
+    reports: &CustodyReports,
+) -> Vec<Departure> {
+    let mut pending_ids = list_pending_relays(directory, first_epoch, reports);
+    if directory.relays().any(|relay| relay.end_epoch > Some(open_epoch)) {
+        pending_ids.extend(collect_member_ids(&list_duties(directory, first_epoch, open_epoch)));
+    }
     let describe = |relay: &Arc<RelayInfo>| {
-        let end_epoch = relay.end_epoch?.0;
         // One relay that names it may be lying.
         let is_missing = reports.values().filter(|report| report.missing_relay_ids.contains(&relay.id.0)).count() > 1;
+        let suspension = relay.get_open_suspension().filter(|_| is_missing);
+        let end_epoch = relay.end_epoch.map(|epoch| epoch.0).or(suspension.map(|it| it.first_epoch))?;
         let handover = match (is_missing, pending_ids.contains(&relay.id)) {
             (true, _) => Handover::Missing,
             (false, true) => Handover::Pending,
@@ -96,13 +108,17 @@ fn list_pending_relays(directory: &Directory, first_epoch: Epoch, reports: &Cust
     let current_reports = reports.iter().filter(|(_, report)| report.directory_hash == directory.hash()[..]);
     let end_epochs: BTreeMap<_, _> = current_reports.map(|(&id, report)| (id, report.complete_end_epoch)).collect();
     let last_departure = directory.relays().filter_map(|relay| relay.end_epoch).max().unwrap_or_default();
+    // A leaver can hold a group as the successor of a suspended member.
+    let has_handover = |relay: &Arc<RelayInfo>| {
+        relay.end_epoch.is_some() || relay.suspensions.iter().any(|suspension| suspension.handover_epoch.is_some())
+    };
     let mut pending_ids = BTreeSet::new();
     for epoch in (first_epoch.0..last_departure.0).map(Epoch) {
         let Some(roster) = directory.get_roster(epoch) else { continue };
         let is_complete = |holder: &&Holder| {
             holder.end_epoch.is_none() && end_epochs.get(&holder.relay.id).is_some_and(|&end_epoch| epoch.0 < end_epoch)
         };
-        for group in roster.list_store_groups().filter(|group| group.members().any(|relay| relay.end_epoch.is_some())) {
+        for group in roster.list_store_groups().filter(|group| group.members().any(has_handover)) {
             let holders = directory.list_group_holders(epoch, group);
             if holders.iter().filter(is_complete).count() < WRITE_QUORUM {
                 pending_ids.extend(holders.iter().map(|holder| holder.relay.id));
@@ -152,7 +168,8 @@ mod tests {
         let report = wire::CustodyReport { directory_hash, complete_end_epoch: END_EPOCH, ..Default::default() };
         let mut reports = vec![report; 10];
         edit(&mut reports[5..], ids[0]);
-        let departures = list_departures(&directory, Epoch(0), &ids.iter().copied().zip(&reports).collect());
+        let departures =
+            list_departures(&directory, Epoch(0), Epoch(END_EPOCH), &ids.iter().copied().zip(&reports).collect());
         assert_eq!(departures.len(), 5);
         departures.iter().find(|departure| departure.id == ids[0]).unwrap().handover
     }
@@ -172,8 +189,12 @@ mod tests {
         let mut relays: Vec<_> = network.genesis.relays().map(|relay| relay.to_wire()).collect();
         (relays[0].first_epoch, relays[0].end_epoch, relays[1].name) = (0, Some(END_EPOCH), relays[0].name.clone());
         let encoded = wire::Directory { relays, ..Default::default() }.encode_to_vec();
-        let departures =
-            list_departures(&Directory::decode(&network, encoded.into()).unwrap(), Epoch(0), &BTreeMap::new());
+        let departures = list_departures(
+            &Directory::decode(&network, encoded.into()).unwrap(),
+            Epoch(0),
+            Epoch(0),
+            &BTreeMap::new(),
+        );
         assert!(departures[0].name.ends_with(&format!("(former id {})", departures[0].id)));
     }
 
@@ -189,6 +210,21 @@ mod tests {
             departure.apply_statistics(&directory, Some(&statistics));
             assert_eq!((departure.handover, departure.get_lost_end_epoch()), (expected, 0));
         }
+    }
+
+    #[test]
+    fn leaver_without_store_seats_is_pending_until_it_has_left_its_cell() {
+        let test = TestNetwork::with_edit(8, |file| {
+            let capacity = wire::Capacity { disk_mb: 50, ..wire::Capacity::DEFAULT };
+            file.relays[7].capacity = Some(selkie_protocol::CapacitySection::from_wire(capacity));
+        });
+        let directory = test.edit_directory(|directory| {
+            directory.relays.iter_mut().find(|relay| relay.name == "relay-7").unwrap().end_epoch = Some(END_EPOCH)
+        });
+        let (leaver_id, roster) = (test.list_relay_ids().last().unwrap(), directory.get_roster(Epoch(5)).unwrap());
+        assert!(roster.list_store_groups().all(|group| !group.contains(leaver_id)));
+        let get_handover = |epoch| list_departures(&directory, Epoch(0), Epoch(epoch), &BTreeMap::new())[0].handover;
+        assert_eq!([END_EPOCH - 1, END_EPOCH].map(get_handover), [Handover::Pending, Handover::Done]);
     }
 
     #[test]

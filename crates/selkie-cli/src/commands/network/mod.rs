@@ -4,6 +4,7 @@ mod capacity;
 mod check;
 mod create;
 mod departures;
+mod duties;
 mod links;
 mod monitor;
 mod placement;

@@ -41,7 +41,7 @@ pub struct Arguments {
     /// Exit with status 1 unless it is safe to take one more relay down
     #[arg(long)]
     check: bool,
-    /// Print only the names of relays that can go down together now, among these or all. Exit with status 1 if there are none
+    /// Print only those of these names or ids, or of all names, whose relays can go down together now. Exit with status 1 if there are none
     #[arg(long, value_name = "RELAY", num_args = 0..)]
     stoppable: Option<Vec<String>>,
     /// Count this relay as absent, whatever it reports, or accept this leaver's pending_shares.
@@ -54,6 +54,9 @@ pub struct Arguments {
     /// The relay to be taken down keeps its disk, so pass although a wipe could lose attachments
     #[arg(long, requires = "check")]
     keep_disk: bool,
+    /// Pass although one host, owner or provider has four seats in a group of stores
+    #[arg(long, requires = "check")]
+    allow_domain_quorum: bool,
 }
 
 #[derive(Serialize)]
@@ -108,7 +111,13 @@ impl Report {
             ignored_names: &[],
             allows_lost_epochs: false,
             keeps_disk: false,
+            allows_domain_quorum: false,
         }
+    }
+
+    /// Whether the standby `relay_id` runs, without which the registry does not take it.
+    pub fn is_standby_running(&self, relay_id: RelayId) -> bool {
+        self.relays.iter().any(|relay| relay.id == relay_id && relay.is_reachable())
     }
 }
 
@@ -203,6 +212,11 @@ impl RelayReport {
         !["unreachable", "undialable", "incompatible"].contains(&self.state)
     }
 
+    /// Whether it is a replica that does not vote now.
+    pub fn is_lagging_replica(&self) -> bool {
+        self.replica.as_deref().is_some_and(|phase| !["leader", "running"].contains(&phase))
+    }
+
     /// Whether it is known to lack the protocol version `version`.
     pub fn lacks_version(&self, version: u32) -> bool {
         self.state == "incompatible" || self.max_protocol_version.is_some_and(|max_version| max_version < version)
@@ -222,10 +236,11 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
         ignored_names: &arguments.ignore,
         allows_lost_epochs: arguments.allow_lost_epochs,
         keeps_disk: arguments.keep_disk,
+        allows_domain_quorum: arguments.allow_domain_quorum,
         ..report.to_check_input()
     };
     if let Some(candidate_labels) = &arguments.stoppable {
-        let names = Vec::from_iter(list_stoppable_relays(&input, candidate_labels)?.iter().map(|it| it.name.as_str()));
+        let names = list_stoppable_relays(&input, candidate_labels)?;
         return Ok(output.print_result(names.join("\n"), serde_json::json!({ "stoppable": names }))?);
     }
     output.print_result(render_report(&report), serde_json::to_value(&report)?)?;
@@ -274,7 +289,8 @@ pub(super) async fn build_report(environment: &Environment, redial_deadline: Ins
     let first_retained_epoch = (session.get_time() - environment.network.parameters().retention()).epoch();
     let get_name = |id| directory.get_relay(RelayId(id)).map_or(RelayId(id).to_string(), |relay| relay.name.clone());
     let replacement = registry.as_ref().and_then(|status| status.pending_replacement);
-    let mut departures = list_departures(&directory, first_retained_epoch, &custody_reports);
+    let mut departures =
+        list_departures(&directory, first_retained_epoch, view_time.first_unfrozen_epoch(), &custody_reports);
     let parameters = environment.network.parameters();
     let first_needed_epoch = (view_time - parameters.evidence_retention().max(parameters.shard_retention())).epoch();
     let queries = departures.iter_mut().map(async |departure| {
@@ -429,7 +445,7 @@ fn render_report(report: &Report) -> String {
         [&[registry], replacement.as_slice(), &report.registry_problems, &uncertain_periods].concat().join("; ");
     let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();
     let rejections = if rejections.is_empty() { "none".into() } else { rejections.join(", ") };
-    let standbys = describe_standbys(&report.directory);
+    let standbys = describe_standbys(&report.directory, |relay_id| report.is_standby_running(relay_id));
     let describe_gateway = |GatewayReport { name, id, address }: &_| format!("{name} ({id}) at {address}");
     let gateways = report.gateways.iter().map(describe_gateway).reduce(|left, right| format!("{left}, {right}"));
     let gateways = gateways.as_deref().unwrap_or("none");

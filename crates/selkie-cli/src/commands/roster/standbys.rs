@@ -7,17 +7,20 @@ use serde_json::json;
 
 use super::{CommandSigner, Summary, resolve_label};
 
-/// Names the standbys of `directory`, and the replicas that none of them may replace.
-pub fn describe_standbys(directory: &Directory) -> String {
-    let join_names = |ids: &mut dyn Iterator<Item = RelayId>| {
-        Vec::from_iter(ids.filter_map(|id| directory.get_relay(id)).map(|relay| relay.name.as_str())).join(", ")
-    };
-    let names = join_names(&mut directory.standby_ids().iter().copied());
-    let uncovered = join_names(&mut directory.replicas().ids().filter(|&id| directory.rank_standbys(id).is_empty()));
+/// Names the standbys of `directory`, and the replicas that none of those for which `is_running` holds may replace.
+pub fn describe_standbys(directory: &Directory, is_running: impl Fn(RelayId) -> bool) -> String {
+    let get_name = |relay_id| directory.get_relay(relay_id).map(|relay| relay.name.as_str());
+    let describe = |&id: &RelayId| Some(format!("{}{}", get_name(id)?, if is_running(id) { "" } else { " (down)" }));
+    let names = Vec::from_iter(directory.standby_ids().iter().filter_map(describe)).join(", ");
+    let is_uncovered = |&replica_id: &RelayId| !directory.rank_standbys(replica_id).into_iter().any(&is_running);
+    let uncovered = Vec::from_iter(directory.replicas().ids().filter(is_uncovered).filter_map(get_name)).join(", ");
     match (names.is_empty(), uncovered.is_empty()) {
         (true, _) => "none, so only the operator replaces a failed replica".into(),
         (false, true) => names,
-        (false, false) => format!("{names}; none can replace {uncovered}, for lack of a separate owner or provider"),
+        _ if !directory.standby_ids().iter().all(|&id| is_running(id)) => {
+            format!("{names}; none can replace {uncovered}")
+        }
+        _ => format!("{names}; none can replace {uncovered}, for lack of a separate owner or provider"),
     }
 }
 
@@ -31,9 +34,24 @@ impl CommandSigner {
         // A standby can replace a failed replica at once, which takes it off the list.
         let describe_if_current = |directory: &Directory| {
             let remaining_ids = ids.iter().filter(|&&id| !directory.replicas().contains(id));
-            directory.standby_ids().iter().eq(remaining_ids).then(|| describe_standbys(directory))
+            directory.standby_ids().iter().eq(remaining_ids).then(|| describe_standbys(directory, |_| true))
         };
         let text = format!("The registry's standbys: {}.", self.client.wait_for_directory(describe_if_current).await?);
         Ok((text, json!({ "standby_ids": Vec::from_iter(ids.iter().map(RelayId::to_string)) })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn standby_that_is_down_covers_no_replica() {
+        let test = TestNetwork::with_edit(7, |file| file.relays[5].is_standby = true);
+        let describe = |is_running| describe_standbys(&test.network.plan_first_directory(), |_| is_running);
+        assert_eq!(describe(true), "relay-5");
+        assert!(describe(false).starts_with("relay-5 (down); none can replace relay-"), "{}", describe(false));
     }
 }

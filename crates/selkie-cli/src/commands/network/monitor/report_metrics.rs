@@ -62,9 +62,11 @@ fn add_registry(snapshot: &mut Snapshot, report: &Report) {
     let replicas = report.relays.iter().filter_map(|relay| Some((relay, relay.replica.clone()?)));
     let states = replicas.clone().map(|(relay, _)| (build_labels(relay), relay.is_reachable()));
     snapshot.add_gauges("replica_up", "1 if the registry replica answers and can be dialed", states);
-    let standby_counts =
-        replicas.clone().map(|(relay, _)| (build_labels(relay), report.directory.rank_standbys(relay.id).len() as f64));
-    snapshot.add_gauges("replica_standbys", "Standbys that may replace the replica", standby_counts);
+    let count_standbys = |replica_id| {
+        report.directory.rank_standbys(replica_id).into_iter().filter(|&id| report.is_standby_running(id)).count()
+    };
+    let standby_counts = replicas.clone().map(|(relay, _)| (build_labels(relay), count_standbys(relay.id) as f64));
+    snapshot.add_gauges("replica_standbys", "Running standbys that may replace the replica", standby_counts);
     let phases = replicas.map(|(relay, phase)| ([build_labels(relay), vec![("phase", phase)]].concat(), true));
     snapshot.add_gauges("replica_info", "The replica's phase, as in the status's REPLICA column", phases);
 }
