@@ -1,6 +1,7 @@
 //! The member's home directory.
 
 use std::cell::OnceCell;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -11,6 +12,8 @@ use crate::output::print_notice;
 use crate::signals::SignalGuard;
 
 const DEFAULT_DIRECTORY_NAME: &str = ".selkie";
+/// Enough for 64 digits in UTF-16, with white space.
+const MAX_KEY_FILE_BYTES: u64 = 4096;
 
 /// The options of the commands that create a home.
 #[derive(clap::Args)]
@@ -43,7 +46,8 @@ impl Home {
     /// Reads the file of `--home-key`.
     pub fn load_key(&self) -> Result<Option<HomeKey>> {
         let Some(path) = &self.key_file else { return Ok(None) };
-        let content = fs_err::read(path)?;
+        let mut content = Vec::new();
+        fs_err::File::open(path)?.take(MAX_KEY_FILE_BYTES).read_to_end(&mut content)?;
         let decode_hex = |text: String| HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes()).ok();
         let bytes = selkie_protocol::decode_text(&content).ok().and_then(decode_hex).unwrap_or(content);
         let key = HomeKey::try_from(&bytes[..]).ok();
@@ -70,8 +74,8 @@ impl Home {
         let client = self.install_signal_guard()?.open_client(|| Client::open_home(directory, &options))?;
         if let Some(report) = client.get_rebuild_report()? {
             print_notice(format_args!(
-                "The home's database was damaged ({}), and was rebuilt from its keys and channels. Queued messages, the \
-                 history and the read marks are lost. The messages that the network retains arrive again",
+                "The home's database was damaged ({}), and was rebuilt from its keys and what was still readable. Any other \
+                 queued messages, history and read marks are lost. Lost messages that the network retains arrive again",
                 report.cause
             ));
             client.dismiss_rebuild_report()?;

@@ -1,9 +1,13 @@
 //! Decodes the text files that users save.
 
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
 use zeroize::Zeroizing;
+
+/// Far more than any network, configuration or key file has.
+const MAX_FILE_BYTES: u64 = 64 << 20;
 
 /// Decodes UTF-8, or UTF-16 with a byte order mark, as PowerShell and Notepad write it. The result has no such mark.
 pub fn decode_text(bytes: &[u8]) -> io::Result<String> {
@@ -15,9 +19,14 @@ pub fn decode_text(bytes: &[u8]) -> io::Result<String> {
     }
 }
 
-/// Reads the file at `path` with [`decode_text`].
+/// Reads the file at `path` with [`decode_text`]. It fails for one of over 64 MiB, such as a device that never ends.
 pub fn read_text_file(path: &Path) -> io::Result<String> {
-    decode_text(&Zeroizing::new(std::fs::read(path)?))
+    // With this capacity, a key file leaves no copy in a reallocated buffer.
+    let mut bytes = Zeroizing::new(Vec::with_capacity(16 << 10));
+    if File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
+        return Err(io::Error::new(ErrorKind::FileTooLarge, format!("the file has over {MAX_FILE_BYTES} bytes")));
+    }
+    decode_text(&bytes)
 }
 
 #[cfg(test)]

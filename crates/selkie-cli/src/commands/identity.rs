@@ -13,6 +13,9 @@ use crate::home::{Home, SetupArguments};
 use crate::output::{Output, print_notice};
 use crate::terminal::{TerminalGuard, wait_until_foreground};
 
+/// An identity code with a million read marks has about 45 MiB.
+const MAX_CODE_BYTES: u64 = 128 << 20;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Print the identity and its channels as one code. Whoever has it is a device of this member, and cannot be revoked
@@ -52,7 +55,8 @@ pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> 
             output.print_result(&key, json!({ "key": key }))?;
         }
         Command::Import { setup, file } => {
-            let file = file.map(fs_err::read).transpose()?;
+            let read_file = |path: PathBuf| fs_err::File::open(path).and_then(read_bounded).context("--file");
+            let file = file.map(read_file).transpose()?;
             wait_until_foreground();
             home.install_signal_guard()?;
             let code = read_code().context("cannot read the identity code from standard input")?;
@@ -74,13 +78,19 @@ pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> 
     Ok(())
 }
 
+fn read_bounded(reader: impl Read) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    if reader.take(MAX_CODE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_CODE_BYTES {
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, format!("the input has over {MAX_CODE_BYTES} bytes")));
+    }
+    Ok(bytes)
+}
+
 /// Reads standard input to its end. A terminal in canonical mode would truncate the code, on Linux to 4,095 bytes.
 fn read_code() -> io::Result<String> {
     use SpecialCharacterIndices::{VEOF, VERASE, VKILL, VMIN};
     if !io::stdin().is_terminal() {
-        let mut code = Vec::new();
-        io::stdin().read_to_end(&mut code)?;
-        return selkie_protocol::decode_text(&code);
+        return selkie_protocol::decode_text(&read_bounded(io::stdin())?);
     }
     let original = tcgetattr(io::stdin())?;
     let [end_key, erase_key, kill_key] = [VEOF, VERASE, VKILL].map(|index| original.control_chars[index as usize]);

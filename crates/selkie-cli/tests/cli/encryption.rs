@@ -47,3 +47,15 @@ async fn converted_home_and_its_backup_work_only_with_the_key() {
     assert!(workspace.run("--home restored --home-key key history chat").await.contains("private-1"));
     devnet.stop(Signal::TERM).await;
 }
+
+#[tokio::test]
+async fn oversized_key_code_or_network_file_is_refused() {
+    let workspace = Workspace::new();
+    // The file is sparse, and no process can allocate its size.
+    fs::File::create(workspace.join("large")).unwrap().set_len(1 << 42).unwrap();
+    workspace.expect_failure("--home alice --home-key large status", 1, "64 hexadecimal digits").await;
+    workspace.expect_failure("--home alice register --network large", 1, "the file has over").await;
+    workspace
+        .expect_failure("--home alice identity import --network large --file large", 1, "the input has over")
+        .await;
+}
