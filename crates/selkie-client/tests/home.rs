@@ -185,7 +185,7 @@ async fn catch_up_lists_the_expired_epoch_that_it_has_skipped_ahead_of_the_verif
     let verified_time = SystemClock.get_time().epoch().start_time() - Duration::from_secs(1);
     let epoch = (verified_time - client.environment().network.parameters().retention()).epoch();
     let sql = format!(
-        "UPDATE channels SET first_epoch = {epoch}, invite_epoch = {epoch}; UPDATE device SET verified_time_ms = {}",
+        "UPDATE channels SET first_epoch = {epoch}, invite_epoch = {epoch}; UPDATE device SET key_digest = NULL, verified_time_ms = {}",
         verified_time.0
     );
     rusqlite::Connection::open(get_database_path(home.path())).unwrap().execute_batch(&sql).unwrap();

@@ -98,7 +98,9 @@ async fn check_loss_reports(workspace: &Workspace, home: &str) {
 async fn check_expiry_reports(workspace: &Workspace, home: &str) {
     let database = rusqlite::Connection::open(workspace.find_database(home)).unwrap();
     database.execute_batch("UPDATE device SET verified_time_ms = verified_time_ms + 8 * 86400000").unwrap();
-    database.execute_batch("UPDATE channels SET invite_epoch = first_epoch + 100").unwrap();
+    database
+        .execute_batch("UPDATE channels SET invite_epoch = first_epoch + 100; UPDATE device SET key_digest = NULL")
+        .unwrap();
     for is_first_listen in [true, false] {
         let output =
             workspace.run_with_input(["--home", home, "listen", "chat", "--count", "0", "--timeout", "0"], b"").await;

@@ -20,6 +20,7 @@ pub fn install_network(home: &Path, network_file: &Path, key: Option<&HomeKey>) 
     let installed_file = home.join(NETWORK_FILE);
     let previous = match installed_file.exists().then(|| Network::load(&installed_file)) {
         Some(Err(NetworkError::Content { .. })) => None,
+        Some(Err(NetworkError::Read { cause, .. })) if cause.kind() == std::io::ErrorKind::InvalidData => None,
         result => result.transpose()?,
     };
     // A restored database has no network file beside it, or a wrong one.
@@ -125,9 +126,11 @@ mod tests {
     #[test]
     fn invalid_network_file_in_the_home_is_replaced() {
         let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        std::fs::write(home.path().join(NETWORK_FILE), "typo").unwrap();
-        install_network(home.path(), &write_network(source.path(), None), None).unwrap();
-        assert!(Network::load(&home.path().join(NETWORK_FILE)).is_ok());
+        for content in [&b"typo"[..], b"no UTF-8: \xe9"] {
+            std::fs::write(home.path().join(NETWORK_FILE), content).unwrap();
+            install_network(home.path(), &write_network(source.path(), None), None).unwrap();
+            assert!(Network::load(&home.path().join(NETWORK_FILE)).is_ok());
+        }
     }
 
     /// Returns the files of two networks.
@@ -154,7 +157,7 @@ mod tests {
                 client.update_store(|store| store.save_member(&Member::new(identity.clone(), membership, 0))).unwrap();
                 client.update_store(|store| store.reserve_credential(&identity, credential)).unwrap();
             }
-            let has_stake = membership == Some(Active);
+            let has_stake = membership == Some(Active) || credential.is_some();
             let is_refused = matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork));
             assert_eq!(is_refused, has_stake, "membership = {membership:?}, credential = {credential:?}");
             let reopened = Client::open(home.path()).unwrap();

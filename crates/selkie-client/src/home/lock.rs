@@ -17,6 +17,7 @@ use crate::{Error, Result};
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// A wait for another process's lock fails after about 30 s.
 const MAX_RETRY_COUNT: i32 = 28_000;
+const BACKUP_RETRY_COUNT: i32 = 1000;
 
 static LOCK_WAIT_HOOK: OnceLock<fn()> = OnceLock::new();
 
@@ -73,6 +74,23 @@ impl Home {
             }
         };
         lock_directory().map_err(|error| Error::from_io(&self.directory, error))
+    }
+
+    /// Marks the directory as one in which a backup is being written, and first calls `clean_up` unless another is. The user's
+    /// own programs can lock that directory too, and its file system can lack locks, so the backup does not depend on the lock.
+    pub fn lock_for_backup(&self, clean_up: impl FnOnce() -> Result<()>) -> Result<SetupLock> {
+        let directory = File::open(&self.directory).map_err(|error| Error::from_io(&self.directory, error))?;
+        let lock = SetupLock(directory);
+        if flock(&lock.0, FlockOperation::NonBlockingLockExclusive) != Err(Errno::WOULDBLOCK) {
+            clean_up()?;
+        }
+        for _ in 0..BACKUP_RETRY_COUNT {
+            if flock(&lock.0, FlockOperation::NonBlockingLockShared) != Err(Errno::WOULDBLOCK) {
+                break;
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        Ok(lock)
     }
 }
 

@@ -6,7 +6,7 @@
 //! | `keys.sqlite` | The keys and channels again. Only a rename replaces it, so every copy of the home has it whole. |
 //! | `client.sqlite` | A backup, or the database of a release before 0.4.0. The next opening imports and deletes it. |
 //! | `database.complete` | The successor of the working database, while that is being deleted. |
-//! | `verified-v1` | Names the working database once that has passed SQLite's integrity check. |
+//! | `verified-v1` | Names the working database once that has passed the integrity check. Its modification time is that of the check. |
 //! | `owner.lock`, `claim-KEY.lock` | See [`ownership`] and [`claims`]. |
 
 pub(crate) mod claims;
@@ -18,6 +18,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 pub use self::key::HomeKey;
 pub(crate) use self::key::is_sealed;
@@ -34,6 +35,8 @@ const DATABASE_SUFFIX: &str = ".sqlite";
 const JOURNAL_SUFFIX: &str = "-journal";
 const SUCCESSOR_FILE: &str = "database.complete";
 const VERIFIED_FILE: &str = "verified-v1";
+/// Damage to an index can give wrong results without any error.
+const VERIFICATION_INTERVAL: Duration = Duration::from_hours(7 * 24);
 
 /// Returns the path of the working database in `home`, for tools that inspect it with SQLite, or `None` if it has none.
 pub fn find_database(home: &Path) -> Result<Option<PathBuf>> {
@@ -144,9 +147,16 @@ impl Home {
     }
 
     fn install_successor(&self) -> Result<PathBuf> {
+        self.rename_database(&self.join(SUCCESSOR_FILE))
+    }
+
+    /// Makes the file at `former_path` the working database under a new name, which stops the processes that have it open.
+    /// No journal may be hot.
+    pub fn rename_database(&self, former_path: &Path) -> Result<PathBuf> {
         let path = self.join(format!("{DATABASE_PREFIX}{:016x}{DATABASE_SUFFIX}", rand::random::<u64>()));
         self.remove_files(&self.list_files(DATABASE_PREFIX, &format!("{DATABASE_SUFFIX}{JOURNAL_SUFFIX}"))?)?;
-        fs::rename(self.join(SUCCESSOR_FILE), &path).map_err(|error| Error::from_io(&path, error))?;
+        self.remove_files(&[self.join(VERIFIED_FILE)])?;
+        fs::rename(former_path, &path).map_err(|error| Error::from_io(&path, error))?;
         self.sync_directory().map(|()| path)
     }
 
@@ -164,32 +174,42 @@ impl Home {
     ///
     /// Every copy of the home then has a journal, which overwrites that of a killed process in a restore.
     pub fn prepare_files(&self, path: &Path) {
-        let mut journal_path = path.as_os_str().to_owned();
-        journal_path.push(JOURNAL_SUFFIX);
-        _ = create_file(journal_path.as_ref());
-        [journal_path.as_ref(), path, &self.join(KEY_FILE)].into_iter().for_each(restrict_permissions);
+        let journal_path = get_journal_path(path);
+        _ = create_file(&journal_path);
+        [&journal_path, path, &self.join(KEY_FILE)].into_iter().for_each(restrict_permissions);
     }
 
-    /// Whether the file at `path` has passed the integrity check, and is no copy of one that has.
+    /// Whether the file at `path` has recently passed the integrity check, and is no copy of one that has.
     pub fn is_verified(&self, path: &Path) -> bool {
-        fs::read_to_string(self.join(VERIFIED_FILE)).is_ok_and(|content| Some(content) == describe_file(path))
+        let check_time = self.join(VERIFIED_FILE).metadata().and_then(|metadata| metadata.modified());
+        let is_recent =
+            |time: SystemTime| time.elapsed().unwrap_or_else(|error| error.duration()) < VERIFICATION_INTERVAL;
+        check_time.is_ok_and(is_recent) && !self.is_copied(path)
     }
 
     /// Whether another file than that at `path` has passed the integrity check, as after a copy of the directory.
     pub fn is_copied(&self, path: &Path) -> bool {
-        self.join(VERIFIED_FILE).exists() && !self.is_verified(path)
+        let marker_path = self.join(VERIFIED_FILE);
+        marker_path.exists() && fs::read_to_string(marker_path).ok() != describe_file(path)
     }
 
     /// Records the result of [`Self::is_verified`]. After a failure the next opening repeats the check.
     pub fn mark_verified(&self, path: &Path) {
         (self.replace_file(VERIFIED_FILE, describe_file(path).unwrap_or_default().as_bytes()))
+            .and_then(|()| self.set_verification_time(SystemTime::now()))
             .unwrap_or_else(|error| tracing::debug!(%error, "cannot mark the database as verified"));
     }
 
-    /// Makes the next opening check the working database.
+    /// Makes the next opening check the working database. The marker stays if it can, for [`Self::is_copied`].
     pub fn request_verification(&self) {
-        (self.remove_files(&[self.join(VERIFIED_FILE)]))
+        (self.set_verification_time(SystemTime::UNIX_EPOCH))
+            .or_else(|_| self.remove_files(&[self.join(VERIFIED_FILE)]))
             .unwrap_or_else(|error| tracing::warn!(%error, "cannot request a check of the database"));
+    }
+
+    fn set_verification_time(&self, time: SystemTime) -> Result<()> {
+        let path = self.join(VERIFIED_FILE);
+        File::open(&path).and_then(|file| file.set_modified(time)).map_err(|error| Error::from_io(&path, error))
     }
 
     pub fn get_staging_path(&self, name: &str) -> PathBuf {
@@ -232,6 +252,12 @@ impl Home {
             _ => Ok(()),
         })
     }
+}
+
+pub(crate) fn get_journal_path(database_path: &Path) -> PathBuf {
+    let mut path = database_path.as_os_str().to_owned();
+    path.push(JOURNAL_SUFFIX);
+    path.into()
 }
 
 /// Creates an owner-only file. One that root creates goes to the owner of its directory, who could not open it otherwise.

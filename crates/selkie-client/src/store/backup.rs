@@ -1,19 +1,18 @@
 //! Copies of the database: backups in a file, and snapshots in memory.
 
 use std::io;
-use std::path::Path;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
-use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
 use selkie_protocol::NetworkId;
 
 use super::Store;
 use super::database::Database;
-use super::database::connection::{copy_database, open_file};
-use super::database::key_file::open_key_file;
-use super::database::schema::migrate_schema;
+use super::database::connection::{check_integrity, copy_database, copy_into_memory, open_file};
+use super::database::digest::add_backup_digest;
+use super::database::key_file::{open_key_file, verify_keys};
+use super::database::schema::{SCHEMA_VERSION, migrate_schema, read_version};
 use crate::home::{BACKUP_FILE, Home, HomeKey, KEY_FILE};
 use crate::{Error, Result};
 
@@ -21,8 +20,9 @@ use crate::{Error, Result};
 const PARTIAL_SUFFIX: &str = ".new";
 
 impl Store {
-    /// Replaces `path` atomically with an owner-only copy of the database.
+    /// Replaces `path`, or the target of that link, atomically with an owner-only copy of the database, unless that is damaged.
     pub(crate) fn write_backup(&self, path: &Path) -> Result<()> {
+        let path = &resolve_backup_path(path).map_err(|error| Error::from_io(path, error))?;
         let to_error = |error| Error::from_io(path, error);
         let directory = Home::create(&path.with_file_name(""))?;
         // The second file marks a home of a release before 0.4.0.
@@ -32,10 +32,18 @@ impl Store {
         }
         // The copy of a killed process would keep texts that are deleted later.
         let prefix = format!(".{}.", path.file_name().unwrap_or_default().display());
-        directory.remove_files(&directory.list_files(&prefix, PARTIAL_SUFFIX)?)?;
+        let _lock =
+            directory.lock_for_backup(|| directory.remove_files(&directory.list_files(&prefix, PARTIAL_SUFFIX)?))?;
         let file = directory.create_staging_file(&format!("{prefix}{:016x}", rand::random::<u64>()))?;
         self.has_backup.set(true);
-        self.database.run(|connection| Ok(copy_database(connection, file.path())?))?;
+        self.database.run(|connection| {
+            copy_database(connection, file.path())?;
+            let backup = open_file(file.path(), "", self.home().and_then(Home::key))?;
+            backup.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
+            check_integrity(&backup, None)?;
+            verify_keys(&backup)?;
+            Ok(add_backup_digest(&backup)?)
+        })?;
         file.as_file().sync_all().map_err(to_error)?;
         file.persist(path).map_err(|error| to_error(error.into()))?;
         directory.sync_directory()
@@ -45,11 +53,11 @@ impl Store {
     pub(crate) fn load_snapshot(directory: &Path, network_id: &NetworkId, key: Option<&HomeKey>) -> Result<Self> {
         let home = Home::open(directory)?.with_key(key);
         let path = home.find_content()?.ok_or_else(|| Error::NoHome(directory.into()))?;
-        let connection = open_snapshot_source(&path).and_then(|source| copy_into_memory(&source)).or_else(|error| {
+        let connection = open_snapshot_source(&path).and_then(|source| copy_verified(&source)).or_else(|error| {
             // Only a writer can roll back the journal of a killed process, and SQLCipher copies no encrypted pages into memory.
             let keys = match open_key_file(&home) {
                 Err(error @ (Error::MissingHomeKey | Error::WrongHomeKey)) => return Err(error),
-                result => result.ok().and_then(|keys| copy_into_memory(&keys).ok()),
+                result => result.ok().and_then(|keys| copy_verified(&keys).ok()),
             };
             tracing::warn!(%error, "cannot read the database, so only the keys and channels are available");
             keys.ok_or(Error::from(error))
@@ -57,6 +65,15 @@ impl Store {
         migrate_schema(&connection)?;
         let store = Self::new(Database::from_memory(connection, network_id), network_id);
         store.check_network().map(|()| store)
+    }
+}
+
+/// The rename would replace a link, a pipe or a device, and write nothing to it.
+fn resolve_backup_path(path: &Path) -> io::Result<PathBuf> {
+    match path.symlink_metadata() {
+        Err(_) => Ok(path.into()),
+        Ok(_) if path.metadata()?.is_file() => path.canonicalize(),
+        Ok(_) => Err(io::Error::new(io::ErrorKind::InvalidInput, "a backup can replace only a regular file")),
     }
 }
 
@@ -76,8 +93,10 @@ fn open_snapshot_source(path: &Path) -> rusqlite::Result<Connection> {
     Ok(source)
 }
 
-fn copy_into_memory(source: &Connection) -> rusqlite::Result<Connection> {
-    let mut connection = Connection::open_in_memory()?;
-    Backup::new(source, &mut connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
+fn copy_verified(source: &Connection) -> rusqlite::Result<Connection> {
+    let connection = copy_into_memory(source)?;
+    if read_version(&connection)? == SCHEMA_VERSION {
+        verify_keys(&connection)?;
+    }
     Ok(connection)
 }

@@ -60,7 +60,7 @@ impl Store {
             let mut former_uid_keys = Zeroizing::default();
             if let Some(stored) = self.load_member()?.filter(|stored| stored.identity.secret != *secret) {
                 match stored.state {
-                    DeviceState::Unregistered if self.may_hold_voucher()? || self.load_credential()?.is_some() => {
+                    DeviceState::Unregistered if self.may_hold_stake()? => {
                         return Err(Error::RegistrationUnfinished);
                     }
                     DeviceState::Unregistered => {}
@@ -179,17 +179,13 @@ impl Store {
     }
 
     /// Moves the database to `network_id`, with its keys, channels and credentials. Fails if it has used its network, or
-    /// may hold a voucher of it. Other open stores of the file can then neither write nor load the member.
+    /// may hold a stake in it. Other open stores of the file can then neither write nor load the member.
     pub(crate) fn change_network(self, network_id: &NetworkId) -> Result<()> {
         self.run_transaction(|| {
-            let has_stake = match self.load_member()? {
-                Some(member) => member.state != DeviceState::Unregistered || self.may_hold_voucher()?,
-                None => false,
-            };
             // A predecessor of an unregistered member can have left these.
             let sql = "SELECT EXISTS (SELECT 1 FROM received UNION ALL SELECT 1 FROM outbox
                                       UNION ALL SELECT 1 FROM channels WHERE complete_epochs != x'')";
-            if has_stake || self.query_value(sql, [])? {
+            if self.may_hold_stake()? || self.query_value(sql, [])? {
                 return Err(Error::WrongNetwork);
             }
             self.execute_batch("DELETE FROM cache; DELETE FROM admissions")?;
@@ -200,8 +196,14 @@ impl Store {
         })
     }
 
+    /// Whether the identity is registered, or a voucher or an unanswered credential may have paid for it.
+    pub(super) fn may_hold_stake(&self) -> Result<bool> {
+        let Some(member) = self.load_member()? else { return Ok(false) };
+        Ok(member.state != DeviceState::Unregistered || self.may_hold_voucher()? || self.load_credential()?.is_some())
+    }
+
     /// Deletes the identity and what was derived from it. Channels and messages stay.
-    fn remove_member(&self) -> Result<()> {
+    pub(super) fn remove_member(&self) -> Result<()> {
         self.execute("DELETE FROM member", [])?;
         self.execute("DELETE FROM admissions", [])?;
         self.drop_held_messages()?;

@@ -42,7 +42,7 @@ mod vouchers;
 use std::cell::Cell;
 use std::path::Path;
 
-use rusqlite::{OptionalExtension, Params, Row};
+use rusqlite::{OptionalExtension, Params, Row, Statement};
 use selkie_protocol::NetworkId;
 
 pub(crate) use cache::CacheKey;
@@ -143,9 +143,19 @@ impl Store {
         self.database.run_transaction(body)
     }
 
+    /// In a home, a statement that writes runs in a transaction, which keeps the key file up to date.
+    fn run_statement<T>(&self, sql: &str, run: impl FnOnce(&mut Statement) -> rusqlite::Result<T>) -> Result<T> {
+        self.database.run(|connection| {
+            let mut statement = connection.prepare_cached(sql)?;
+            if self.is_persistent() && !statement.readonly() {
+                return self.run_transaction(|| Ok(run(&mut statement)?));
+            }
+            Ok(run(&mut statement)?)
+        })
+    }
+
     fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize> {
-        let execute = || self.database.run(|connection| Ok(connection.prepare_cached(sql)?.execute(parameters)?));
-        if self.is_persistent() { self.run_transaction(execute) } else { execute() }
+        self.run_statement(sql, |statement| statement.execute(parameters))
     }
 
     fn execute_batch(&self, sql: &str) -> Result<()> {
@@ -170,7 +180,7 @@ impl Store {
     }
 
     fn query_value<T: rusqlite::types::FromSql>(&self, sql: &str, parameters: impl Params) -> Result<T> {
-        self.database.run(|connection| Ok(connection.prepare_cached(sql)?.query_row(parameters, |row| row.get(0))?))
+        self.run_statement(sql, |statement| statement.query_row(parameters, |row| row.get(0)))
     }
 
     fn query_optional<T>(
@@ -179,8 +189,7 @@ impl Store {
         parameters: impl Params,
         read_row: impl FnOnce(&Row) -> rusqlite::Result<T>,
     ) -> Result<Option<T>> {
-        self.database
-            .run(|connection| Ok(connection.prepare_cached(sql)?.query_row(parameters, read_row).optional()?))
+        self.run_statement(sql, |statement| statement.query_row(parameters, read_row).optional())
     }
 
     fn query_rows<T>(
@@ -189,8 +198,6 @@ impl Store {
         parameters: impl Params,
         read_row: impl FnMut(&Row) -> rusqlite::Result<T>,
     ) -> Result<Vec<T>> {
-        self.database.run(|connection| {
-            Ok(connection.prepare_cached(sql)?.query_map(parameters, read_row)?.collect::<Result<_, _>>()?)
-        })
+        self.run_statement(sql, |statement| statement.query_map(parameters, read_row)?.collect())
     }
 }

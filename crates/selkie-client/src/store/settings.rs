@@ -21,11 +21,17 @@ impl Store {
     }
 
     pub(crate) fn load_proxy(&self) -> Result<Option<Socks5Proxy>> {
-        self.query_value::<Option<String>>("SELECT proxy_url FROM device", [])?.map(|url| url.parse()).transpose()
+        self.query_value::<Option<String>>("SELECT nullif(proxy_url, '') FROM device", [])?
+            .map(|url| url.parse())
+            .transpose()
     }
 
+    /// Stores `None` as an empty URL, which a restore does not replace with the backup's.
     pub(crate) fn save_proxy(&self, proxy: Option<&Socks5Proxy>) -> Result<()> {
-        self.execute("UPDATE device SET proxy_url = ?1 WHERE proxy_url IS NOT ?1", [proxy.map(Socks5Proxy::as_url)])
-            .map(drop)
+        self.execute(
+            "UPDATE device SET proxy_url = ?1 WHERE proxy_url IS NOT ?1",
+            [proxy.map_or("", Socks5Proxy::as_url)],
+        )
+        .map(drop)
     }
 }

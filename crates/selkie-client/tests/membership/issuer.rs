@@ -47,16 +47,22 @@ impl ScriptedDialer {
     }
 }
 
-/// Installs the network that `index` selects in `home`, and opens a client that dials through a new [`ScriptedDialer`].
-fn open_client(home: &Path, index: u64, url: &str, statuses: &[u16]) -> (Client, Arc<ScriptedDialer>) {
-    let (source, mut file) = (TempDir::new().unwrap(), TestNetwork::new(5).network.file.clone());
+/// Writes the network that `index` selects into `directory`, and returns the path of its file.
+fn write_network(directory: &Path, index: u64, url: &str) -> std::path::PathBuf {
+    let mut file = TestNetwork::new(5).network.file.clone();
     file.first_epoch += index;
     (file.issuer.url, file.issuer.public_key) = (url.into(), ISSUER_KEY.get_public_key().to_string());
     file.proof.proving_key_hash = hash_bytes(b"key").map(|byte| format!("{byte:02x}")).concat();
-    std::fs::write(source.path().join(&file.proof.proving_key_file), b"key").unwrap();
-    let path = source.path().join("network.toml");
+    std::fs::write(directory.join(&file.proof.proving_key_file), b"key").unwrap();
+    let path = directory.join("network.toml");
     std::fs::write(&path, Network::new(file).unwrap().to_toml()).unwrap();
-    let environment = Client::create(home, &path).unwrap().environment().clone();
+    path
+}
+
+/// Installs the network that `index` selects in `home`, and opens a client that dials through a new [`ScriptedDialer`].
+fn open_client(home: &Path, index: u64, url: &str, statuses: &[u16]) -> (Client, Arc<ScriptedDialer>) {
+    let source = TempDir::new().unwrap();
+    let environment = Client::create(home, &write_network(source.path(), index, url)).unwrap().environment().clone();
     let dialer = Arc::new(ScriptedDialer { statuses: Mutex::new(statuses.to_vec().into()), ..Default::default() });
     (Client::open_with(Some(home), Environment { dialer: dialer.clone(), ..environment }).unwrap(), dialer)
 }
@@ -98,7 +104,8 @@ async fn unanswered_credential_goes_only_to_its_own_network_and_with_the_same_ke
             dialer.list_requests().remove(0)
         };
         let first_request = register(0, "first").await;
-        assert!(register(1, "second").await.contains("second"));
+        let source = TempDir::new().unwrap();
+        assert!(matches!(Client::create(home.path(), &write_network(source.path(), 1, URL)), Err(Error::WrongNetwork)));
         assert_eq!(register(0, "third").await, first_request);
     }
 }

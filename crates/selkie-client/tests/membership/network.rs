@@ -310,7 +310,7 @@ impl Home {
     pub fn execute_sql(&self, sql: &str) {
         rusqlite::Connection::open(selkie_client::find_database(self.directory.path()).unwrap().unwrap())
             .unwrap()
-            .execute_batch(sql)
+            .execute_batch(&format!("BEGIN IMMEDIATE; {sql}; UPDATE device SET key_digest = NULL; COMMIT"))
             .unwrap();
     }
 

@@ -209,7 +209,7 @@ async fn registration_spends_no_second_code_whenever_another_process_stores_the_
             (selkie_client::find_database(home.directory.path()).unwrap().unwrap(), AtomicU32::new(0));
         let store_voucher = move || {
             if call_count.fetch_add(1, Ordering::Relaxed) == call_index {
-                let sql = "DELETE FROM credentials;
+                let sql = "DELETE FROM credentials; UPDATE device SET key_digest = NULL;
                            UPDATE member SET voucher_signature = (SELECT voucher_signature FROM in_flight)";
                 rusqlite::Connection::open(&path).unwrap().execute_batch(sql).unwrap();
             }

@@ -2,7 +2,9 @@
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::Duration;
 
+use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Result, Transaction, TransactionBehavior, ffi};
 use selkie_sqlcipher as _;
@@ -57,6 +59,22 @@ pub fn is_corruption(error: &rusqlite::Error) -> bool {
     matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
 }
 
+/// Whether `error` follows from the content of a database, and not from the disk, a lock or the memory. SQLite reads a zeroed
+/// row as NULLs, and a changed schema as another one.
+pub fn is_content_error(error: &rusqlite::Error) -> bool {
+    use ErrorCode::{ConstraintViolation, TooBig, TypeMismatch, Unknown};
+    is_corruption(error)
+        || matches!(error.sqlite_error_code(), None | Some(ConstraintViolation | TooBig | TypeMismatch | Unknown))
+}
+
+/// Whether a query has met a value that its column cannot have.
+pub fn is_invalid_value(error: &rusqlite::Error) -> bool {
+    use rusqlite::Error::{FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType, Utf8Error};
+    let extended_code = error.sqlite_error().map(|error| error.extended_code.get());
+    matches!(error, InvalidColumnType(..) | FromSqlConversionFailure(..) | IntegralValueOutOfRange(..) | Utf8Error(..))
+        || matches!(extended_code, Some(ffi::SQLITE_CONSTRAINT_NOTNULL | ffi::SQLITE_CONSTRAINT_DATATYPE))
+}
+
 pub fn create_corruption_error(detail: &str) -> rusqlite::Error {
     rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(detail.into()))
 }
@@ -70,6 +88,28 @@ pub fn check_authentication(connection: &Connection) -> Result<()> {
         return Err(create_corruption_error("a page fails authentication"));
     }
     Ok(())
+}
+
+pub fn list_tables(connection: &Connection) -> Result<Vec<String>> {
+    let sql = "SELECT name FROM main.sqlite_schema WHERE type = 'table' AND name NOT GLOB 'sqlite_*'";
+    connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
+}
+
+/// Runs SQLite's integrity check on `table`, or on the whole database.
+pub fn check_integrity(connection: &Connection, table: Option<&str>) -> Result<()> {
+    let sql = format!("PRAGMA main.integrity_check({})", table.unwrap_or("1"));
+    let report = connection.query_row(&sql, [], |row| row.get::<_, String>(0));
+    match check_authentication(connection).and(report)?.lines().last() {
+        None | Some("ok") => Ok(()),
+        Some(defect) => Err(create_corruption_error(defect)),
+    }
+}
+
+/// SQLCipher does this only for a plain `source`.
+pub fn copy_into_memory(source: &Connection) -> Result<Connection> {
+    let mut connection = Connection::open_in_memory()?;
+    Backup::new(source, &mut connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
+    Ok(connection)
 }
 
 /// Writes the rows of the database into the empty file `path`, and none of its free space. The copy has the same key.

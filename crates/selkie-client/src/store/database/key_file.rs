@@ -2,6 +2,9 @@
 //!
 //! It is a database with the same schema and only those rows, so the same migrations apply to it. In an encrypted home it is
 //! sealed, and so tells a wrong key from a damaged working database.
+//!
+//! Both have a digest of those rows in `device.key_digest`, so that damage to one is not copied to the other. It is NULL until
+//! the first opening after a migration or a replacement.
 
 use std::fs;
 
@@ -10,65 +13,124 @@ use rusqlite::{Connection, MAIN_DB, params_from_iter};
 use zeroize::Zeroizing;
 
 use super::connection::{check_authentication, create_corruption_error, open_file, open_in_memory};
+use super::digest::{Digest, hash_rows};
 use super::schema::SCHEMA_VERSION;
 use crate::home::{Home, KEY_FILE, is_sealed};
 use crate::{Error, Result};
 
 /// Each table of which the file has every row, and the columns of those rows. The others get their defaults.
-const KEY_TABLES: [(&str, &str); 8] = [
+pub const KEY_TABLES: [(&str, &str); 9] = [
     ("device", "network_id, has_other_devices, history_retention_ms, proxy_url"),
     ("member", "*"),
     ("credentials", "*"),
     (
         "channels",
-        "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind, is_muted, rotations, archive_count",
+        "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind, is_muted, rotations, losing_secrets, archive_count",
     ),
+    ("left_channels", "*"),
     ("contacts", "id, channel_id, hint_key, code_hint_key, known_location, has_acknowledged, record"),
     ("inboxes", "channel_id, location, is_published, end_epoch, record"),
     ("push_device", "id, record_seed, gateway_id, secret, state, endpoint"),
     ("push_handles", "slot, generation, shared_seed, handle, min_interval_s, creation_time_ms, retirement_time_ms"),
 ];
 
-/// Makes `connection` note its changes of the [`KEY_TABLES`] for [`save_changed_keys`]. After a failure it can be called again.
+pub fn is_key_table(table: &str) -> bool {
+    KEY_TABLES.iter().any(|&(name, _)| name == table)
+}
+
+/// Returns a query with one text for each row of the [`KEY_TABLES`].
+fn build_key_query(connection: &Connection) -> rusqlite::Result<String> {
+    let build_select = |&(table, columns): &(&str, &str)| {
+        let statement = connection.prepare(&format!("SELECT {columns} FROM main.{table}"))?;
+        let values = Vec::from_iter(statement.column_names().map(|name| format!("quote({name})")));
+        Ok(format!("SELECT concat_ws(',', '{table}', {}) FROM main.{table}", values.join(",")))
+    };
+    Ok(KEY_TABLES.iter().map(build_select).collect::<rusqlite::Result<Vec<_>>>()?.join(" UNION ALL "))
+}
+
+pub fn read_key_digest(connection: &Connection) -> rusqlite::Result<Option<Digest>> {
+    connection.query_row("SELECT key_digest FROM main.device", [], |row| row.get(0))
+}
+
+/// Returns the digest of the rows of `sql`, and fails if another is stored.
+fn verify_rows(connection: &Connection, sql: &str) -> rusqlite::Result<Digest> {
+    let digest = hash_rows(connection, &[sql])?;
+    match read_key_digest(connection)? {
+        Some(stored) if stored != digest => Err(create_corruption_error("its keys do not match their digest")),
+        _ => Ok(digest),
+    }
+}
+
+/// Fails if a key of a database of the current version has changed without [`save_changed_keys`]. Call it in a transaction,
+/// unless no other process can write.
+pub fn verify_keys(connection: &Connection) -> rusqlite::Result<Digest> {
+    verify_rows(connection, &build_key_query(connection)?)
+}
+
+/// Makes `connection` keep the keys from before a transaction's first change of one, for [`save_changed_keys`]. After a failure
+/// it can be called again.
 pub fn watch_keys(connection: &Connection) -> Result<()> {
-    connection.execute_batch("CREATE TEMP TABLE IF NOT EXISTS key_changes (id INTEGER PRIMARY KEY)")?;
+    connection.execute_batch(&format!(
+        "CREATE TEMP TABLE IF NOT EXISTS former_keys (content TEXT); CREATE TEMP VIEW IF NOT EXISTS current_keys AS {}",
+        build_key_query(connection)?
+    ))?;
     for (table, columns) in KEY_TABLES {
         let update = if columns == "*" { "UPDATE".into() } else { format!("UPDATE OF {columns}") };
         for event in ["INSERT", "DELETE", &update] {
             connection.execute_batch(&format!(
-                "CREATE TEMP TRIGGER IF NOT EXISTS [{event} ON {table}] AFTER {event} ON main.{table}
-                 BEGIN INSERT INTO key_changes SELECT 0 WHERE NOT EXISTS (SELECT 1 FROM key_changes); END"
+                "CREATE TEMP TRIGGER IF NOT EXISTS [{event} ON {table}] BEFORE {event} ON main.{table}
+                 WHEN NOT EXISTS (SELECT 1 FROM former_keys) BEGIN INSERT INTO former_keys SELECT * FROM current_keys; END"
             ))?;
         }
     }
     Ok(())
 }
 
-/// Calls [`save_keys`] if the open transaction has changed a key. Call it last before the commit.
+/// Updates the digest and the key file if the open transaction has changed a key, and fails if the keys were damaged before.
+/// Call it last before the commit.
 pub fn save_changed_keys(connection: &Connection, home: &Home) -> Result<()> {
-    let has_changed = connection.prepare_cached("DELETE FROM key_changes WHERE id = 0")?.execute([])? > 0;
-    if has_changed { save_keys(connection, home) } else { Ok(()) }
+    if !connection.prepare_cached("SELECT 1 FROM former_keys")?.exists([])? {
+        return Ok(());
+    }
+    let former_digest = verify_rows(connection, "SELECT * FROM former_keys")?;
+    let digest = hash_rows(connection, &["SELECT * FROM current_keys"])?;
+    connection.execute("DELETE FROM former_keys", [])?;
+    if digest == former_digest { Ok(()) } else { write_keys(connection, home, digest) }
 }
 
-/// Brings the key file up to date. Call it under the write lock of `connection`.
+/// Verifies the keys, and brings the key file up to date. Call it under the write lock of `connection`.
 pub fn save_keys(connection: &Connection, home: &Home) -> Result<()> {
-    let mut keys = open_in_memory()?;
+    write_keys(connection, home, verify_keys(connection)?)
+}
+
+fn write_keys(connection: &Connection, home: &Home, digest: Digest) -> Result<()> {
+    connection.execute("UPDATE main.device SET key_digest = ?1 WHERE key_digest IS NOT ?1", [digest])?;
+    write_key_file(home, &extract_keys(connection)?.serialize(MAIN_DB)?)
+}
+
+/// Returns a database in memory with the content of the key file for `connection`, which must have the current version.
+pub fn extract_keys(connection: &Connection) -> Result<Connection> {
+    let keys = open_in_memory()?;
     let sql = "SELECT group_concat(sql, ';' ORDER BY rowid) FROM main.sqlite_schema WHERE name NOT GLOB 'sqlite_*'";
     keys.execute_batch(&connection.query_row(sql, [], |row| row.get::<_, String>(0))?)?;
     keys.pragma_update(None, "user_version", SCHEMA_VERSION)?;
     let transaction = keys.unchecked_transaction()?;
-    for (table, columns) in KEY_TABLES {
-        let mut select = connection.prepare(&format!("SELECT {columns} FROM main.{table}"))?;
-        let (names, column_count) = (Vec::from_iter(select.column_names()).join(","), select.column_count());
-        let parameters = vec!["?"; column_count].join(",");
-        let mut insert = keys.prepare(&format!("INSERT INTO {table} ({names}) VALUES ({parameters})"))?;
-        for values in select.query_map([], |row| (0..column_count).map(|index| row.get::<_, Value>(index)).collect())? {
-            insert.execute(params_from_iter::<Vec<_>>(values?))?;
-        }
-    }
+    KEY_TABLES.iter().try_for_each(|(table, columns)| copy_table(connection, &keys, table, columns))?;
+    keys.execute("UPDATE device SET key_digest = ?", [read_key_digest(connection)?])?;
     transaction.commit()?;
     check_authentication(connection)?;
-    write_key_file(home, &keys.serialize(MAIN_DB)?)
+    Ok(keys)
+}
+
+pub fn copy_table(source: &Connection, target: &Connection, table: &str, columns: &str) -> Result<()> {
+    let mut select = source.prepare(&format!("SELECT {columns} FROM main.{table}"))?;
+    let (names, column_count) = (Vec::from_iter(select.column_names()).join(","), select.column_count());
+    let parameters = vec!["?"; column_count].join(",");
+    let mut insert = target.prepare(&format!("INSERT INTO {table} ({names}) VALUES ({parameters})"))?;
+    for values in select.query_map([], |row| (0..column_count).map(|index| row.get::<_, Value>(index)).collect())? {
+        insert.execute(params_from_iter::<Vec<_>>(values?))?;
+    }
+    Ok(())
 }
 
 fn write_key_file(home: &Home, content: &[u8]) -> Result<()> {

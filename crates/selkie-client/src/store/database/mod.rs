@@ -1,8 +1,12 @@
 //! The connection to the working database, which can be closed between calls.
 
+mod commit;
 pub mod connection;
+pub mod digest;
 pub mod key_file;
+mod merge;
 pub mod restore;
+mod salvage;
 pub mod schema;
 
 use std::cell::{Cell, OnceCell};
@@ -10,11 +14,14 @@ use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use rusqlite::Connection;
+use rusqlite::{Connection, ErrorCode};
 use selkie_protocol::NetworkId;
 
-use self::connection::{check_authentication, is_corruption, run_transaction};
-use self::key_file::{save_changed_keys, save_keys, watch_keys};
+use self::commit::run_numbered_transaction;
+use self::connection::{
+    check_authentication, check_integrity, is_content_error, is_corruption, is_invalid_value, run_transaction,
+};
+use self::key_file::{read_key_digest, save_changed_keys, save_keys, watch_keys};
 use self::restore::open_database;
 use self::schema::{migrate_schema, read_network_id};
 use crate::home::Home;
@@ -90,7 +97,7 @@ impl Database {
         let result = body(connection);
         let authentication = self.home().and_then(Home::key).map_or(Ok(()), |_| check_authentication(connection));
         authentication.map_err(Error::from).and(result).map_err(|error| match (error, &self.home) {
-            (Error::Database(cause), Some(home)) if is_corruption(&cause) => {
+            (Error::Database(cause), Some(home)) if is_corruption(&cause) || is_invalid_value(&cause) => {
                 home.request_verification();
                 Error::HomeDamaged(cause)
             }
@@ -108,7 +115,7 @@ impl Database {
                 watch_keys(connection)?;
                 self.is_watching_keys.set(true);
             }
-            run_transaction(connection, || {
+            let run_body = || {
                 // The wait for the lock can have outlasted the file.
                 self.check_path()?;
                 if read_network_id(connection)? != self.network_id {
@@ -117,7 +124,11 @@ impl Database {
                 let value = body()?;
                 self.home().map(|home| save_changed_keys(connection, home)).transpose()?;
                 Ok(value)
-            })
+            };
+            match self.open_file.get().and_then(|file| file.location.as_ref()) {
+                Some((path, _)) => run_numbered_transaction(connection, path, run_body),
+                None => run_transaction(connection, run_body),
+            }
         })
     }
 
@@ -162,17 +173,24 @@ fn open_file(home: &Home, network_id: &NetworkId, is_first_opening: bool) -> Res
         if stored_id != *network_id {
             return Err(Error::WrongNetwork);
         }
-        if is_first_opening {
+        if is_first_opening || read_key_digest(&connection)?.is_none() {
+            let check_and_save_keys = || {
+                ["channels", "contacts"].into_iter().try_for_each(|table| check_integrity(&connection, Some(table)))?;
+                save_keys(&connection, home)
+            };
             // A kill can leave the key file ahead of the database. A full disk must not keep the home from opening.
-            match run_transaction(&connection, || if path.exists() { save_keys(&connection, home) } else { Ok(()) }) {
+            match run_transaction(&connection, || if path.exists() { check_and_save_keys() } else { Ok(()) }) {
                 Err(error @ Error::File { .. }) => tracing::warn!(%error, "cannot update the key file"),
+                Err(Error::Database(error)) if error.sqlite_error_code() == Some(ErrorCode::DiskFull) => {
+                    tracing::warn!(%error, "cannot store the digest of the keys")
+                }
                 result => result?,
             }
         }
         Ok(OpenFile { connection, location: Some((path, inode)) })
     };
     match open_once() {
-        Err(Error::Database(cause)) if is_corruption(&cause) => {
+        Err(Error::Database(cause)) if is_content_error(&cause) => {
             home.request_verification();
             open_once()
         }

@@ -8,27 +8,37 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use rusqlite::{Connection, ErrorCode};
 use selkie_protocol::NetworkId;
-use zeroize::Zeroizing;
 
+use super::commit::{check_commit_numbers, reset_commit_numbers};
 use super::connection::{
-    check_authentication, copy_database, export_database, is_corruption, open_file, open_working_file,
+    check_integrity, copy_database, copy_into_memory, create_corruption_error, export_database, is_content_error,
+    is_corruption, open_file, open_working_file,
 };
-use super::key_file::{open_key_file, seal_key_file};
-use super::schema::{create_schema, migrate_schema, read_version};
+use super::digest::{check_backup_digest, remove_backup_digest};
+use super::key_file::{extract_keys, open_key_file, read_key_digest, seal_key_file, verify_keys};
+use super::merge::remove_orphaned_downloads;
+use super::salvage::salvage_rows;
+use super::schema::{SCHEMA_VERSION, create_schema, migrate_schema, read_network_id, read_version};
 use crate::home::{Home, HomeKey, KEY_FILE, restrict_permissions};
-use crate::{Error, Result};
+use crate::{Error, Result, Store};
 
 const STAGING_NAME: &str = "database";
 /// Earlier versions exist only as backups, which an import migrates.
 const FIRST_WORKING_VERSION: u32 = 7;
-/// The original of a backup or of a copied database can still be in use, as another device, and can have sent what is pending.
+/// The original of a backup or of a copied database can still be in use, as another device, and can have sent what is pending
+/// and used any root.
 /// A home without contacts or other devices spends no id on linking until it reads an update of another device.
 const RECORD_COPY: &str = "UPDATE outbox SET has_left = TRUE WHERE is_pending;
                            UPDATE uploads SET has_left = TRUE WHERE is_pending;
                            UPDATE outbox_items SET has_left = TRUE WHERE message_sequence IS NULL;
-                           UPDATE device SET needs_linking = TRUE WHERE has_other_devices OR EXISTS (SELECT 1 FROM inboxes)";
+                           UPDATE device SET needs_linking = TRUE WHERE has_other_devices OR EXISTS (SELECT 1 FROM inboxes);
+                           UPDATE device SET late_root_time_ms = 0x7fffffffffffffff;
+                           DELETE FROM known_ids";
+/// The gateway and the chats can have later handles than a backup or a damaged database, so both are told these again.
+const OUTDATE_PUSH_STATE: &str =
+    "UPDATE push_device SET has_unsent_handles = TRUE; DELETE FROM push_records WHERE origin = 'device'";
 
 /// Returns the path of the working database of `home` and a connection to it. A home without any content gets an empty
 /// database for `network_id`, and otherwise fails with [`Error::HomeReplaced`].
@@ -40,7 +50,7 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
     {
         home.prepare_files(&path);
         match open_working_file(&path, home.key()).and_then(|connection| Ok((read_version(&connection)?, connection))) {
-            Ok((FIRST_WORKING_VERSION.., connection)) => return Ok((path, connection)),
+            Ok((SCHEMA_VERSION.., connection)) => return Ok((path, connection)),
             Err(error) if !is_corruption(&error) && path.exists() => return Err(error.into()),
             _ => {}
         }
@@ -57,7 +67,7 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
         rebuild_database(home, "the file was missing")?
     } else {
         let network_id = network_id.ok_or(Error::HomeReplaced)?;
-        replace_database(home, None, |connection| create_schema(connection, network_id))?
+        replace_database(home, None, |connection| create_schema(&connection, network_id))?
     };
     home.prepare_files(&path);
     home.mark_verified(&path);
@@ -68,7 +78,7 @@ pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(Pat
 fn check_database(home: &Home, path: PathBuf) -> Result<PathBuf> {
     home.prepare_files(&path);
     let key = select_key(home, &path)?;
-    if let Some(defect) = find_defect(&path, || Ok(open_working_file(&path, key)?))? {
+    if let Some(defect) = find_defect(&path, || Ok(open_working_file(&path, key)?), check_commit_numbers)? {
         return rebuild_database(home, &defect);
     }
     let connection = open_working_file(&path, key)?;
@@ -82,7 +92,18 @@ fn check_database(home: &Home, path: PathBuf) -> Result<PathBuf> {
     {
         tracing::warn!(%error, "cannot record that the home is a copy");
     }
-    if key.is_none() && home.key().is_some() { replace_database(home, Some(&connection), |_| Ok(())) } else { Ok(path) }
+    if key.is_none() && home.key().is_some() {
+        return replace_database(home, Some(&connection), |connection| migrate_staging_file(&connection));
+    }
+    if version >= SCHEMA_VERSION {
+        return Ok(path);
+    }
+    // A process of an earlier release would go on changing keys without their digest.
+    connection.execute_batch("BEGIN EXCLUSIVE")?;
+    let path = home.rename_database(&path)?;
+    drop(connection);
+    home.prepare_files(&path);
+    migrate_schema(&open_working_file(&path, key)?).map(|()| path)
 }
 
 /// Returns the home's key, unless the database at `path` is plain.
@@ -96,15 +117,14 @@ fn select_key<'a>(home: &'a Home, path: &Path) -> Result<Option<&'a HomeKey>> {
 }
 
 fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
-    let keys = home.join(KEY_FILE).exists().then(|| open_key_file(home)).transpose()?;
-    let advice = if keys.is_some() {
-        "remove the file to open the home without it"
+    let advice = if load_intact_keys(home)?.is_some() {
+        "move the file elsewhere to open the home without it"
     } else {
         "keep the file, because the home has no other copy of the keys"
     };
     let refuse = |cause: String| Error::BackupRefused { path: path.into(), detail: format!("{cause}; {advice}") };
     restrict_permissions(path);
-    let result = find_defect(path, || open_backup(home, path)).and_then(|defect| match defect {
+    let result = find_defect(path, || open_backup(home, path), check_backup_digest).and_then(|defect| match defect {
         Some(defect) => Err(refuse(format!("it is damaged or incomplete ({defect}), or it needs another key"))),
         None => open_backup(home, path),
     });
@@ -114,36 +134,30 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
         }
         error => error,
     })?;
-    // A release before 0.4.0 that runs on this home creates an empty database under the backup's name.
-    if let Some(secret) = keys.as_ref().map(read_secret).transpose()?.flatten()
-        && read_secret(&backup)? != Some(secret)
-    {
-        return Err(refuse("it lacks the identity that this home holds".into()));
-    }
     let new_path = replace_database(home, Some(&backup), |connection| {
-        migrate_schema(connection)?;
-        keys.map(|keys| copy_protections(&keys, connection)).transpose()?;
-        // The gateway and the chats can have later handles than the backup, so both are told these again.
-        let sql = "UPDATE push_device SET has_unsent_handles = TRUE; DELETE FROM push_records WHERE origin = 'device'";
-        connection.execute_batch(sql)?;
-        Ok(connection.execute_batch(RECORD_COPY)?)
+        migrate_staging_file(&connection)?;
+        connection.execute_batch("PRAGMA journal_mode = MEMORY")?;
+        let store = Store::from_connection(connection)?;
+        // Only now can no other process change them.
+        let keys =
+            load_intact_keys(home)?.map(|keys| migrate_schema(&keys).and_then(|()| Store::from_connection(keys)));
+        let (keys, former) = (keys.transpose()?, open_former_database(home)?);
+        store.run_transaction(|| {
+            if let Some(keys) = &keys {
+                // A release before 0.4.0 that runs on this home creates an empty database under the backup's name.
+                if !store.merge_identity(keys)? {
+                    return Err(refuse("it lacks the identity that this home holds".into()));
+                }
+                store.merge_keys(keys)?;
+            }
+            [OUTDATE_PUSH_STATE, RECORD_COPY].into_iter().try_for_each(|sql| store.execute_batch(sql))?;
+            let Some(former) = &former else { return Ok(()) };
+            store.merge_stops(former)?;
+            keys.as_ref().map(|keys| store.merge_deletions(former, keys)).transpose()?;
+            remove_orphaned_downloads(former, store.database.connect()?)
+        })
     })?;
     home.remove_backup().map(|()| new_path)
-}
-
-/// Keeps an older `backup` from making the home connect directly, lose its retention, or write to a channel's removed members.
-fn copy_protections(keys: &Connection, backup: &Connection) -> Result<()> {
-    let sql = "SELECT proxy_url, history_retention_ms FROM device";
-    let settings: (Option<String>, Option<i64>) = keys.query_row(sql, [], |row| row.try_into())?;
-    let sql =
-        "UPDATE device SET proxy_url = ifnull(?, proxy_url), history_retention_ms = ifnull(?, history_retention_ms)";
-    backup.execute(sql, settings)?;
-    let mut select = keys.prepare("SELECT secret, rotations FROM channels WHERE rotations != x''")?;
-    for row in select.query_map([], |row| <(Vec<u8>, Vec<u8>)>::try_from(row))? {
-        let (secret, rotations) = row.map(|(secret, rotations)| (Zeroizing::new(secret), Zeroizing::new(rotations)))?;
-        backup.execute("INSERT INTO replaced_rotations VALUES (?, ?)", (&*secret, &*rotations))?;
-    }
-    Ok(())
 }
 
 /// Opens a backup, excludes all other programs from it, and moves the write-ahead log of an earlier release into it.
@@ -154,35 +168,69 @@ fn open_backup(home: &Home, path: &Path) -> Result<Connection> {
     Ok(connection)
 }
 
-fn read_secret(connection: &Connection) -> Result<Option<Zeroizing<Vec<u8>>>> {
-    Ok(connection.query_row("SELECT secret FROM member", [], |row| row.get(0).map(Zeroizing::new)).optional()?)
+/// Opens the working database that is about to be replaced, if it has a readable schema.
+fn open_former_database(home: &Home) -> Result<Option<Connection>> {
+    let [path] = &home.list_databases()?[..] else { return Ok(None) };
+    match open_working_file(path, select_key(home, path)?)
+        .and_then(|connection| Ok((read_version(&connection)?, connection)))
+    {
+        Ok((version, connection)) => Ok((version >= FIRST_WORKING_VERSION).then_some(connection)),
+        Err(error) if is_content_error(&error) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
 }
 
-/// Replaces the working database, which has `defect`, with the content of the key file.
-fn rebuild_database(home: &Home, defect: &str) -> Result<PathBuf> {
+/// Returns an intact copy of the keys in memory: the key file, or else the rows of the database if they match their digest.
+fn load_intact_keys(home: &Home) -> Result<Option<Connection>> {
     let key_path = home.join(KEY_FILE);
-    if !key_path.exists() || find_defect(&key_path, || open_key_file(home))?.is_some() {
+    if key_path.exists() && find_defect(&key_path, || open_key_file(home), |_| Ok(()))?.is_none() {
+        return Ok(Some(copy_into_memory(&open_key_file(home)?)?));
+    }
+    let Some(former) = open_former_database(home)? else { return Ok(None) };
+    match extract_keys(&former)
+        .and_then(|keys| Ok((Some(verify_keys(&keys)?) == read_key_digest(&keys)?).then_some(keys)))
+    {
+        Err(Error::Database(cause)) if is_content_error(&cause) => Ok(None),
+        result => result,
+    }
+}
+
+/// Replaces the working database, which has `defect`, with the keys and its readable rows. All cursors start again.
+fn rebuild_database(home: &Home, defect: &str) -> Result<PathBuf> {
+    let Some(keys) = load_intact_keys(home)? else {
         let detail = format!(
             "it is missing or damaged, and so is the database ({defect}); restore a backup, unless it needs another key"
         );
-        return Err(Error::from_io(&key_path, io::Error::other(detail)));
-    }
+        return Err(Error::from_io(&home.join(KEY_FILE), io::Error::other(detail)));
+    };
     tracing::warn!(defect, "rebuilding the home's database from its key file");
-    replace_database(home, Some(&open_key_file(home)?), |connection| {
-        migrate_schema(connection)?;
-        // The lost database can have used any root so far, also if this clock is a minute slow.
-        let sql = "UPDATE device SET rebuild_time_ms = unixepoch() * 1000, rebuild_cause = ?,
-                   needs_linking = has_other_devices OR EXISTS (SELECT 1 FROM inboxes),
-                   late_root_time_ms = (unixepoch() + 60) * 1000";
-        Ok(connection.execute(sql, [defect]).map(drop)?)
+    replace_database(home, Some(&keys), |connection| {
+        // The migration then covers the salvaged rows too.
+        let former = open_former_database(home)?;
+        if former.as_ref().map(read_version).transpose()? >= Some(SCHEMA_VERSION) {
+            migrate_schema(&connection)?;
+        }
+        salvage_rows(&|| open_former_database(home), &connection)?;
+        migrate_staging_file(&connection)?;
+        [OUTDATE_PUSH_STATE, RECORD_COPY].into_iter().try_for_each(|sql| connection.execute_batch(sql))?;
+        connection.execute("UPDATE device SET rebuild_time_ms = unixepoch() * 1000, rebuild_cause = ?", [defect])?;
+        former.map_or(Ok(()), |former| remove_orphaned_downloads(&former, &connection))
     })
+}
+
+/// Takes a successor to the current version, and deletes what described the file that it was copied from.
+fn migrate_staging_file(connection: &Connection) -> Result<()> {
+    migrate_schema(connection)?;
+    remove_backup_digest(connection)?;
+    reset_commit_numbers(connection)?;
+    Ok(connection.execute_batch("UPDATE device SET key_digest = NULL")?)
 }
 
 /// Builds a database from the rows of `source`, lets `finish` complete it, and makes it the working one.
 fn replace_database(
     home: &Home,
     source: Option<&Connection>,
-    finish: impl FnOnce(&Connection) -> Result<()>,
+    finish: impl FnOnce(Connection) -> Result<()>,
 ) -> Result<PathBuf> {
     // With `auto_vacuum`, each commit returns the pages that it has freed to the file system.
     const FILE_FORMAT: &str = "PRAGMA page_size = 4096; PRAGMA auto_vacuum = FULL";
@@ -199,8 +247,7 @@ fn replace_database(
     }
     let connection = open_file(staging_file.path(), "", home.key())?;
     connection.execute_batch(&format!("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; {FILE_FORMAT}"))?;
-    finish(&connection)?;
-    drop(connection);
+    finish(connection)?;
     // Beside a plain key file, a wrong key would make the encrypted database look damaged, and have it rebuilt.
     seal_key_file(home)?;
     home.install_database(staging_file.path())
@@ -215,21 +262,35 @@ fn lock_for_writing(home: &Home, path: &Path) -> Result<Option<Connection>> {
     }
 }
 
-/// Describes what is wrong with the content of the database at `path`. It fails if the file cannot be read.
-fn find_defect(path: &Path, open: impl Fn() -> Result<Connection>) -> Result<Option<String>> {
-    let run_check = || {
-        let result = open().and_then(|connection| match read_version(&connection)? {
-            0 => Ok("it has no tables".into()),
-            _ => {
-                let report = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0));
-                Ok(check_authentication(&connection).and(report)?)
-            }
-        });
-        match result {
-            Ok(report) => Ok(report.lines().last().filter(|&line| line != "ok").map(String::from)),
-            Err(Error::Database(cause)) if is_corruption(&cause) => Ok(Some(cause.to_string())),
-            Err(error) => Err(error),
+/// Describes what is wrong with the content of the database at `path`. It fails if the file cannot be read. `check_current`
+/// applies to the current version.
+fn find_defect(
+    path: &Path,
+    open: impl Fn() -> Result<Connection>,
+    check_current: fn(&Connection) -> rusqlite::Result<()>,
+) -> Result<Option<String>> {
+    let check_content = || {
+        let connection = open()?;
+        // Another process can be changing a key.
+        connection.execute_batch("BEGIN")?;
+        let version = read_version(&connection)?;
+        if version == 0 {
+            return Err(create_corruption_error("it has no tables").into());
         }
+        check_integrity(&connection, None)?;
+        if version == SCHEMA_VERSION {
+            verify_keys(&connection)?;
+            check_current(&connection)?;
+        }
+        if (FIRST_WORKING_VERSION..=SCHEMA_VERSION).contains(&version) {
+            read_network_id(&connection).map(drop)
+        } else {
+            Ok(())
+        }
+    };
+    let run_check = || match check_content() {
+        Err(Error::Database(cause)) if is_content_error(&cause) => Ok(Some(cause.to_string())),
+        result => result.map(|()| None),
     };
     let Some(defect) = run_check()? else { return Ok(None) };
     // SQLite reports a read error as a defect. Only one that recurs in a readable file justifies the loss of the content.

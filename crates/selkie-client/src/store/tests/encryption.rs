@@ -37,11 +37,9 @@ fn create_home(key_byte: Option<u8>) -> TempDir {
 /// Returns whether `store` has all texts. It fails rather than return a wrong one.
 fn has_all_texts(store: &Store) -> Result<bool> {
     let entries = store.list_history("#private name", None, usize::MAX)?;
-    assert!(
-        entries.is_empty()
-            || entries.iter().map(|entry| &entry.payload[..]).eq((0..TEXT_COUNT).map(format_text).map(Vec::from))
-    );
-    Ok(!entries.is_empty())
+    let mut texts = (0..TEXT_COUNT).map(format_text);
+    assert!(entries.iter().all(|entry| texts.any(|text| text.as_bytes() == entry.payload)));
+    Ok(entries.len() == TEXT_COUNT)
 }
 
 fn has_plaintext(directory: &Path) -> bool {
@@ -184,13 +182,15 @@ fn damage_in_any_page_is_reported_and_keeps_the_channels() {
         let mut damaged = fs::read(&path).unwrap();
         damaged[offset] ^= 1;
         fs::write(path, damaged).unwrap();
-        match has_all_texts(&open_store(copy.path(), Some(1)).unwrap()) {
-            Ok(true) => continue,
-            Ok(false) | Err(Error::HomeDamaged(_)) => damaged_count += 1,
+        let store = open_store(copy.path(), Some(1)).unwrap();
+        match has_all_texts(&store) {
+            Ok(true) if store.load_rebuild_report().unwrap().is_none() => continue,
+            Ok(_) | Err(Error::HomeDamaged(_)) => damaged_count += 1,
             Err(error) => panic!("offset {offset}: {error:?}"),
         }
         let store = open_store(copy.path(), Some(1)).unwrap();
-        assert!(store.load_rebuild_report().unwrap().is_some() && !has_all_texts(&store).unwrap(), "offset {offset}");
+        assert!(store.load_rebuild_report().unwrap().is_some(), "offset {offset}");
+        has_all_texts(&store).unwrap();
         assert!(!has_plaintext(copy.path()));
     }
     assert!(damaged_count > 10, "only {damaged_count} pages were in use");

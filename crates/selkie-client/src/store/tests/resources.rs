@@ -1,4 +1,4 @@
-//! Tests of read errors, and of the resources that a large home needs.
+//! Tests of I/O errors, and of the resources that a large home needs.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -12,6 +12,8 @@ use super::*;
 thread_local! {
     /// How many of this thread's reads succeed, and how many then fail.
     static READ_FAULT: Cell<(u32, u32)> = const { Cell::new((0, 0)) };
+    /// Whether this thread's next truncation fails, and if so, whether it takes effect.
+    static TRUNCATION_FAULT: Cell<Option<bool>> = const { Cell::new(None) };
 }
 
 /// Makes `failure_count` of SQLite's reads in this thread fail with `EIO`, after `success_count` others.
@@ -39,6 +41,31 @@ fn inject_read_errors(success_count: u32, failure_count: u32) {
         for name in [c"pread", c"pread64"] {
             (*vfs).xSetSystemCall.unwrap()(vfs, name.as_ptr(), Some(function));
         }
+    }
+}
+
+/// Makes the next truncation of a journal in this thread report `EIO`. With `takes_effect` it is like a failure of the
+/// `fsync` after it, which SQLite calls directly.
+#[expect(unsafe_code, reason = "rusqlite has no wrapper for xSetSystemCall")]
+fn inject_truncation_error(takes_effect: bool) {
+    unsafe extern "C" fn truncate_file(descriptor: c_int, length: libc::off_t) -> c_int {
+        let fault = if length == 0 { TRUNCATION_FAULT.take() } else { None };
+        // SAFETY: SQLite passes valid arguments for `ftruncate`, and the pointer is to this thread's `errno`.
+        unsafe {
+            let result = if fault == Some(false) { -1 } else { libc::ftruncate(descriptor, length) };
+            if fault.is_none() {
+                return result;
+            }
+            *libc::__errno_location() = libc::EIO;
+        }
+        -1
+    }
+    TRUNCATION_FAULT.set(Some(takes_effect));
+    // SAFETY: The default VFS is static, and SQLite casts the pointer back to the type of `ftruncate`.
+    unsafe {
+        let vfs = ffi::sqlite3_vfs_find(std::ptr::null());
+        let function = std::mem::transmute::<*const (), unsafe extern "C" fn()>(truncate_file as *const ());
+        (*vfs).xSetSystemCall.unwrap()(vfs, c"ftruncate".as_ptr(), Some(function));
     }
 }
 
@@ -74,6 +101,33 @@ fn read_errors_discard_no_database() {
         assert_eq!(store.load_rebuild_report().unwrap(), None, "{failure_count} errors after {success_count} reads");
     }
     assert!(error_count > 0);
+}
+
+#[test]
+fn commit_fails_only_if_it_has_not_taken_effect() {
+    for takes_effect in [false, true] {
+        let (_home, store) = create_home(1);
+        let (channel, message) = (store.find_channel("room").unwrap(), store.peek_unread(None).unwrap().unwrap());
+        let uid = MessageUid([99; 16]);
+        inject_truncation_error(takes_effect);
+        let is_queued = store.enqueue_message(uid, &channel.invite, b"text", TIME).is_ok();
+        assert_eq!([is_queued, store.get_send_state(uid).is_ok()], [takes_effect; 2]);
+        inject_truncation_error(takes_effect);
+        let is_read = store.mark_read(&message, true).is_ok();
+        assert_eq!([is_read, !store.is_unread(&message).unwrap()], [takes_effect; 2]);
+    }
+}
+
+#[test]
+fn transaction_without_a_change_writes_nothing() {
+    let (_home, store) = create_home(1);
+    // The first update writes the columns that a migration has added.
+    let [first_bytes, second_bytes] = [(); 2].map(|()| {
+        store.execute("UPDATE device SET clock_offset_ms = clock_offset_ms", []).unwrap();
+        store.execute("UPDATE member SET leaf_index = leaf_index", []).unwrap();
+        read_statistic("/proc/thread-self/io", "wchar:")
+    });
+    assert_eq!(first_bytes, second_bytes);
 }
 
 #[test]

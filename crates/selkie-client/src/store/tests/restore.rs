@@ -1,5 +1,9 @@
 //! Tests of copies, restores, damaged databases, and the homes of earlier releases.
 
+mod backup_paths;
+mod damage;
+mod merge;
+
 use std::fs;
 use std::path::PathBuf;
 
@@ -86,7 +90,11 @@ fn copy_that_overlaps_a_write_holds_the_stake_and_reports_a_rebuild() {
         check_keys(&restored, &store);
         let row_count: u64 = restored.query_value("SELECT count(*) FROM outbox NOT INDEXED", []).unwrap();
         let is_rebuilt = restored.load_rebuild_report().unwrap().is_some();
-        assert_eq!((restored.count_pending().unwrap(), is_rebuilt), (row_count, row_count == 0), "{split_bytes}");
+        assert_eq!(restored.count_pending().unwrap(), row_count, "{split_bytes}");
+        assert!(row_count > 0 || is_rebuilt, "{split_bytes}");
+        let texts =
+            restored.list_history("friends", None, 9).unwrap().into_iter().map(|entry| (entry.id, entry.payload));
+        assert!(texts.into_iter().all(|(id, payload)| payload == [id.0[0]; 3000]), "{split_bytes}");
         rebuild_count += u32::from(is_rebuilt);
     }
     assert!(rebuild_count > 0);
@@ -347,7 +355,7 @@ fn refusal_advises_a_removal_only_if_the_home_has_another_copy_of_the_keys() {
     let advises_removal = |home: &TempDir, network_id| {
         let error = Store::open(home.path(), network_id).err().unwrap();
         assert!(matches!(error, Error::BackupRefused { .. }), "{error}");
-        error.to_string().contains("remove the file")
+        error.to_string().contains("move the file")
     };
     let (released_home, network_id) = copy_released_home();
     let other_process = Connection::open(released_home.path().join(BACKUP_FILE)).unwrap();

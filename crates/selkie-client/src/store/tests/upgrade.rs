@@ -113,7 +113,9 @@ fn cached_state_moves_into_the_device_and_its_channels() {
         }
     });
     for (name, number, value) in numbers {
-        assert_eq!(store.load_number::<u64>(number).unwrap(), value, "{name}");
+        // An import counts every late root as used.
+        let expected = if name == "late_root_time" { i64::MAX as u64 } else { value };
+        assert_eq!(store.load_number::<u64>(number).unwrap(), expected, "{name}");
     }
     assert!(store.find_channel("a").unwrap().reopened_epochs.into_iter().eq(std::iter::once(5..9)));
     assert!(store.load_rollback_counts().unwrap().list_ranges().eq([range]));
