@@ -44,11 +44,14 @@ struct TokenQueue {
     /// By store, with the time of arrival.
     tokens: Mutex<FairQueue<RelayId, (Instant, Token)>>,
     arrival: Notify,
+    /// The batches that were sent. The link's task holds the lock, and a moved gateway's new task takes it over.
+    unacknowledged: tokio::sync::Mutex<VecDeque<wire::TokenBatch>>,
 }
 
 impl TokenQueue {
     fn new() -> Self {
-        Self { tokens: Mutex::new(FairQueue::new(MAX_QUEUED_TOKENS)), arrival: Notify::new() }
+        let tokens = Mutex::new(FairQueue::new(MAX_QUEUED_TOKENS));
+        Self { tokens, arrival: Notify::new(), unacknowledged: Default::default() }
     }
 
     /// Returns the number of tokens that were dropped.
@@ -165,7 +168,7 @@ async fn forward_tokens<F: Future<Output = Result<BoxedStream, TransportError>>>
     dial: impl Fn() -> F,
     report: impl Fn(Progress),
 ) -> Infallible {
-    let (mut unacknowledged, mut failure_count) = (VecDeque::new(), 0);
+    let (mut unacknowledged, mut failure_count) = (queue.unacknowledged.lock().await, 0);
     loop {
         let Err(error) = async {
             let stream = timeout(GATEWAY_TIMEOUT, dial()).await.map_err(std::io::Error::from)??;
@@ -217,20 +220,24 @@ async fn serve_link(
 mod tests {
     use tokio::io::{DuplexStream, duplex};
     use tokio::sync::mpsc;
+    use tokio::task::AbortHandle;
 
     use super::*;
 
     /// Returns the queue, and the gateway's end of each link that the forwarder opens.
     fn start_forwarder() -> (Arc<TokenQueue>, mpsc::UnboundedReceiver<Connection<DuplexStream>>) {
-        let (queue, (sender, links)) = (Arc::new(TokenQueue::new()), mpsc::unbounded_channel());
+        let queue = Arc::new(TokenQueue::new());
+        (queue.clone(), start_link_task(queue).1)
+    }
+
+    fn start_link_task(queue: Arc<TokenQueue>) -> (AbortHandle, mpsc::UnboundedReceiver<Connection<DuplexStream>>) {
+        let (sender, links) = mpsc::unbounded_channel();
         let dial = move || {
             let (near, far) = duplex(4096);
             let result = sender.send(Connection::new(far, FrameLimits::PEER)).map_err(|_| TransportError::Closed);
             std::future::ready(result.map(|()| Box::new(near) as BoxedStream))
         };
-        let task_queue = queue.clone();
-        tokio::spawn(async move { forward_tokens(&task_queue, dial, drop).await });
-        (queue, links)
+        (tokio::spawn(async move { forward_tokens(&queue, dial, drop).await }).abort_handle(), links)
     }
 
     async fn receive_tokens(link: &mut Connection<DuplexStream>) -> Vec<u8> {
@@ -255,6 +262,17 @@ mod tests {
         drop(link);
         queue.push_tokens(RelayId(1), &[[4; _]]);
         assert_eq!(receive_tokens(&mut links.recv().await.unwrap()).await, [4]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unacknowledged_batch_follows_a_gateway_to_its_new_address() {
+        let queue = Arc::new(TokenQueue::new());
+        queue.push_tokens(RelayId(1), &[[1; _]]);
+        for _ in 0..2 {
+            let (task, mut links) = start_link_task(queue.clone());
+            assert_eq!(receive_tokens(&mut links.recv().await.unwrap()).await, [1]);
+            task.abort();
+        }
     }
 
     #[tokio::test(start_paused = true)]
