@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
@@ -32,6 +33,9 @@ pub struct Config {
     pub requests_per_second: NonZeroU32,
     /// Threads that open tokens, and as many for the sockets. Unset: the available cores.
     pub threads: Option<NonZeroUsize>,
+    /// A shorter time without relays loses no token, because stores repeat those of a failed forwarder. Not in the file.
+    #[serde(skip)]
+    pub min_outage_duration: Duration,
     /// Without it, the gateway refuses APNs endpoints.
     pub apns: Option<ApnsConfig>,
     /// Without it, the gateway refuses FCM endpoints.
@@ -78,6 +82,7 @@ impl Default for Config {
             handle_burst: NonZeroU32::new(20).unwrap(),
             requests_per_second: NonZeroU32::new(20).unwrap(),
             threads: None,
+            min_outage_duration: Duration::from_secs(5),
             apns: None,
             fcm: None,
         }

@@ -6,17 +6,23 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use prost::Message;
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
 use selkie_protocol::push::{DeviceId, DeviceSecret, Handle, MAX_HANDLE_INTERVAL, MAX_HANDLES, PushKey};
-use selkie_protocol::{Rejection, RelayKeys, Timestamp, hash_parts, take_prefix, wire};
+use selkie_protocol::{REGISTRATION_LIMIT, Rejection, RelayKeys, Timestamp, hash_parts, take_prefix, wire};
 
 use crate::database::{lock_directory, open_database};
+use crate::restore::{complete_restore, save_generation};
 
 /// A device whose endpoint is gone keeps its handles for this long, so that a new endpoint needs no new handles.
 const GONE_DEVICE_RETENTION: Duration = Duration::from_secs(90 * 86_400);
 
-/// The most devices that one token wakes, through a shared handle.
-const MAX_HANDLE_DEVICES: usize = 8;
+/// The most devices that one token wakes, through a shared handle: all of one member, with or without an endpoint.
+const MAX_HANDLE_DEVICES: usize = REGISTRATION_LIMIT as usize;
+
+/// How long the writer waits for another connection's write.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a checkpoint waits for readers. A backup reads for longer, and must not hold up registrations.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(100);
 
 const SCHEMA: &str = "
     CREATE TABLE devices (
@@ -68,7 +74,8 @@ pub fn import_devices(
     devices: impl IntoIterator<Item = (DeviceSecret, wire::PushEndpoint)>,
 ) -> Result<()> {
     let _lock = lock_directory(data_directory)?;
-    let table = DeviceTable::open(data_directory)?;
+    complete_restore(data_directory)?;
+    let table = DeviceTable::open_writer(data_directory)?;
     table.0.pragma_update(None, "cache_size", -1_000_000)?;
     table.run_transaction(|table| {
         for (secret, endpoint) in devices {
@@ -109,6 +116,35 @@ pub(crate) struct DeviceTable(Connection);
 impl DeviceTable {
     pub fn open(data_directory: &Path) -> Result<Self> {
         open_database(&data_directory.join("devices.sqlite"), SCHEMA).map(Self)
+    }
+
+    /// Its transactions take the write lock first, because SQLite does not wait for it after a read.
+    pub fn open_writer(data_directory: &Path) -> Result<Self> {
+        let mut table = Self::open(data_directory)?;
+        table.0.set_transaction_behavior(TransactionBehavior::Immediate);
+        table.0.pragma_update(None, "secure_delete", true)?;
+        Ok(table)
+    }
+
+    /// Runs [`Self::start_generation`] if the write-ahead log is not empty.
+    pub fn truncate_log(&self, data_directory: &Path, now: Timestamp) -> Result<()> {
+        if !fs_err::metadata(data_directory.join("devices.sqlite-wal")).is_ok_and(|log| log.len() > 0) {
+            return Ok(());
+        }
+        self.start_generation(data_directory, now)
+    }
+
+    /// Moves the write-ahead log into the database and empties it, which erases deleted endpoints from both files. While a
+    /// reader needs the log, that is left to a later call. It must run outside a transaction.
+    pub fn start_generation(&self, data_directory: &Path, now: Timestamp) -> Result<()> {
+        // The time keeps generations rising across a restore.
+        let previous: i32 = self.0.pragma_query_value(None, "application_id", |row| row.get(0))?;
+        let generation = previous.cast_unsigned().saturating_add(1).max((now.0 / 1000) as u32);
+        self.0.pragma_update(None, "application_id", generation.cast_signed())?;
+        self.0.busy_timeout(CHECKPOINT_TIMEOUT)?;
+        let is_busy = self.0.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+        self.0.busy_timeout(BUSY_TIMEOUT)?;
+        if is_busy { Ok(()) } else { save_generation(data_directory, generation) }
     }
 
     pub fn run_transaction<T>(&self, body: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
@@ -180,25 +216,37 @@ impl DeviceTable {
         device_index: DeviceIndex,
         settings: &[wire::HandleSetting],
     ) -> Result<Vec<u8>> {
-        self.delete_handles(device_index)?;
-        let (mut handles, mut insert) =
-            (Vec::new(), self.0.prepare_cached("INSERT OR REPLACE INTO handles VALUES (?, ?, ?, ?)")?);
+        let sql = "SELECT 1 FROM handles WHERE handle = ? AND device_index = ? AND slot = ? AND min_interval_s = ?";
+        let (mut handles, mut has_all_rows) = (Vec::new(), true);
         for &wire::HandleSetting { slot, generation, min_interval_s, ref shared_seed } in settings {
             let Handle(handle) = match shared_seed.is_empty() {
                 true => derive_handle(keys, id, slot.try_into()?, generation),
                 false => Handle::from_shared_seed(shared_seed),
             };
-            insert.execute(params![handle, device_index, slot, min_interval_s])?;
+            has_all_rows &= self.0.prepare_cached(sql)?.exists(params![handle, device_index, slot, min_interval_s])?;
             handles.extend(handle);
+        }
+        // Each start of an app repeats its settings.
+        if has_all_rows && handles == self.read_handles(device_index)? {
+            return Ok(handles);
+        }
+        self.delete_handles(device_index)?;
+        let mut insert = self.0.prepare_cached("INSERT OR REPLACE INTO handles VALUES (?, ?, ?, ?)")?;
+        for (handle, setting) in handles.chunks(size_of::<Handle>()).zip(settings) {
+            insert.execute(params![handle, device_index, setting.slot, setting.min_interval_s])?;
         }
         let sql = "UPDATE devices SET handles = ? WHERE device_index = ?";
         self.0.prepare_cached(sql)?.execute(params![handles, device_index])?;
         Ok(handles)
     }
 
-    fn delete_handles(&self, device_index: DeviceIndex) -> Result<()> {
+    fn read_handles(&self, device_index: DeviceIndex) -> Result<Vec<u8>> {
         let mut query = self.0.prepare_cached("SELECT handles FROM devices WHERE device_index = ?")?;
-        let handles: Vec<u8> = query.query_row([device_index], |row| row.get(0))?;
+        Ok(query.query_row([device_index], |row| row.get(0))?)
+    }
+
+    fn delete_handles(&self, device_index: DeviceIndex) -> Result<()> {
+        let handles = self.read_handles(device_index)?;
         ensure!(handles.len().is_multiple_of(size_of::<Handle>()), "device {device_index} has a damaged row");
         let sql = "DELETE FROM handles WHERE handle = ? AND device_index = ?";
         for handle in handles.chunks(size_of::<Handle>()) {

@@ -1,6 +1,7 @@
 //! Starts and stops the gateway's threads and tasks.
 
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
@@ -19,6 +20,7 @@ use crate::intake::Intake;
 use crate::membership::MembershipVerifier;
 use crate::metrics::{Metrics, serve_metrics};
 use crate::registration::RegistrationLimits;
+use crate::restore::complete_restore;
 use crate::roster::Roster;
 use crate::services::Services;
 use crate::wakes::WakeQueue;
@@ -26,6 +28,8 @@ use crate::workers::Workers;
 use crate::{Config, delivery, listener};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// A deleted endpoint stays in the files for this long.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) fn read_clock() -> Timestamp {
     SystemTime::now().into()
@@ -114,8 +118,11 @@ async fn start_tasks(
     threads: &mut Threads,
 ) -> Result<()> {
     let (directory, metrics) = (&config.data_directory, Arc::new(Metrics::new()));
-    metrics.devices.set(DeviceTable::open(directory)?.count_devices()?);
-    let (wakes, deliveries) = WakeQueue::start(threads, config, metrics.clone())?;
+    let is_restored = complete_restore(directory)?;
+    let open_table = || DeviceTable::open(directory);
+    open_table()?.start_generation(directory, read_clock())?;
+    metrics.devices.set(open_table()?.count_devices()?);
+    let (wakes, deliveries) = WakeQueue::start(threads, config, is_restored, metrics.clone())?;
     let gateway = Arc::new(Gateway {
         endpoint: Endpoint::new(keys.expose_seed()),
         membership: MembershipVerifier::new(&network, keys.public_key().into()),
@@ -123,10 +130,10 @@ async fn start_tasks(
         intake: Intake::default(),
         limits: RegistrationLimits::new(config),
         services: Services::new(config, &keys)?,
-        openers: Workers::start(threads, "opener", thread_count, directory)?,
-        readers: Workers::start(threads, "reader", thread_count, directory)?,
-        verifiers: Workers::start(threads, "verifier", thread_count.div_ceil(2), directory)?,
-        writer: Workers::start(threads, "writer", 1, directory)?,
+        openers: Workers::start(threads, "opener", thread_count, open_table)?,
+        readers: Workers::start(threads, "reader", thread_count, open_table)?,
+        verifiers: Workers::start(threads, "verifier", thread_count.div_ceil(2), open_table)?,
+        writer: Workers::start(threads, "writer", 1, || DeviceTable::open_writer(directory))?,
         keys,
         metrics: metrics.clone(),
         wakes,
@@ -139,6 +146,7 @@ async fn start_tasks(
     tokio::spawn(listener::accept_connections(gateway.clone(), listener));
     tokio::spawn(delivery::deliver_pushes(gateway.clone(), deliveries));
     tokio::spawn(delete_gone_devices(gateway.clone()));
+    tokio::spawn(truncate_log_periodically(gateway.clone(), directory.clone()));
     tokio::spawn(async move { gateway.roster.follow_directory(&gateway.keys, &gateway.metrics).await });
     tokio::spawn(serve_metrics(metrics, metrics_listener));
     Ok(())
@@ -149,5 +157,13 @@ async fn delete_gone_devices(gateway: Arc<Gateway>) {
         let count = gateway.writer.run_job(|table| table.delete_gone_devices(read_clock())).await;
         gateway.metrics.devices.dec_by(count as u64);
         tokio::time::sleep(EXPIRY_INTERVAL).await;
+    }
+}
+
+async fn truncate_log_periodically(gateway: Arc<Gateway>, directory: PathBuf) {
+    loop {
+        tokio::time::sleep(CHECKPOINT_INTERVAL).await;
+        let directory = directory.clone();
+        gateway.writer.run_without_transaction(move |table| table.truncate_log(&directory, read_clock())).await;
     }
 }

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use parking_lot::Mutex;
@@ -70,11 +70,16 @@ impl Intake {
     }
 }
 
-/// Serves `stream` in place of the relay's previous link.
-pub(crate) fn start_link(gateway: &Arc<Gateway>, relay_id: RelayId, stream: ServerStream<TcpStream>) {
+/// Serves `stream` in place of the relay's previous link, while the directory lists `key`.
+pub(crate) fn start_link(gateway: &Arc<Gateway>, relay_id: RelayId, key: [u8; 32], stream: ServerStream<TcpStream>) {
     let (mut links, task_gateway) = (gateway.intake.links.lock(), gateway.clone());
+    gateway.wakes.report_link();
     let task = tokio::spawn(async move {
-        if let Err(error) = serve_link(&task_gateway, Connection::new(stream, FRAME_LIMITS)).await {
+        let result = tokio::select! {
+            result = serve_link(&task_gateway, Connection::new(stream, FRAME_LIMITS)) => result,
+            () = task_gateway.roster.wait_until_unlisted(&key) => Err(anyhow!("the directory no longer lists the key")),
+        };
+        if let Err(error) = result {
             tracing::debug!(relay = %relay_id, %error, "closing the link");
         }
         let mut links = task_gateway.intake.links.lock();

@@ -18,6 +18,8 @@ mod listener;
 mod membership;
 mod metrics;
 mod registration;
+mod reservations;
+mod restore;
 mod roster;
 mod services;
 mod source_limits;

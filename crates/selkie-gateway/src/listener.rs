@@ -52,7 +52,7 @@ async fn serve_connection(gateway: Arc<Gateway>, socket: TcpStream, source: Sour
         (stream, Remote::Phone) => registration::serve_phone(&gateway, stream, source).await?,
         (stream, Remote::Relay(key)) => {
             if let Some(relay_id) = gateway.roster.find_relay(&key) {
-                intake::start_link(&gateway, relay_id, stream);
+                intake::start_link(&gateway, relay_id, key, stream);
             }
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use axum::Router;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use prometheus_client::encoding::text::encode;
@@ -19,6 +20,7 @@ type Gauge = gauge::Gauge<u64, AtomicU64>;
 pub(crate) struct Metrics {
     registry: Registry,
     pub listed: Gauge,
+    pub stale_directory: Gauge,
     pub linked_relays: Gauge,
     pub devices: Gauge,
     pub waiting_devices: Gauge,
@@ -45,6 +47,7 @@ impl Metrics {
         let registry = &mut owned_registry;
         Self {
             listed: register_metric(registry, "listed", "1 if the network's directory lists the gateway"),
+            stale_directory: register_metric(registry, "stale_directory", "1 if no relay supplies the directory"),
             linked_relays: register_metric(registry, "linked_relays", "Relays that are connected"),
             devices: register_metric(registry, "devices", "Registered devices"),
             waiting_devices: register_metric(registry, "waiting_devices", "Devices with a recent or pending push"),
@@ -63,11 +66,16 @@ impl Metrics {
 }
 
 pub(crate) async fn serve_metrics(metrics: Arc<Metrics>, listener: TcpListener) {
+    let stale_directory = metrics.stale_directory.clone();
+    let get_health = async move || match stale_directory.get() {
+        0 => (StatusCode::OK, "ok\n"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "no relay supplies the directory\n"),
+    };
     let get_metrics = async move || {
         let mut text = String::new();
         encode(&mut text, &metrics.registry).expect("writing to a String cannot fail");
         ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
     };
-    let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(async || "ok\n"));
+    let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
     selkie_registry::serve_http(listener, router, MAX_CONNECTION_COUNT).await;
 }

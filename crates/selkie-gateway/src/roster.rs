@@ -10,66 +10,107 @@ use rand::seq::IteratorRandom;
 use rusqlite::{Connection, OptionalExtension};
 use selkie_client::{Environment, Session};
 use selkie_protocol::{Directory, Network, PublicKey, RelayId, RelayKeys, Timestamp};
-use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::database::open_database;
 use crate::metrics::Metrics;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
-/// The delay after a failure, and the least between the refreshes that unknown keys cause.
+/// The delay after a failure, and the least between the refreshes that unknown keys and replica sets cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The one row has the first directory with the newest restore and root keys, so that a restart revives no stolen key.
+/// After this long without a fetched directory, the gateway reports itself as unhealthy.
+const MAX_DIRECTORY_AGE: Duration = Duration::from_secs(300);
+
+/// The one row has the newest directory, so that a restart forgets no relay and revives no stolen key.
 const SCHEMA: &str = "CREATE TABLE directory (id INTEGER PRIMARY KEY, encoded BLOB NOT NULL);";
+/// The time of the first checkpoint that was seen with that directory. A database of 0.4.0 lacks the table.
+const TIME_SCHEMA: &str = "CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, time_ms INTEGER NOT NULL);";
 
 pub(crate) struct Roster {
     environment: Environment,
     /// The newest checkpoint's time, and its directory. At the start, the stored one or the network file's.
-    head: Mutex<(Timestamp, Arc<Directory>)>,
+    head: watch::Sender<(Timestamp, Arc<Directory>)>,
     database: Mutex<Connection>,
-    unknown_key: Notify,
+    refresh_request: Notify,
 }
 
 impl Roster {
     pub fn open(network: Arc<Network>, path: &Path) -> Result<Self> {
         let database = open_database(path, SCHEMA)?;
+        database.execute_batch(TIME_SCHEMA)?;
+        let time = database.query_row("SELECT time_ms FROM checkpoint", [], |row| row.get(0)).optional()?;
         let encoded: Option<Vec<u8>> =
             database.query_row("SELECT encoded FROM directory", [], |row| row.get(0)).optional()?;
         // A later network file overrides what the gateway has seen.
         let stored = (encoded.and_then(|encoded| Directory::decode(&network, encoded.into()).ok()))
             .filter(|stored| network.check_unrevoked(stored.replicas(), stored).is_ok());
-        let head = Mutex::new((Timestamp(0), stored.map_or_else(|| network.genesis.clone(), Arc::new)));
-        Ok(Self { environment: Environment::new(network), head, database: database.into(), unknown_key: Notify::new() })
+        let head = watch::Sender::new(match stored {
+            Some(stored) => (Timestamp(time.unwrap_or(0)), Arc::new(stored)),
+            None => (Timestamp(0), network.genesis.clone()),
+        });
+        Ok(Self {
+            environment: Environment::new(network),
+            head,
+            database: database.into(),
+            refresh_request: Notify::new(),
+        })
     }
 
     pub fn get_directory(&self) -> Arc<Directory> {
-        self.head.lock().1.clone()
+        self.head.borrow().1.clone()
     }
 
     /// Returns the relay with `key`. An unknown key has the directory fetched again.
     pub fn find_relay(&self, key: &[u8; 32]) -> Option<RelayId> {
         let key = PublicKey::from_bytes(key).ok()?;
-        let relay_id = self.head.lock().1.find_relay(&key).map(|relay| relay.id);
+        let relay_id = self.head.borrow().1.find_relay(&key).map(|relay| relay.id);
         if relay_id.is_none() {
-            self.unknown_key.notify_one();
+            self.refresh_request.notify_one();
         }
         relay_id
     }
 
+    /// Resolves once the directory has no relay with `key`.
+    pub async fn wait_until_unlisted(&self, key: &[u8; 32]) {
+        let Ok(key) = PublicKey::from_bytes(key) else { return };
+        _ = self.head.subscribe().wait_for(|(_, directory)| directory.find_relay(&key).is_none()).await;
+    }
+
+    /// Has the directory fetched again until it differs from `held`.
+    pub async fn fetch_other_directory(&self, held: &Directory) {
+        let mut changes = self.head.subscribe();
+        while changes.borrow_and_update().1.hash() == held.hash() {
+            self.refresh_request.notify_one();
+            _ = changes.changed().await;
+        }
+    }
+
     /// Asks a random relay each time, so that one which shows an old checkpoint only delays a change.
     pub async fn follow_directory(&self, keys: &RelayKeys, metrics: &Metrics) {
+        let (mut fetch_time, mut has_failed) = (Instant::now(), false);
         loop {
-            let directory = self.get_directory();
-            let relay = directory.relays().chain(self.environment.network.genesis.relays()).choose(&mut rand::rng());
+            let (directory, genesis) = (self.get_directory(), &self.environment.network.genesis);
+            // The network file's relays may have left, and each dead one costs a timeout.
+            let relay = directory.relays().chain(genesis.relays().filter(|_| has_failed)).choose(&mut rand::rng());
             let session = Session::connect(&self.environment, relay.expect("a directory has relays").clone()).await;
             let view = session.map(|session| session.get_view()).map_err(anyhow::Error::from);
-            match view.and_then(|view| self.adopt_directory(view.checkpoint.time, view.directory)) {
+            let result = view.and_then(|view| self.adopt_directory(view.checkpoint.time, view.directory));
+            has_failed = !matches!(result, Ok(true));
+            match result {
                 Ok(true) => {
-                    metrics.listed.set(self.head.lock().1.get_gateway(keys.public_key().into()).is_some().into());
-                    _ = timeout(REFRESH_INTERVAL, self.unknown_key.notified()).await;
+                    fetch_time = Instant::now();
+                    metrics.stale_directory.set(0);
+                    metrics.listed.set(self.head.borrow().1.get_gateway(keys.public_key().into()).is_some().into());
+                    _ = timeout(REFRESH_INTERVAL, self.refresh_request.notified()).await;
                 }
                 Ok(false) => {}
+                Err(error) if fetch_time.elapsed() > MAX_DIRECTORY_AGE => {
+                    fetch_time = Instant::now();
+                    metrics.stale_directory.set(1);
+                    tracing::warn!(%error, "no relay has supplied the directory for {MAX_DIRECTORY_AGE:?}; check network_file");
+                }
                 Err(error) => tracing::debug!(%error, "cannot fetch the directory"),
             }
             sleep(MIN_REFRESH_INTERVAL).await;
@@ -78,17 +119,20 @@ impl Roster {
 
     /// Takes the `directory` of a verified checkpoint at `time`, and returns false if the held one is later.
     fn adopt_directory(&self, time: Timestamp, directory: Arc<Directory>) -> Result<bool> {
-        let (held_time, held) = self.head.lock().clone();
+        let (held_time, held) = self.head.borrow().clone();
         let (replicas, held_replicas) = (directory.replicas(), held.replicas());
         replicas.check_continues(held_replicas)?;
         if (replicas.revocation_time(), time) < (held_replicas.revocation_time(), held_time) {
             return Ok(false);
         }
-        if held_replicas.check_continues(replicas).is_err() {
-            let sql = "INSERT OR REPLACE INTO directory VALUES (0, ?)";
-            self.database.lock().execute(sql, [&directory.encoded()[..]])?;
+        if directory.hash() != held.hash() {
+            let mut database = self.database.lock();
+            let transaction = database.transaction()?;
+            transaction.execute("INSERT OR REPLACE INTO directory VALUES (0, ?)", [&directory.encoded()[..]])?;
+            transaction.execute("INSERT OR REPLACE INTO checkpoint VALUES (0, ?)", [time.0])?;
+            transaction.commit()?;
         }
-        *self.head.lock() = (time, directory);
+        self.head.send_replace((time, directory));
         Ok(true)
     }
 }

@@ -12,6 +12,13 @@ use selkie_protocol::{Rate, TokenBucket};
 
 const MAX_KEYS: NonZeroUsize = NonZeroUsize::new(200_000).unwrap();
 
+/// Returns a cache of the [`MAX_KEYS`] most recent keys, which takes memory only as it fills.
+pub(crate) fn create_cache<K: Hash + Eq, V>() -> LruCache<K, V> {
+    let mut cache = LruCache::unbounded();
+    cache.resize(MAX_KEYS);
+    cache
+}
+
 /// An IPv4 address or an IPv6 /48, which one subscriber can hold.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Source(IpNet);
@@ -32,9 +39,14 @@ pub(crate) struct Limiter<K> {
 
 impl<K: Hash + Eq> Limiter<K> {
     pub fn new(rate: Rate) -> Self {
-        let mut buckets = LruCache::unbounded();
-        buckets.resize(MAX_KEYS);
-        Self { rate, buckets: Mutex::new(buckets), start_time: Instant::now() }
+        Self { rate, buckets: Mutex::new(create_cache()), start_time: Instant::now() }
+    }
+
+    /// Returns the token of a [`Self::try_take`] whose work has had no effect.
+    pub fn refund_token(&self, key: &K) {
+        if let Some(bucket) = self.buckets.lock().peek_mut(key) {
+            bucket.charge(self.start_time.elapsed(), -1.0);
+        }
     }
 
     pub fn try_take(&self, key: K) -> bool {

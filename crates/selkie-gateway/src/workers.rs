@@ -1,7 +1,5 @@
 //! Threads that each have a connection to the device table, and take jobs in the order of their submission.
 
-use std::path::Path;
-
 use anyhow::Result;
 use tokio::sync::oneshot;
 
@@ -15,10 +13,15 @@ pub(crate) struct Workers(flume::Sender<Job>);
 
 impl Workers {
     /// The threads end when this is dropped, or when a job fails.
-    pub fn start(threads: &mut Threads, name: &str, count: usize, data_directory: &Path) -> Result<Self> {
+    pub fn start(
+        threads: &mut Threads,
+        name: &str,
+        count: usize,
+        open_table: impl Fn() -> Result<DeviceTable>,
+    ) -> Result<Self> {
         let (sender, receiver) = flume::unbounded::<Job>();
         for _ in 0..count {
-            let (table, receiver) = (DeviceTable::open(data_directory)?, receiver.clone());
+            let (table, receiver) = (open_table()?, receiver.clone());
             threads.spawn(name, move || receiver.iter().try_for_each(|job| job(&table)))?;
         }
         Ok(Self(sender))
@@ -30,8 +33,16 @@ impl Workers {
         &self,
         job: F,
     ) -> impl Future<Output = T> + use<T, F> {
+        self.run_without_transaction(|table| table.run_transaction(job))
+    }
+
+    /// Like [`Self::run_job`], for statements that SQLite refuses in a transaction.
+    pub fn run_without_transaction<T: Send + 'static, F: FnOnce(&DeviceTable) -> Result<T> + Send + 'static>(
+        &self,
+        job: F,
+    ) -> impl Future<Output = T> + use<T, F> {
         let (sender, receiver) = oneshot::channel();
-        _ = self.0.send(Box::new(|table| table.run_transaction(job).map(|value| drop(sender.send(value)))));
+        _ = self.0.send(Box::new(|table| job(table).map(|value| drop(sender.send(value)))));
         receive_answer(receiver)
     }
 }

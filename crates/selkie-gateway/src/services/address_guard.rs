@@ -3,7 +3,7 @@
 //! The HTTP client dials only what this resolver returns, so a name cannot change between the check and the connection.
 //! The client does not resolve an IP address, which is therefore checked in the URL.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, LazyLock};
 
 use ipnet::IpNet;
@@ -12,7 +12,7 @@ use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use selkie_protocol::Rejection;
 
 /// The IANA's special-purpose ranges, multicast, and all IPv6 outside 2000::/3. That includes the ranges that embed an
-/// IPv4 address: NAT64, 6to4 and Teredo.
+/// IPv4 address: 6to4, Teredo and local NAT64.
 static NON_PUBLIC_NETWORKS: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
     "0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12 192.0.0.0/24 192.0.2.0/24 \
      192.88.99.0/24 192.168.0.0/16 198.18.0.0/15 198.51.100.0/24 203.0.113.0/24 224.0.0.0/3 \
@@ -22,6 +22,16 @@ static NON_PUBLIC_NETWORKS: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
         .collect()
 });
 
+/// Returns the IPv4 address that `ip` stands for. Behind DNS64, each IPv4-only service has an address in 64:ff9b::/96.
+fn translate_nat64(ip: IpAddr) -> IpAddr {
+    match ip {
+        IpAddr::V6(ip) if ip.segments().starts_with(&[0x64, 0xff9b, 0, 0, 0, 0]) => {
+            Ipv4Addr::from_bits(ip.to_bits() as u32).into()
+        }
+        _ => ip.to_canonical(),
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct AddressGuard {
     pub allowed_networks: Arc<[IpNet]>,
@@ -30,7 +40,8 @@ pub(super) struct AddressGuard {
 impl AddressGuard {
     fn check_address(&self, ip: IpAddr) -> Result<(), Rejection> {
         let contains_ip = |networks: &[IpNet]| networks.iter().any(|network| network.contains(&ip.to_canonical()));
-        if contains_ip(&NON_PUBLIC_NETWORKS) && !contains_ip(&self.allowed_networks) {
+        let is_public = !NON_PUBLIC_NETWORKS.iter().any(|network| network.contains(&translate_nat64(ip)));
+        if !is_public && !contains_ip(&self.allowed_networks) {
             return Err(Rejection::malformed(
                 "the endpoint has a private address outside the gateway's allowed_networks",
             ));
@@ -80,7 +91,8 @@ mod tests {
         for host in private_hosts.split_whitespace() {
             assert!(!is_accepted(&[], &format!("https://{host}/a")), "{host}");
         }
-        for host in ["push.example.org", "11.0.0.1", "172.32.0.1", "[2a00::1]", "[::ffff:11.0.0.1]"] {
+        for host in ["push.example.org", "11.0.0.1", "172.32.0.1", "[2a00::1]", "[::ffff:11.0.0.1]", "[64:ff9b::b00:1]"]
+        {
             assert!(is_accepted(&[], &format!("https://{host}:8443/a")), "{host}");
         }
         for url in ["http://push.example.org/", "file:///etc/passwd", "https://user@push.example.org/"] {

@@ -27,7 +27,7 @@ pub(super) fn check_token(token: &str) -> Result<(), Rejection> {
 
 pub(super) struct Apns {
     config: ApnsConfig,
-    clients: ClientPool,
+    pub clients: ClientPool,
     key: EcdsaKeyPair,
     authorization: CachedAuthorization,
 }
@@ -52,7 +52,7 @@ impl Apns {
         // Only an alert with `mutable-content` starts the app's notification extension.
         let body = json!({ "aps": { "alert": alert, "mutable-content": 1 }, "selkie": BASE64.encode(sealed) });
         let request = (self.clients.select_client().post(format!("{}/3/device/{token}", url.trim_end_matches('/'))))
-            .header(AUTHORIZATION, authorization)
+            .header(AUTHORIZATION, &authorization)
             .header("apns-topic", topic)
             .header("apns-push-type", "alert")
             .header("apns-priority", 10)
@@ -62,11 +62,17 @@ impl Apns {
             Ok(answer) => answer,
             Err(outcome) => return outcome,
         };
-        let describe_answer = || format!("APNs has answered {} {}", answer.status, answer.read_string("/reason"));
+        let reason = answer.read_string("/reason");
+        let describe_answer = || format!("APNs has answered {} {reason}", answer.status);
+        match reason.as_str() {
+            "ExpiredProviderToken" => self.authorization.discard_header(&authorization),
+            "IdleTimeout" | "UnrelatedKeyIdInToken" => self.clients.replace_connections(),
+            _ => {}
+        }
         // `BadDeviceToken` is also what the wrong `url` causes, so it must not delete endpoints.
-        match answer.status.as_u16() {
-            410 => Outcome::Gone,
-            403 => Outcome::defer(describe_answer()),
+        match (answer.status.as_u16(), reason.as_str()) {
+            (410, _) => Outcome::Gone,
+            (400, "IdleTimeout" | "BadTopic" | "TopicDisallowed") => Outcome::defer(describe_answer()),
             _ => answer.classify_status(describe_answer),
         }
     }

@@ -7,9 +7,10 @@ mod jwt;
 mod web_push;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
+use parking_lot::RwLock;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Client, ClientBuilder, RequestBuilder, Response, StatusCode, redirect};
 use selkie_protocol::wire::push_endpoint::Service;
@@ -28,6 +29,8 @@ const PUSH_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 const MAX_RESPONSE_BYTES: usize = 16 * 1024;
 /// A client has one HTTP/2 connection to a host, and the host limits that connection's requests.
 const CLIENT_COUNT: usize = 32;
+/// The least time between two replacements of a service's connections. Any member can register a server that never answers.
+const MIN_RECONNECTION_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The result of one attempt. No `cause` names a device.
 #[derive(Debug, PartialEq, Eq)]
@@ -42,6 +45,8 @@ pub(crate) enum Outcome {
     Refused {
         cause: String,
     },
+    /// The endpoint has expired, or a proxy in front of the service has no route for a while.
+    NotFound,
     /// No push to the endpoint can succeed.
     Gone,
 }
@@ -100,30 +105,55 @@ impl Services {
         };
         match tokio::time::timeout(REQUEST_TIMEOUT, send).await {
             Ok(result) => result.unwrap_or_else(|rejection| Outcome::Refused { cause: rejection.detail.into() }),
-            Err(_) => Outcome::defer(format!("the push service has not answered in {REQUEST_TIMEOUT:?}")),
+            Err(_) => {
+                self.find_clients(endpoint).inspect(|clients| clients.replace_connections());
+                Outcome::defer(format!("the push service has not answered in {REQUEST_TIMEOUT:?}"))
+            }
         }
+    }
+
+    fn find_clients(&self, endpoint: &wire::PushEndpoint) -> Option<&ClientPool> {
+        Some(match endpoint.service.as_ref()? {
+            Service::WebPush(_) => &self.web_push.clients,
+            Service::ApnsToken(_) => &self.apns.as_ref()?.clients,
+            Service::FcmToken(_) => &self.fcm.as_ref()?.clients,
+        })
     }
 }
 
 /// Clients that follow no redirect and use no proxy, either of which would bypass the address guard.
 struct ClientPool {
-    clients: Vec<Client>,
+    build_clients: Box<dyn Fn() -> reqwest::Result<Vec<Client>> + Send + Sync>,
+    /// With the time of their last replacement.
+    clients: RwLock<(Vec<Client>, Option<Instant>)>,
     request_count: AtomicUsize,
 }
 
 impl ClientPool {
-    fn new(configure: impl Fn(ClientBuilder) -> ClientBuilder) -> Result<Self> {
+    fn new(configure: impl Fn(ClientBuilder) -> ClientBuilder + Send + Sync + 'static) -> Result<Self> {
         let mut tls_config = selkie_voucher::create_tls_config();
         tls_config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        let build_client = |_| {
+        let build_client = move || {
             let builder = Client::builder().tls_backend_preconfigured(tls_config.clone());
             configure(builder.redirect(redirect::Policy::none()).no_proxy()).build()
         };
-        Ok(Self { clients: (0..CLIENT_COUNT).map(build_client).collect::<Result<_, _>>()?, request_count: 0.into() })
+        let build_clients = Box::new(move || (0..CLIENT_COUNT).map(|_| build_client()).collect::<Result<_, _>>());
+        Ok(Self { clients: RwLock::new((build_clients()?, None)), build_clients, request_count: 0.into() })
     }
 
-    fn select_client(&self) -> &Client {
-        &self.clients[self.request_count.fetch_add(1, Ordering::Relaxed) % CLIENT_COUNT]
+    fn select_client(&self) -> Client {
+        self.clients.read().0[self.request_count.fetch_add(1, Ordering::Relaxed) % CLIENT_COUNT].clone()
+    }
+
+    /// Gives later requests new connections, and lets those in flight finish. An HTTP/2 connection stays in its pool when it
+    /// stops answering, and a server's connections usually stop together.
+    fn replace_connections(&self) {
+        let mut clients = self.clients.write();
+        if clients.1.is_none_or(|time| time.elapsed() >= MIN_RECONNECTION_INTERVAL)
+            && let Ok(new_clients) = (self.build_clients)()
+        {
+            *clients = (new_clients, Some(Instant::now()));
+        }
     }
 }
 
@@ -170,7 +200,10 @@ impl Answer {
     fn classify_status(&self, cause: impl FnOnce() -> String) -> Outcome {
         match self.status.as_u16() {
             200..=299 => Outcome::Delivered,
-            408 | 429 | 500..=599 => Outcome::Deferred { cause: cause(), min_delay: self.retry_delay },
+            // 401 and 403 concern the gateway's credentials or clock, which its vendor can repair.
+            401 | 403 | 408 | 421 | 425 | 429 | 500..=599 => {
+                Outcome::Deferred { cause: cause(), min_delay: self.retry_delay }
+            }
             _ => Outcome::Refused { cause: cause() },
         }
     }

@@ -55,7 +55,7 @@ struct Origin {
 }
 
 pub(super) struct WebPush {
-    clients: ClientPool,
+    pub clients: ClientPool,
     guard: AddressGuard,
     vapid_key: EcdsaKeyPair,
     contact: Option<String>,
@@ -66,8 +66,9 @@ pub(super) struct WebPush {
 impl WebPush {
     pub fn new(config: &Config, keys: &RelayKeys) -> Result<Self> {
         let guard = AddressGuard { allowed_networks: config.allowed_networks.clone().into() };
-        let clients = ClientPool::new(|builder| {
-            let builder = builder.dns_resolver(guard.clone()).pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+        let resolver = guard.clone();
+        let clients = ClientPool::new(move |builder| {
+            let builder = builder.dns_resolver(resolver.clone()).pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
             builder.pool_max_idle_per_host(MAX_REQUESTS_PER_ORIGIN / CLIENT_COUNT)
         })?;
         Ok(Self {
@@ -123,7 +124,8 @@ impl WebPush {
             // A device that was offline gets only the newest push, whose number shows the gap.
             .header("topic", "selkie00");
         Ok(match Answer::fetch(request).await {
-            Ok(answer) if matches!(answer.status.as_u16(), 404 | 410) => Outcome::Gone,
+            Ok(answer) if answer.status == 404 => Outcome::NotFound,
+            Ok(answer) if answer.status == 410 => Outcome::Gone,
             Ok(answer) => answer.classify_status(|| format!("the Web Push service has answered {}", answer.status)),
             Err(outcome) => outcome,
         })

@@ -14,6 +14,7 @@ use selkie_protocol::{Epoch, Timestamp};
 use serde::de::DeserializeOwned;
 
 use super::list_accepted_epochs;
+use super::outages::OutageRecord;
 use super::scheduler::{CHUNK_SIZE, Record, Scheduler};
 use crate::database::open_database;
 
@@ -29,6 +30,12 @@ const SCHEMA: &str = "
     CREATE INDEX fingerprint_epochs ON fingerprints (epoch);
 ";
 
+/// The one row has an [`OutageRecord`]. A journal of 0.4.0 lacks the table, and the time of its last contact is unknown.
+const OUTAGE_SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS outages (id INTEGER PRIMARY KEY, contact_time_ms INTEGER, number_offset INTEGER NOT NULL) STRICT;
+    INSERT OR IGNORE INTO outages VALUES (0, (SELECT 0 FROM numbering), 0);
+";
+
 struct Sweep {
     remaining_chunks: BTreeSet<u32>,
     last_sequence: i64,
@@ -41,6 +48,8 @@ pub(super) struct Journal {
     changed_chunks: BTreeSet<u32>,
     sweep: Option<Sweep>,
     sweep_time: Timestamp,
+    /// As on disk.
+    pub outage_record: OutageRecord,
 }
 
 fn visit_rows<T: DeserializeOwned>(connection: &Connection, sql: &str, mut visit: impl FnMut(i64, T)) -> Result<()> {
@@ -68,7 +77,20 @@ impl Journal {
         visit_rows(&connection, "SELECT * FROM fingerprints", |epoch, fingerprints| {
             scheduler.restore_fingerprints(Epoch(epoch as u64), fingerprints);
         })?;
-        Ok(Self { connection, last_sequence, changed_chunks, sweep: None, sweep_time: Timestamp(0) })
+        connection.execute_batch(OUTAGE_SCHEMA)?;
+        let outage_record = connection.query_row("SELECT contact_time_ms, number_offset FROM outages", [], |row| {
+            Ok(OutageRecord { contact_time: row.get::<_, Option<_>>(0)?.map(Timestamp), number_offset: row.get(1)? })
+        })?;
+        Ok(Self { connection, last_sequence, changed_chunks, sweep: None, sweep_time: Timestamp(0), outage_record })
+    }
+
+    pub fn save_outage_record(&mut self, record: OutageRecord) -> Result<()> {
+        if std::mem::replace(&mut self.outage_record, record) != record {
+            let mut update =
+                self.connection.prepare_cached("UPDATE outages SET contact_time_ms = ?, number_offset = ?")?;
+            update.execute(params![record.contact_time.map(|time| time.0), record.number_offset])?;
+        }
+        Ok(())
     }
 
     /// Returns the `now` of the journal's first call.

@@ -5,6 +5,7 @@
 
 mod device;
 mod journal;
+mod outages;
 mod scheduler;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::device::HandleLimit;
 use self::journal::Journal;
+use self::outages::OutageDetector;
 use self::scheduler::Scheduler;
 use crate::Config;
 use crate::devices::DeviceIndex;
@@ -68,6 +70,7 @@ enum Command {
     Accept(Vec<Arrival>, oneshot::Sender<()>),
     Report(DeviceIndex, Report),
     Retry(DeviceIndex),
+    RecordLink,
     GetLastNumber(DeviceIndex, oneshot::Sender<u32>),
 }
 
@@ -79,10 +82,11 @@ pub(crate) struct WakeQueue {
 }
 
 impl WakeQueue {
-    /// Loads the journal, and returns the queue and the pushes that it releases.
+    /// Loads the journal, and returns the queue and the pushes that it releases. `is_restored` counts as an outage.
     pub fn start(
         threads: &mut Threads,
         config: &Config,
+        is_restored: bool,
         metrics: Arc<Metrics>,
     ) -> Result<(Self, mpsc::UnboundedReceiver<Delivery>)> {
         let limit = HandleLimit {
@@ -92,9 +96,14 @@ impl WakeQueue {
         };
         let mut scheduler = Scheduler::new(limit);
         let journal = Journal::load(&config.data_directory, &mut scheduler)?;
+        let mut record = journal.outage_record;
+        if is_restored {
+            record.contact_time = Some(Timestamp(0));
+        }
+        let outages = OutageDetector::new(read_clock(), record, config.min_outage_duration);
         let start_time = journal.read_start_time(read_clock())?;
         let ((sender, commands), (deliveries, receiver)) = (flume::unbounded(), mpsc::unbounded_channel());
-        threads.spawn("wakes", move || run_rounds(scheduler, journal, &commands, &deliveries, &metrics))?;
+        threads.spawn("wakes", move || run_rounds(scheduler, outages, journal, &commands, &deliveries, &metrics))?;
         Ok((Self { commands: sender, start_time }, receiver))
     }
 
@@ -107,6 +116,11 @@ impl WakeQueue {
 
     pub fn report_delivery(&self, device_index: DeviceIndex, report: Report) {
         _ = self.commands.send(Command::Report(device_index, report));
+    }
+
+    /// Notes that a relay has opened a link.
+    pub fn report_link(&self) {
+        _ = self.commands.send(Command::RecordLink);
     }
 
     /// Ends the backoff of a device that has a new endpoint.
@@ -123,6 +137,7 @@ impl WakeQueue {
 
 fn run_rounds(
     mut scheduler: Scheduler,
+    mut outages: OutageDetector,
     mut journal: Journal,
     commands: &flume::Receiver<Command>,
     deliveries: &mpsc::UnboundedSender<Delivery>,
@@ -140,22 +155,27 @@ fn run_rounds(
         for command in first_command.into_iter().chain(commands.drain()) {
             match command {
                 Command::Accept(arrivals, sender) => {
+                    outages.record_batch(now);
                     let count = arrivals.iter().filter(|arrival| scheduler.accept_arrival(now, arrival)).count();
                     metrics.wakes.inc_by(count as u64);
                     acknowledgements.push(sender);
                 }
                 Command::Report(device_index, report) => scheduler.handle_report(now, device_index, report),
                 Command::Retry(device_index) => scheduler.retry_device(device_index),
+                Command::RecordLink => outages.record_link(now),
                 Command::GetLastNumber(device_index, sender) => {
                     numbers.push((sender, scheduler.get_last_number(device_index)))
                 }
             }
         }
         let due_deliveries = scheduler.take_due_deliveries(now);
+        journal.save_outage_record(outages.record)?;
         journal.commit_changes(now, &mut scheduler)?;
-        due_deliveries.into_iter().for_each(|delivery| _ = deliveries.send(delivery));
+        for delivery in due_deliveries {
+            _ = deliveries.send(Delivery { last_number: outages.add_offset(delivery.last_number), ..delivery });
+        }
         acknowledgements.into_iter().for_each(|sender| _ = sender.send(()));
-        numbers.into_iter().for_each(|(sender, number)| _ = sender.send(number));
+        numbers.into_iter().for_each(|(sender, number)| _ = sender.send(outages.add_offset(number)));
         metrics.waiting_devices.set(scheduler.count_devices() as u64);
         std::thread::sleep(MIN_ROUND_DURATION.saturating_sub(start_time.elapsed()));
     }

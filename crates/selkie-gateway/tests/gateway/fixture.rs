@@ -117,18 +117,21 @@ pub struct Fixture {
     /// The requests of [`Self::prove_membership`], by their slots.
     proofs: Mutex<BTreeMap<u16, wire::TestEndpoint>>,
     running: Option<(oneshot::Sender<()>, JoinHandle<anyhow::Result<()>>)>,
-    _ports: [TcpSocket; 3],
+    _ports: [TcpSocket; 7],
     pub directory: tempfile::TempDir,
 }
 
 impl Fixture {
     /// The network's relays do not run.
     pub fn create() -> Self {
-        let [(first, listen_address), (second, metrics_address), (third, relay_address)] =
-            [(); 3].map(|()| reserve_port());
+        let ports = [(); 7].map(|()| reserve_port());
+        let [listen_address, metrics_address, relay_addresses @ ..] = ports.each_ref().map(|port| port.1);
         let network = TestNetwork::with_edit(5, |file| {
             file.proof = ProofSection::new(&PROOF_KEYS.1, &[], Path::new("proving.key"), true);
-            file.relays.iter_mut().for_each(|relay| relay.address = relay_address.to_string());
+            file.relays
+                .iter_mut()
+                .zip(relay_addresses)
+                .for_each(|(relay, address)| relay.address = address.to_string());
         });
         let directory = tempfile::tempdir().unwrap();
         let config = Config {
@@ -136,6 +139,8 @@ impl Fixture {
             data_directory: directory.path().join("data"),
             contact: Some("mailto:push@example.org".into()),
             threads: NonZeroUsize::new(2),
+            // No relay keeps a link, so each pause of a test would be an outage.
+            min_outage_duration: Duration::MAX,
             ..Config::for_loopback(listen_address, metrics_address)
         };
         std::fs::write(&config.network_file, network.network.to_toml()).unwrap();
@@ -146,7 +151,7 @@ impl Fixture {
             network,
             proofs: Mutex::default(),
             running: None,
-            _ports: [first, second, third],
+            _ports: ports.map(|port| port.0),
             directory,
         }
     }
@@ -157,11 +162,15 @@ impl Fixture {
         fixture
     }
 
-    pub async fn restart_gateway(&mut self) {
+    pub async fn stop_gateway(&mut self) {
         if let Some((stop_sender, task)) = self.running.take() {
             drop(stop_sender);
             apply_timeout(task).await.unwrap().unwrap();
         }
+    }
+
+    pub async fn restart_gateway(&mut self) {
+        self.stop_gateway().await;
         let (stop_sender, stop_signal) = oneshot::channel();
         let mut task =
             tokio::spawn(selkie_gateway::run(self.config.clone(), self.keys.clone(), async { _ = stop_signal.await }));
@@ -246,15 +255,7 @@ impl Fixture {
     }
 
     pub fn sign_root(&self, root: &[u8], time: Timestamp) -> wire::SignedCheckpoint {
-        let hash = Bytes::from_static(&[0; 32]);
-        self.network.sign_checkpoint(&wire::Checkpoint {
-            time_ms: time.0,
-            root: root.to_vec().into(),
-            previous_hash: hash.clone(),
-            directory_hash: hash.clone(),
-            delta_hash: hash,
-            ..Default::default()
-        })
+        self.network.sign_checkpoint(&build_checkpoint(root, time))
     }
 
     pub async fn set_endpoint(
@@ -318,6 +319,18 @@ impl Fixture {
 
     pub async fn wake_handle(&self, handle: Handle, id: u8) {
         self.forward_tokens(&[self.seal_token(handle, get_epoch(), id)]).await;
+    }
+}
+
+pub fn build_checkpoint(root: &[u8], time: Timestamp) -> wire::Checkpoint {
+    let hash = Bytes::from_static(&[0; 32]);
+    wire::Checkpoint {
+        time_ms: time.0,
+        root: root.to_vec().into(),
+        previous_hash: hash.clone(),
+        directory_hash: hash.clone(),
+        delta_hash: hash,
+        ..Default::default()
     }
 }
 

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::*;
 
-fn encode_pem(der: &[u8]) -> String {
+pub fn encode_pem(der: &[u8]) -> String {
     format!("-----BEGIN PRIVATE KEY-----\n{}\n-----END PRIVATE KEY-----\n", BASE64.encode(der))
 }
 

@@ -143,7 +143,8 @@ async fn test_pushes_are_limited_by_endpoint_and_by_nullifier() {
         let (secret, path) =
             (create_secret(if index < 14 { 16 * index } else { 1 }), if index <= 10 { "victim" } else { "other" });
         let endpoint = secret.build_web_push_endpoint(format!("{}/{path}#{index}", service.url));
-        match (index, fixture.test_endpoint(&secret, &endpoint).await) {
+        let request = wire::TestEndpoint { replaces_device: true, ..fixture.prove_membership(&secret) };
+        match (index, fixture.request_test(&secret, &endpoint, request).await) {
             (10, result) => expect_refusal(result, QuotaExceeded, "the endpoint"),
             (12 | 13, result) => expect_refusal(result, QuotaExceeded, "the nullifier"),
             (_, result) => result.unwrap(),

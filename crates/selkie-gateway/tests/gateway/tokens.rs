@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use axum::http::StatusCode;
 use selkie_protocol::push::{Handle, MAX_BATCH_TOKENS, PushCursor, TOKEN_BYTES};
 use selkie_protocol::{Epoch, RelayKeys};
@@ -99,4 +101,25 @@ async fn second_gateway_on_one_data_directory_is_refused() {
     let error =
         selkie_gateway::run(fixture.config.clone(), fixture.keys.clone(), std::future::pending()).await.unwrap_err();
     assert!(error.to_string().contains("another gateway uses"), "{error}");
+}
+
+#[tokio::test]
+async fn outage_shows_as_one_gap_also_in_a_repeated_push() {
+    let (mut fixture, mut service, secret) = (Fixture::start().await, MockService::start().await, create_secret(1));
+    let (handle, mut cursor) = (fixture.register_device(&secret, &mut service).await, PushCursor::default());
+    // The phone gets this push, although the gateway has to repeat it.
+    service.queue_response((StatusCode::TOO_MANY_REQUESTS, [("retry-after", "3000")]));
+    fixture.wake_handle(handle, 1).await;
+    assert!(!cursor.advance(&service.receive_wakes(&secret).await).1);
+    fixture.config.min_outage_duration = Duration::ZERO;
+    fixture.restart_gateway().await;
+    assert!(cursor.advance(&service.receive_wakes(&secret).await).1, "the push after the outage has no gap");
+    fixture.wait_for_metric("delivered_pushes_total 1").await;
+    // Its answer follows the commit of the delivery.
+    assert_eq!(fixture.set_handles(&secret, &[[0; 3]]).await.unwrap().1.last_number, cursor.last_number);
+    fixture.config.min_outage_duration = Duration::MAX;
+    fixture.restart_gateway().await;
+    fixture.wake_handle(handle, 2).await;
+    let list = service.receive_wakes(&secret).await;
+    assert!(cursor.advance(&list) == (&list.wakes[..], false));
 }
