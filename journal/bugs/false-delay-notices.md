@@ -4,6 +4,9 @@
 
 **Cause.** The lying proxy answered reservations, subscriptions and a read with `Delayed`. Each notice extended all of the phone's timeouts by 8 s, so it sent no hedge for 21 s.
 
-**Fix.** The phone ignores a notice unless its request is a read or a large publish, the only ones that an honest proxy reports. False notices for those still extend the timeouts.
+**Fix.** The phone ignores a notice unless its request is a read or a large publish, the only ones that an honest proxy reports.
 
-**Test:** `false_delay_notice_does_not_postpone_the_hedge_of_a_small_message`.
+False notices for those still extended all timeouts, by up to a minute per read. A notice now extends only those of its own request, and of the wave or wake-up that waits for it.
+Other requests that share the slow link between two relays are therefore hedged as usual.
+
+**Tests:** `false_delay_notice_does_not_postpone_the_hedge_of_a_small_message` and `delay_notice_postpones_only_the_timeouts_of_its_own_request`.

@@ -10,7 +10,7 @@ use selkie_protocol::{
 };
 
 use super::connections::{Connections, MIN_UPLOAD_BYTES, Proxy};
-use super::context::Context;
+use super::context::{BusyPeriod, Context};
 use super::roots::Roots;
 use super::upload_backoff::UploadBackoff;
 use super::view::ViewTracker;
@@ -45,6 +45,8 @@ struct OpenRequest {
     can_be_delayed: bool,
     /// When the proxy first reported the request as delayed.
     first_delay_time: Option<Timestamp>,
+    /// Until when those reports postpone its timeouts.
+    delay_end_time: Timestamp,
 }
 
 /// Where a sealed request goes.
@@ -240,6 +242,7 @@ impl Requests {
                         pieces: Vec::new(),
                         can_be_delayed,
                         first_delay_time: None,
+                        delay_end_time: Timestamp(0),
                     },
                 );
             }
@@ -284,9 +287,21 @@ impl Requests {
     /// Whether a request that is planned for `time` should leave. It is a hedge if the request `open_id` is unanswered.
     pub fn is_request_due(&self, context: &mut Context, open_id: Option<RequestId>, time: Timestamp) -> bool {
         match open_id {
-            Some(request_id) => self.is_stalled(context.now, request_id) || context.is_timed_out(time),
+            Some(request_id) => self.is_stalled(context.now, request_id) || self.is_timed_out(context, open_id, time),
             None => context.is_due(time),
         }
+    }
+
+    /// Like [`Context::is_timed_out`], for a `deadline` that also waits while a proxy reports one of `request_ids` as delayed.
+    pub fn is_timed_out(
+        &self,
+        context: &mut Context,
+        request_ids: impl IntoIterator<Item = RequestId>,
+        deadline: Timestamp,
+    ) -> bool {
+        let end_times = request_ids.into_iter().filter_map(|id| Some(self.open.get(&id)?.delay_end_time));
+        let end_time = end_times.fold(context.busy_period.0, Timestamp::max);
+        context.is_due(BusyPeriod(end_time).extend_deadline(deadline))
     }
 
     /// Checks that the proxy of a late request still answers, which also makes it send the replies that it holds back.
@@ -384,7 +399,7 @@ impl Requests {
         });
     }
 
-    /// The request's timeouts wait, as for a transfer on the phone's own link.
+    /// The request's timeouts wait, and no others, because the notice can be a lie.
     fn handle_delay(&mut self, context: &mut Context, connection_id: ConnectionId, request_id: RequestId) {
         let now = context.now;
         if let Some(request) = self.open.get_mut(&request_id)
@@ -398,9 +413,7 @@ impl Requests {
             {
                 return self.connections.replace_proxy(context, connection_id, end_time);
             }
-            if let Some(proxy) = self.connections.find_proxy_mut(connection_id) {
-                proxy.transfers.expect_answers(now + DELAY_NOTICE_VALIDITY);
-            }
+            request.delay_end_time = now + DELAY_NOTICE_VALIDITY;
         }
     }
 

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    ADMISSION_ROOT_AGE, Checkpoint, Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Rejection, RequestKind, Timestamp,
+    ADMISSION_ROOT_AGE, Checkpoint, Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Rejection, RejectionCode,
+    RequestKind, Timestamp,
 };
 use selkie_rln::TreeNode;
 
@@ -209,6 +210,8 @@ impl Roots {
 
     /// Discards the roots of `epoch` that `head` shows to be unsuitable, and polls the view while that is open.
     pub fn check_roots(&mut self, context: &mut Context, requests: &mut Requests, head: &Checkpoint, epoch: Epoch) {
+        let side_head = requests.view().side_head().cloned();
+        let head = side_head.as_deref().unwrap_or(head);
         self.check_provisional_root(context, requests, head, epoch);
         self.check_late_root(context, requests, head, epoch);
     }
@@ -313,6 +316,9 @@ impl Roots {
         };
         let reply_bytes = reply.body.as_ref().map_or(0, |body| body.encoded_len() as u64);
         self.received_bytes += reply_bytes;
+        // The relay may lack the checkpoint of `version`, which is from the other side of a partition.
+        self.invalid_answer_count +=
+            u32::from(reply.body.as_ref().is_err_and(|refusal| refusal.code == RejectionCode::NotReady));
         let result = reply.body.and_then(|body| {
             let result = self.verify_tree(context, requests, fetch.target, body);
             self.invalid_answer_count = if result.is_err() { self.invalid_answer_count + 1 } else { 0 };
@@ -355,9 +361,10 @@ impl Roots {
             self.version.as_ref(),
             &tree,
         )?;
+        let head = requests.view().side_head().unwrap_or(&view.checkpoint);
         match target {
-            Some(epoch) => check_epoch_root(epoch, &version.path.checkpoint, &tree.successor, &view.checkpoint)?,
-            None => check_newest_root(&version.path.checkpoint, &view.checkpoint, context.get_network_time())?,
+            Some(epoch) => check_epoch_root(epoch, &version.path.checkpoint, &tree.successor, head)?,
+            None => check_newest_root(&version.path.checkpoint, head, context.get_network_time())?,
         }
         Ok((version, tree))
     }

@@ -63,6 +63,10 @@ impl TagRead {
         Self { key, epoch, tag, known_ids, asked_ids, gap, second_hop_ids, pages, hedge_time }
     }
 
+    pub fn list_request_ids(&self) -> impl Iterator<Item = RequestId> {
+        self.pages.iter().filter_map(|page| page.request_id)
+    }
+
     /// Sends what is due, and returns whether the read goes on. It ends once the caller `is_satisfied`, or every store has
     /// answered or timed out. It waits for an admission without a timeout.
     pub fn advance(&mut self, context: &mut Context, requests: &mut Requests, is_satisfied: bool) -> bool {
@@ -73,7 +77,9 @@ impl TagRead {
         let Some(view) = requests.connections.get_view().filter(|_| requests.connections.is_admitted()) else {
             return true;
         };
-        for page in Vec::from_iter(self.pages.extract_if(.., |page| context.is_timed_out(page.deadline))) {
+        for page in Vec::from_iter(
+            self.pages.extract_if(.., |page| requests.is_timed_out(context, page.request_id, page.deadline)),
+        ) {
             page.request_id.inspect(|&request_id| requests.expire_request(context, request_id));
         }
         loop {
@@ -84,7 +90,7 @@ impl TagRead {
                     self.pages.remove(index);
                 }
             }
-            if !self.pages.is_empty() && !context.is_timed_out(self.hedge_time) {
+            if !self.pages.is_empty() && !requests.is_timed_out(context, self.list_request_ids(), self.hedge_time) {
                 return true;
             }
             let Some(store) = self.draw_store(context, requests, &view) else { return !self.pages.is_empty() };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Directory, Epoch, Rate, RelayId, RelayInfo, Timestamp, TokenBucket, wire};
+use selkie_protocol::{Checkpoint, Directory, Epoch, Rate, RelayId, RelayInfo, Timestamp, TokenBucket, wire};
 
 use super::ConnectionId;
 use super::context::Context;
@@ -16,10 +16,16 @@ use crate::{NetworkView, Result};
 const VIEW_RATE: Rate = Rate { per_second: 0.5, burst: 12.0 };
 /// A new measurement replaces the clock offset if it differs by this much, plus its own uncertainty.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
+/// Checkpoints that proxies show within this time confirm each other.
+const REPORT_WINDOW: Duration = Duration::from_secs(5);
 
 pub struct ViewTracker {
     /// One proxy's measurements, with the newest checkpoint that any proxy has shown.
     merged: Option<NetworkView>,
+    /// The newest checkpoint of the phone's side of a partition, while that side lacks the one of `merged`.
+    side_head: Option<Arc<Checkpoint>>,
+    /// The checkpoint of each recent view that is not of a minority, and when that arrived.
+    reported_heads: BTreeMap<RelayId, (Arc<Checkpoint>, Timestamp)>,
     /// That of `merged`, or before the first view the last one known.
     directory: Arc<Directory>,
     home_region: Option<String>,
@@ -37,6 +43,8 @@ impl ViewTracker {
     pub fn new(directory: Arc<Directory>, home_region: Option<String>) -> Self {
         Self {
             merged: None,
+            side_head: None,
+            reported_heads: BTreeMap::new(),
             home_region: filter_region(&directory, home_region),
             directory,
             home_round_trips: BTreeMap::new(),
@@ -59,6 +67,11 @@ impl ViewTracker {
 
     pub fn merged(&self) -> Option<&NetworkView> {
         self.merged.as_ref()
+    }
+
+    /// Returns the checkpoint to compare roots with, if that is not the newest one known.
+    pub fn side_head(&self) -> Option<&Arc<Checkpoint>> {
+        self.side_head.as_ref()
     }
 
     pub fn directory(&self) -> &Arc<Directory> {
@@ -118,10 +131,14 @@ impl ViewTracker {
     pub fn adopt_view<'a>(
         &mut self,
         context: &mut Context,
+        reporter_id: RelayId,
         view: NetworkView,
         answer: wire::View,
         recent_views: impl Iterator<Item = (&'a RelayInfo, &'a NetworkView)>,
     ) -> Result<()> {
+        if !view.is_minority() {
+            self.record_head(context.now, reporter_id, &view);
+        }
         let head = self.merged.take().filter(|held| held.is_ahead_of(&view)).unwrap_or(view);
         if head.directory.hash() != self.directory.hash() && context.store.is_persistent() {
             let (checkpoint, directory) = (answer.checkpoint, head.directory.encoded().clone());
@@ -134,6 +151,20 @@ impl ViewTracker {
         (merged.checkpoint, merged.directory) = (head.checkpoint, head.directory);
         self.merged = Some(merged);
         Ok(())
+    }
+
+    /// Sets `side_head` once two proxies lack the newest checkpoint and no recent one has it. A single proxy may lie, in order
+    /// to make the phone use an outdated root.
+    fn record_head(&mut self, now: Timestamp, reporter_id: RelayId, view: &NetworkView) {
+        self.reported_heads.retain(|_, (_, time)| now < *time + REPORT_WINDOW);
+        self.reported_heads.insert(reporter_id, (view.checkpoint.clone(), now));
+        let is_confirmed = self.side_head.is_some() || self.reported_heads.len() >= 2;
+        let heads = self.reported_heads.values().map(|(head, _)| head).chain(&self.side_head);
+        let newest = self.merged.as_ref().filter(|held| is_confirmed && held.is_ahead_of(view));
+        self.side_head = heads
+            .max_by_key(|head| head.height)
+            .filter(|head| newest.is_some_and(|newest| head.height < newest.checkpoint.height))
+            .cloned();
     }
 
     /// Takes in the round trips in the `view` of a proxy in `region`. The first proxy to answer sets the home region.

@@ -57,12 +57,20 @@ fn device_takes_the_free_slots_and_evicts_no_other() {
 }
 
 #[test]
-fn device_without_a_free_slot_is_told_so() {
+fn device_without_a_free_slot_is_told_so_and_then_takes_only_one() {
     let mut world = World::connect(5, 1);
     let device_ids = occupy_slots(&mut world, |_, _| true);
-    world.run_for(SETTLING_TIME);
+    let (id, end_time) = (world.send("hello"), world.time + SETTLING_TIME);
+    while world.core.get_admission_refusal().is_none() && world.time < end_time {
+        world.run_for(Duration::from_millis(10));
+    }
     assert_eq!(world.core.get_admission_refusal().unwrap().code, RejectionCode::AdmissionInUse);
-    assert!(device_ids.iter().all(|id| world.relays.proxies.contains_key(id)));
+    world.run_until(end_time);
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    let proof_count = world.costs.proof_count;
+    world.run_for(8 * SETTLING_TIME);
+    assert_eq!(device_ids.iter().filter(|id| !world.relays.proxies.contains_key(id)).count(), 1);
+    assert!(world.costs.proof_count <= proof_count + 12, "{} proofs", world.costs.proof_count - proof_count);
 }
 
 #[test]

@@ -196,3 +196,25 @@ fn catch_up_request_waits_while_the_lease_has_ended() {
     world.run_for(2 * HEAL_TIMEOUT);
     assert!(world.core.get_connectivity().is_caught_up);
 }
+
+#[test]
+fn phone_that_has_seen_a_later_checkpoint_sends_on_the_side_that_lacks_it() {
+    for (has_later_bucket, is_restarted) in [(false, false), (true, false), (true, true)] {
+        let mut world = World::connect(9, 1);
+        let cut_time = world.time;
+        world.run_for(2 * EPOCH_DURATION);
+        world.core.handle_network_change(world.time);
+        world.send_many(has_later_bucket.into());
+        world.run_for(Duration::from_secs(5));
+        // From here on, the phone reaches only relays that have had no checkpoint since the cut.
+        world.relays.chain.cut_time = Some(cut_time);
+        world.core.handle_network_change(world.time);
+        world.run_for(2 * EPOCH_DURATION);
+        if is_restarted {
+            world.restart_phone();
+        }
+        let id = world.send("hello");
+        world.run_for(HEAL_TIMEOUT);
+        assert_eq!(world.list_accepted(&[id]).len(), 1, "{has_later_bucket}, {is_restarted}");
+    }
+}

@@ -434,11 +434,14 @@ impl Relays {
                 self.send_reply(open.stream_id, self.chain.locate_member(&self.test, request));
             }
             _ => {
-                let seen = self.open_stream(route, open);
-                self.send_reply(
-                    open.stream_id,
-                    reply::Body::Tree(self.chain.answer_request(&self.test, &seen.content)),
-                );
+                let seen: Seen<wire::GetTree> = self.open_stream(route, open);
+                let head = self.chain.cut_time.map(|_| self.chain.sign_head(&self.test).checkpoint);
+                let head = head.map(|encoded| <wire::Checkpoint as prost::Message>::decode(encoded).unwrap());
+                let body = match head.is_some_and(|head| seen.content.known_height > head.height) {
+                    true => reply::Body::Refusal(Rejection::new(RejectionCode::NotReady, "scripted").into()),
+                    false => reply::Body::Tree(self.chain.answer_request(&self.test, &seen.content)),
+                };
+                self.send_reply(open.stream_id, body);
                 self.tree_requests.push(seen);
             }
         }

@@ -405,6 +405,18 @@ fn false_delay_notice_does_not_postpone_the_hedge_of_a_small_message() {
 }
 
 #[test]
+fn delay_notice_postpones_only_the_timeouts_of_its_own_request() {
+    let mut world = World::connect(9, 1);
+    world.relays.verdicts.extend([(); 2].map(|()| crate::relays::Verdict::StoreWithoutAnswer));
+    let invite = Invite::generate(&mut world.rng);
+    let delayed_id = world.core.send_to(world.time, &invite, &[0; LARGE_TEXT_BYTES]).unwrap();
+    report_delays(&mut world, 2);
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(3));
+    assert_eq!([delayed_id, id].map(|id| world.list_accepted(&[id]).len()), [0, 1]);
+}
+
+#[test]
 fn delay_at_every_proxy_replaces_only_one() {
     let mut world = World::connect(9, 1);
     world.relays.default_verdict = crate::relays::Verdict::StoreWithoutAnswer;

@@ -15,6 +15,7 @@ use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::context::Context;
 use crate::core::receive_state::ReceiveState;
+use crate::core::requests::Requests;
 
 /// Added to the round trips before a wave stops waiting for a store that makes no progress.
 pub const WAVE_MARGIN: Duration = Duration::from_millis(700);
@@ -157,10 +158,16 @@ impl Batch {
     }
 
     /// Whether `download` has not stalled, given that its replies can take as long as this batch's listing.
-    pub fn should_wait_for(&self, context: &mut Context, view: &NetworkView, download: &Batch) -> bool {
+    pub fn should_wait_for(
+        &self,
+        context: &mut Context,
+        requests: &Requests,
+        view: &NetworkView,
+        download: &Batch,
+    ) -> bool {
         let start_time = download.progress_time.max(download.first_id_listing_read_time.unwrap_or_default());
         let timeout = WAVE_MARGIN + 2 * view.get_longest_round_trip() + self.listing_duration.unwrap_or_default();
-        !context.is_timed_out(start_time + timeout)
+        !requests.is_timed_out(context, download.get_request_id(), start_time + timeout)
     }
 
     pub fn is_needed(&self, gaps: &[Gap]) -> bool {

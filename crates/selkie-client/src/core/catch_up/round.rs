@@ -190,7 +190,9 @@ impl Round {
             self.apply_completions(receive_state);
         }
         let ended_batches = self.batches.take_all(|batch| match batch.state {
-            BatchState::Open(_) => context.is_timed_out(batch.progress_time + READ_TIMEOUT),
+            BatchState::Open(request_id) => {
+                requests.is_timed_out(context, [request_id], batch.progress_time + READ_TIMEOUT)
+            }
             BatchState::Paused => !batch.is_needed(&self.gaps),
             BatchState::Unrouted => {
                 !batch.is_needed(&self.gaps) || context.is_timed_out(batch.progress_time + READ_TIMEOUT)
@@ -206,14 +208,15 @@ impl Round {
         for batch in self.batches.take_all(is_routable) {
             self.batches.push(BatchState::Queued, batch);
         }
-        self.resume_deferred(context, receive_state, view);
+        self.resume_deferred(context, requests, receive_state, view);
         while !self.batches.has_state(BatchState::Queued) && self.has_further_reads() {
             if let Some((late_id, batch)) = self.batches.list_open().max_by_key(|(_, batch)| batch.progress_time) {
                 // A silent read delays one wave, and not the later ones whose own reads have ended.
                 let round_trip = requests.find_request_proxy(late_id).map(|proxy| proxy.round_trip.get_mean());
                 let read_deadline =
                     batch.progress_time.max(self.delivery_time) + round_trip.unwrap_or_default() + WAVE_MARGIN;
-                if !context.is_timed_out(self.wave_deadline.min(read_deadline) + 2 * view.get_longest_round_trip()) {
+                let deadline = self.wave_deadline.min(read_deadline) + 2 * view.get_longest_round_trip();
+                if !requests.is_timed_out(context, [late_id], deadline) {
                     return true;
                 }
                 requests.probe_request_proxy(context, late_id);
@@ -232,7 +235,7 @@ impl Round {
             && context.is_due(self.resume_time)
         {
             let batch = self.batches.take_queued(context.now).expect("a batch is queued");
-            match self.find_active_download(context, view, &batch) {
+            match self.find_active_download(context, requests, view, &batch) {
                 Some(request_id) => self.batches.push(BatchState::Deferred(request_id), batch),
                 None => self.send_batch(context, requests, receive_state, batch),
             }
@@ -254,11 +257,17 @@ impl Round {
     }
 
     /// Queues the batches that wait for a download which has ended or stalled.
-    fn resume_deferred(&mut self, context: &mut Context, receive_state: &ReceiveState, view: &NetworkView) {
+    fn resume_deferred(
+        &mut self,
+        context: &mut Context,
+        requests: &Requests,
+        receive_state: &ReceiveState,
+        view: &NetworkView,
+    ) {
         let mut is_resumed = Vec::from_iter(self.batches.iter().map(|batch| {
             let BatchState::Deferred(request_id) = batch.state else { return false };
             let download = self.batches.iter().find(|other| other.state == BatchState::Open(request_id));
-            download.is_none_or(|download| !batch.should_wait_for(context, view, download))
+            download.is_none_or(|download| !batch.should_wait_for(context, requests, view, download))
         }))
         .into_iter();
         let resumed = self.batches.take_all(|_| is_resumed.next() == Some(true));
@@ -272,14 +281,20 @@ impl Round {
     }
 
     /// Returns an open read that may be delivering the missing messages that `batch` has listed.
-    fn find_active_download(&self, context: &mut Context, view: &NetworkView, batch: &Batch) -> Option<RequestId> {
+    fn find_active_download(
+        &self,
+        context: &mut Context,
+        requests: &Requests,
+        view: &NetworkView,
+        batch: &Batch,
+    ) -> Option<RequestId> {
         batch.listing_duration?;
         let mut is_in_batch = vec![false; self.gaps.len()];
         batch.list_gap_indices().for_each(|index| is_in_batch[index] = true);
         let download = self.batches.list_open().find(|(_, other)| {
             !other.is_ids_only
                 && other.list_gap_indices().any(|index| is_in_batch[index])
-                && batch.should_wait_for(context, view, other)
+                && batch.should_wait_for(context, requests, view, other)
         });
         download.map(|(request_id, _)| request_id)
     }
@@ -308,7 +323,7 @@ impl Round {
                 && (1..MAX_SECOND_HOPS).contains(&batch.second_hop_ids.len())
                 && batch.progress_time <= batch.request_time
                 && batch.list_gap_indices().any(|index| self.gaps[index].lacks_answers())
-                && context.is_timed_out(deadline)
+                && requests.is_timed_out(context, batch.get_request_id(), deadline)
         };
         for batch in self.batches.take_all(is_silent) {
             requests.cancel_request(context, batch.get_request_id().expect("the batch is open"));

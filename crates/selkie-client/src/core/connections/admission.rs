@@ -1,7 +1,7 @@
 //! Admission proofs. One serves every connection to a relay in an hour, so each is kept in the store.
 //!
 //! A member has [`ADMISSION_LIMIT`] slots at each relay. A device that finds one in use by another device proves the next,
-//! and goes to another relay if all are.
+//! and goes to another relay if all are. Once it has tried every relay in vain, it takes another device's slot.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -36,6 +36,8 @@ pub struct Admission {
     pub is_wakeup: bool,
     /// See `Admit::is_transfer`.
     pub is_transfer: bool,
+    /// Whether the proof replaces another device's connection. See `Admit::keeps_other_devices`.
+    pub evicts_device: bool,
     /// The hour of the last proof that was sent.
     pub hour: u64,
     /// See `Admitted::ticket_log_id`.
@@ -211,8 +213,8 @@ impl Proxy {
     fn send_admit(&mut self, context: &mut Context, admit: wire::Admit) {
         self.admission.hour = admit.hour;
         let nullifier = admit.nullifier.clone();
-        let admit =
-            wire::Admit { is_wakeup: self.admission.is_wakeup, is_transfer: self.admission.is_transfer, ..admit };
+        let Admission { is_wakeup, is_transfer, evicts_device, .. } = self.admission;
+        let admit = wire::Admit { is_wakeup, is_transfer, keeps_other_devices: !evicts_device, ..admit };
         let id = self.start_request(context, client_frame::Body::Admit(admit));
         self.admission.request = Some(AdmitRequest { id, sent_time: context.now, nullifier });
     }

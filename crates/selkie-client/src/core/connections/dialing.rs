@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::{Group, RelayId, RelayInfo, Timestamp};
+use selkie_protocol::{Group, RejectionCode, RelayId, RelayInfo, Timestamp};
 
 use super::{Connections, Proxy, Purpose};
 use crate::Result;
@@ -31,6 +31,8 @@ const EVACUATION_DISTANCE: Duration = Duration::from_millis(100);
 const CUT_VIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// How often an active phone whose proxies are all distant tries a relay of its own region.
 const HOME_DIAL_INTERVAL: Duration = Duration::from_secs(30);
+/// More devices than slots take turns at this interval.
+const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
 const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
 const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
@@ -205,8 +207,23 @@ impl Connections {
             let round_trip = self.estimate_round_trip(&relay).max(link_round_trip.unwrap_or_default());
             let round_count = if link_round_trip.is_some() { 0 } else { self.failed_dial_count / MAX_PROXIES as u32 };
             let (was_marked, timeout) = (self.is_marked(relay.id), compute_backoff(round_count, CONNECT_TIMEOUTS));
-            self.proxies.push_mut(Proxy::dial(context, relay, round_trip, timeout)).was_marked = was_marked;
+            let evicts_device = self.try_eviction(now, relay.id);
+            let proxy = self.proxies.push_mut(Proxy::dial(context, relay, round_trip, timeout));
+            (proxy.was_marked, proxy.admission.evicts_device) = (was_marked, evicts_device);
         }
         Ok(())
+    }
+
+    /// Returns whether a dial of `relay_id` replaces a connection of the member's other devices, because those hold every slot.
+    /// That device still has its standby, or else evicts in its turn.
+    fn try_eviction(&mut self, now: Timestamp, relay_id: RelayId) -> bool {
+        let is_due = now >= self.next_eviction_time
+            && !self.is_admitted()
+            && self.refusals.cause().is_some_and(|cause| cause.code == RejectionCode::AdmissionInUse)
+            && self.refusals.has_refused(relay_id);
+        if is_due {
+            self.next_eviction_time = now + EVICTION_INTERVAL;
+        }
+        is_due
     }
 }

@@ -1,5 +1,7 @@
 //! What arrives on a connection.
 
+use std::time::Duration;
+
 use selkie_protocol::wire::{self, proxy_frame};
 use selkie_protocol::{RejectionCode, Timestamp};
 
@@ -15,6 +17,8 @@ use crate::{NetworkView, Result};
 
 /// During an outage, a relay that is not ready is asked this many times before its connection is given up.
 const MAX_UNREADY_COUNT: u32 = 25;
+/// How long the phone does without a standby once other devices are found to hold every slot. Each attempt costs a proof.
+const FULL_SLOTS_PAUSE: Duration = Duration::from_secs(60);
 
 impl Connections {
     pub fn handle_resolving(&mut self, now: Timestamp, connection_id: ConnectionId) {
@@ -104,7 +108,12 @@ impl Connections {
             proxy_frame::Body::Refusal(refusal) if proxy.admission.is_awaiting(request_id) => {
                 let rejection = refusal.into();
                 proxy.handle_admission_refusal(context, roots, &rejection)?;
-                if proxy.admission.is_refused() && !self.is_admitted() {
+                let (is_refused, relay_id) = (proxy.admission.is_refused(), proxy.relay.id);
+                if is_refused && rejection.code == RejectionCode::AdmissionInUse && self.refusals.has_refused(relay_id)
+                {
+                    self.standby_time = context.now + FULL_SLOTS_PAUSE;
+                }
+                if is_refused && !self.is_admitted() {
                     self.refusals.record_cause(rejection);
                     context.revision += 1;
                 }
@@ -180,6 +189,6 @@ impl Connections {
         if matches!(self.purpose, Purpose::Member | Purpose::Wakeup) {
             self.view.adopt_time(context, &self.list_offsets(), source, probe.sent_time)?;
         }
-        self.view.adopt_view(context, view, answer, list_recent_views(&self.proxies))
+        self.view.adopt_view(context, reporter_id, view, answer, list_recent_views(&self.proxies))
     }
 }

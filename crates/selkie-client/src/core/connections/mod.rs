@@ -78,6 +78,8 @@ pub struct Connections {
     failed_dial_count: u32,
     redial_time: Timestamp,
     home_dial_time: Timestamp,
+    /// Until then, no dial replaces the connection of another device.
+    next_eviction_time: Timestamp,
     /// Set while no admitted proxy answers.
     outage: Option<Outage>,
     /// Set while proxies are cut off from most relays.
@@ -105,6 +107,7 @@ impl Connections {
             failed_dial_count: 0,
             redial_time: Timestamp(0),
             home_dial_time: Timestamp(0),
+            next_eviction_time: Timestamp(0),
             outage: None,
             majority_search: None,
             standby_time: Timestamp(0),

@@ -48,6 +48,11 @@ impl AdmissionRefusals {
         self.cause.as_ref()
     }
 
+    /// Whether `relay_id` has refused the phone lately. Dials then return to it only after all other relays.
+    pub fn has_refused(&self, relay_id: RelayId) -> bool {
+        self.refusals.contains_key(&relay_id)
+    }
+
     pub fn is_network_full(&self) -> bool {
         self.overload_count >= FULL_NETWORK_REFUSAL_COUNT
     }

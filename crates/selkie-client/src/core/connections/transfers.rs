@@ -73,7 +73,7 @@ struct Upload {
 
 impl Transfers {
     /// Postpones the timeouts until `time`.
-    pub fn expect_answers(&mut self, time: Timestamp) {
+    fn expect_answers(&mut self, time: Timestamp) {
         self.drain_time = self.drain_time.max(time);
     }
 }

@@ -130,7 +130,8 @@ impl Reads {
         let Some(round) = &mut self.round else { return Ok(()) };
         round.reads.retain(|key, read| read.advance(context, requests, !keys.contains(key)));
         let deadline = round.answer_time.unwrap_or(round.start_time) + self.round_count * SILENCE_TIMEOUT;
-        if round.reads.is_empty() || context.is_timed_out(deadline) {
+        let request_ids = Vec::from_iter(round.reads.values().flat_map(TagRead::list_request_ids));
+        if round.reads.is_empty() || requests.is_timed_out(context, request_ids, deadline) {
             self.answered_count += u32::from(round.reads.is_empty() && round.answer_time.is_some());
             self.has_ended_round = true;
             (self.round, self.next_round_time) = (None, context.now + ROUND_DELAY);
