@@ -26,10 +26,19 @@ pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: 
             "{upload_count} file(s) are not uploaded yet, and continue while `listen` or `chat` runs"
         ));
     }
+    if client.has_unsent_wakes().unwrap_or_default() && client.get_status().is_ok_and(|status| status.is_connected) {
+        let timeout = timeout.unwrap_or(PROGRESS_TIMEOUT).min(PROGRESS_TIMEOUT);
+        _ = tokio::time::timeout(timeout, client.wait_until_flushed(end_id)).await;
+    }
     let has_push = client.get_push_status().is_ok_and(|status| status.state == PushState::Enabled);
     if has_push || client.get_status().is_ok_and(|status| status.is_connected) {
         _ = tokio::time::timeout(timeout.unwrap_or(PUSH_TIMEOUT).min(PUSH_TIMEOUT), client.wait_until_push_flushed())
             .await;
+    }
+    if client.has_unsent_wakes().unwrap_or_default() {
+        print_notice(
+            "The latest message has not woken all devices yet. A `listen` or `chat` within four minutes does that",
+        );
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use data_encoding::{BASE64, BASE64_NOPAD};
-use selkie_client::{Client, PushEndpoint, PushState};
+use selkie_client::{Client, PushEndpoint, PushResult, PushState};
 use serde_json::json;
 
 use super::listen::describe_message;
@@ -118,7 +118,16 @@ async fn handle_push(payload: Option<String>, no_proof: bool, home: &Home, outpu
         }
         None => _ = io::stdin().take(MAX_PAYLOAD_BYTES).read_to_end(&mut bytes)?,
     }
-    let result = home.open_suspended_client(!no_proof)?.handle_push(&bytes).await?;
+    let client = home.open_suspended_client(!no_proof)?;
+    let result = client.handle_push(&bytes).await?;
+    if let Err(error) = print_messages(&result, output) {
+        client.mark_unshown(&result)?;
+        return Err(error);
+    }
+    if result.is_complete { Ok(()) } else { Err(IncompletePush.into()) }
+}
+
+fn print_messages(result: &PushResult, output: Output) -> Result<()> {
     for message in &result.messages {
         let (text, mut json) = describe_message(message, None);
         json["chat"] = message.channel.as_str().into();
@@ -129,7 +138,7 @@ async fn handle_push(payload: Option<String>, no_proof: bool, home: &Home, outpu
         let json = json!({ "request": request.id, "epoch": request.epoch.0, "text": text });
         output.print_result(format_args!("request {}: {}", request.id, escape_controls(&text)), json)?;
     }
-    if result.is_complete { Ok(()) } else { Err(IncompletePush.into()) }
+    Ok(())
 }
 
 fn print_status(client: &Client, output: Output) -> Result<()> {

@@ -57,7 +57,7 @@ impl Client {
             let now = self.shared.get_time();
             store.import_channels(&backup.channels, now)?;
             backup.contacts.as_ref().map_or(Ok(()), |contacts| store.import_contacts(contacts, now))?;
-            store.import_push_chats(&backup.push_chats, store.estimate_network_time(now)?.epoch())
+            store.import_push_chats(&backup.push_chats)
         })
     }
 }

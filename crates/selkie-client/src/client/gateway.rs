@@ -153,14 +153,19 @@ impl Client {
             if stored.is_none() {
                 store.reset_push_device(test.gateway_id, &test.secret, &rand::random())?;
             }
-            let cursor = stored.map(|device| device.cursor).unwrap_or_default();
-            // A gateway that has lost its data counts from 0 again.
-            if cursor == PushCursor::default() || status.last_number < cursor.last_number {
+            let cursor = stored.as_ref().map(|device| device.cursor).unwrap_or_default();
+            // A gateway that has forgotten the device counts from 0 again. The time sets its earlier pushes apart.
+            if cursor == PushCursor::default() || status.last_number <= cursor.last_number {
                 store.save_push_cursor(PushCursor { time, last_number: status.last_number })?;
             }
             store.delete_push_test()?;
             store.save_push_state(PushState::Enabled, &test.endpoint)?;
             store.add_push_handles(time)?;
+            if stored.is_none() {
+                store.mark_unadvertised_handles(
+                    replaced.as_ref().is_some_and(|device| device.gateway_id != test.gateway_id),
+                )?;
+            }
             store.set_admission_preparation(true).map(|()| replaced)
         })?;
         let result = self.send_handles().await.map(drop);

@@ -329,10 +329,17 @@ impl Client {
 
     /// Waits until each message that [`Self::count_pending`] counts is settled or needs the quota of a later epoch. The quota
     /// counts as used up only while the phone is connected, and so knows the network time. It also waits for the
-    /// [due updates](Self::has_due_updates), and sends the copies for the member's other devices without waiting for a batch.
+    /// [due updates](Self::has_due_updates), and sends the copies for the member's other devices without waiting for a batch,
+    /// and the tokens that the latest texts had no room for.
     pub async fn wait_until_flushed(&self, end_id: Option<MessageUid>) -> Result<()> {
         loop {
             self.wait_until_sent(end_id).await?;
+            if self.read_store(|store| {
+                store.has_due_follow_up(store.estimate_network_time(self.shared.get_time())?, false)
+            })? {
+                self.update_core(Request::Reload, ClientCore::flush_follow_ups)?;
+                continue;
+            }
             if !self.shared.lock_state().core.has_batched_copies(self.shared.get_time())? {
                 // A new epoch can have released them since the wait has ended.
                 return self.wait_until_sent(end_id).await;

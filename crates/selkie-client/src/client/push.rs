@@ -45,10 +45,20 @@ impl Client {
         let device = self.read_store(Store::load_push_device)?;
         let device = device.filter(|device| device.state != PushState::Disabled).ok_or(Error::InvalidPush)?;
         match device.secret.open_push(payload).map_err(|_| Error::InvalidPush)? {
-            // It repeats one that has completed the registration.
-            Push::Test { .. } => Ok(PushResult { is_complete: true, ..PushResult::default() }),
+            // It repeats one that has registered the endpoint, but can have failed to register the handles.
+            Push::Test { .. } => {
+                if self.read_store(Store::has_unsent_handles)? {
+                    timeout_at(deadline, self.send_handles()).await.map_err(|_| Error::Timeout(PUSH_TIMEOUT))??;
+                }
+                Ok(PushResult { is_complete: true, ..PushResult::default() })
+            }
             Push::Wakes(list) => self.handle_wakes(list, deadline).await,
         }
+    }
+
+    /// Makes the same push, or the next, return the messages and requests of `result` again, because the app could not show them.
+    pub fn mark_unshown(&self, result: &PushResult) -> Result<()> {
+        self.shared.lock_state().core.mark_unshown(result)
     }
 
     async fn handle_wakes(&self, list: WakeList, deadline: Instant) -> Result<PushResult> {
@@ -124,9 +134,18 @@ impl Client {
             Ok((!is_pending).then_some(()))
         };
         if check(&mut self.shared.lock_state())?.is_none() {
+            self.update_core(Request::Reload, ClientCore::flush_follow_ups)?;
             self.update_core(Request::Connect, ClientCore::request_connection);
         }
         self.wait_for(check).await
+    }
+
+    /// Whether an accepted text has yet to wake a part of its group, which it can do for four minutes.
+    pub fn has_unsent_wakes(&self) -> Result<bool> {
+        self.read_store(|store| {
+            Ok(store.needs_follow_up(store.estimate_network_time(self.shared.get_time())?)?
+                || store.has_pending_follow_up()?)
+        })
     }
 
     /// Makes this member's texts in `chat` wake the devices with `addresses`, which were learned outside the chat.

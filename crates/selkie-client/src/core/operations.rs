@@ -29,7 +29,7 @@ impl ClientCore {
 
     /// Unsubscribes, and erases the channel's secret and its received, sent and queued messages.
     pub fn leave_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
-        self.update_store(now, |store| store.remove_channel(name))
+        self.update_store(now, |store| store.assume_shared_record(name, now).and_then(|()| store.remove_channel(name)))
     }
 
     /// Replaces a channel's secret from the next epoch on, and returns the new invite. After [`Error::UnconfirmedTime`], a
@@ -46,7 +46,7 @@ impl ClientCore {
 
     /// Unsubscribes, and keeps the channel's history.
     pub fn archive_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
-        self.update_store(now, |store| store.archive_channel(name))
+        self.update_store(now, |store| store.assume_shared_record(name, now).and_then(|()| store.archive_channel(name)))
     }
 
     /// Starts to register `identity` with a voucher for its owner key. [`Self::take_call_result`] has the result.

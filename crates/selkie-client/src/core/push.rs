@@ -41,6 +41,11 @@ impl ClientCore {
         self.update_store(now, |store| store.set_muted(chat, is_muted))
     }
 
+    /// Lets the follow-ups of the accepted texts take any free id.
+    pub fn flush_follow_ups(&mut self, now: Timestamp) -> Result<()> {
+        self.update_store(now, crate::Store::release_follow_ups)
+    }
+
     /// The newest directory that this core has seen.
     pub(crate) fn directory(&self) -> &Arc<Directory> {
         &self.directory

@@ -2,6 +2,9 @@
 //!
 //! A text has tokens for the devices that fit, among those that the sender knows of. Spare ids then carry *follow-ups*: silent
 //! messages with that text's tokens for the rest of a large group, and for devices whose records the sender has read only since.
+//!
+//! The author's own devices in a group count as recipients, and get padding. Otherwise the token count and the follow-ups would show
+//! who has written a text.
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -20,10 +23,12 @@ pub const MAX_WOKEN_DEVICES: usize = (1 + MAX_FOLLOW_UPS) * MAX_TOKENS;
 /// In a larger group these are the longest known, so that invented devices cannot displace them. The others are drawn for each text.
 const SENIOR_COUNT: usize = MAX_WOKEN_DEVICES / 2;
 
-/// Devices of a chat's other members, and the text that they are woken for.
+/// Devices of a chat, and the text that they are woken for.
 pub struct Recipients {
     /// Without duplicates, and by priority.
     pub addresses: Vec<PushAddress>,
+    /// The devices of this member in a group. Those among `addresses` get padding.
+    pub own_addresses: Vec<PushAddress>,
     pub is_direct: bool,
     pub text_uid: MessageUid,
     pub hint_key: HintKey,
@@ -47,7 +52,9 @@ impl Recipients {
     /// bytes and so keeps its id, and one in another epoch has none in common with it.
     pub fn create_tokens(&self, directory: &Directory, epoch: Epoch, text_epoch: Epoch) -> Result<Tokens> {
         let is_listed = |address: &PushAddress| directory.get_gateway(address.gateway_id).is_some();
-        let addresses = Vec::from_iter(self.addresses.iter().copied().filter(is_listed));
+        let mut addresses = Vec::from_iter(self.addresses.iter().copied().filter(is_listed));
+        let min_count = if self.is_direct { DIRECT_TOKEN_COUNT } else { addresses.len() };
+        addresses.retain(|address| !self.own_addresses.contains(address));
         // The seed covers all that is sealed, because an ephemeral key must not encrypt two plaintexts.
         let [epoch_bytes, text_epoch_bytes] = [epoch, text_epoch].map(|epoch| epoch.0.to_le_bytes());
         let hint = self.hint_key.create_hint(text_epoch, &self.text_uid.0, &Handle([0; 16]));
@@ -60,7 +67,6 @@ impl Recipients {
             &encode_addresses(&addresses),
         ];
         let rng = &mut StdRng::from_seed(hash_parts("selkie token seed v1", &parts));
-        let min_count = if self.is_direct { DIRECT_TOKEN_COUNT } else { 0 };
         Ok(Tokens::seal(directory, &addresses, min_count, text_epoch, &self.hint_key, &self.text_uid.0, rng)?)
     }
 }

@@ -78,7 +78,8 @@ impl Store {
             return Ok(());
         }
         self.follow_devices(now)?;
-        self.share_channel(&channel)
+        self.share_channel(&channel)?;
+        if channel.get_latest_invite() == invite { self.announce_other_devices(channel.id, now) } else { Ok(()) }
     }
 
     /// Gives a restored backup the rotations of the database that it has replaced, and lets any home read those of its copies.
@@ -127,8 +128,8 @@ impl Store {
         self.execute(sql, [channel.invite.expose_secret()])?;
         if has_other_secret {
             self.discard_epochs(channel, epochs)?;
-            // Each remaining device announces itself under the new secret.
-            let sql = "DELETE FROM push_records WHERE channel_id = ? AND ?";
+            // Each remaining device is announced under the new secret.
+            let sql = "DELETE FROM push_records WHERE channel_id = ? AND origin != 'member' AND ?";
             self.execute(sql, (channel.id.0, channel.get_latest_invite() == invite))?;
         }
         Ok(true)
@@ -186,10 +187,7 @@ impl Store {
         }
         channel.archive_count = archive_count;
         let sql = "UPDATE channels SET archive_count = ?1, kind = iif(?1 % 2, 'archived', 'channel') WHERE id = ?2";
-        let update = || {
-            self.execute("DELETE FROM push_records WHERE channel_id = ? AND ? % 2", (channel.id.0, archive_count))?;
-            self.execute(sql, (archive_count, channel.id.0)).map(drop)
-        };
+        let update = || self.execute(sql, (archive_count, channel.id.0)).map(drop);
         if archive_count % 2 == 1 { self.leave_push_chat(&channel.invite, update) } else { update() }.map(|()| true)
     }
 

@@ -142,7 +142,7 @@ impl Store {
         );
         // A push record names a device, so it would show a group who has written the text. An item that has left with an
         // expired text would link this one to that.
-        let group_sql = "SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ? AND kind = 'channel')";
+        let group_sql = "SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ? AND kind IN ('channel', 'archived'))";
         let is_group_text = content.text.is_some() && self.query_value(group_sql, [invite.expose_secret()])?;
         let parameters = (invite.expose_secret(), is_group_text);
         let items = self.query_rows(&sql, parameters, |row| Ok((self.read_item(row)?, row.get::<_, bool>(3)?)))?;

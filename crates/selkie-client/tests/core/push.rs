@@ -1,5 +1,9 @@
 //! Tokens and wake-ups. The test opens the published tokens in the gateway's place.
 
+mod admissions;
+mod recipients;
+mod results;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -8,7 +12,7 @@ use selkie_client::{ClientCore, PushResult, WakeupState};
 use selkie_protocol::push::{
     DeviceSecret, GatewaySection, Handle, HintKey, MAX_PUSH_WAKES, PushAddress, TokenContent, Wake, WakeList,
 };
-use selkie_protocol::{EPOCH_DURATION, Envelope, RejectionCode, RelayKeys, wire};
+use selkie_protocol::{EPOCH_DURATION, Envelope, RejectionCode, RelayKeys, Timestamp, wire};
 
 use crate::contacts::Phones;
 use crate::relays::Verdict;
@@ -106,8 +110,12 @@ fn create_list(wakes: &[Wake]) -> WakeList {
 
 /// Handles the push that follows `wakes` as `Client::handle_push` does.
 fn handle_push(world: &mut World, wakes: &[Wake]) -> PushResult {
+    handle_list(world, create_list(wakes))
+}
+
+fn handle_list(world: &mut World, list: WakeList) -> PushResult {
     world.costs = Costs::default();
-    world.core.start_wakeup(world.time, create_list(wakes)).unwrap();
+    world.core.start_wakeup(world.get_phone_time(), list).unwrap();
     while world.core.get_wakeup_state() == WakeupState::Reading {
         world.run_for(Duration::from_millis(10));
     }
@@ -120,7 +128,7 @@ fn handle_push(world: &mut World, wakes: &[Wake]) -> PushResult {
         }
         world.core.suspend(world.time);
     }
-    let result = world.core.finish_wakeup(world.time, needs_catch_up).unwrap();
+    let result = world.core.finish_wakeup(world.get_phone_time(), needs_catch_up).unwrap();
     world.run_for(Duration::from_millis(100));
     assert_eq!(world.relays.proxies.len(), 0);
     result
@@ -455,7 +463,8 @@ fn direct_texts_wake_from_the_first_on_and_all_have_four_tokens() {
     all.phones.send("alice", "carol", "no push");
     all.phones.run(&["alice"]);
     let counts = list_envelopes(&all.phones.world).into_iter().map(|envelope| envelope.tokens().as_slice().len());
-    assert_eq!(Vec::from_iter(counts.filter(|&count| count > 0)), [4; 4]);
+    // Four texts, and the acceptance that Carol has sent without one.
+    assert_eq!(Vec::from_iter(counts.filter(|&count| count > 0)), [4; 5]);
 }
 
 #[test]

@@ -123,9 +123,13 @@ pub struct PushCursor {
 impl PushCursor {
     /// Returns the new wake-ups of `list`, and whether the device has missed any others. A replayed or overtaken push has
     /// neither. A later push with a lower number means that the gateway was restored from a backup.
+    ///
+    /// The numbers start again with each registration. An earlier push with a higher number is from the former one, and must not
+    /// move the cursor past the present one's wake-ups.
     pub fn advance<'a>(&mut self, list: &'a WakeList) -> (&'a [Wake], bool) {
         let new_count = match list.last_number.checked_sub(self.last_number) {
             _ if list.start_time > self.time && self.last_number > 0 => usize::MAX,
+            Some(count @ 1..) if list.time < self.time => return (&list.wakes, count as usize > list.wakes.len()),
             Some(count @ 1..) => count as usize,
             None if list.time > self.time => usize::MAX,
             _ => return (&[], false),

@@ -20,11 +20,14 @@ use super::requests::Requests;
 use super::view::ViewTracker;
 use super::{ClientCore, Event};
 use crate::store::WakePlan;
+use crate::view::ClockOffset;
 use crate::{PushResult, Result};
 
 const WAKEUP_TIMEOUT: Duration = Duration::from_secs(15);
 /// If no relay with a stored proof has admitted the phone by then, it proves itself to another.
 const STORED_ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How far a gateway's clock may be ahead of the network's.
+const MAX_GATEWAY_SKEW: Duration = Duration::from_secs(60);
 
 /// How far a wake-up has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +64,10 @@ impl ClientCore {
     pub fn start_wakeup(&mut self, now: Timestamp, list: WakeList) -> Result<()> {
         self.cancel_wakeup(now);
         self.context.clock_offset = self.store().load_clock_offset()?;
+        // The clock was set back during the sleep, so the estimate would select an hour without an admission.
+        if self.online.is_none() && self.context.get_network_time() + MAX_GATEWAY_SKEW < list.time {
+            self.context.clock_offset = ClockOffset(list.time.0.checked_signed_diff(now.0).unwrap_or_default());
+        }
         let plan = self.store().plan_wakes(&list)?;
         let reads = Reads::new(&plan.targets);
         self.wakeup = Some(Wakeup { list, plan, reads, phase: Phase::Starting, start_time: now, has_proved: false });
@@ -87,8 +94,9 @@ impl ClientCore {
             target.is_absent |= has_caught_up && target.epoch.freeze_time() <= start_time;
         }
         self.update_store(now, |store| {
-            let time = store.estimate_network_time(now)?;
-            let (messages, has_all_texts) = store.take_unshown_texts(&wakeup.plan)?;
+            let time = store.estimate_network_time(now)?.max(wakeup.list.time - MAX_GATEWAY_SKEW);
+            let result = store.take_unshown_messages(&wakeup.plan)?;
+            let has_all_texts = result.is_complete;
             let mut is_complete = has_all_texts && (has_caught_up || !wakeup.plan.needs_catch_up());
             // Otherwise the push stays unhandled, so that the same or the next one does the rest.
             if is_answered && is_complete {
@@ -98,7 +106,7 @@ impl ClientCore {
             for target in wakeup.plan.targets.iter().filter(|target| !target.is_pending) {
                 is_complete &= store.has_target(target)?;
             }
-            Ok(PushResult { messages, requests: store.take_unshown_requests(&wakeup.plan)?, is_complete })
+            Ok(PushResult { is_complete, ..result })
         })
     }
 
@@ -111,6 +119,11 @@ impl ClientCore {
         if let Err(error) = store.run_transaction(|| store.save_pending_wakes(&wakeup.plan, network, time, false)) {
             tracing::warn!(%error, "cannot save the pending wake-ups, so the next push catches up instead");
         }
+    }
+
+    /// Makes the same push, or the next, return the messages of `result` again.
+    pub fn mark_unshown(&self, result: &PushResult) -> Result<()> {
+        self.store().mark_unshown(result)
     }
 
     pub(crate) fn has_wakeup(&self) -> bool {

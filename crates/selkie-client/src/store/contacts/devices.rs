@@ -18,6 +18,7 @@ use crate::contact::record::{ContactRecord, InboxRecord, Standing};
 use crate::invite::InviteDate;
 use crate::store::channel_changes::ChannelRecord;
 use crate::store::channels::{ChannelKind, check_chat_name};
+use crate::store::push::ExportedPushChat;
 use crate::store::{Channel, ChannelId, ExportedChannel, ReceivedItem, Store};
 use crate::{CodeError, ItemKind, MAX_CHANNEL_NAME_BYTES, MAX_ITEM_BYTES, MessageUid, Result};
 
@@ -40,6 +41,9 @@ pub(super) struct DeviceUpdate {
     pub requests_all: bool,
     #[prost(message, repeated, tag = "4")]
     pub channels: Vec<ChannelRecord>,
+    /// How to wake `contacts`, for a device that has missed their own records.
+    #[prost(message, repeated, tag = "5")]
+    pub push_chats: Vec<ExportedPushChat>,
 }
 
 /// The part of an identity code that concerns contacts.
@@ -160,7 +164,8 @@ impl Store {
         let DeviceUpdate { contacts, inboxes, .. } = self.load_all_records()?;
         let inbox_updates =
             inboxes.into_iter().map(|inbox| DeviceUpdate { inboxes: vec![inbox], ..Default::default() });
-        let contact_updates = pack_contacts(contacts);
+        let add_push_chat = |record: ContactRecord| Ok((self.export_contact_records(&record.secret)?, record));
+        let contact_updates = pack_contacts(contacts.into_iter().map(add_push_chat).collect::<Result<_>>()?);
         let channel_updates = (self.list_channel_records()?.into_iter())
             .map(|record| DeviceUpdate { channels: vec![record], ..Default::default() });
         let mut updates = (0u32..).zip(inbox_updates.chain(contact_updates).chain(channel_updates));
@@ -249,6 +254,7 @@ impl Store {
             self.execute("UPDATE contacts SET announcement_time_ms = ? WHERE has_acknowledged", [time.0])?;
         }
         self.enforce_exclusions()?;
+        self.import_push_chats(&update.push_chats)?;
         if has_new_contact {
             self.retry_held_messages(now)?;
         }
@@ -329,16 +335,19 @@ impl Store {
 }
 
 /// Returns updates with all `records`, each of which fits one item.
-fn pack_contacts(records: Vec<ContactRecord>) -> Vec<DeviceUpdate> {
+fn pack_contacts(records: Vec<(Option<ExportedPushChat>, ContactRecord)>) -> Vec<DeviceUpdate> {
     let (mut updates, mut free_bytes) = (Vec::<DeviceUpdate>::new(), 0);
-    for record in records {
-        let record_bytes = prost::encoding::message::encoded_len(1, &record);
+    for (push_chat, record) in records {
+        let record_bytes = prost::encoding::message::encoded_len(1, &record)
+            + prost::encoding::message::encoded_len_repeated(5, push_chat.as_slice());
         if record_bytes > free_bytes {
             updates.push(DeviceUpdate::default());
             free_bytes = MAX_ITEM_BYTES;
         }
         free_bytes = free_bytes.saturating_sub(record_bytes);
-        updates.last_mut().expect("the first record adds an update").contacts.push(record);
+        let update = updates.last_mut().expect("the first record adds an update");
+        update.contacts.push(record);
+        update.push_chats.extend(push_chat);
     }
     updates
 }

@@ -70,6 +70,11 @@ impl Store {
         self.execute(sql, (contact_id, epoch.0)).map(drop)
     }
 
+    /// Whether this member has accepted the invite of `chat`, and the inviter has not answered yet.
+    pub(in crate::store) fn is_accepting_invite(&self, chat: &Invite) -> Result<bool> {
+        Ok(self.find_chat_contact(chat)?.is_some_and(|record| record.get_state() == ContactState::Accepted))
+    }
+
     /// Returns each published inbox with the secret of its requests' hints.
     pub(in crate::store) fn list_published_hint_secrets(&self) -> Result<Vec<(ChannelId, [u8; 32])>> {
         self.query_rows("SELECT id, secret FROM channels WHERE kind = 'published_inbox'", [], |row| {

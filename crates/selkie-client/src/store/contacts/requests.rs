@@ -4,11 +4,12 @@
 
 use selkie_protocol::{Epoch, Timestamp};
 
-use super::{InboxMessage, StoredContact, read_record};
+use super::{ADDRESS_KIND, InboxMessage, StoredContact, read_record};
 use crate::contact::cipher::{CodeKey, Target, derive_pair_secret};
 use crate::contact::code::Location;
 use crate::contact::record::{ContactRecord, Role, Standing, derive_contact_id};
 use crate::store::Store;
+use crate::store::push::Arrival;
 use crate::{ContactRequest, Error, MAX_CONTACT_REQUESTS, MAX_REQUEST_BYTES, Result};
 
 const MAX_REQUESTS_PER_INVITE: usize = 8;
@@ -41,8 +42,20 @@ impl Store {
         let invite_state = invite.as_ref().map(|StoredContact { record, .. }| {
             (record.id, record.is_closed || record.standing() == Standing::Blocked)
         });
+        // A wake-up names a request by its text, and an acceptance without a text by its address.
+        let address_item = content.items.iter().rfind(|item| item.kind == ADDRESS_KIND && content.text.is_none());
+        let wake_key = match &invite {
+            Some(invite) => invite.channel_id.zip(address_item.map(|item| item.uid)),
+            None => content.text.as_ref().map(|(uid, _)| (message.inbox_id, *uid)),
+        };
+        let record_arrival = |is_expected, request_id| {
+            wake_key.map_or(Ok(()), |(channel_id, uid)| {
+                self.record_arrival(Arrival { channel_id, uid, is_expected, request_id })
+            })
+        };
         let acceptor = invite.filter(|invite| invite.record.pair_secret == pair_secret);
         if let Some(mut writer) = acceptor.map_or_else(|| self.load_contact(request_id), |writer| Ok(Some(writer)))? {
+            record_arrival(writer.record.standing() == Standing::Open, None)?;
             writer.record.add_location(&location.0, epoch.0);
             let has_moved = writer.record.standing() == Standing::Open && self.merge_and_share(&writer.record)?;
             // A requester that still writes to the published address lacks the approval.
@@ -51,7 +64,8 @@ impl Store {
         }
         let (invite_id, is_closed) = invite_state.unzip();
         let sql = "SELECT NOT EXISTS (SELECT 1 FROM requests WHERE id = ?)";
-        if is_closed == Some(true) && self.query_value(sql, [request_id])? {
+        let is_new = self.query_value(sql, [request_id])?;
+        if is_closed == Some(true) && is_new {
             // Another device can have listed it before the invite ended, and the user can approve it there.
             return self.hold_message(message, None).map(|()| false);
         }
@@ -62,6 +76,7 @@ impl Store {
         if !self.query_value::<bool>(sql, (limit, invite_id, request_id))? {
             return self.skip_epoch(message.inbox_id, epoch).map(|()| false);
         }
+        record_arrival(is_new, (is_new && !text.is_empty()).then_some(request_id))?;
         self.execute(
             "INSERT INTO requests (id, invite_id, pair_secret, location, epoch, text, secret) VALUES (?, ?, ?, ?4, ?5, ?6, ?7)
              ON CONFLICT DO UPDATE SET location = max(location, ?4), epoch = min(epoch, ?5), text = iif(text = x'', ?6, text)",

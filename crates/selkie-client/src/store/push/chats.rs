@@ -1,9 +1,12 @@
 //! The chats that take part in push: channels, the unblocked contacts with which this member has a key, and the devices' channel.
+//!
+//! An archived channel keeps its records, for the texts that are still queued and because a return does not read them again.
 
 use rusqlite::{Params, ToSql};
 use selkie_protocol::{Epoch, Timestamp};
 use zeroize::Zeroize;
 
+use crate::push::record::Record;
 use crate::store::ChannelId;
 use crate::{Invite, Result, Store};
 
@@ -38,15 +41,20 @@ pub(crate) struct ExportedPushChat {
     secret: Vec<u8>,
     #[prost(bool, tag = "2")]
     is_muted: bool,
-    /// None of a group, whose records are repeated in the group.
     #[prost(bytes, tag = "3")]
     records: Vec<u8>,
+    /// The epoch since which the chat has carried all of `records`, or 0 from a release that does not state it.
+    #[prost(uint64, tag = "4")]
+    seen_epoch: u64,
+    /// The first epoch of the latest rotation that the exporter has, or 0.
+    #[prost(uint64, tag = "5")]
+    rotation_epoch: u64,
 }
 
 impl Store {
-    /// It omits the devices' channel while no other device is known.
+    /// It omits archived channels, and the devices' channel while no other device is known.
     pub(super) fn list_push_chats(&self) -> Result<Vec<PushChat>> {
-        self.query_push_chats("(+kind != 'devices' OR ?)", [self.has_other_devices()?])
+        self.query_push_chats("+kind != 'archived' AND (+kind != 'devices' OR ?)", [self.has_other_devices()?])
     }
 
     /// Returns the chat whose row of `channels` has `value` in `column`.
@@ -58,7 +66,7 @@ impl Store {
         let sql = format!(
             "SELECT channels.id, secret, first_epoch, kind, is_muted
              FROM channels LEFT JOIN contacts ON channel_id = channels.id
-             WHERE {condition} AND (+kind IN ('channel', 'devices') OR hint_key IS NOT NULL AND known_location IS NOT NULL)"
+             WHERE {condition} AND (+kind IN ('channel', 'archived', 'devices') OR hint_key IS NOT NULL AND known_location IS NOT NULL)"
         );
         self.query_rows(&sql, parameters, |row| {
             Ok(PushChat {
@@ -66,7 +74,7 @@ impl Store {
                 invite: Invite::from_bytes(row.get(1)?),
                 first_epoch: Epoch(row.get(2)?),
                 kind: match row.get_ref(3)?.as_str()? {
-                    "channel" => ChatKind::Group,
+                    "channel" | "archived" => ChatKind::Group,
                     "devices" => ChatKind::Devices,
                     _ => ChatKind::Contact,
                 },
@@ -91,21 +99,46 @@ impl Store {
             self.enqueue_record_updates(Some(&chat.invite), time)?;
         }
         let mut exported = Vec::new();
-        for PushChat { id, invite, kind, is_muted, .. } in self.list_push_chats()? {
-            let records = if kind == ChatKind::Group { Vec::new() } else { self.export_records(id)? };
-            if is_muted || !records.is_empty() {
-                exported.push(ExportedPushChat { secret: invite.expose_secret().into(), is_muted, records });
-            }
+        for chat in self.query_push_chats("TRUE", [])? {
+            exported
+                .extend(Some(self.export_push_chat(&chat)?).filter(|chat| chat.is_muted || !chat.records.is_empty()));
         }
         Ok(exported)
     }
 
-    /// Call it once the chats are imported, in `epoch`.
-    pub(crate) fn import_push_chats(&self, exported: &[ExportedPushChat], epoch: Epoch) -> Result<()> {
-        for ExportedPushChat { secret, is_muted, records } in exported {
-            if let Some(chat) = self.find_push_chat("secret", secret)? {
-                self.execute("UPDATE channels SET is_muted = is_muted OR ? WHERE id = ?", (is_muted, chat.id.0))?;
-                self.apply_records(chat.id, epoch, records)?;
+    /// Returns the records of the contact's chat with `secret` for another device, which keeps its own mute.
+    pub(in crate::store) fn export_contact_records(&self, secret: &[u8]) -> Result<Option<ExportedPushChat>> {
+        let exported = self.find_push_chat("secret", secret)?.map(|chat| self.export_push_chat(&chat)).transpose()?;
+        Ok(exported.filter(|chat| !chat.records.is_empty()).map(|chat| ExportedPushChat { is_muted: false, ..chat }))
+    }
+
+    fn export_push_chat(&self, chat: &PushChat) -> Result<ExportedPushChat> {
+        let sql = "SELECT ifnull(min(seen_epoch), 0) FROM push_records WHERE channel_id = ? AND record IS NOT NULL";
+        Ok(ExportedPushChat {
+            secret: chat.invite.expose_secret().into(),
+            is_muted: chat.is_muted,
+            records: self.export_records(chat.id)?,
+            seen_epoch: self.query_value(sql, [chat.id.0])?,
+            rotation_epoch: self.find_rotation_epoch(chat)?,
+        })
+    }
+
+    fn find_rotation_epoch(&self, chat: &PushChat) -> Result<u64> {
+        Ok(self.find_latest_invite(&chat.invite)?.first_epoch().unwrap_or_default().0)
+    }
+
+    /// Call it once the chats are imported. The exporter has checked the records' times, and a new home has no confirmed clock.
+    pub(crate) fn import_push_chats(&self, exported: &[ExportedPushChat]) -> Result<()> {
+        let times = Timestamp(0)..Epoch(u32::MAX.into()).start_time();
+        for ExportedPushChat { secret, is_muted, records, seen_epoch, rotation_epoch } in exported {
+            let Some(chat) = self.find_push_chat("secret", secret)? else { continue };
+            self.execute("UPDATE channels SET is_muted = TRUE WHERE id = ? AND ?", (chat.id.0, is_muted))?;
+            // An exporter that lacks the latest rotation has the records of removed members.
+            if *rotation_epoch >= self.find_rotation_epoch(&chat)? {
+                let signing_epochs =
+                    records.as_chunks().0.iter().map(|&bytes| Record(bytes).read_statement().time.epoch());
+                let epoch = if *seen_epoch > 0 { Epoch(*seen_epoch) } else { signing_epochs.min().unwrap_or_default() };
+                self.merge_records(&chat, epoch.min(times.end.epoch()), times.clone(), records)?;
             }
         }
         Ok(())

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_protocol::push::{GatewayId, Handle, MAX_HANDLES, PushAddress};
+use selkie_protocol::push::{GatewayId, Handle, MAX_HANDLES, PushAddress, Wake};
 use selkie_protocol::{Timestamp, hash_parts, wire};
 
 use crate::{Result, Store};
@@ -23,6 +23,8 @@ const CURRENT_INTERVAL_S: u32 = 60;
 const RETIRED_INTERVAL_S: u32 = 900;
 /// How long a retired handle works after the last chat was told of its successor.
 const RETIREMENT_PERIOD: Duration = Duration::from_secs(7 * 86_400);
+/// A gateway keeps this many wake-ups of a throttled handle, and drops older ones without a gap in the numbers.
+const MAX_THROTTLED_WAKES: usize = 4;
 const CURRENT_HANDLE: &str = "push_handles WHERE NOT is_published AND retirement_time_ms IS NULL";
 
 impl Store {
@@ -49,12 +51,38 @@ impl Store {
         self.query_optional("SELECT shared_seed FROM push_handles WHERE is_published", [], |row| row.get(0))
     }
 
-    /// Adds the current and the published handles at `time`, unless they exist.
+    /// Adds the current and the published handles at `time`, unless they exist. A gateway has no handles of a new registration.
     pub(crate) fn add_push_handles(&self, time: Timestamp) -> Result<()> {
+        self.mark_handles_changed()?;
         if !self.query_value(&format!("SELECT EXISTS (SELECT 1 FROM {CURRENT_HANDLE})"), [])? {
             self.insert_handle(None, time)?;
         }
         self.update_published_handles(time)
+    }
+
+    /// Call it after the first registration at a gateway. An address that is already published does not name that gateway, unless
+    /// another device is registered there. If this one `has_changed_gateway`, the other can have moved too.
+    pub(crate) fn mark_unadvertised_handles(&self, has_changed_gateway: bool) -> Result<()> {
+        let gateway_id = self.load_push_device()?.map(|device| device.gateway_id);
+        let is_shared = self.list_other_devices()?.iter().any(|(_, address)| Some(address.gateway_id) == gateway_id);
+        for record in self.load_published_records()?.iter().filter(|_| has_changed_gateway || !is_shared) {
+            self.execute("UPDATE push_handles SET is_unadvertised = TRUE WHERE shared_seed = ?", [&record.push_seed])?;
+        }
+        Ok(())
+    }
+
+    /// Returns since when this device has had a published handle that no request wakes.
+    pub(super) fn find_unadvertised_time(&self) -> Result<Option<Timestamp>> {
+        let sql = "SELECT min(creation_time_ms) FROM push_handles WHERE is_unadvertised";
+        Ok(self.query_value::<Option<u64>>(sql, [])?.map(Timestamp))
+    }
+
+    /// If a throttled handle can have dropped a wake-up in favor of `wakes`, returns for how long the gateway can have held that.
+    pub(super) fn find_drop_delay(&self, wakes: &[Wake]) -> Result<Option<Duration>> {
+        let sql = "SELECT slot, min_interval_s FROM push_handles WHERE min_interval_s > 0";
+        let mut handles = self.query_rows(sql, [], |row| <(u8, u64)>::try_from(row))?;
+        handles.retain(|&(slot, _)| wakes.iter().filter(|wake| wake.slot == slot).count() >= MAX_THROTTLED_WAKES);
+        Ok(handles.into_iter().map(|(_, interval_s)| Duration::from_secs(interval_s)).max())
     }
 
     /// Replaces the current handle, because a contact that knows it was blocked.

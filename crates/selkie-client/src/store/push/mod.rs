@@ -1,5 +1,6 @@
 //! What the phone keeps for push.
 
+mod arrivals;
 mod chats;
 mod device;
 mod handles;
@@ -11,6 +12,7 @@ mod tests;
 mod tokens;
 mod wakes;
 
+pub(super) use arrivals::Arrival;
 pub(crate) use chats::ExportedPushChat;
 pub(crate) use device::{PushDevice, PushTest};
 pub(crate) use wakes::{Target, WakePlan};

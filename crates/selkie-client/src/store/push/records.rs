@@ -2,6 +2,7 @@
 //!
 //! No record of a group is evicted for another, so a member that invents devices can only fill the chat's free entries.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::push::PushAddress;
@@ -30,23 +31,35 @@ impl Store {
         if self.find_latest_invite(&chat.invite)?.first_epoch() > Some(epoch) {
             return Ok(false);
         }
-        let (uid_keys, mut has_changed) = (self.load_uid_keys()?, false);
+        let times = epoch.end_time() - RECORD_LIFETIME..epoch.end_time() + MAX_TIME_LEAD;
+        self.merge_records(&chat, epoch, times, content)
+    }
+
+    /// Takes the authentic records in `content` that were signed within `times`, as seen in `epoch`.
+    pub(super) fn merge_records(
+        &self,
+        chat: &PushChat,
+        epoch: Epoch,
+        times: Range<Timestamp>,
+        content: &[u8],
+    ) -> Result<bool> {
+        let (channel_id, uid_keys, mut has_changed) = (chat.id, self.load_uid_keys()?, false);
         for record in content.as_chunks().0.iter().copied().map(Record) {
             let sql = "UPDATE push_records SET seen_epoch = max(seen_epoch, ?1), join_epoch = min(join_epoch, ?1)
                        WHERE channel_id = ?2 AND key = ?3 AND record = ?4";
             let is_known = self.execute(sql, (epoch.0, channel_id.0, record.key(), record.0))? > 0;
-            if !is_known && self.is_record_needed(&chat, epoch, &record)? && record.is_authentic() {
+            if !is_known && self.is_record_needed(chat, &times, &record)? && record.is_authentic() {
                 let is_own = uid_keys.as_chunks().0.iter().any(|key| record.is_of_member(key));
-                self.save_record(&chat, epoch, &record, if is_own { Origin::Member } else { Origin::Peer })?;
+                self.save_record(chat, epoch, &record, if is_own { Origin::Member } else { Origin::Peer })?;
                 has_changed = true;
             }
         }
         Ok(has_changed)
     }
 
-    fn is_record_needed(&self, chat: &PushChat, epoch: Epoch, record: &Record) -> Result<bool> {
+    fn is_record_needed(&self, chat: &PushChat, times: &Range<Timestamp>, record: &Record) -> Result<bool> {
         let time = record.read_statement().time;
-        if !(epoch.end_time() - RECORD_LIFETIME..epoch.end_time() + MAX_TIME_LEAD).contains(&time) {
+        if !times.contains(&time) {
             return Ok(false);
         }
         // A copy of this home signs with the same key, and the two would otherwise replace each other's record for ever.
@@ -82,8 +95,8 @@ impl Store {
 
     /// Returns the names of the chats with more devices than one text wakes, or without room for another record.
     pub(crate) fn list_crowded_chats(&self) -> Result<Vec<String>> {
-        let sql = "SELECT name FROM push_records JOIN channels ON id = channel_id GROUP BY id
-                   HAVING count(DISTINCT address) FILTER (WHERE origin = 'peer') > ? OR count(*) >= ?";
+        let sql = "SELECT name FROM push_records JOIN channels ON id = channel_id WHERE kind != 'archived' GROUP BY id
+                   HAVING count(DISTINCT address) > ? OR count(*) >= ?";
         self.query_rows(sql, [MAX_WOKEN_DEVICES, MAX_GROUP_RECORDS], |row| row.get(0))
     }
 

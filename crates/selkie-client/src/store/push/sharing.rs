@@ -5,7 +5,10 @@
 //! them. A contact's texts repeat the device's record instead, which takes no id. Only a replaced address takes one, until the
 //! contact has written. A group's texts carry no record.
 //!
-//! A new contact also gets records of the member's other devices, which can be suspended. Their own records replace those.
+//! A new contact also gets records of the member's other devices, which can be suspended. Their own records replace those. So does
+//! a group after a rotation.
+//!
+//! A restored or rebuilt home lacks its own records. A missing one therefore never means that the chat has no address.
 
 use std::time::Duration;
 
@@ -78,9 +81,13 @@ impl Store {
     /// group can have one. The outbox keeps the group's secret until that is accepted.
     pub(in crate::store) fn leave_push_chat(&self, invite: &Invite, delete: impl FnOnce() -> Result<()>) -> Result<()> {
         let Some(chat) = self.find_push_chat("secret", invite.expose_secret())? else { return delete() };
-        let sql = "SELECT record FROM push_records WHERE channel_id = ? AND origin = 'device'";
-        let shared = self.query_optional(sql, [chat.id.0], |row| Ok(Record(row.get(0)?).read_statement()))?;
-        let Some(Statement { time, .. }) = shared else { return delete() };
+        let sql = "SELECT content FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
+                   WHERE outbox_items.channel_secret = ? AND kind = ? AND outbox_items.replacement_key = ? AND ifnull(is_pending, TRUE)
+                   ORDER BY outbox_items.sequence DESC";
+        let parameters = (invite.expose_secret(), RECORD_KIND.0, OWN_KEY);
+        let unsent = self.query_optional(sql, parameters, |row| Ok(Record(row.get(0)?).read_statement()))?;
+        let shared = self.load_own_statement(&chat)?.filter(|shared| shared.address.is_some());
+        let Some(time) = shared.iter().chain(&unsent).map(|statement| statement.time).max() else { return delete() };
         // A record that a later join signs has a later time.
         let statement = Statement { time: time + Duration::from_millis(1), first_epoch: Epoch(0), address: None };
         let update = Update { chat, statement, due_time: Timestamp(0) };
@@ -89,6 +96,39 @@ impl Store {
         delete()?;
         let due_time = chat.invite.first_epoch().unwrap_or_default().start_time();
         self.enqueue_records(&chat, &record.0, OWN_KEY, due_time, time)
+    }
+
+    /// Makes [`Self::leave_push_chat`] withdraw what this device can have sent to the joined group `name` before `now`, if the home
+    /// has no record of that.
+    pub(crate) fn assume_shared_record(&self, name: &str, now: Timestamp) -> Result<()> {
+        let (Some(address), Ok(channel)) = (self.load_push_address()?, self.find_joined_channel(name)) else {
+            return Ok(());
+        };
+        let Some(chat) = self.find_push_chat("id", channel.id.0)? else { return Ok(()) };
+        if self.load_own_statement(&chat)?.is_none() {
+            let time = self.estimate_network_time(now)?;
+            let statement = Statement { time, first_epoch: Epoch(0), address: Some(address) };
+            self.sign_record(&Update { chat, statement, due_time: Timestamp(0) }, time)?;
+        }
+        Ok(())
+    }
+
+    fn load_own_statement(&self, chat: &PushChat) -> Result<Option<Statement>> {
+        let sql = "SELECT record FROM push_records WHERE channel_id = ? AND origin = 'device'";
+        self.query_optional(sql, [chat.id.0], |row| Ok(Record(row.get(0)?).read_statement()))
+    }
+
+    /// Queues the records of the member's other devices for the group `channel_id`, which has dropped them with a rotation. Each
+    /// takes a message, because a common one would show that the devices have one owner.
+    pub(in crate::store) fn announce_other_devices(&self, channel_id: ChannelId, now: Timestamp) -> Result<()> {
+        let Some(chat) = self.list_push_chats()?.into_iter().find(|chat| chat.id == channel_id) else { return Ok(()) };
+        let sql = "SELECT record FROM push_records WHERE channel_id = ? AND origin = 'member' AND address IS NOT NULL";
+        let time = self.estimate_network_time(now)?;
+        for record in self.query_rows(sql, [channel_id.0], |row| row.get(0).map(Record))? {
+            self.enqueue_records(&chat, &record.0, &record.key(), Timestamp(0), time)?;
+            self.pack_items(&chat.invite, time)?;
+        }
+        Ok(())
     }
 
     /// Deletes the accepted message `uid`, and with it the group's secret, if it is the withdrawal from a group that was left.
@@ -127,13 +167,13 @@ impl Store {
             None => self.list_push_chats()?,
         };
         for chat in chats {
-            let sql = "SELECT record FROM push_records WHERE channel_id = ? AND origin = 'device'";
-            let shared = self.query_optional(sql, [chat.id.0], |row| Ok(Record(row.get(0)?).read_statement()))?;
+            let shared = self.load_own_statement(&chat)?;
             let address: Option<PushAddress> = own_address.filter(|_| !chat.is_muted);
             let due_time = match shared {
                 _ if address != shared.and_then(|shared| shared.address) => Timestamp(0),
                 // The contact can have this device's address from the invite code or from another device.
                 None if chat.is_muted && chat.kind == ChatKind::Contact => Timestamp(0),
+                None if chat.is_muted && own_address.is_some() => Timestamp(0),
                 // The clock was wrong, and the chat has refused the record.
                 Some(shared) if shared.time > time + MAX_TIME_LEAD => Timestamp(0),
                 Some(shared) if address.is_some() && time >= shared.time + REFRESH_AGE => shared.time + 2 * REFRESH_AGE,

@@ -55,7 +55,8 @@ impl Device {
     }
 
     fn list_recipients(&self) -> Vec<PushAddress> {
-        self.store.load_recipients(&self.channel.invite, MessageUid([0; 16]), None).unwrap().unwrap().addresses
+        let recipients = self.store.load_recipients(&self.channel.invite, MessageUid([0; 16]), None).unwrap().unwrap();
+        recipients.addresses.into_iter().filter(|address| !recipients.own_addresses.contains(address)).collect()
     }
 
     /// Goes online at `time`, and returns the number of silent messages that `readers` get from it.
@@ -265,4 +266,31 @@ fn retired_handle_stays_until_every_chat_was_told_of_its_successor() {
         device.send_due_items(TIME + day * DAY, &[]);
         assert_eq!(device.list_intervals().len(), expected_count, "day {day}");
     }
+}
+
+#[test]
+fn repeated_registration_has_unsent_handles_until_the_gateway_has_answered() {
+    let mut device = Device::new(1, 1).with_push();
+    assert!(!device.store.has_unsent_handles().unwrap());
+    device.store.add_push_handles(TIME).unwrap();
+    assert!(device.store.has_unsent_handles().unwrap());
+    device.answer_handles();
+    assert!(!device.store.has_unsent_handles().unwrap());
+}
+
+#[test]
+fn only_an_address_from_before_the_registration_is_unadvertised_until_its_withdrawal() {
+    let device = Device::new(1, 1);
+    device.store.publish_address(&[1; 32], TIME).unwrap();
+    let device = device.with_push();
+    device.store.mark_unadvertised_handles(false).unwrap();
+    assert_eq!(device.store.find_unadvertised_time().unwrap(), Some(TIME));
+    device.store.withdraw_address().unwrap();
+    device.store.publish_address(&[2; 32], TIME).unwrap();
+    assert_eq!(device.store.find_unadvertised_time().unwrap(), None);
+
+    let device = Device::new(2, 1).with_push();
+    device.store.mark_unadvertised_handles(false).unwrap();
+    device.store.publish_address(&[1; 32], TIME).unwrap();
+    assert_eq!(device.store.find_unadvertised_time().unwrap(), None);
 }

@@ -8,7 +8,7 @@ use selkie_protocol::{Directory, Epoch, Timestamp, hash_parts, take_prefix};
 use crate::identity::derive_uid_key;
 use crate::push::recipients::{MAX_FOLLOW_UPS, Recipients, decode_addresses, encode_addresses};
 use crate::store::Outgoing;
-use crate::store::contacts::URGENT_UPDATE_KIND;
+use crate::store::contacts::{ADDRESS_KIND, URGENT_UPDATE_KIND};
 use crate::{Invite, MessageUid, Result, Store};
 
 /// What an accepted text still lacks.
@@ -35,39 +35,45 @@ impl Store {
             return Ok(Default::default());
         }
         let sql = if outgoing.is_silent() {
-            // A follow-up names its text, and a message with urgent updates the last of those.
+            // A follow-up names its text, and any other message its last urgent update or address.
             &format!(
-                "SELECT channel_secret, uid, epoch, addresses FROM push_wakes JOIN outbox ON outbox.sequence = text_sequence
+                "SELECT channel_secret, uid, epoch, addresses, FALSE FROM push_wakes JOIN outbox ON outbox.sequence = text_sequence
                  WHERE push_wakes.sequence = ?1
-                 UNION ALL SELECT * FROM (SELECT channel_secret, uid, NULL, NULL FROM outbox_items
-                                          WHERE message_sequence = ?1 AND kind = {} ORDER BY sequence DESC)",
-                URGENT_UPDATE_KIND.0
+                 UNION ALL SELECT * FROM (SELECT channel_secret, uid, NULL, NULL, kind = {1} FROM outbox_items
+                                          WHERE message_sequence = ?1 AND kind IN ({0}, {1}) ORDER BY sequence DESC)",
+                URGENT_UPDATE_KIND.0, ADDRESS_KIND.0
             )
         } else {
-            "SELECT channel_secret, uid, NULL, NULL FROM outbox WHERE sequence = ?"
+            "SELECT channel_secret, uid, NULL, NULL, FALSE FROM outbox WHERE sequence = ?"
         };
-        type TextRow = ([u8; 32], [u8; 16], Option<u64>, Option<Vec<u8>>);
-        let Some((secret, uid, text_epoch, chosen)) =
+        type TextRow = ([u8; 32], [u8; 16], Option<u64>, Option<Vec<u8>>, bool);
+        let Some((secret, uid, text_epoch, chosen, is_address)) =
             self.query_optional(sql, [outgoing.sequence], |row| TextRow::try_from(row))?
         else {
             return Ok(Default::default());
         };
-        let Some(mut recipients) = self.load_recipients(&Invite::from_bytes(secret), MessageUid(uid), None)? else {
+        let invite = Invite::from_bytes(secret);
+        // Only the address that accepts an invite wakes its contact.
+        if is_address && !self.is_accepting_invite(&invite)? {
+            return Ok(Default::default());
+        }
+        let Some(mut recipients) = self.load_recipients(&invite, MessageUid(uid), None)? else {
             return Ok(Default::default());
         };
         match &chosen {
             Some(encoded) => recipients.addresses = decode_addresses(encoded),
             None => recipients.select_addresses(&[]),
         }
-        if outgoing.is_silent() && recipients.addresses.is_empty() {
+        // An acceptance has the tokens of a direct text, so that they do not show whether the inviter has push.
+        if outgoing.is_silent() && !is_address && recipients.addresses.is_empty() {
             return Ok(Default::default());
         }
         let tokens = recipients.create_tokens(directory, epoch, text_epoch.map_or(epoch, Epoch))?;
         Ok((tokens, (!outgoing.is_silent()).then_some(recipients.addresses)))
     }
 
-    /// Returns all devices of the other members of the chat of `invite`, or those that have asked to be woken by `end_time`.
-    /// In the devices' channel they are this member's. Returns `None` for a channel that is not joined.
+    /// Returns all devices of the chat of `invite`, or those that have asked to be woken by `end_time`. A contact's chat has only
+    /// the contact's, and the devices' channel this member's others. Returns `None` for a channel that is neither joined nor archived.
     pub(super) fn load_recipients(
         &self,
         invite: &Invite,
@@ -75,19 +81,21 @@ impl Store {
         end_time: Option<Timestamp>,
     ) -> Result<Option<Recipients>> {
         let Some(chat) = self.find_push_chat("secret", invite.expose_secret())? else { return Ok(None) };
-        let sql = "SELECT key, ifnull(address, x'') FROM push_records JOIN channels ON id = channel_id
-                   WHERE id = ? AND origin = iif(kind = 'devices', 'member', 'peer') AND time_ms <= ifnull(?, time_ms)
-                   ORDER BY iif(?, -time_ms, join_epoch), sequence";
+        let sql = "SELECT key, ifnull(address, x''), NOT ?3 AND origin != 'peer' FROM push_records JOIN channels ON id = channel_id
+                   WHERE id = ?1 AND (NOT ?3 OR origin = iif(kind = 'devices', 'member', 'peer')) AND time_ms <= ifnull(?2, time_ms)
+                   ORDER BY iif(?3, -time_ms, join_epoch), sequence";
         let parameters = (chat.id.0, end_time.map(|time| time.0), chat.is_direct());
-        let records: Vec<([u8; 32], Vec<u8>)> = self.query_rows(sql, parameters, |row| row.try_into())?;
+        let records: Vec<([u8; 32], Vec<u8>, bool)> = self.query_rows(sql, parameters, |row| row.try_into())?;
         let (hint_secret, code) = self.find_hint_secret(invite)?;
-        let code = code.filter(|code| !records.iter().any(|(key, _)| key.starts_with(&code.record_key_prefix)));
-        let mut addresses = Vec::from_iter(records.iter().flat_map(|(_, address)| decode_addresses(address)));
+        let code = code.filter(|code| !records.iter().any(|(key, ..)| key.starts_with(&code.record_key_prefix)));
+        let mut addresses = Vec::from_iter(records.iter().flat_map(|(_, address, _)| decode_addresses(address)));
         addresses.extend(code.and_then(|code| code.push_address));
         let mut seen = HashSet::new();
         addresses.retain(|address| seen.insert(*address));
+        let own_records = records.iter().filter(|(.., is_own)| *is_own);
         Ok(Some(Recipients {
             addresses,
+            own_addresses: own_records.flat_map(|(_, address, _)| decode_addresses(address)).collect(),
             is_direct: chat.is_direct(),
             text_uid,
             hint_key: HintKey::derive(&hint_secret),
@@ -112,7 +120,18 @@ impl Store {
     }
 
     pub(crate) fn needs_follow_up(&self, time: Timestamp) -> Result<bool> {
-        Ok(self.find_follow_up(time)?.is_some())
+        Ok(self.find_follow_up(time, None)?.is_some())
+    }
+
+    /// Lets the follow-ups of the accepted texts take the ids that are kept for texts, because the application is about to end.
+    pub(crate) fn release_follow_ups(&self) -> Result<()> {
+        self.execute("UPDATE push_wakes SET is_flushed = TRUE WHERE sequence = text_sequence AND NOT is_flushed", [])
+            .map(drop)
+    }
+
+    /// Whether a follow-up is needed at `time` for which [`Self::release_follow_ups`] was called, or else was not.
+    pub(crate) fn has_due_follow_up(&self, time: Timestamp, is_flushed: bool) -> Result<bool> {
+        Ok(self.find_follow_up(time, Some(is_flushed))?.is_some())
     }
 
     pub(crate) fn has_pending_follow_up(&self) -> Result<bool> {
@@ -125,7 +144,7 @@ impl Store {
     /// Queues a follow-up if one is needed at `time`, and returns whether it has.
     pub(crate) fn enqueue_follow_up(&self, time: Timestamp) -> Result<bool> {
         self.run_transaction(|| {
-            let Some(FollowUp { text_sequence, invite, recipients }) = self.find_follow_up(time)? else {
+            let Some(FollowUp { text_sequence, invite, recipients }) = self.find_follow_up(time, None)? else {
                 return Ok(false);
             };
             let encoded = encode_addresses(&recipients.addresses);
@@ -140,10 +159,11 @@ impl Store {
         })
     }
 
-    fn find_follow_up(&self, time: Timestamp) -> Result<Option<FollowUp>> {
+    fn find_follow_up(&self, time: Timestamp, is_flushed: Option<bool>) -> Result<Option<FollowUp>> {
         let sql = "SELECT sequence, channel_secret, uid, time_ms FROM push_wakes CROSS JOIN outbox USING (sequence)
-                   WHERE sequence = text_sequence AND epoch >= ? AND NOT is_pending";
-        let texts = self.query_rows(sql, [get_first_live_epoch(time).0], |row| row.try_into())?;
+                   WHERE sequence = text_sequence AND epoch >= ? AND NOT is_pending AND is_flushed = ifnull(?, is_flushed)
+                   ORDER BY is_flushed DESC, sequence";
+        let texts = self.query_rows(sql, (get_first_live_epoch(time).0, is_flushed), |row| row.try_into())?;
         for (text_sequence, secret, uid, time_ms) in texts {
             let sql = "SELECT addresses FROM push_wakes WHERE text_sequence = ?";
             let (invite, woken) =

@@ -7,7 +7,7 @@ use selkie_protocol::{Epoch, Timestamp};
 
 use crate::store::received::{MESSAGE_COLUMNS, read_message};
 use crate::store::{ChannelId, ChannelKind};
-use crate::{ContactRequest, Message, MessageUid, Result, Store};
+use crate::{ContactRequest, Message, MessageUid, PushResult, Result, Store};
 
 /// The most messages that one push returns. With the largest texts they take 4 MB.
 const MAX_SHOWN_MESSAGES: usize = 64;
@@ -15,8 +15,11 @@ const MAX_SHOWN_MESSAGES: usize = 64;
 const MAX_RETRY_EPOCHS: u64 = 10;
 /// How many urgent updates the store remembers. An older one is read again if a push names it.
 const MAX_URGENT_UPDATES: usize = 256;
+/// A requester repeats its text after the acceptance, when a push can have returned that with the request.
 const UNSHOWN: &str = "NOT is_read AND NOT is_notified AND NOT is_own AND channel_id IN (SELECT id FROM channels WHERE NOT is_muted)
-                       AND NOT EXISTS (SELECT 1 FROM contacts WHERE channel_id = received.channel_id AND known_location IS NULL)";
+                       AND NOT EXISTS (SELECT 1 FROM contacts WHERE channel_id = received.channel_id AND known_location IS NULL)
+                       AND NOT EXISTS (SELECT 1 FROM push_arrivals JOIN contacts ON contacts.id = request_id WHERE push_arrivals.is_notified
+                                       AND push_arrivals.uid = received.uid AND contacts.channel_id = received.channel_id)";
 
 /// Who can have made a hint.
 #[derive(Clone, Copy)]
@@ -79,12 +82,15 @@ pub(crate) struct WakePlan {
     gap_epoch: Option<Epoch>,
     /// Whether a text can be in an inbox that another device has created, and that this one has not heard of.
     may_lack_inbox: bool,
+    /// If requests to the published address cause no wake-up, the epoch since which this device has had push at its gateway.
+    unannounced_epoch: Option<Epoch>,
 }
 
 impl WakePlan {
     pub fn needs_catch_up(&self) -> bool {
         self.gap_epoch.is_some()
             || self.may_lack_inbox
+            || self.unannounced_epoch.is_some()
             || self.targets.iter().any(|target| matches!(target.source, Source::Invitee(_)))
     }
 }
@@ -101,7 +107,9 @@ impl Store {
         let mut all_wakes =
             Vec::from_iter(pending_wakes.iter().filter(|wake| !wakes.contains(wake)).map(|&wake| (wake, true)));
         all_wakes.extend(wakes.iter().map(|&wake| (wake, false)));
-        let mut plan = WakePlan { pending_wakes, gap_epoch: has_gap.then_some(first_epoch), ..WakePlan::default() };
+        let drop_epoch = self.find_drop_delay(wakes)?.map(|delay| (first_epoch.start_time() - delay).epoch());
+        let gap_epoch = drop_epoch.or(has_gap.then_some(first_epoch));
+        let mut plan = WakePlan { pending_wakes, gap_epoch, ..WakePlan::default() };
         let (sources, handles) = (self.list_sources()?, self.load_handles()?);
         let channels = self.query_channels("kind IN ('channel', 'devices') AND NOT is_muted", [])?;
         let inbox_ids =
@@ -126,6 +134,9 @@ impl Store {
             };
             let (epoch, is_absent) = (wake.epoch, false);
             plan.targets.push(Target { epoch, reader_ids, is_pending, is_absent, source, wake, hint_key, handle });
+        }
+        if plan.targets.iter().any(|target| !target.is_pending) {
+            plan.unannounced_epoch = self.find_unadvertised_time()?.map(Timestamp::epoch);
         }
         Ok(plan)
     }
@@ -161,13 +172,12 @@ impl Store {
                 let uids = self.query_rows("SELECT uid FROM push_updates", [], |row| row.get(0))?;
                 Ok(uids.iter().any(|uid| target.has_uid(uid)))
             }
-            Source::Stranger(_) => {
-                let sql =
-                    "SELECT EXISTS (SELECT 1 FROM requests WHERE invite_id IS NULL AND epoch = ? AND NOT is_notified)";
-                self.query_value(sql, [target.epoch.0])
-            }
-            _ => Ok(self.find_text(target)?.is_some()),
+            _ => Ok(self.find_text(target)?.is_some() || self.find_target_arrival(target)?.is_some()),
         }
+    }
+
+    fn find_target_arrival(&self, target: &Target) -> Result<Option<i64>> {
+        self.find_arrival(target.source.id(), |uid| target.has_uid(uid))
     }
 
     /// Returns the sequence number of the text that `target` names.
@@ -211,7 +221,15 @@ impl Store {
             for target in
                 targets.iter().filter(|target| !target.is_pending && !matches!(target.source, Source::Channel(_)))
             {
-                unwanted_slots.extend((!self.has_target(target)?).then_some(target.wake.slot));
+                let is_expected = match self.find_target_arrival(target)? {
+                    Some(sequence) => self.claim_arrival(sequence)?,
+                    None => self.has_target(target)?,
+                };
+                unwanted_slots.extend((!is_expected).then_some(target.wake.slot));
+            }
+            // A clock that was fast at the registration would make every push count as one from before it.
+            if cursor.time > time + TOKEN_LIFETIME {
+                cursor.time = cursor.time.min(list.time);
             }
             cursor.advance(list);
             self.save_push_cursor(cursor)?;
@@ -219,9 +237,42 @@ impl Store {
         })
     }
 
-    /// Returns the newest unread texts of others that `plan` concerns, unless an earlier call has, or their chat is muted. Also
-    /// returns whether those are all.
-    pub(crate) fn take_unshown_texts(&self, plan: &WakePlan) -> Result<(Vec<Message>, bool)> {
+    /// Returns the newest unread texts of others and the requests that `plan` concerns, unless an earlier call has, or their chat is
+    /// muted. The result is complete if those are all.
+    pub(crate) fn take_unshown_messages(&self, plan: &WakePlan) -> Result<PushResult> {
+        self.run_transaction(|| {
+            let sql = "SELECT unshown_epoch FROM push_device WHERE unshown_epoch IS NOT NULL";
+            let unshown_epoch = self.query_optional(sql, [], |row| row.get(0).map(Epoch))?;
+            let first_epoch = unshown_epoch.into_iter().chain(plan.gap_epoch).min();
+            let (messages, is_complete) = self.take_unshown_texts(plan, first_epoch)?;
+            if is_complete && unshown_epoch.is_some() {
+                self.execute("UPDATE push_device SET unshown_epoch = NULL", [])?;
+            }
+            Ok(PushResult { messages, requests: self.take_unshown_requests(plan, first_epoch)?, is_complete })
+        })
+    }
+
+    /// Undoes the call of [`Self::take_unshown_messages`] that has returned `result`, so that the next call returns its messages.
+    pub(crate) fn mark_unshown(&self, PushResult { messages, requests, .. }: &PushResult) -> Result<()> {
+        self.run_transaction(|| {
+            let mut epochs: Vec<u64> = Vec::new();
+            for message in messages {
+                let sql = "UPDATE received SET is_notified = FALSE WHERE sequence = ? AND uid = ? RETURNING epoch";
+                epochs.extend(self.query_rows(sql, (message.sequence, message.id.0), |row| row.get::<_, u64>(0))?);
+            }
+            for request in requests {
+                let sql = "UPDATE push_arrivals SET is_notified = FALSE WHERE request_id IS NOT NULL AND printf('%016x', request_id) = ?";
+                self.execute(sql, [&request.id])?;
+                let sql = "UPDATE requests SET is_notified = FALSE WHERE printf('%016x', id) = ? RETURNING epoch";
+                epochs.extend(self.query_rows(sql, [&request.id], |row| row.get::<_, u64>(0))?);
+            }
+            let sql = "UPDATE push_device SET unshown_epoch = min(ifnull(unshown_epoch, ?1), ?1) WHERE ?1 IS NOT NULL";
+            self.execute(sql, [epochs.iter().min()]).map(drop)
+        })
+    }
+
+    /// Takes the texts of the targets of `plan`, and those of all chats from `first_epoch` on. Also returns whether they are all.
+    fn take_unshown_texts(&self, plan: &WakePlan, first_epoch: Option<Epoch>) -> Result<(Vec<Message>, bool)> {
         self.run_transaction(|| {
             let mut sequences = BTreeSet::new();
             for target in &plan.targets {
@@ -230,7 +281,7 @@ impl Store {
                 let sql = format!("SELECT sequence FROM received INDEXED BY received_epochs WHERE channel_id = ? AND epoch = ? AND {UNSHOWN}");
                 sequences.extend(self.query_rows(&sql, (target.source.id().0, target.epoch.0), |row| row.get::<_, i64>(0))?);
             }
-            if let Some(epoch) = plan.gap_epoch {
+            if let Some(epoch) = first_epoch {
                 let sql = format!("SELECT sequence FROM received INDEXED BY received_epochs WHERE epoch >= ? AND {UNSHOWN}");
                 sequences.extend(self.query_rows(&sql, [epoch.0], |row| row.get::<_, i64>(0))?);
             }
@@ -251,14 +302,19 @@ impl Store {
     }
 
     /// Like [`Self::take_unshown_texts`], for the requests to a published address.
-    pub(crate) fn take_unshown_requests(&self, plan: &WakePlan) -> Result<Vec<ContactRequest>> {
+    fn take_unshown_requests(&self, plan: &WakePlan, first_epoch: Option<Epoch>) -> Result<Vec<ContactRequest>> {
         let strangers = plan.targets.iter().filter(|target| matches!(target.source, Source::Stranger(_)));
-        let Some(epoch) = strangers.map(|target| target.epoch).chain(plan.gap_epoch).min() else {
+        let epochs = strangers.map(|target| Epoch(target.epoch.0.saturating_sub(MAX_RETRY_EPOCHS)));
+        let Some(epoch) = epochs.chain(first_epoch).chain(plan.unannounced_epoch).min() else {
             return Ok(Vec::new());
         };
         self.run_transaction(|| {
             let sql = "UPDATE requests SET is_notified = TRUE WHERE invite_id IS NULL AND epoch >= ? AND NOT is_notified RETURNING id";
-            let ids = self.query_rows(sql, [epoch.0], |row| Ok(format!("{:016x}", row.get::<_, i64>(0)?)))?;
+            let mut ids = Vec::new();
+            for id in self.query_rows(sql, [epoch.0], |row| row.get::<_, i64>(0))? {
+                self.execute("UPDATE push_arrivals SET is_notified = TRUE WHERE request_id = ?", [id])?;
+                ids.push(format!("{id:016x}"));
+            }
             Ok(self.list_contact_requests()?.into_iter().filter(|request| ids.contains(&request.id)).collect())
         })
     }

@@ -1,0 +1,171 @@
+//! A text wakes every unmuted device of its chat and no other, and its tokens do not depend on its author.
+
+use selkie_client::ContactState;
+
+use super::*;
+
+impl PushPhones {
+    fn join_group(&mut self, names: &[&'static str]) {
+        self.phones.world.invite = self.phones.world.invite.clone().with_start_time(self.phones.world.time);
+        names.iter().for_each(|name| self.enter_group(name));
+    }
+
+    fn enter_group(&mut self, name: &'static str) {
+        let world = self.phones.open(name);
+        world.core.join_channel(world.time, CHANNEL, &world.invite.clone()).unwrap();
+    }
+}
+
+/// Returns Alice with push and Bob without, who has read her record in epochs that he will not read again.
+fn create_group() -> PushPhones {
+    let mut all = PushPhones::new(&["alice"]);
+    all.join_group(&["alice", "bob"]);
+    all.phones.run(&["alice", "bob"]);
+    all.phones.world.run_for(5 * EPOCH_DURATION);
+    all
+}
+
+#[test]
+fn token_counts_and_follow_ups_are_the_same_for_every_author() {
+    for (other_count, expected_counts) in [(0, &[4][..]), (4, &[16]), (16, &[64]), (64, &[64, 4])] {
+        let mut all = create_group();
+        for name in ["alice", "bob"] {
+            let world = all.phones.open(name);
+            world.core.add_push_addresses(world.time, CHANNEL, &list_addresses(other_count)).unwrap();
+            let woken = all.list_woken(name, CHANNEL);
+            assert_eq!(woken.len(), usize::from(name == "bob"));
+            let envelopes = list_envelopes(&all.phones.world);
+            let counts = Vec::from_iter(envelopes.iter().map(|envelope| envelope.tokens().as_slice().len()));
+            assert_eq!(counts, expected_counts, "{name} with {other_count} other devices");
+        }
+    }
+}
+
+#[test]
+fn imported_device_wakes_the_group() {
+    let mut all = create_group();
+    all.phones.add_device("bob", "laptop");
+    assert_eq!(all.list_woken("laptop", CHANNEL), ["alice"]);
+}
+
+#[test]
+fn device_that_was_imported_with_a_slow_clock_wakes_a_contact() {
+    let mut all = PushPhones::new(&["bob"]);
+    all.phones.connect("bob", "alice");
+    all.phones.run(&["bob", "alice"]);
+    all.phones.world.run_for(5 * EPOCH_DURATION);
+    let time = all.phones.world.time;
+    all.phones.world.time = time - HOUR;
+    all.phones.add_device("alice", "laptop");
+    all.phones.world.time = time;
+    let sql = "SELECT count(*) FROM push_records WHERE origin = 'peer'";
+    assert_eq!(open_database(all.phones.open("laptop")).query_row(sql, [], |row| row.get(0)), Ok(1));
+    assert_eq!(all.list_woken("laptop", "bob"), ["bob"]);
+}
+
+#[test]
+fn device_that_gets_a_contact_after_a_long_absence_wakes_it() {
+    let mut all = PushPhones::new(&["bob"]);
+    all.phones.add_device("alice", "laptop");
+    all.phones.run(&["laptop"]);
+    all.phones.connect("alice", "bob");
+    all.phones.run(&["alice"]);
+    all.phones.world.skip_offline_time(200 * HOUR, &[]);
+    all.phones.run(&["laptop", "alice"]);
+    all.phones.world.run_for(2 * EPOCH_DURATION);
+    assert_eq!(all.list_woken("laptop", "bob"), ["bob"]);
+}
+
+#[test]
+fn member_wakes_the_group_after_a_return_from_the_archive() {
+    let mut all = create_group();
+    let world = all.phones.open("bob");
+    world.core.archive_channel(world.time, CHANNEL).unwrap();
+    all.phones.run(&["bob"]);
+    all.enter_group("bob");
+    assert_eq!(all.list_woken("bob", CHANNEL), ["alice"]);
+}
+
+#[test]
+fn archived_group_wakes_a_device_again_after_its_return() {
+    let mut all = create_group();
+    let world = all.phones.open("alice");
+    world.core.archive_channel(world.time, CHANNEL).unwrap();
+    all.phones.run(&["alice"]);
+    assert_eq!(all.list_woken("bob", CHANNEL), [""; 0]);
+    all.enter_group("alice");
+    all.phones.run(&["alice"]);
+    assert_eq!(all.list_woken("bob", CHANNEL), ["alice"]);
+}
+
+#[test]
+fn text_that_is_queued_at_the_archiving_wakes_the_group() {
+    let mut all = create_group();
+    all.phones.send("bob", CHANNEL, "goodbye");
+    all.phones.world.core.archive_channel(all.phones.world.time, CHANNEL).unwrap();
+    all.phones.run(&["bob"]);
+    assert_eq!(list_wakes(&all.phones.world, all.handles["alice"]).len(), 1);
+}
+
+#[test]
+fn leaving_keeps_the_unsent_withdrawal_of_an_archiving_or_an_earlier_leave() {
+    for is_archived in [true, false] {
+        let mut all = create_group();
+        let world = all.phones.open("alice");
+        if is_archived {
+            world.core.archive_channel(world.time, CHANNEL).unwrap();
+        } else {
+            world.core.leave_channel(world.time, CHANNEL).unwrap();
+            all.enter_group("alice");
+        }
+        all.phones.world.core.leave_channel(all.phones.world.time, CHANNEL).unwrap();
+        all.phones.run(&["alice"]);
+        assert_eq!(all.list_woken("bob", CHANNEL), [""; 0], "is_archived = {is_archived}");
+    }
+}
+
+#[test]
+fn home_that_has_lost_its_own_record_still_withdraws_it() {
+    for action in ["mute", "leave", "archive"] {
+        let mut all = create_group();
+        let world = all.phones.open("alice");
+        // A restore and a rebuild have this effect.
+        world.execute_sql("DELETE FROM push_records WHERE origin = 'device'");
+        match action {
+            "mute" => world.core.set_muted(world.time, CHANNEL, true).unwrap(),
+            "leave" => world.core.leave_channel(world.time, CHANNEL).unwrap(),
+            _ => world.core.archive_channel(world.time, CHANNEL).unwrap(),
+        }
+        all.phones.run(&["alice"]);
+        assert_eq!(all.list_woken("bob", CHANNEL), [""; 0], "{action}");
+    }
+}
+
+#[test]
+fn rotation_on_the_laptop_keeps_the_suspended_phone_woken() {
+    let mut all = create_group();
+    all.phones.add_device("alice", "laptop");
+    all.phones.run(&["laptop"]);
+    let world = all.phones.open("bob");
+    world.run_for(Duration::from_secs(5));
+    let invite = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    let world = all.phones.open("laptop");
+    world.core.apply_rotation(world.time, CHANNEL, &invite).unwrap();
+    world.run_for(2 * EPOCH_DURATION);
+    all.phones.run(&["bob"]);
+    all.phones.send("bob", CHANNEL, "rotated");
+    all.phones.run(&["bob"]);
+    assert_eq!(all.list_shown("alice"), ["friends: rotated"]);
+}
+
+#[test]
+fn acceptance_without_a_text_wakes_the_inviter() {
+    let mut all = PushPhones::new(&["alice"]);
+    let code = all.phones.invite("alice", "bob");
+    all.phones.accept("bob", "alice", &code);
+    all.phones.run(&["bob"]);
+    assert_eq!(list_wakes(&all.phones.world, all.handles["alice"]).len(), 1);
+    all.phones.world.run_for(3 * EPOCH_DURATION);
+    assert_eq!(all.wake("alice"), PushResult { is_complete: true, ..PushResult::default() });
+    assert_eq!(all.phones.world.core.list_contacts().unwrap()[0].state, ContactState::Active);
+}
