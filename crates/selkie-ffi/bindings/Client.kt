@@ -1,5 +1,6 @@
 package selkie
 
+import kotlinx.coroutines.CancellationException
 import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.withContext
 import java.util.concurrent.atomic.AtomicBoolean
@@ -39,6 +40,21 @@ class Client private constructor(
             }
         }
     }
+
+    /**
+     * Takes the [payload] of a push, reads the texts that it announces, and returns those to show. It ends within 25 s, and a
+     * client that is offline stays so. After a cancellation, the next call returns the texts.
+     */
+    @Throws(SelkieException::class)
+    suspend fun handlePush(payload: ByteArray): PushResult =
+        startPush().use { call ->
+            try {
+                call.takeResult(payload)
+            } catch (error: CancellationException) {
+                withContext(NonCancellable) { call.cancel() }
+                throw error
+            }
+        }
 
     companion object {
         /**

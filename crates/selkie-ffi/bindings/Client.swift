@@ -1,3 +1,4 @@
+import Foundation
 import SelkieFFI
 
 extension Client {
@@ -44,6 +45,19 @@ extension ClientProtocol {
             throw error
         }
         try await release(true).value
+    }
+
+    /// Takes the `payload` of a push, reads the texts that it announces, and returns those to show. It ends within 25 s, and a
+    /// client that is offline stays so. After a cancellation, the next call returns the texts.
+    public func handlePush(payload: Data) async throws -> PushResult {
+        let call = startPush()
+        do {
+            return try await call.takeResult(payload: payload)
+        } catch let error as CancellationError {
+            // A task of its own is not cancelled with the caller's.
+            try await Task { try await call.cancel() }.value
+            throw error
+        }
     }
 }
 

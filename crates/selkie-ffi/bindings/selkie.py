@@ -12,7 +12,7 @@ from typing import Any, cast
 
 import selkie_ffi
 from selkie_ffi import *
-from selkie_ffi import HomeOptions, Message, NativeClient, PendingClient
+from selkie_ffi import HomeOptions, Message, NativeClient, PendingClient, PushResult
 
 
 class Client(NativeClient):
@@ -64,6 +64,18 @@ class Client(NativeClient):
         call = self.start_receive()
         try:
             return await call.take_message(channel)
+        except asyncio.CancelledError:
+            await _run_to_completion(call.cancel)
+            raise
+
+    async def handle_push(self, payload: bytes) -> PushResult:
+        """Take the payload of a push, read the texts that it announces, and return those to show.
+
+        It ends within 25 s, and a client that is offline stays so. After a cancellation, the next call returns the texts.
+        """
+        call = self.start_push()
+        try:
+            return await call.take_result(payload)
         except asyncio.CancelledError:
             await _run_to_completion(call.cancel)
             raise

@@ -1,7 +1,7 @@
 //! Kotlin, Swift and Python bindings of [`selkie_client::Client`]. They convert types, and keep the work of
 //! asynchronous calls off the caller's thread.
 //!
-//! The wrappers in `bindings/` add what needs the foreign language: `create`, `receive`, and cancellation in Swift.
+//! The wrappers in `bindings/` add what needs the foreign language: `create`, `receive`, `handle_push`, and cancellation in Swift.
 
 mod attachments;
 mod changes;
@@ -13,6 +13,7 @@ mod invites;
 mod message_claim;
 mod outbox;
 mod pending_client;
+mod pending_push;
 mod pending_receive;
 mod push;
 mod settings;
@@ -27,6 +28,7 @@ pub use error::SelkieError;
 pub use message_claim::MessageClaim;
 pub use outbox::{SendOptions, SilentItem};
 pub use pending_client::{HomeOptions, PendingClient};
+pub use pending_push::PendingPush;
 pub use pending_receive::PendingReceive;
 pub use push::{PushEndpoint, PushResult, PushState, PushStatus};
 pub use selkie_client::DeviceLink;

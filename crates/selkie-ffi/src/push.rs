@@ -73,12 +73,6 @@ impl Client {
         self.run_in_background(async move |client| client.disable_push().await).await
     }
 
-    /// Takes the payload of a push, reads the texts that it announces, and returns those to show. It ends within 25 s, and a
-    /// client that is offline stays so.
-    pub async fn handle_push(&self, payload: Vec<u8>) -> Result<PushResult> {
-        self.run_in_background(async move |client| client.handle_push(&payload).await).await
-    }
-
     /// Sets whether a chat's texts wake this device. They still arrive.
     pub fn set_muted(&self, chat: String, is_muted: bool) -> Result<()> {
         Ok(self.0.set_muted(&chat, is_muted)?)

@@ -291,6 +291,13 @@ async def check_push(sender: Client, receiver: Client, home: str) -> None:
         receiver.go_offline()
         sender.send("friends", b"wake up")
         extension, body = await Client.open_offline(home, may_prove=False), await bodies.get()
+        # The library finishes the call while the event loop is blocked, and the cancellation then drops its result.
+        task = asyncio.create_task(extension.handle_push(body))
+        await asyncio.sleep(0)
+        time.sleep(2)
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
         result = await extension.handle_push(body)
         assert result.is_complete and [message.payload for message in result.messages] == [b"wake up"]
         assert (await receiver.handle_push(body)).messages == []
