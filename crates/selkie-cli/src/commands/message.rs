@@ -23,6 +23,8 @@ use crate::output::{Output, print_notice, start_spinner};
 use crate::shutdown::watch_signals;
 use crate::timeout::{TimedOut, apply_timeout, parse_seconds};
 
+/// How long `--no-wait` reads the texts of the member's other devices.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The context of a failure after which the same `send` may be repeated.
 const NOTHING_QUEUED: &str = "nothing was queued";
 
@@ -166,6 +168,11 @@ async fn refresh_quota(client: &Client, get_remaining_time: impl Fn() -> Option<
     // A connection measures the network time. Without one, the last measurement decides.
     let connect = wait_for_network(client, Duration::ZERO, client.wait_until_connected());
     let is_connected = matches!(apply_timeout(get_remaining_time().map(|time| time / 2), connect).await, Ok(Ok(true)));
+    if is_connected && client.has_other_devices()? {
+        // Their texts of this epoch count too.
+        let timeout = get_remaining_time().map_or(CATCH_UP_TIMEOUT, |time| CATCH_UP_TIMEOUT.min(time / 2));
+        _ = tokio::time::timeout(timeout, client.wait_until_caught_up()).await;
+    }
     if is_connected && client.get_quota()?.remaining == 0 {
         // Pending messages reserve the quota of every epoch until they have left.
         flush_outbox(client, None, get_remaining_time()).await;

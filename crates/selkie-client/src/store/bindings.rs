@@ -46,6 +46,12 @@ impl Store {
         Ok(())
     }
 
+    /// Notes that the validators have given `message_id`, which this home has bound, to another device or connection.
+    pub(crate) fn record_conflict(&self, epoch: Epoch, message_id: u16) -> Result<()> {
+        let sql = "UPDATE bindings SET is_lost = TRUE WHERE epoch = ? AND message_id = ?";
+        self.execute(sql, (epoch.0, message_id)).map(drop)
+    }
+
     /// Counts the ids of `epoch` that this home has bound, and those of them that are for silent messages.
     pub(super) fn count_bindings(&self, epoch: Epoch) -> Result<(usize, usize)> {
         let sql = "SELECT count(*), count(*) FILTER (WHERE is_silent) FROM bindings WHERE epoch = ?";
@@ -91,9 +97,14 @@ impl Store {
         Ok(MESSAGE_LIMIT.saturating_sub(self.query_value(&sql, (epoch.0, self.list_delayed_chats(epoch)?))?))
     }
 
+    /// Unlike [`Self::count_free_ids`], this subtracts the texts that have arrived from the member's other devices. No schedule
+    /// depends on those, because a subscriber can replay an old one.
     pub(crate) fn get_quota(&self, network_time: Timestamp) -> Result<Quota> {
         let epoch = network_time.epoch();
-        let remaining = self.count_free_ids(epoch)?;
+        // Each lost id can be that of one of these texts.
+        let sql = "SELECT min(?2, max(0, count(*) - (SELECT count(*) FROM bindings WHERE epoch = ?1 AND is_lost)))
+                   FROM received WHERE is_own AND epoch = ?1 AND NOT EXISTS (SELECT 1 FROM outbox WHERE uid = received.uid)";
+        let remaining = self.count_free_ids(epoch)?.saturating_sub(self.query_value(sql, (epoch.0, MESSAGE_LIMIT))?);
         Ok(Quota { epoch, limit: MESSAGE_LIMIT, remaining, resets_in: epoch.end_time().duration_since(network_time) })
     }
 }

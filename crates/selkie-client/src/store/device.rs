@@ -13,6 +13,8 @@ pub(crate) enum DeviceNumber {
     SkippedEndEpoch,
     /// 1 if the admissions of later hours are proved ahead.
     PreparesAdmissions,
+    /// The admission slot that this device tries first, and its other device last. It alone starts as NULL.
+    AdmissionSlot,
 }
 
 impl DeviceNumber {
@@ -22,6 +24,7 @@ impl DeviceNumber {
             Self::LateRootTime => "late_root_time_ms",
             Self::SkippedEndEpoch => "skipped_end_epoch",
             Self::PreparesAdmissions => "prepares_admissions",
+            Self::AdmissionSlot => "admission_slot",
         }
     }
 }

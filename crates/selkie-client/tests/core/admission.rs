@@ -73,6 +73,56 @@ fn device_without_a_free_slot_is_told_so_and_then_takes_only_one() {
     assert!(world.costs.proof_count <= proof_count + 12, "{} proofs", world.costs.proof_count - proof_count);
 }
 
+/// Restarts the phone several times without its stored proofs, and returns the nullifiers that it presents.
+fn list_admission_nullifiers(world: &mut World) -> BTreeSet<Vec<u8>> {
+    let admit_count = world.relays.admits.len();
+    for _ in 0..8 {
+        world.execute_sql("DELETE FROM admissions");
+        world.restart_phone();
+        world.run_for(Duration::from_secs(2));
+    }
+    world.relays.admits[admit_count..].iter().map(|(_, admit)| admit.nullifier.to_vec()).collect()
+}
+
+#[test]
+fn device_and_its_import_never_present_one_nullifier() {
+    for mut world in [World::new(5, 1, 0), World::connect(5, 1), World::connect(5, 2)] {
+        let mut other_home = world.import_into_new_home();
+        let nullifiers = list_admission_nullifiers(&mut world);
+        world.swap_home(&mut other_home);
+        assert!(nullifiers.len() >= 2 && list_admission_nullifiers(&mut world).is_disjoint(&nullifiers));
+    }
+}
+
+#[test]
+fn device_that_has_found_its_slot_in_use_keeps_to_the_other() {
+    for taken_slot in 0..ADMISSION_LIMIT {
+        let mut world = World::connect(5, 1);
+        world.execute_sql("DELETE FROM admissions");
+        let admit_count = world.relays.admits.len();
+        let taken_count = occupy_slots(&mut world, |_, slot| slot == taken_slot).len();
+        world.run_for(SETTLING_TIME);
+        let taken = world.relays.admits[admit_count..][..taken_count].iter();
+        let taken = BTreeSet::from_iter(taken.map(|(_, admit)| admit.nullifier.to_vec()));
+        assert!(list_admission_nullifiers(&mut world).is_disjoint(&taken), "slot {taken_slot}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a relay can link")]
+fn known_issue_third_device_presents_no_nullifier_of_another() {
+    let mut world = World::connect(5, 1);
+    let [mut second_home, mut third_home] = [(); 2].map(|()| world.import_into_new_home());
+    let mut nullifiers = list_admission_nullifiers(&mut world);
+    world.swap_home(&mut second_home);
+    nullifiers.extend(list_admission_nullifiers(&mut world));
+    world.swap_home(&mut third_home);
+    assert!(
+        list_admission_nullifiers(&mut world).is_disjoint(&nullifiers),
+        "known issue: a relay can link two devices"
+    );
+}
+
 #[test]
 fn phone_stops_using_a_proof_that_a_copy_of_its_home_has_used() {
     let mut world = World::connect(5, 1);

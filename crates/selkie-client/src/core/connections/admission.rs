@@ -1,6 +1,7 @@
 //! Admission proofs. One serves every connection to a relay in an hour, so each is kept in the store.
 //!
-//! A member has [`ADMISSION_LIMIT`] slots at each relay. A device that finds one in use by another device proves the next,
+//! A member has [`ADMISSION_LIMIT`] slots at each relay. A relay that sees one slot from two addresses can link them, so each
+//! device keeps to one slot, and an import takes the next. A device that finds its own in use changes to the next for good,
 //! and goes to another relay if all are. Once it has tried every relay in vain, it takes another device's slot.
 
 use std::ops::Range;
@@ -17,6 +18,7 @@ use crate::core::RequestId;
 use crate::core::context::{Context, ProofJob};
 use crate::core::roots::Roots;
 use crate::proof::{Claim, build_admit};
+use crate::store::DeviceNumber;
 use crate::timing::DelayEstimator;
 
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -77,13 +79,18 @@ impl AdmissionJob {
         used_nullifiers: &[Bytes],
     ) -> Result<Option<Self>> {
         let Some((path, end_time)) = roots.require_admission_path(last_time) else { return Ok(None) };
-        let (hour, first_slot) = (last_time.hour(), context.first_admission_slot);
+        let stored_slot: Option<u16> = context.store.load_number(DeviceNumber::AdmissionSlot)?;
+        let (hour, first_slot) =
+            (last_time.hour(), stored_slot.unwrap_or(context.first_admission_slot) % ADMISSION_LIMIT);
         let scope = context.environment.network.id.derive_admission_scope(relay_id, hour);
         let is_free = |&slot: &u16| {
             let nullifier = || secret.compute_nullifier(&scope.external_nullifier, slot);
             used_nullifiers.iter().all(|used| used[..] != nullifier().as_bytes()[..])
         };
         let slot = (first_slot..ADMISSION_LIMIT).chain(0..first_slot).find(is_free).unwrap_or(first_slot);
+        if stored_slot != Some(slot) {
+            context.store.save_number(DeviceNumber::AdmissionSlot, slot)?;
+        }
         let proof = context.start_proof(Claim::for_admission(&path, &scope, slot), secret, &path)?;
         Ok(proof.is_some().then_some(Self { proof, relay_id, hour, end_time, is_transfer: false }))
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 use rangemap::RangeSet;
-use selkie_protocol::{Epoch, Network, Timestamp};
+use selkie_protocol::{ADMISSION_LIMIT, Epoch, Network, Timestamp};
 use zeroize::Zeroize;
 
 use super::copies::COPY_KIND;
@@ -19,7 +19,7 @@ use crate::invite::InviteDate;
 use crate::store::channel_changes::ChannelRecord;
 use crate::store::channels::{ChannelKind, check_chat_name};
 use crate::store::push::ExportedPushChat;
-use crate::store::{Channel, ChannelId, ExportedChannel, ReceivedItem, Store};
+use crate::store::{Channel, ChannelId, DeviceNumber, ExportedChannel, ReceivedItem, Store};
 use crate::{CodeError, ItemKind, MAX_CHANNEL_NAME_BYTES, MAX_ITEM_BYTES, MessageUid, Result};
 
 /// A [`DeviceUpdate`].
@@ -59,6 +59,9 @@ pub(crate) struct ExportedContacts {
     positions: Vec<ExportedChannel>,
     #[prost(message, repeated, tag = "4")]
     inbox_ends: Vec<InboxEnd>,
+    /// That of the exporting device. See [`DeviceNumber::AdmissionSlot`].
+    #[prost(uint32, optional, tag = "8")]
+    admission_slot: Option<u32>,
 }
 
 /// An inbox that no contact writes to from `end_epoch` on. Another device's contact can reopen it, so it is no part of the record.
@@ -304,7 +307,15 @@ impl Store {
         let sql = "SELECT location, end_epoch FROM inboxes WHERE end_epoch IS NOT NULL";
         let inbox_ends =
             self.query_rows(sql, [], |row| Ok(InboxEnd { location: row.get(0)?, end_epoch: row.get(1)? }))?;
-        Ok(ExportedContacts { records: self.load_all_records()?, device_channel, positions, inbox_ends })
+        let admission_slot = self.load_number::<Option<u32>>(DeviceNumber::AdmissionSlot)?.or(Some(0));
+        self.save_number(DeviceNumber::AdmissionSlot, admission_slot)?;
+        Ok(ExportedContacts {
+            records: self.load_all_records()?,
+            device_channel,
+            positions,
+            inbox_ends,
+            admission_slot,
+        })
     }
 
     /// Merges the contacts of an identity code. A home that has contacts reads all inboxes itself, also new ones, because those
@@ -318,6 +329,11 @@ impl Store {
         let device_channel = &exported.device_channel;
         self.merge_hidden_channel(&device_channel.get_invite()?, &ChannelKind::Devices, device_channel.get_date(now))?;
         self.record_other_devices()?;
+        // A home that has used a slot keeps it, because the code can be its own, or from a device that has imported its code.
+        if self.load_number::<Option<u32>>(DeviceNumber::AdmissionSlot)?.is_none() {
+            let next_slot = exported.admission_slot.map(|slot| slot.wrapping_add(1) % u32::from(ADMISSION_LIMIT));
+            self.save_number(DeviceNumber::AdmissionSlot, next_slot)?;
+        }
         self.merge_update(&exported.resolve_names(), now)?;
         for InboxEnd { location, end_epoch } in &exported.inbox_ends {
             let sql = "UPDATE inboxes SET end_epoch = ? WHERE location = ? AND channel_id > ? AND NOT is_published";

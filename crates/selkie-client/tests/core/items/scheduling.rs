@@ -269,6 +269,18 @@ fn library_items_leave_the_limit_of_silent_items_to_the_application() {
 }
 
 #[test]
+fn quota_counts_the_texts_of_another_device_once() {
+    let mut phones = create_devices();
+    phones.world.send_many(12);
+    phones.run(&["alice", "laptop"]);
+    assert_eq!(phones.world.get_remaining_quota(), 8);
+    // Some of these first ask for an id of the other device.
+    let ids = phones.world.send_many(5);
+    phones.run(&["laptop"]);
+    assert_eq!((phones.world.list_accepted(&ids).len(), phones.world.get_remaining_quota()), (5, 3));
+}
+
+#[test]
 fn device_that_was_absent_for_a_retention_gets_the_first_contact() {
     let mut phones = Phones::in_world(World::with_edit(9, 1, 0, |file| file.parameters.retention_s = 600));
     phones.add_device("alice", "laptop");
@@ -277,4 +289,17 @@ fn device_that_was_absent_for_a_retention_gets_the_first_contact() {
     phones.world.run_for(14 * EPOCH_DURATION);
     phones.run(&["laptop", "alice", "laptop"]);
     assert_eq!(phones.world.core.list_contacts().unwrap().len(), 1);
+}
+
+#[test]
+fn source_of_a_read_only_export_learns_of_its_other_device() {
+    let mut phones = Phones::new();
+    phones.add_device("alice", "laptop");
+    // A read-only home cannot record its export.
+    phones.world.execute_sql("UPDATE device SET has_other_devices = FALSE");
+    phones.connect("alice", "bob");
+    phones.send("alice", "bob", "hello");
+    phones.run(&["alice", "laptop", "alice"]);
+    phones.world.run_for(EPOCH_DURATION);
+    assert_eq!(count_texts_on_laptop(&mut phones), 1);
 }

@@ -103,3 +103,12 @@ ALTER TABLE push_wakes ADD COLUMN is_flushed INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE admissions ADD COLUMN is_outdated INTEGER NOT NULL DEFAULT 0;
 -- The directory's revocation time when the admissions and the cached bucket were last compared with it.
 ALTER TABLE device ADD COLUMN followed_revocation_time_ms INTEGER;
+
+-- The quota and admissions of several devices.
+
+-- Whether the validators have given the id to another device or connection.
+ALTER TABLE bindings ADD COLUMN is_lost INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX own_received ON received (epoch, uid) WHERE is_own;
+CREATE INDEX dated_outbox ON outbox (first_epoch) WHERE is_pending AND first_epoch IS NOT NULL;
+-- The admission slot that this device tries first. NULL until its first proof or export.
+ALTER TABLE device ADD COLUMN admission_slot INTEGER;
