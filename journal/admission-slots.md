@@ -18,7 +18,7 @@ The relay must still let a device replace its own dead connection. A device stor
 randomized, so equal bytes mean the same device. That needs no identifier. Copies of a home share stored proofs, so the
 replaced connection is told, and drops its proof. Tools make a new proof for each session, so the refusal is opt-in.
 
-The first slot is drawn per process. A fixed one would show the relay every pair of devices that meets there, and not every second.
+The first slot was drawn per process, and [is now stored](bugs/devices-share-admission-nullifier.md). A device that finds no slot at all [evicts another](bugs/sixth-device-never-connects.md).
 
 ## Measured
 

@@ -27,5 +27,9 @@ A step of 1 s hid the test's link. It was not kept: both steps miss a limit, and
 A fix must take the phone out of the second round. It could send the share encrypted, with a key that a quorum of validators releases once the reservation
 is free. That was not built.
 
+**The ticket.** After plain `prepare`, a proxy that is one of the message's stores gets its ticket, and so the time. An attempt left such an id to a later message, and took
+another. Of 60 prepared texts in virtual time, 16, 8 and 2 had shown a store their ticket among 20, 45 and 100 relays, and then none. But each of those needed a new proof and a reservation, and
+took 380 ms instead of 180 with a proving time of 200 ms. Two tests of one reservation per prepared message failed, and an epoch's last id would still leak. It was not kept, since `prepare_for` avoids both costs.
+
 **Tests.** `delay_of_a_reserved_share_hides_the_proving_time` fails without the fix.
 `known_issue_delay_of_a_reserved_share_shows_the_latency_of_the_phone` shows the open case.

@@ -33,6 +33,18 @@ a fanout or witness, as before. It also raised the messages that a coordinator g
 Both cases were reconsidered on paper with [the transfer proxies](../transfer-proxies.md), and left. Among 20 relays a message has two or three relays outside its groups in an epoch's half,
 so a phone would have to hold most of the roster as proxies, or dial for most messages. And once a half has no working relay, the only way to keep the roles apart is to send nothing.
 
+**A second attempt** required a message's proxy to be in the epoch's half of second hops, and dialed one if necessary. It was measured in virtual time, on 60 unprepared
+texts to new channels for each roster:
+
+| Relays | Proxy in the fanouts' half | Coordinator got it from its proxy | Further admissions | p90 and slowest, ms |
+|---|---|---|---|---|
+| 20 | 31 → 0 | 7 → **24** | 8 | 380, 390 → 480, 530 |
+| 45 | 16 → 0 | 1 → 1 | 2 | 380, 430 → 390, 500 |
+| 100 | 30 → 0 | 0 → 0 | 3 | 380, 390 → 380, 480 |
+
+Among 20 relays it trades one leak for another, because proxy and second hop then come from the same two or three relays. From 45 on it works, but some texts wait for a dial, so it was not kept.
+The next step is to make `plan_proxies` cover both halves in such a roster. Prepared texts and the fault tests were not run with it.
+
 **Tests.** `second_hop_is_no_fanout_of_its_message` was an expected failure before. It did not run on real processes, which would need a modified relay.
 `known_issue_proxy_can_be_a_fanout_of_its_message` shows the rest.
 
