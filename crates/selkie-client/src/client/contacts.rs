@@ -4,6 +4,7 @@ use selkie_protocol::{InboxKey, Timestamp};
 
 use super::Client;
 use crate::home::ownership::Request;
+use crate::store::ChannelKind;
 use crate::{Contact, ContactRequest, EstablishedContact, MessageUid, Result, Store};
 
 impl Client {
@@ -41,7 +42,13 @@ impl Client {
 
     /// Like [`Self::block_contact`], and erases the chat's keys and messages. Its name is then free.
     pub fn remove_contact(&self, name: &str) -> Result<()> {
-        self.update_core(Request::Reload, |core, now| core.remove_contact(now, name))
+        self.run_deletion(
+            |store, row_count| match store.find_channel(name) {
+                Ok(chat) if matches!(chat.kind, ChannelKind::Contact) => store.erase_chat_batch(&chat, row_count),
+                _ => Ok(false),
+            },
+            || self.update_core(Request::Reload, |core, now| core.remove_contact(now, name)),
+        )
     }
 
     /// Moves to a new inbox, and tells its address to each contact that is not blocked, which takes one spare id each.

@@ -3,6 +3,7 @@
 mod attachments;
 mod channel_changes;
 mod contacts;
+mod deletion;
 mod devices;
 mod dialer;
 mod driver;
@@ -232,9 +233,12 @@ impl Client {
     }
 
     /// Unsubscribes from a channel, and erases its secret and its messages from the home's files. Queued ones are not
-    /// sent. It takes time and free space in proportion to those messages.
+    /// sent. A long history goes first, in several transactions, so an interrupted call can leave the channel with a part of it.
     pub fn leave_channel(&self, name: &str) -> Result<()> {
-        self.update_core(Request::Reload, |core, now| core.leave_channel(now, name))
+        self.run_deletion(
+            |store, row_count| store.erase_chat_batch(&store.find_own_channel(name)?, row_count),
+            || self.update_core(Request::Reload, |core, now| core.leave_channel(now, name)),
+        )
     }
 
     /// Returns the names of the joined channels, in the order of joining.

@@ -101,6 +101,7 @@ impl Client {
             None => Store::open_in_memory(network_id)?,
         };
         let directory = store.home().cloned();
+        directory.iter().for_each(|home| home.prepare_reserve());
         let ownership = directory.as_ref().map(Ownership::open).transpose()?;
         Ok(Self { shared: Shared::new(environment, store, ownership, Claims::open(directory)?)?, _driver: None })
     }

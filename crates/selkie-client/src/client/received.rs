@@ -131,12 +131,12 @@ impl Client {
     ///
     /// Any writer can reuse an id. If several messages have it, the call fails with [`Error::AmbiguousMessageId`](crate::Error::AmbiguousMessageId).
     pub fn delete_message(&self, channel: &str, id: MessageUid) -> Result<bool> {
-        self.update_store(|store| store.delete_message(channel, id))
+        self.run_small_deletion(|store| store.delete_message(channel, id))
     }
 
     /// Like [`Self::delete_message`], for the one message that has both `id` and `sort_key`.
     pub fn delete_message_at(&self, channel: &str, id: MessageUid, sort_key: SortKey) -> Result<bool> {
-        self.update_store(|store| store.delete_matching_message(channel, id, Some(sort_key)))
+        self.run_small_deletion(|store| store.delete_matching_message(channel, id, Some(sort_key)))
     }
 
     /// Returns the last `limit` sent and received messages of `channel`, oldest first.

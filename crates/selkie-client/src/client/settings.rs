@@ -27,11 +27,13 @@ impl Client {
     /// Ages count by the network's time, which no wrong clock advances. So this call deletes what was too old at the last
     /// connection, and the rest follows while the phone is online.
     pub fn set_history_retention(&self, retention: Option<Duration>) -> Result<()> {
-        self.update_store(|store| {
-            store.save_history_retention(retention.unwrap_or(UNLIMITED_RETENTION))?;
-            let verified_time = store.load_verified_time()?.unwrap_or_default();
-            store.expire_history(&self.environment().network, verified_time, self.shared.get_time()).map(drop)
-        })
+        self.run_small_deletion(|store| store.save_history_retention(retention.unwrap_or(UNLIMITED_RETENTION)))?;
+        let (network, now) = (&self.environment().network, self.shared.get_time());
+        let verified_time = self.read_store(Store::load_verified_time)?.unwrap_or_default();
+        self.run_deletion(
+            |store, row_count| store.expire_batch(network, verified_time, now, row_count),
+            || self.update_store(|store| store.expire_history(network, verified_time, now).map(drop)),
+        )
     }
 
     /// Returns the value of [`Self::set_history_retention`]. The default exceeds the network's retention by [`HISTORY_RETENTION`].

@@ -75,6 +75,8 @@ const MAX_UNNOTICED_CORRECTION: Duration = Duration::from_secs(3);
 /// The first pruning waits unless a message is due, so that it rarely delays a short-lived process.
 const FIRST_PRUNE_DELAY: Duration = Duration::from_secs(30);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
+/// From the start of one batch of a deletion to the next. It exceeds the duration of a batch, so that calls get the lock.
+const BATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Names a connection in events and actions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -168,6 +170,8 @@ pub struct ClientCore {
     has_checked_retention: bool,
     /// The verified epoch in which the home's own history retention was last applied.
     history_epoch: Option<Epoch>,
+    /// Set while a long history is being deleted: when its next batch is due.
+    batch_time: Option<Timestamp>,
 }
 
 /// Removes what the home has stored of the chain with `directory`, which the file of `network` overrides.
@@ -236,6 +240,7 @@ impl ClientCore {
             prune_time: now + FIRST_PRUNE_DELAY,
             has_checked_retention: false,
             history_epoch: None,
+            batch_time: None,
         })
     }
 
@@ -528,27 +533,46 @@ impl ClientCore {
         Ok(())
     }
 
-    /// It needs a checkpoint's time, and sets no timer.
+    /// It needs a checkpoint's time, and sets a timer only between the batches of a long history.
     fn prune_store(&mut self) -> Result<()> {
         let Some(view) = self.online.as_ref().and_then(|online| online.requests.connections.get_view()) else {
             return Ok(());
         };
+        if self.batch_time.is_some_and(|time| !self.context.is_due(time)) {
+            return Ok(());
+        }
+        self.batch_time = None;
         let (store, retention) = (&self.context.store, self.context.environment.network.parameters().retention());
         let is_first_call = !std::mem::replace(&mut self.has_checked_retention, true);
         if self.context.now >= self.prune_time
             || is_first_call && store.has_prunable_message(view.checkpoint.time, retention)?
         {
             self.prune_time = self.context.now + PRUNE_INTERVAL;
+            if store.prune_batch(view.checkpoint.time, retention, Store::MAX_BATCH_ROWS)? {
+                self.prune_time = self.context.now;
+                self.schedule_batch();
+                return Ok(());
+            }
             store.prune(view.checkpoint.time, retention)?;
         }
         // An idle phone fetches no checkpoint, but its subscriptions complete epochs.
         let verified_time = self.receive_state.verified_time();
         if self.history_epoch.replace(verified_time.epoch()) != Some(verified_time.epoch()) {
-            let has_deleted =
-                store.expire_history(&self.context.environment.network, verified_time, self.context.now)?;
-            self.context.revision += u64::from(has_deleted);
+            let (network, now) = (&self.context.environment.network, self.context.now);
+            if store.expire_batch(network, verified_time, now, Store::MAX_BATCH_ROWS)? {
+                self.history_epoch = None;
+                self.schedule_batch();
+                return Ok(());
+            }
+            self.context.revision += u64::from(store.expire_history(network, verified_time, now)?);
         }
         Ok(())
+    }
+
+    fn schedule_batch(&mut self) {
+        let time = *self.batch_time.insert(self.context.now + BATCH_INTERVAL);
+        self.context.wake_at(time);
+        self.context.revision += 1;
     }
 
     fn go_offline(&mut self) {

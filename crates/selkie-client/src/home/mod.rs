@@ -7,12 +7,14 @@
 //! | `client.sqlite` | A backup, or the database of a release before 0.4.0. The next opening imports and deletes it. |
 //! | `database.complete` | The successor of the working database, while that is being deleted. |
 //! | `verified-v1` | Names the working database once that has passed the integrity check. Its modification time is that of the check. |
+//! | `reserve` | Zeros, whose space a deletion takes on a full disk. |
 //! | `owner.lock`, `claim-KEY.lock` | See [`ownership`] and [`claims`]. |
 
 pub(crate) mod claims;
 mod key;
 mod lock;
 pub(crate) mod ownership;
+mod reserve;
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Write};

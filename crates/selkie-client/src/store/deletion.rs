@@ -11,7 +11,7 @@ use super::{ChannelId, Store};
 use crate::{Error, Invite, MessageUid, Result, SortKey, StopReason};
 
 /// The settled texts from before time `?1`. A held one is still to be sent.
-const EXPIRED_OUTBOX: &str =
+pub(super) const EXPIRED_OUTBOX: &str =
     "outbox WHERE sequence IN (SELECT sequence FROM outbox WHERE time_ms < ?1 AND silent_length IS NULL)
                               AND NOT is_pending AND NOT is_held AND ifnull(epoch, 0) < ?1 / 60000";
 
@@ -142,9 +142,8 @@ impl Store {
 
     /// Erases all messages of a chat that is about to be deleted, and so leaves no digests.
     pub(super) fn erase_chat(&self, id: ChannelId, invite: &Invite) -> Result<()> {
-        let (sql, secret) =
-            ("SELECT EXISTS (SELECT 1 FROM outbox WHERE uid = ? AND channel_secret = ?)", invite.expose_secret());
-        self.delete_queued_copies(|uid| self.query_value(sql, (uid, secret)))?;
+        let secret = invite.expose_secret();
+        self.delete_copies_of_chat(invite)?;
         for table in ["outbox_items", "uploads"] {
             self.delete_in_batches(&format!("{table} WHERE channel_secret = ?"), [secret])?;
         }
@@ -156,6 +155,12 @@ impl Store {
             self.delete_in_batches(&format!("{table} WHERE channel_id = ?"), [id.0])?;
         }
         Ok(())
+    }
+
+    /// Deletes the queued copies of the texts that were sent to `chat`.
+    pub(super) fn delete_copies_of_chat(&self, chat: &Invite) -> Result<()> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE uid = ? AND channel_secret = ?)";
+        self.delete_queued_copies(|uid| self.query_value(sql, (uid, chat.expose_secret())))
     }
 
     /// Deletes `rows`, which has the form `table WHERE condition`, with the downloads of their files.

@@ -1,5 +1,7 @@
 //! The deletion of old messages.
 
+mod batches;
+
 use std::time::Duration;
 
 use selkie_protocol::Timestamp;

@@ -33,6 +33,7 @@ mod push;
 mod quota;
 mod relays;
 mod restores;
+mod retention;
 mod rotation;
 mod sleep;
 mod slow_link;

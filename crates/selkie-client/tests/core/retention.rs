@@ -1,0 +1,28 @@
+//! How an online phone applies its retention to a long history.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::world::{CHANNEL, World};
+
+#[test]
+fn long_history_expires_over_several_passes() {
+    for setting in ["NULL", "60000"] {
+        let mut world = World::connect(9, 1);
+        world.execute_sql(&format!(
+            "UPDATE device SET history_retention_ms = {setting};
+             WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 5000)
+             INSERT INTO received (channel_id, digest, uid, epoch, time_ms, is_own, is_read, payload)
+             SELECT id, CAST(n AS BLOB), zeroblob(16), iif({setting} IS NULL, 1, {}), n, 0, 1, x'00'
+             FROM numbers, channels WHERE name = '{CHANNEL}'",
+            world.time.epoch().0 - 100
+        ));
+        world.restart_phone();
+        let mut counts = BTreeSet::new();
+        for _ in 0..50 {
+            counts.insert(world.core.list_history(CHANNEL, 9999).unwrap().len());
+            world.run_for(Duration::from_millis(100));
+        }
+        assert_eq!(counts, [0, 1000, 3000, 5000].into(), "history_retention_ms = {setting}");
+    }
+}
