@@ -115,9 +115,9 @@ pub struct ExpiredPeriod {
     pub epochs: Range<Epoch>,
 }
 
-/// The home's database was damaged, and was replaced with one that has only the keys and channels. Queued messages, the
-/// history and the read marks are lost. The messages that the network retains arrive again as unread, and the time before
-/// them is listed as [expired](crate::Client::list_expired).
+/// The home's database was damaged, and was replaced with one that has the keys and every row that was still readable. Other
+/// queued messages, history and read marks are lost. Lost messages that the network retains arrive again as unread, and the time
+/// before them is listed as [expired](crate::Client::list_expired).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RebuildReport {
     /// The time of the rebuild, by the phone's clock.

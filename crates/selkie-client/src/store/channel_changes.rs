@@ -82,7 +82,7 @@ impl Store {
         if channel.get_latest_invite() == invite { self.announce_other_devices(channel.id, now) } else { Ok(()) }
     }
 
-    /// Gives a restored backup the rotations of the database that it has replaced, and lets any home read those of its copies.
+    /// Lets a home read the rotations of its copies, and merges those that an import by release 0.4.0 has left unmerged.
     pub(crate) fn follow_copies(&self, now: Timestamp) -> Result<()> {
         let read_records = || {
             self.query_rows("SELECT secret, rotations FROM replaced_rotations", [], |row| {
