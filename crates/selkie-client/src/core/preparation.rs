@@ -112,7 +112,7 @@ fn draw_missing_admission(
     let last_time = horizon - Duration::from_millis(1);
     for hour in context.get_network_time().hour()..=last_time.hour() {
         let time = last_time.min(Timestamp::from_hour(hour + 1) - Duration::from_millis(1));
-        let held_ids = context.store.list_admitting_relays(time)?;
+        let held_ids = context.store.list_prepared_relays(time)?;
         let held = held_ids.iter().filter_map(|&relay_id| directory.get_relay(relay_id));
         let held = Vec::from_iter(held.filter(|relay| !relay.has_departed(time.epoch())));
         if held.len() >= RELAYS_PER_HOUR {

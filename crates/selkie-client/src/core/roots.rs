@@ -94,11 +94,14 @@ impl Roots {
         let version = context.store.load_cached(CacheKey::Tree)?.and_then(verify);
         let leaf = member.identity.secret.compute_commitment().into();
         let latest = version.as_ref().filter(|version| version.path.leaf == leaf);
+        // A wake-up or a registry call can have saved the directory of a restore that no `Roots` has followed.
+        let revocation_time = directory.replicas().revocation_time();
+        let restore_time = context.store.load_followed_revocation_time(revocation_time)?.min(revocation_time);
         Ok(Self {
             leaf_index: member.leaf_index,
             leaf,
             has_included_height: member.included_height.is_some(),
-            restore_time: directory.replicas().revocation_time(),
+            restore_time,
             is_removed: false,
             latest: latest.map(|version| (version.path.clone(), version.path.checkpoint.time)),
             version,
@@ -142,9 +145,9 @@ impl Roots {
         (self.version, self.newest_period) = (None, None);
         self.discard_paths();
         self.handle_offline();
-        context.store.remove_admissions_after(context.get_network_time().hour())?;
         // Two restores onto the same replicas have the same signers, so the next start could verify the saved bucket.
-        context.store.remove_cached(CacheKey::Tree)
+        context.store.remove_cached(CacheKey::Tree)?;
+        context.store.follow_revocation(restore_time, context.get_network_time().hour())
     }
 
     /// Forgets what depends on a network time that was wrong. Asked too early for an epoch's root, a relay gives its

@@ -19,6 +19,12 @@ impl Store {
         self.query_rows(sql, [time.hour(), time.0], |row| row.get(0).map(RelayId))
     }
 
+    /// Like [`Self::list_admitting_relays`], without the proofs that need a replacement.
+    pub(crate) fn list_prepared_relays(&self, time: Timestamp) -> Result<Vec<RelayId>> {
+        let sql = "SELECT relay_id FROM admissions WHERE hour = ? AND end_time_ms > ? AND NOT is_transfer AND NOT is_outdated";
+        self.query_rows(sql, [time.hour(), time.0], |row| row.get(0).map(RelayId))
+    }
+
     /// Whether the phone can connect at the network `time` without computing a proof.
     pub fn has_admission(&self, time: Timestamp) -> Result<bool> {
         Ok(!self.list_admitting_relays(time)?.is_empty())
@@ -26,6 +32,10 @@ impl Store {
 
     /// Stores `admit`, whose root expires at `end_time`. The next use sets its `is_transfer` anew.
     pub(crate) fn save_admission(&self, relay_id: RelayId, admit: &wire::Admit, end_time: Timestamp) -> Result<()> {
+        self.execute(
+            "DELETE FROM admissions WHERE hour = ? AND is_outdated AND NOT ?",
+            (admit.hour, admit.is_transfer),
+        )?;
         let sql = "REPLACE INTO admissions (hour, relay_id, end_time_ms, admit, is_transfer) VALUES (?, ?, ?, ?, ?)";
         self.execute(sql, (admit.hour, relay_id.0, end_time.0, admit.encode_to_vec(), admit.is_transfer)).map(drop)
     }
@@ -44,8 +54,19 @@ impl Store {
         self.execute("DELETE FROM admissions WHERE hour = ? AND relay_id = ?", (hour, relay_id.0)).map(drop)
     }
 
-    pub(crate) fn remove_admissions_after(&self, hour: u64) -> Result<()> {
-        self.execute("DELETE FROM admissions WHERE hour > ?", [hour]).map(drop)
+    /// Returns the revocation time that the admissions and the cached bucket were made under, which at first is `current_time`.
+    pub(crate) fn load_followed_revocation_time(&self, current_time: Timestamp) -> Result<Timestamp> {
+        if let Some(time_ms) = self.query_value("SELECT followed_revocation_time_ms FROM device", [])? {
+            return Ok(Timestamp(time_ms));
+        }
+        self.execute("UPDATE device SET followed_revocation_time_ms = ?", [current_time.0]).map(|_| current_time)
+    }
+
+    /// Has the proofs after `hour` replaced because of the revocation at `time`. They stay in use until then, since only a
+    /// restore that loses their root voids them.
+    pub(crate) fn follow_revocation(&self, time: Timestamp, hour: u64) -> Result<()> {
+        self.execute("UPDATE admissions SET is_outdated = TRUE WHERE hour > ?", [hour])?;
+        self.execute("UPDATE device SET followed_revocation_time_ms = ?", [time.0]).map(drop)
     }
 
     /// Sets whether the core proves the admissions of the next 24 hours while it is online.

@@ -112,6 +112,9 @@ impl Store {
              SELECT channel_id, digest, iif({is_retained}, epoch, NULL) FROM {rows}"
         );
         self.execute(&sql, parameters)?;
+        if is_retained {
+            self.record_erased_texts(rows, parameters)?;
+        }
         self.delete_texts(rows, parameters)
     }
 

@@ -4,7 +4,8 @@
 //! |---|---|
 //! | An urgent update, or the copy of a deleted text | Any free id, ahead of texts |
 //! | A copy, an address or a changed push record that is *overdue*: it has waited since an earlier epoch | The first id of an epoch, ahead of texts |
-//! | All others, and follow-ups | The ids beyond those of the queued texts and ten more |
+//! | A follow-up that the application waits for | Any id beyond those of the queued messages |
+//! | All others, and other follow-ups | The ids beyond those of the queued texts and ten more |
 //!
 //! An outbox row that precedes texts is a silent message of [`Priority::High`]. `journal/bugs/library-item-schedule.md` has the reasons.
 
@@ -167,17 +168,18 @@ impl Store {
     fn plan_due_message(&self, time: Timestamp) -> Result<Option<LibraryPlan>> {
         let due_time = if self.needs_follow_up(time)? { Some(Timestamp(0)) } else { self.find_due_time(time.epoch())? };
         let Some(mut send_time) = due_time else { return Ok(None) };
-        if send_time < time.epoch().end_time() && !self.has_spare_id(time.epoch())? {
+        let reserved_count = if self.has_due_follow_up(time, true)? { 0 } else { TEXT_ID_COUNT };
+        if send_time < time.epoch().end_time() && !self.has_spare_id(time.epoch(), reserved_count)? {
             send_time = time.epoch().end_time();
         }
         Ok(Some(LibraryPlan { send_time, source: Source::DueItems }))
     }
 
-    /// Whether ten ids of `epoch` remain after the queued messages and one more.
-    fn has_spare_id(&self, epoch: Epoch) -> Result<bool> {
+    /// Whether `reserved_count` ids of `epoch` remain after the queued messages and one more.
+    fn has_spare_id(&self, epoch: Epoch, reserved_count: usize) -> Result<bool> {
         let sql = format!("SELECT count(*) FROM {PENDING_SILENT} AND epoch IS NOT ?1 AND NOT {IS_DELAYED}");
         let unbound_count: usize = self.query_value(&sql, (epoch.0, self.list_delayed_chats(epoch)?))?;
-        Ok(usize::from(self.count_free_ids(epoch)?) > TEXT_ID_COUNT + unbound_count)
+        Ok(usize::from(self.count_free_ids(epoch)?) > reserved_count + unbound_count)
     }
 
     /// Returns the earliest due time among the items that are part of no message, as of `epoch`.
@@ -242,7 +244,8 @@ impl Store {
         let sql =
             "SELECT EXISTS (SELECT 1 FROM outbox_items WHERE message_sequence IS NULL AND due_time_ms = 0 AND kind = ?
                                   AND queue_time_ms NOT BETWEEN 1 AND ? - 1)";
-        Ok(self.query_value(sql, (COPY_KIND.0, time.epoch().start_time().0))? && self.has_spare_id(time.epoch())?)
+        Ok(self.query_value(sql, (COPY_KIND.0, time.epoch().start_time().0))?
+            && self.has_spare_id(time.epoch(), TEXT_ID_COUNT)?)
     }
 
     /// Makes the waiting copies overdue, because the application may be gone by the next epoch.

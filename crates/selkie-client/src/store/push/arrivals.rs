@@ -2,11 +2,15 @@
 //!
 //! Without them such a wake-up would stay pending, or be matched with another message.
 
+use rusqlite::Params;
+
 use crate::store::ChannelId;
 use crate::{MessageUid, Result, Store};
 
 /// How many a chat or a published inbox keeps. An older one is read again if a push names it.
 const MAX_ARRIVALS: usize = 256;
+/// A gateway repeats a push for a day, and the push service can keep it for another.
+const MAX_PUSH_DELAY_EPOCHS: u64 = 2 * 24 * 60;
 
 /// A message that has reached an inbox with an introduction.
 pub(in crate::store) struct Arrival {
@@ -25,6 +29,17 @@ impl Store {
         let sql = "INSERT OR IGNORE INTO push_arrivals (channel_id, uid, is_expected, request_id) SELECT ?, ?, ?, ? FROM push_device";
         let count = self.execute(sql, (channel_id.0, uid.0, is_expected, request_id))?;
         if count > 0 { self.prune_arrivals() } else { Ok(()) }
+    }
+
+    /// Notes the newest texts of `rows`, which has the form `received WHERE condition`, before they are erased.
+    pub(in crate::store) fn record_erased_texts(&self, rows: &str, parameters: impl Params) -> Result<()> {
+        let sql = format!(
+            "INSERT OR IGNORE INTO push_arrivals (channel_id, uid, is_expected)
+             SELECT channel_id, uid, TRUE FROM (SELECT sequence, channel_id, uid, is_own, epoch FROM {rows})
+             WHERE NOT is_own AND EXISTS (SELECT 1 FROM push_device)
+             AND epoch >= (SELECT ifnull(verified_time_ms, 0) / 60000 FROM device) - {MAX_PUSH_DELAY_EPOCHS} ORDER BY sequence"
+        );
+        if self.execute(&sql, parameters)? > 0 { self.prune_arrivals() } else { Ok(()) }
     }
 
     fn prune_arrivals(&self) -> Result<()> {

@@ -169,3 +169,33 @@ fn acceptance_without_a_text_wakes_the_inviter() {
     assert_eq!(all.wake("alice"), PushResult { is_complete: true, ..PushResult::default() });
     assert_eq!(all.phones.world.core.list_contacts().unwrap()[0].state, ContactState::Active);
 }
+
+#[test]
+fn flush_gives_follow_ups_the_ids_that_are_kept_for_texts() {
+    let mut world = create_world(9, 9);
+    world.core.add_push_addresses(world.time, CHANNEL, &list_addresses(200)).unwrap();
+    world.send_many(12);
+    world.run_for(Duration::from_secs(15));
+    world.core.flush_follow_ups(world.time).unwrap();
+    world.run_for(Duration::from_secs(5));
+    let envelopes = list_envelopes(&world);
+    let handles = BTreeSet::from_iter(envelopes.iter().flat_map(open_tokens).map(|content| content.handle));
+    assert_eq!((handles.len(), envelopes.len()), (200, 15));
+    assert!(envelopes.iter().all(|envelope| envelope.epoch() == envelopes[0].epoch()));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the request has no token")]
+fn known_issue_request_to_an_address_from_before_the_registration_wakes_nobody() {
+    let mut all = PushPhones::new(&[]);
+    let world = all.phones.open("alice");
+    let address = world.core.publish_address(world.time).unwrap();
+    all.register("alice");
+    all.phones.run(&["alice"]);
+    let world = all.phones.open("bob");
+    let id = world.core.request_contact(world.time, "alice", &address, b"request").unwrap();
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    let has_token = list_envelopes(world).iter().any(|envelope| !open_tokens(envelope).is_empty());
+    assert!(has_token, "known issue: the request has no token");
+}

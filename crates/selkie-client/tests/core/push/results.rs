@@ -1,6 +1,7 @@
 //! A push's result is complete if and only if nothing was missed, and has each text once.
 
 use super::*;
+use crate::rotation::call_client;
 
 const PUBLISHED_SLOT: u8 = 1;
 
@@ -63,6 +64,18 @@ fn request_that_another_device_accepts_is_not_shown_again() {
     all.phones.run(&["bob"]);
     wakes.extend(list_wakes(&all.phones.world, all.handles["alice"]));
     assert_eq!(receive_texts(&mut all, &wakes), ["second"]);
+}
+
+#[test]
+fn push_for_a_deleted_text_is_complete() {
+    let mut world = create_sleeper(9, 15);
+    world.core.resume(world.time);
+    world.run_for(Duration::from_secs(5));
+    let wakes = [publish_text(&mut world, "deleted")];
+    let message = world.core.take_message(None).unwrap().unwrap();
+    world.core.suspend(world.time);
+    assert!(call_client(&world, |client| client.delete_message(CHANNEL, message.id)).unwrap());
+    assert_eq!(receive_push(&mut world, &wakes), [""; 0]);
 }
 
 /// Handles a push with only `wake`, as the gateway seals it once the push service has accepted the earlier ones.
