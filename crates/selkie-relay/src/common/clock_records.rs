@@ -2,6 +2,7 @@
 //!
 //! - Another relay's signature on the newest opened epoch. With it, one disk is the claim of two relays.
 //! - The network time, while that is ahead of the wall clock. A restart then needs no margin, which would add up.
+//!   Otherwise the start of the newest epoch, because a catch-up omits the messages of an epoch that has only opened.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -104,6 +105,8 @@ impl ClockRecords {
         // Like `opened_epoch`, the record ends with the lease, because peers ignore a later floor.
         if is_leased && context.now > wall_time + MAX_DISAGREEMENT {
             (self.record.time_ms, self.is_dirty) = (context.now.0, true);
+        } else if is_leased && self.get_recorded_time() < context.now.epoch().start_time() {
+            (self.record.time_ms, self.is_dirty) = (context.now.epoch().start_time().0, true);
         }
         if context.uptime >= self.write_time && std::mem::take(&mut self.is_dirty) {
             self.write_time = Duration::MAX;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{RelayId, Timestamp};
+use selkie_protocol::{Epoch, RelayId, Timestamp};
 
-use crate::test_cluster::{Cluster, EPOCH};
+use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
 
 const EIGHT_HOURS: Duration = Duration::from_hours(8);
 const EIGHT_DAYS: Duration = Duration::from_hours(8 * 24);
@@ -191,4 +191,48 @@ fn wiped_relay_that_waits_for_a_network_with_slow_clocks_counts_the_last_open_ep
     start_relays(&mut cluster, &relays[1..]);
     let lost_epoch = cluster.open_storage(relays[0]).list("lost").unwrap().pop();
     assert!(lost_epoch >= Some(last_epoch.0), "{lost_epoch:?} is before {last_epoch}");
+}
+
+#[test]
+fn majority_that_restarts_with_fast_clocks_takes_the_time_of_the_running_relays() {
+    for (skew, link_delay_s) in [(EIGHT_DAYS, 0), (EIGHT_DAYS, 6), (Duration::from_mins(20), 1)] {
+        let mut cluster =
+            Cluster::start_with(ClusterPlan { lease_end_epoch: Epoch(EPOCH.0 + 60), ..Default::default() });
+        let (relays, stores) = (cluster.list_relays(), cluster.list_stores());
+        let (message_id, (running, restarted)) = (cluster.store_message(&stores), relays.split_at(2));
+        kill_relays(&mut cluster, restarted);
+        cluster.clock_skews.extend(restarted.iter().map(|&relay_id| (relay_id, skew)));
+        cluster.set_partition(running);
+        restarted.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+        cluster.run_for(Duration::from_secs(link_delay_s));
+        cluster.set_partition(&[]);
+        cluster.run_for(Duration::from_secs(10));
+        for &relay_id in &relays {
+            // The fast wall clocks steer the network time by 0.1 s per second.
+            let error_ms = cluster.get_relay(relay_id).get_time().0.abs_diff(cluster.get_time().0);
+            assert!(error_ms < 2000, "error_ms = {error_ms}, skew = {skew:?}, link_delay_s = {link_delay_s}");
+        }
+        assert_eq!(cluster.count_copies(message_id), stores.len());
+    }
+}
+
+/// A catch-up reads no epoch that has yet to start.
+#[test]
+fn restart_with_slow_clocks_resumes_no_earlier_than_the_start_of_the_last_epoch() {
+    for step_s in [20, 26, 34] {
+        let (mut cluster, step) = (Cluster::start(), Duration::from_secs(step_s));
+        let relays = cluster.list_relays();
+        kill_relays(&mut cluster, &relays);
+        cluster.clock_skews.extend(relays.iter().map(|&relay_id| (relay_id, step)));
+        start_relays(&mut cluster, &relays);
+        cluster.run_until(EPOCH.end_time() + Duration::from_secs(16) - step);
+        kill_relays(&mut cluster, &relays);
+
+        cluster.clock_skews.clear();
+        relays.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+        cluster.run_for(Duration::from_secs(2));
+        for &relay_id in &relays {
+            assert_eq!(cluster.get_relay(relay_id).get_time().epoch(), EPOCH.next(), "step_s = {step_s}");
+        }
+    }
 }

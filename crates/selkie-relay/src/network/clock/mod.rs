@@ -37,6 +37,10 @@ const SPARSE_SAMPLE_DELAY: Duration = Duration::from_secs(2);
 const BACKWARD_STEP_DELAY: Duration = Duration::from_secs(60);
 /// One of this many checked peers is honest.
 const MIN_CONFIRMING_PEER_COUNT: usize = 2;
+/// A running registry signs a checkpoint in every epoch, so a time this far after the newest follows an outage, or is wrong.
+const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(180);
+/// How long absent relays have to object to a time beyond the newest checkpoint's lease, which can expire every message.
+const LEASE_SKIP_DELAY: Duration = Duration::from_secs(10);
 /// The fewest clocks of which a majority includes an honest relay's.
 const MIN_VOTER_COUNT: usize = 3;
 /// Replicas sign no checkpoint that is this far ahead of the network time.
@@ -60,11 +64,12 @@ pub(crate) struct EpochFloor {
 
 impl EpochFloor {
     /// Returns where the network resumes if its clocks show `time`. It stopped at `recorded_time`, unless that would
-    /// reopen `frozen_epoch`, and in any case before the next freeze.
+    /// reopen `frozen_epoch`, and in any case before the next freeze. The start of an epoch is only a lower bound.
     fn raise_time(self, time: Timestamp, recorded_time: Timestamp) -> Timestamp {
-        let time = time.max(recorded_time);
+        let time = if recorded_time == recorded_time.epoch().start_time() { time } else { time.max(recorded_time) };
         let is_reopened = self.frozen_epoch > Epoch(0) && time < self.frozen_epoch.close_time();
-        if is_reopened { self.frozen_epoch.next().freeze_time() } else { time }.max(self.opened_epoch.open_time())
+        let time = if is_reopened { self.frozen_epoch.next().freeze_time() } else { time };
+        time.max(recorded_time).max(self.opened_epoch.open_time())
     }
 }
 
@@ -215,9 +220,10 @@ impl NetworkClock {
             Some(offset_ms) => {
                 Some(self.delay_backward_step(now, offset_ms, correct_offset(offset_ms, head, &checked_samples)))
             }
-            None => self
-                .inherit_offset(now, &checked_samples)
-                .or_else(|| elect_offset(head, &samples, self.has_waited(now))),
+            None => self.inherit_offset(now, &checked_samples).or_else(|| {
+                elect_offset(head, &samples, self.has_waited(now))
+                    .filter(|&offset_ms| !self.may_override_running_relays(now, head, &samples, offset_ms))
+            }),
         };
         // Epochs before the newest checkpoint are frozen, so a network whose clocks are behind it resumes from there.
         self.offset_ms = offset_ms.map(|offset_ms| {
@@ -310,6 +316,34 @@ impl NetworkClock {
     /// Whether the peers have had the time to connect.
     fn has_waited(&self, now: Now) -> bool {
         now.uptime >= self.start_time + SPARSE_SAMPLE_DELAY
+    }
+
+    /// Whether the elected `offset_ms` is ahead of two relays that have the network time, or far ahead of the checkpoint while
+    /// such relays may still link. They would follow the majority, and no step forward can be undone.
+    fn may_override_running_relays(
+        &self,
+        now: Now,
+        head: &ChainHead<'_>,
+        samples: &[ClockSample],
+        offset_ms: i64,
+    ) -> bool {
+        let is_behind = |sample: &&ClockSample| {
+            sample.is_checked
+                && sample.offset_ms.saturating_add_unsigned(MAX_DISAGREEMENT_MS) < offset_ms
+                && head.is_voter(sample.relay_id)
+        };
+        let (votes, time) = (Votes::count_roster(head, samples), add_offset(now.uptime, offset_ms));
+        let running_offsets_ms = Vec::from_iter(samples.iter().filter(is_behind).map(|sample| sample.offset_ms));
+        let absent_count = votes.voter_count - votes.sorted_offsets_ms.len();
+        let age = time.duration_since(head.roster_epoch.start_time());
+        let delay = if age > MAX_CHECKPOINT_AGE + self.lease { LEASE_SKIP_DELAY } else { SPARSE_SAMPLE_DELAY };
+        running_offsets_ms
+            .windows(MIN_CONFIRMING_PEER_COUNT)
+            .any(|pair| pair[0].abs_diff(pair[1]) <= MAX_DISAGREEMENT_MS)
+            || running_offsets_ms.len() + absent_count >= MIN_CONFIRMING_PEER_COUNT
+                && head.height > 0
+                && age > MAX_CHECKPOINT_AGE
+                && now.uptime < self.start_time + delay
     }
 
     /// The time of a network that is running.
