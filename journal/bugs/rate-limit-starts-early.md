@@ -1,4 +1,4 @@
-# Open: disk pressure lowers a channel's rate earlier than documented
+# Disk pressure lowered a channel's rate earlier than documented
 
 **Found by** a model, while it wrote a test for [the lowered rate](channel-limit-understated.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** `RATE_LIMITING_PRESSURES` has always started at `PRESSURE_LIMITS[3]`, which is 0.6. The value 0.75 is `PRESSURE_LIMITS[2]`.
 
-**No fix was tried.** The other index makes the fall almost three times as steep, and all measurements used the present one. The manual now gives 0.6.
+**Fix.** The fall starts at 0.75. It is almost three times as steep, and the measurements in the design used the former one.
 
-**Test.** `known_issue_rate_of_a_channel_is_limited_below_a_pressure_of_0_75`.
+**Test.** `rate_of_a_channel_is_limited_only_above_a_pressure_of_0_75`.

@@ -5,8 +5,8 @@ use std::ops::Range;
 use rangemap::RangeMap;
 use selkie_protocol::wire::RollbackRange;
 
-/// The count of an epoch that is never read again, because the phone may not recognize its messages.
-pub const FINAL_COUNT: u32 = u32::MAX;
+/// Added to the count of an epoch whose messages the phone may not recognize, because another home has read them.
+pub const IMPORTED_FLAG: u32 = 1 << 31;
 
 /// A count for each epoch, which is zero unless it was raised.
 #[derive(Clone, Default, PartialEq)]
@@ -33,6 +33,21 @@ impl RollbackCounts {
             let overlaps = other.list_overlaps(epochs.clone());
             overlaps.map(move |(epochs, other_count)| create_range(epochs, count.min(other_count)))
         })
+    }
+
+    pub fn is_imported(&self, epoch: u64) -> bool {
+        self.0.get(&epoch).is_some_and(|count| count & IMPORTED_FLAG != 0)
+    }
+
+    /// Like [`Self::raise_counts`], for a proxy's report. It compares the counts of imported epochs without their flag.
+    pub fn apply_report(&mut self, range: RollbackRange) -> Vec<Range<u64>> {
+        let epochs = range.first_epoch..range.end_epoch;
+        if epochs.is_empty() {
+            return Vec::new();
+        }
+        let imported = Vec::from_iter(self.list_overlaps(epochs).filter(|(_, count)| count & IMPORTED_FLAG != 0));
+        let imported = imported.into_iter().map(|(epochs, _)| create_range(epochs, IMPORTED_FLAG | range.relay_count));
+        imported.chain([range.clone()]).flat_map(|range| self.raise_counts(range)).collect()
     }
 
     /// Raises the counts of `range` to its `relay_count`, and returns the epochs whose count was lower.

@@ -521,6 +521,8 @@ impl Relay {
 
     fn update_status(&mut self) {
         (self.status.store, self.status.shards) = (self.store.get_status().clone(), self.shard_store.get_status());
+        self.status.store.repair_backlog_epochs += self.status.shards.repair_backlog_epochs;
+        self.status.store.lost_end_epoch = self.status.store.lost_end_epoch.max(self.status.shards.lost_end_epoch);
         // The relays that stay report whether they need a departed relay's messages.
         let own_entry = self.chain.get_directory().get_relay(self.context.id);
         let epoch = self.context.now.epoch();
@@ -623,6 +625,7 @@ impl Relay {
             Body::TokenRequest(request) => self.store.handle_token_request(context, chain, peer, &request),
             Body::Fanout(message) => self.fanout.handle_message(context, chain, peer, message),
             Body::Chain(message) => chain.handle_message(context, peer, message),
+            Body::ShardRepair(message) => self.shard_store.handle_repair_message(peer, message),
             // The runtime passes these to the registry replica, or handles them.
             Body::Registry(_) | Body::Tokens(_) | Body::DialBack(_) | Body::DialBackResult(_) => {}
         }

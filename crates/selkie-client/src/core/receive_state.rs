@@ -31,7 +31,8 @@ struct UnsavedMessage {
     tag: Tag,
     /// `None` if the epoch is complete, so that no request will name the message.
     id: Option<MessageId>,
-    ciphertext: Bytes,
+    /// `None` if the user may have read the message in another home.
+    ciphertext: Option<Bytes>,
 }
 
 #[derive(Default)]
@@ -138,6 +139,12 @@ impl ReceiveState {
             let (kind, id) = (channel.kind.clone(), channel.needs_epoch(epoch).then(|| envelope.id()));
             let (tag, ciphertext) = (envelope.tag(), Bytes::copy_from_slice(envelope.payload()));
             self.unsaved_bytes += ciphertext.len();
+            // Nothing tells a message that the stores have repaired from one that another home has delivered.
+            let is_imported = channel.reopened_epochs.contains(&epoch.0) && self.rollback_counts.is_imported(epoch.0);
+            if is_imported {
+                self.unsaved_uncertain_epochs.entry(channel_id).or_default().insert(epoch.0..epoch.next().0);
+            }
+            let ciphertext = (!is_imported).then_some(ciphertext);
             self.unsaved_messages.push(UnsavedMessage { channel_id, kind, epoch, tag, id, ciphertext });
         }
         is_new
@@ -167,6 +174,14 @@ impl ReceiveState {
         }
     }
 
+    /// Reports an open epoch that a restore of the registry has left uncertain, in all channels. It is still read.
+    pub fn report_uncertain(&mut self, epoch: Epoch) {
+        for channel in self.channels.values().filter(|channel| channel.needs_epoch(epoch)) {
+            self.unsaved_uncertain_epochs.entry(channel.id).or_default().insert(epoch.0..epoch.next().0);
+            self.unsaved_cursors.insert(channel.id);
+        }
+    }
+
     /// Records that two stores cannot recover this channel and epoch. It is still read, because relays can return.
     pub fn mark_lost(&mut self, channel_id: ChannelId, epoch: Epoch) {
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
@@ -192,7 +207,7 @@ impl ReceiveState {
         }
         for range in ranges {
             let epochs = range.first_epoch.max(readable_epochs.start.0)..range.end_epoch.min(readable_epochs.end.0);
-            for epochs in self.rollback_counts.raise_counts(create_range(epochs, range.relay_count)) {
+            for epochs in self.rollback_counts.apply_report(create_range(epochs, range.relay_count)) {
                 for channel in self.channels.values_mut().filter(|channel| channel.complete_epochs.overlaps(&epochs)) {
                     let finished_epochs = channel.complete_epochs.overlapping(&epochs);
                     let overlaps =
@@ -214,6 +229,7 @@ impl ReceiveState {
         for channel in self.channels.values_mut().filter(|channel| channel.reopened_epochs.overlaps(&epochs)) {
             for epoch in epochs.clone().map(Epoch) {
                 if channel.reopened_epochs.contains(&epoch.0)
+                    && !self.rollback_counts.is_imported(epoch.0)
                     && has_quorum_rollback(epoch, channel.derive_tag(epoch).prefix())
                 {
                     channel.reopened_epochs.remove(epoch.0..epoch.next().0);
@@ -314,6 +330,10 @@ fn save_messages(store: &Store, messages: &mut [UnsavedMessage], now: Timestamp)
     for messages in messages.chunk_by(|first, second| first.channel_id == second.channel_id) {
         let Some(channel) = store.query_channels("id = ?", [messages[0].channel_id.0])?.pop() else { continue };
         for &UnsavedMessage { channel_id, ref kind, epoch, tag, id, ref ciphertext } in messages {
+            let Some(ciphertext) = ciphertext else {
+                ids.extend(id.map(|id| (epoch, channel_id, id)));
+                continue;
+            };
             let secret = channel.get_secret(epoch);
             if kind.is_inbox() {
                 let message =

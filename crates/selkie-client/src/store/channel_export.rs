@@ -11,7 +11,7 @@ use super::channels::{decode_epochs, encode_epochs};
 use super::read_marks::ReadMark;
 use super::{Channel, ChannelKind, MAX_CHANNEL_NAME_BYTES, Store};
 use crate::invite::InviteDate;
-use crate::rollback_counts::{FINAL_COUNT, create_range};
+use crate::rollback_counts::{IMPORTED_FLAG, create_range};
 use crate::{CodeError, Invite, Result};
 
 /// The lowest number that an import appends to an ambiguous name.
@@ -166,7 +166,7 @@ impl Store {
     pub(super) fn import_position(&self, mut channel: Channel, exported: &ExportedChannel) -> Result<()> {
         let read_epochs = decode_epochs(&exported.read_epochs);
         // This home lacks the messages that were read in another home, and would deliver them again.
-        self.raise_rollback_counts(read_epochs.iter().map(|epochs| create_range(epochs.clone(), FINAL_COUNT)))?;
+        self.raise_rollback_counts(read_epochs.iter().map(|epochs| create_range(epochs.clone(), IMPORTED_FLAG)))?;
         self.import_read_marks(channel.id, &exported.read_marks)?;
         channel.complete_epochs.extend(read_epochs);
         self.save_cursor(&channel)

@@ -9,7 +9,7 @@ use selkie_protocol::{Epoch, InboxKey, Tag, Timestamp};
 
 use super::Store;
 use crate::invite::InviteDate;
-use crate::rollback_counts::{FINAL_COUNT, RollbackCounts, create_range};
+use crate::rollback_counts::{IMPORTED_FLAG, RollbackCounts, create_range};
 use crate::rotation::Rotations;
 use crate::{Error, Invite, ReaderKey, Result};
 
@@ -318,14 +318,19 @@ impl Store {
         })
     }
 
-    /// Returns the rollbacks that the cursors account for. The epochs that an earlier release has completed are final,
-    /// because it can have imported them.
+    /// Returns the rollbacks that the cursors account for. The epochs that an earlier release has completed count as
+    /// imported, because it kept no record of imports.
     pub(crate) fn load_rollback_counts(&self) -> Result<RollbackCounts> {
         if let Some(stored) = self.load_message::<StoredRollbackCounts>(SELECT_ROLLBACK_COUNTS, [])? {
-            return Ok(stored.ranges.into_iter().collect());
+            // Release 0.4.0 has marked imported epochs with the highest count.
+            let convert = |range: RollbackRange| match range.relay_count {
+                u32::MAX => RollbackRange { relay_count: IMPORTED_FLAG, ..range },
+                _ => range,
+            };
+            return Ok(stored.ranges.into_iter().map(convert).collect());
         }
         let complete_epochs = self.load_channels()?.into_iter().flat_map(|channel| channel.complete_epochs);
-        Ok(complete_epochs.map(|epochs| create_range(epochs, FINAL_COUNT)).collect())
+        Ok(complete_epochs.map(|epochs| create_range(epochs, IMPORTED_FLAG)).collect())
     }
 
     /// Call it in the transaction that saves the cursors, and before those.

@@ -248,6 +248,21 @@ fn epoch_that_a_restore_has_left_uncertain_is_read_once_and_reported_as_unknown(
     assert_eq!((status.unknown_epoch_count, status.lost_epoch_count, status.missing_epoch_count), (2, 0, 0));
 }
 
+#[test]
+fn open_epoch_that_a_restore_has_left_uncertain_is_reported_as_unknown_at_once() {
+    let (mut world, _) = create_suspended_world(5);
+    let epoch = world.time.epoch();
+    let period = wire::UncertainPeriod { first_epoch: epoch.0, end_epoch: Some(epoch.next().0) };
+    let directory = world.relays.test.edit_directory(|directory| directory.uncertain_periods.push(period));
+    world.relays.chain.restored_directory = Some(directory.into());
+    world.run_for(15 * SECOND);
+    world.core.resume(world.time);
+    wait_until_caught_up(&mut world, 5 * SECOND);
+    assert!(world.time < epoch.freeze_time());
+    assert_eq!(world.take_texts(), ["missed"]);
+    assert_eq!(world.core.get_status(world.time).unwrap().unknown_epoch_count, 1);
+}
+
 /// Returns a phone that has finished with the epoch of its one message, and that epoch.
 fn create_caught_up_world(seed: u64) -> (World, Epoch) {
     let (mut world, _) = create_suspended_world(seed);
@@ -437,6 +452,21 @@ fn export_of_an_epoch_that_a_write_quorum_has_rolled_back_repeats_no_message() {
 }
 
 #[test]
+fn imported_home_reports_a_reopened_epoch_with_messages_as_unknown() {
+    let (mut world, epoch) = create_caught_up_world(5);
+    let mut imported_home = world.import_into_new_home();
+    world.swap_home(&mut imported_home);
+    wait_until_caught_up(&mut world, 20 * SECOND);
+    let unknown_count = world.core.get_status(world.time).unwrap().unknown_epoch_count;
+    report_rollbacks(&mut world, None, epoch, 2);
+    assert_eq!(world.core.get_status(world.time).unwrap().unknown_epoch_count, unknown_count + 1);
+    let read_count = count_reads(&world, epoch);
+    world.restart_phone();
+    report_rollbacks(&mut world, None, epoch, 2);
+    assert_eq!(count_reads(&world, epoch), read_count);
+}
+
+#[test]
 fn reopening_repeats_no_message_in_an_imported_home() {
     let (mut world, epoch) = create_caught_up_world(5);
     let mut imported_home = world.import_into_new_home();
@@ -448,8 +478,7 @@ fn reopening_repeats_no_message_in_an_imported_home() {
 }
 
 #[test]
-#[should_panic(expected = "known limit: the phone does not read the epoch again")]
-fn known_limit_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch() {
+fn imported_home_is_told_of_the_loss_of_an_imported_epoch() {
     let (mut world, epoch) = create_caught_up_world(5);
     let mut imported_home = world.import_into_new_home();
     world.swap_home(&mut imported_home);
@@ -458,12 +487,17 @@ fn known_limit_imported_home_is_not_told_of_the_reopening_of_an_imported_epoch()
     world.relays.unrecoverable = world.relays.test.roster().get_stores(prefix).ids().collect();
     let read_count = count_reads(&world, epoch);
     report_rollbacks(&mut world, None, epoch, 4);
-    assert!(count_reads(&world, epoch) > read_count, "known limit: the phone does not read the epoch again");
+    assert!(count_reads(&world, epoch) > read_count);
+    for _ in 0..2 {
+        wait_until_caught_up(&mut world, 20 * SECOND);
+        assert_eq!(world.core.get_status(world.time).unwrap().lost_epoch_count, 1);
+        assert!(world.take_texts().is_empty());
+        world.restart_phone();
+    }
 }
 
 #[test]
-#[should_panic(expected = "known limit: the upgraded phone does not read the epoch again")]
-fn known_limit_upgraded_home_is_not_told_of_the_reopening_of_an_earlier_epoch() {
+fn upgraded_home_is_told_of_the_reopening_of_an_earlier_epoch() {
     let is_read_again = |is_upgraded: bool| {
         let (mut world, epoch) = create_caught_up_world(5);
         if is_upgraded {
@@ -477,10 +511,10 @@ fn known_limit_upgraded_home_is_not_told_of_the_reopening_of_an_earlier_epoch() 
         count_reads(&world, epoch) > read_count
     };
     assert!(is_read_again(false), "a restart alone prevents the reopening");
-    assert!(is_read_again(true), "known limit: the upgraded phone does not read the epoch again");
+    assert!(is_read_again(true));
 }
 
-/// No two proxies report the reopening: it rests on one relay's notice beside three lost disks, or a proxy hides it.
+/// No two proxies report the reopening, because one of the phone's proxies hides it.
 #[test]
 #[should_panic(expected = "known limit: the phone reports no lost epoch")]
 fn known_limit_phone_that_has_finished_an_epoch_is_not_told_of_its_reopening() {

@@ -15,7 +15,7 @@ const PRESSURE_RAMP: u32 = 100_000;
 const MAX_TEXT_BYTES: usize = 1024;
 /// Over this range, which ends where the refusals of texts begin, the limit on a channel's rate falls geometrically. The
 /// pressure settles where the busiest channels get the rate that the others leave.
-const RATE_LIMITING_PRESSURES: Range<u32> = PRESSURE_LIMITS[3]..PRESSURE_LIMITS[1] - PRESSURE_RAMP;
+const RATE_LIMITING_PRESSURES: Range<u32> = PRESSURE_LIMITS[2]..PRESSURE_LIMITS[1] - PRESSURE_RAMP;
 /// About one message per second.
 const MIN_RATE_SHARE: f64 = 1.0 / 400.0;
 

@@ -256,6 +256,9 @@ impl Driver {
         if !self.relay.is_clock_checked() && self.registry.is_clock_confirmed() {
             self.relay.trust_wall_clock();
         }
+        if self.relay.is_clock_checked() {
+            self.shared.send_limiter.confirm_time(self.relay.get_time());
+        }
         let uptime = self.shared.get_uptime();
         self.registry.set_network_time(self.relay.get_time(), uptime);
         self.forwarder.follow_directory(self.relay.get_directory());

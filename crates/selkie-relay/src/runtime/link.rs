@@ -36,7 +36,7 @@ pub(super) async fn dial_link(
     let connect = |address| async move {
         let stream = connect_tcp(address).await?;
         let address = stream.peer_addr()?;
-        let stream = shared.endpoint.connect(shared.send_limiter.wrap_stream(stream), public_key).await?;
+        let stream = shared.endpoint.connect(shared.send_limiter.wrap_socket(stream), public_key).await?;
         shared.known_relays.write().record_address(public_key, address.ip());
         Ok(prepare_stream(stream.into())?)
     };
@@ -135,10 +135,20 @@ fn prepare_stream(stream: TlsStream<Socket>) -> io::Result<BoxedStream> {
 }
 
 /// Dials `relay`, and reports the result on its link. `file_directory` is that of the network file.
-pub(super) async fn dial_back(relay: Arc<RelayInfo>, file_directory: Arc<Directory>, link: FrameSender) {
-    let public_key = relay.public_key.as_bytes();
-    let connect = |address| async move { connect_as_phone(connect_tcp(address).await?, public_key).await };
+pub(super) async fn dial_back(
+    shared: Arc<Shared>,
+    relay: Arc<RelayInfo>,
+    file_directory: Arc<Directory>,
+    link: FrameSender,
+) {
+    let (limiter, public_key) = (&shared.send_limiter, relay.public_key.as_bytes());
+    let connect =
+        |address| async move { connect_as_phone(limiter.wrap_socket(connect_tcp(address).await?), public_key).await };
     let error = dial_relay(&relay, &file_directory, connect).await.err().map(|error| error.to_string());
-    // The relay asks again if the link has closed.
+    // A dial that has waited for this relay's own limits says nothing about the other one, which asks again.
+    if error.is_some() && limiter.get_saturation_duration().is_some() {
+        return;
+    }
+    // It also asks again if the link has closed.
     _ = link.send_frame(&PeerFrame { body: Some(Body::DialBackResult(DialBackResult { error })) });
 }

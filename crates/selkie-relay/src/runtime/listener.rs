@@ -68,7 +68,9 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
     let mut budget = TokenBucket::new(ACCEPT_CPU_BUDGET);
     for batch_number in 1u64.. {
-        let result = if budget.get_refill_delay(shared.get_uptime()).is_some() {
+        let result = if shared.send_limiter.get_connect_delay().is_some() {
+            wait_for_traffic(&shared, &listener).await
+        } else if budget.get_refill_delay(shared.get_uptime()).is_some() {
             pause_accepting(&shared, &listener, &mut budget).await
         } else {
             let accept = async { enqueue_batch(&shared, &listener, listener.accept().await?) };
@@ -83,6 +85,19 @@ pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Lets nobody connect until the monthly traffic allows it. The kernel's answers to the peers' redials alone can exceed that.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+async fn wait_for_traffic(shared: &Shared, listener: &TcpListener) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    let filter = super::syn_filter::SynFilter::attach(listener, std::iter::empty());
+    while let Some(delay) = shared.send_limiter.get_connect_delay() {
+        sleep(delay).await;
+    }
+    #[cfg(target_os = "linux")]
+    filter?;
+    Ok(())
 }
 
 /// Lets only relays connect, until the backlog is empty and `budget` has recovered.
@@ -184,7 +199,7 @@ fn register_socket(stream: std::net::TcpStream) -> io::Result<TcpStream> {
 
 async fn serve_connection(shared: Arc<Shared>, stream: std::net::TcpStream, slot: Slot, mut eviction: Eviction) {
     let Ok(stream) = register_socket(stream) else { return };
-    let stream = shared.send_limiter.wrap_stream(stream);
+    let stream = shared.send_limiter.wrap_socket(stream);
     let result = tokio::select! {
         result = meter_future(timeout(HANDSHAKE_TIMEOUT, shared.endpoint.accept(stream)), |cost| slot.tier.cpu_gate.charge(cost)) => result,
         _ = &mut eviction => return,

@@ -99,9 +99,15 @@ impl Mesh {
     pub(super) fn handle_dial_back(&mut self, relay_id: RelayId, uptime: Duration) {
         if let Some(peer) = self.peers.get_mut(&relay_id).filter(|peer| uptime >= peer.next_dial_back_time)
             && let Some(link) = &peer.link
+            && self.shared.send_limiter.get_connect_delay().is_none()
         {
             peer.next_dial_back_time = uptime + MIN_REQUEST_INTERVAL;
-            self.shared.spawn(dial_back(peer.info.clone(), self.file_directory.clone(), link.sender.clone()));
+            self.shared.spawn(dial_back(
+                self.shared.clone(),
+                peer.info.clone(),
+                self.file_directory.clone(),
+                link.sender.clone(),
+            ));
         }
     }
 
@@ -152,7 +158,7 @@ impl Mesh {
     pub(super) fn maintain_links(&mut self, directory: &Arc<Directory>, uptime: Duration) -> Vec<Event> {
         let mut events = self.follow_directory(directory, uptime);
         self.abort_slowest_links();
-        let mut dial_count = 0;
+        let (mut dial_count, may_dial) = (0, self.shared.send_limiter.get_connect_delay().is_none());
         for (&relay_id, peer) in &mut self.peers {
             if let Some(link) = &mut peer.link {
                 link.silence += MAINTENANCE_INTERVAL;
@@ -162,7 +168,8 @@ impl Mesh {
                     peer.link = None;
                     events.push(Event::LinkDown(relay_id));
                 }
-            } else if dial_count < MAX_DIALS_PER_MAINTENANCE
+            } else if may_dial
+                && dial_count < MAX_DIALS_PER_MAINTENANCE
                 && peer.next_dial_time.take_if(|time| *time <= uptime).is_some()
             {
                 dial_count += 1;

@@ -147,11 +147,7 @@ async fn run_event_loop(
         .map_err(RunError::Thread)?;
     start_listeners(&shared, listeners);
     shared.spawn(data_owner::scrub_owner(storage.clone(), owner));
-    shared.spawn(traffic_record::record_traffic(
-        shared.send_limiter.clone(),
-        storage.clone(),
-        shared.environment.clone(),
-    ));
+    shared.spawn(traffic_record::record_traffic(shared.send_limiter.clone(), storage.clone()));
 
     // As a task, the driver is woken without a system call; the future that a runtime blocks on is not.
     let driver = Driver::new(shared.clone(), relay, storage.clone(), lanes, registry.handle.clone());
@@ -172,7 +168,7 @@ async fn run_event_loop(
         }
     })
     .await;
-    traffic_record::record_final_traffic(&shared.send_limiter, &storage, shared.environment.get_wall_time()).await;
+    traffic_record::record_final_traffic(&shared.send_limiter, &storage).await;
     unwrap_outcome(outcome)
 }
 

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use selkie_protocol::{Rate, TRAFFIC_PERIOD_S, TokenBucket};
+use selkie_protocol::{Rate, TRAFFIC_PERIOD_S, Timestamp, TokenBucket};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -21,6 +21,8 @@ use crate::Config;
 const SEGMENT_BYTES: usize = 1220;
 /// Of Ethernet, IPv4 and TCP with timestamps.
 const HEADER_BYTES: usize = 66;
+/// The kernel's packets that open and close a connection: a SYN with its options, a FIN, and their acknowledgements.
+const CONNECTION_BYTES: usize = 4 * HEADER_BYTES + 8;
 /// What a connection sends in one turn.
 const TURN_BYTES: usize = 2 * SEGMENT_BYTES;
 /// The relay may run ahead of its bandwidth by this many seconds' worth.
@@ -35,8 +37,10 @@ const RESERVED_BURST_SHARE: f64 = 0.5;
 const SATURATION_GAP: Duration = Duration::from_secs(1);
 /// A shorter saturation is one burst, and no reason for phones to avoid the relay.
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(3);
-/// Acknowledgements are not charged while writes wait this long.
+/// Acknowledgements are not charged to the bandwidth while writes wait this long.
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(2);
+/// While writes wait this long for the monthly traffic, a new connection would only time out.
+const MAX_CONNECT_DELAY: Duration = Duration::from_secs(2);
 /// A write that has reached `recorded_bytes` tries again after this long.
 const RECORD_RETRY_DELAY: Duration = Duration::from_millis(5);
 
@@ -54,6 +58,28 @@ pub(super) fn create_traffic_rate(monthly_gb: u32) -> Rate {
     let limit_bytes = f64::from(monthly_gb) * 1e9;
     let burst = limit_bytes * TRAFFIC_BURST_SHARE;
     Rate { per_second: (limit_bytes - burst) / TRAFFIC_PERIOD_S as f64, burst }
+}
+
+/// The used part of the monthly traffic's burst at some time.
+#[derive(Clone, Copy, Default)]
+pub(super) struct TrafficRecord {
+    pub time: Timestamp,
+    pub used_bytes: f64,
+}
+
+impl TrafficRecord {
+    fn compute_used_bytes(&self, rate: Rate, time: Timestamp) -> f64 {
+        (self.used_bytes - rate.per_second * time.duration_since(self.time).as_secs_f64()).max(0.0)
+    }
+}
+
+/// Dates the records of the monthly traffic.
+#[derive(Default)]
+struct TrafficClock {
+    /// The time of the relay's start.
+    start_time: Timestamp,
+    /// The record that the start has found, until the network time has confirmed `start_time`.
+    unconfirmed_record: Option<TrafficRecord>,
 }
 
 struct State {
@@ -76,6 +102,9 @@ pub(super) struct SendLimiter {
     state: Mutex<State>,
     /// Notified when `sent_bytes` grows, if there is a monthly limit.
     sent_bytes_changed: Notify,
+    traffic_clock: Mutex<TrafficClock>,
+    /// Notified when the network time has corrected `traffic_clock`.
+    pub clock_corrected: Notify,
 }
 
 impl SendLimiter {
@@ -96,7 +125,15 @@ impl SendLimiter {
             traffic_rate,
             state: Mutex::new(state),
             sent_bytes_changed: Notify::new(),
+            traffic_clock: Mutex::default(),
+            clock_corrected: Notify::new(),
         }
+    }
+
+    /// Also charges the packets that open and close the connection.
+    pub fn wrap_socket(self: &Arc<Self>, stream: TcpStream) -> Socket {
+        self.charge_kernel_bytes(CONNECTION_BYTES);
+        self.wrap_stream(stream)
     }
 
     pub fn wrap_stream<S>(self: &Arc<Self>, stream: S) -> LimitedStream<S> {
@@ -131,19 +168,26 @@ impl SendLimiter {
         (byte_count, own_delay.max(link_delay))
     }
 
-    /// Charges TCP's acknowledgements of `received_bytes`, which are one for every second segment. They cannot wait, so a
-    /// flood of them must not keep the writes waiting for ever.
+    /// Charges TCP's acknowledgements of `received_bytes`, which are one for every second segment.
     fn charge_acknowledgements(&self, received_bytes: usize) {
+        self.charge_kernel_bytes(received_bytes.div_ceil(2 * SEGMENT_BYTES) * HEADER_BYTES);
+    }
+
+    /// Charges packets that cannot wait. A flood of them must not keep the writes waiting for bandwidth for ever.
+    fn charge_kernel_bytes(&self, byte_count: usize) {
         let (now, mut state) = (self.start_time.elapsed(), self.state.lock());
         let State { bandwidth, traffic, link, sent_bytes, .. } = &mut *state;
-        let cost = received_bytes.div_ceil(2 * SEGMENT_BYTES) * HEADER_BYTES;
-        *sent_bytes += cost as u64;
+        *sent_bytes += byte_count as u64;
         self.notify_recorder();
-        for bucket in [Some(bandwidth), traffic.as_mut(), link.as_mut()].into_iter().flatten() {
-            if bucket.get_refill_delay(now) < Some(MAX_ACKNOWLEDGEMENT_DELAY) {
-                bucket.charge(now, cost as f64);
-            }
-        }
+        let links = [Some(bandwidth), link.as_mut()].into_iter().flatten();
+        let links = links.filter(|bucket| bucket.get_refill_delay(now) < Some(MAX_ACKNOWLEDGEMENT_DELAY));
+        links.chain(traffic).for_each(|bucket| bucket.charge(now, byte_count as f64));
+    }
+
+    /// Returns for how long the relay must neither dial nor accept, because it has used up its monthly traffic.
+    pub fn get_connect_delay(&self) -> Option<Duration> {
+        let (rate, balance) = self.get_traffic()?;
+        Duration::try_from_secs_f64(-balance / rate.per_second).ok().filter(|&delay| delay >= MAX_CONNECT_DELAY)
     }
 
     fn notify_recorder(&self) {
@@ -193,6 +237,31 @@ impl SendLimiter {
     /// The rate of the monthly traffic and the bytes that it allows now, if there is a limit.
     pub fn get_traffic(&self) -> Option<(Rate, f64)> {
         Some((self.traffic_rate?, self.state.lock().traffic.as_ref()?.get_balance(self.start_time.elapsed())))
+    }
+
+    /// Charges what remains of `record` at `wall_time`. A wall clock before the record is wrong, and is not used.
+    pub fn restore_record(&self, record: TrafficRecord, wall_time: Timestamp) {
+        let Some(rate) = self.traffic_rate else { return };
+        let start_time = (wall_time - self.start_time.elapsed()).max(record.time);
+        *self.traffic_clock.lock() = TrafficClock { start_time, unconfirmed_record: Some(record) };
+        self.charge_traffic(record.compute_used_bytes(rate, start_time));
+    }
+
+    /// Takes back the traffic that a fast wall clock has credited for the downtime, or adds what a slow one has withheld.
+    /// Only the first call has an effect.
+    pub fn confirm_time(&self, network_time: Timestamp) {
+        let mut clock = self.traffic_clock.lock();
+        let Some((rate, record)) = self.traffic_rate.zip(clock.unconfirmed_record.take()) else { return };
+        let charged_bytes = record.compute_used_bytes(rate, clock.start_time);
+        clock.start_time = network_time - self.start_time.elapsed();
+        self.charge_traffic(record.compute_used_bytes(rate, clock.start_time) - charged_bytes);
+        self.clock_corrected.notify_one();
+    }
+
+    /// Returns the record for the present, if there is a limit. Steps of the wall clock do not affect its time.
+    pub fn create_record(&self) -> Option<TrafficRecord> {
+        let (clock, (rate, balance)) = (self.traffic_clock.lock(), self.get_traffic()?);
+        Some(TrafficRecord { time: clock.start_time + self.start_time.elapsed(), used_bytes: rate.burst - balance })
     }
 
     /// Counts bytes from before the start against the monthly traffic.
@@ -315,6 +384,16 @@ pub(super) mod tests {
         let start_time = Instant::now();
         limiter.wrap_stream(sink()).write_all(b"ping").await.unwrap();
         assert_eq!(start_time.elapsed().as_secs(), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn acknowledgements_count_against_the_monthly_traffic_while_writes_wait() {
+        let limiter = create_limiter(100, 1);
+        limiter.charge_traffic(create_traffic_rate(1).burst);
+        tokio::io::copy(&mut limiter.wrap_stream(repeat(0)).take(1_000_000), &mut sink()).await.unwrap();
+        assert_eq!(limiter.get_traffic().unwrap().1, -(limiter.get_sent_bytes() as f64));
+        sleep(limiter.get_connect_delay().unwrap()).await;
+        assert_eq!(limiter.get_connect_delay(), None);
     }
 
     #[tokio::test(start_paused = true)]

@@ -8,10 +8,9 @@ use selkie_protocol::Timestamp;
 use selkie_storage::{SegmentId, Storage};
 use tracing::warn;
 
-use super::Environment;
-use super::send_limiter::SendLimiter;
+use super::send_limiter::{SendLimiter, TrafficRecord};
 
-/// Its one record is the wall time in milliseconds and the used bytes of the burst, each as a u64le.
+/// Its one record is the time in milliseconds and the used bytes of the burst, each as a u64le.
 const SEGMENT: SegmentId = SegmentId { kind: "traffic-v1", number: 0 };
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The record runs ahead of the use by at most this part of the burst, which is what a crash costs.
@@ -22,33 +21,36 @@ pub(super) fn restore_traffic(limiter: &SendLimiter, storage: &Storage, wall_tim
     let Some((rate, _)) = limiter.get_traffic() else { return };
     limiter.set_recorded_bytes(0);
     if storage.get_length(SEGMENT) == 0 {
-        return;
+        return limiter.restore_record(TrafficRecord::default(), wall_time);
     }
     let records = storage.scan_intact(SEGMENT).unwrap_or_default();
-    let used_bytes = match records.first().map(|(_, record)| record.as_chunks().0) {
+    match records.first().map(|(_, record)| record.as_chunks().0) {
         Some(&[time_ms, used_bytes]) => {
-            let elapsed = wall_time.duration_since(Timestamp(u64::from_le_bytes(time_ms)));
-            (u64::from_le_bytes(used_bytes) as f64 - rate.per_second * elapsed.as_secs_f64()).max(0.0)
+            let (time, used_bytes) = (Timestamp(u64::from_le_bytes(time_ms)), u64::from_le_bytes(used_bytes) as f64);
+            limiter.restore_record(TrafficRecord { time, used_bytes: used_bytes.min(rate.burst) }, wall_time);
         }
         _ => {
             warn!("the record of the monthly traffic is damaged, so all of its burst counts as sent");
-            rate.burst
+            limiter.restore_record(TrafficRecord::default(), wall_time);
+            limiter.charge_traffic(rate.burst);
         }
-    };
-    limiter.charge_traffic(used_bytes.min(rate.burst));
+    }
 }
 
 /// Keeps the record ahead of the use, if there is a limit. While the disk refuses it, the relay sends without it.
-pub(super) async fn record_traffic(limiter: Arc<SendLimiter>, storage: Storage, environment: Arc<dyn Environment>) {
+pub(super) async fn record_traffic(limiter: Arc<SendLimiter>, storage: Storage) {
     let Some((rate, _)) = limiter.get_traffic() else { return };
     let (step_bytes, mut has_failed) = ((RECORD_STEP_SHARE * rate.burst) as u64, false);
     loop {
         let sent_bytes = limiter.get_sent_bytes();
-        match write_record(&limiter, &storage, environment.get_wall_time(), step_bytes).await {
+        match write_record(&limiter, &storage, step_bytes).await {
             Ok(()) => {
                 has_failed = false;
                 limiter.set_recorded_bytes(sent_bytes + step_bytes);
-                limiter.wait_for_sent_bytes(sent_bytes + step_bytes / 2).await;
+                tokio::select! {
+                    () = limiter.wait_for_sent_bytes(sent_bytes + step_bytes / 2) => {}
+                    () = limiter.clock_corrected.notified() => {}
+                }
             }
             Err(error) => {
                 if !std::mem::replace(&mut has_failed, true) {
@@ -62,21 +64,16 @@ pub(super) async fn record_traffic(limiter: Arc<SendLimiter>, storage: Storage, 
 }
 
 /// Records the exact use, once [`record_traffic`] and all connections have ended.
-pub(super) async fn record_final_traffic(limiter: &SendLimiter, storage: &Storage, wall_time: Timestamp) {
-    if let Err(error) = write_record(limiter, storage, wall_time, 0).await {
+pub(super) async fn record_final_traffic(limiter: &SendLimiter, storage: &Storage) {
+    if let Err(error) = write_record(limiter, storage, 0).await {
         warn!(%error, "cannot record the monthly traffic at shutdown");
     }
 }
 
 /// Records the used bytes plus `extra_bytes`, if there is a limit.
-async fn write_record(
-    limiter: &SendLimiter,
-    storage: &Storage,
-    wall_time: Timestamp,
-    extra_bytes: u64,
-) -> io::Result<()> {
-    let Some((rate, balance)) = limiter.get_traffic() else { return Ok(()) };
-    let numbers = [wall_time.0, (rate.burst - balance) as u64 + extra_bytes].map(u64::to_le_bytes);
+async fn write_record(limiter: &SendLimiter, storage: &Storage, extra_bytes: u64) -> io::Result<()> {
+    let Some(TrafficRecord { time, used_bytes }) = limiter.create_record() else { return Ok(()) };
+    let numbers = [time.0, used_bytes as u64 + extra_bytes].map(u64::to_le_bytes);
     let storage = storage.clone();
     let result = tokio::task::spawn_blocking(move || storage.replace(SEGMENT, [numbers.as_flattened()])).await?;
     result.map(drop).map_err(io::Error::other)
@@ -88,8 +85,8 @@ mod tests {
     use tokio::io::{AsyncWriteExt, sink};
 
     use super::*;
-    use crate::runtime::SystemEnvironment;
     use crate::runtime::send_limiter::tests::{create_limiter, flood_stream};
+    use crate::runtime::{Environment, SystemEnvironment};
 
     /// Starts a relay with 20 Mbit/s and 1 GB a month, floods it for 20 s, crashes it, and returns what it has sent.
     async fn run_until_crash(storage: &Storage, wall_time: Timestamp) -> usize {
@@ -97,7 +94,7 @@ mod tests {
         restore_traffic(&limiter, storage, wall_time);
         tokio::select! {
             sent_bytes = flood_stream(&limiter, Duration::from_secs(20)) => sent_bytes,
-            () = record_traffic(limiter.clone(), storage.clone(), Arc::new(SystemEnvironment)) => unreachable!(),
+            () = record_traffic(limiter.clone(), storage.clone()) => unreachable!(),
         }
     }
 
@@ -113,6 +110,37 @@ mod tests {
         assert!((20_000_000..28_300_000).contains(&later_bytes), "{later_bytes}");
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn start_with_a_slow_clock_refills_no_traffic() {
+        let (storage, now) = (Storage::new(Arc::new(MemoryDisk::new())).unwrap(), SystemEnvironment.get_wall_time());
+        for (index, wall_time) in [now, now - Duration::from_hours(240), now].into_iter().enumerate() {
+            let limiter = create_limiter(20, 1);
+            restore_traffic(&limiter, &storage, wall_time);
+            let (_, balance) = limiter.get_traffic().unwrap();
+            assert!(index == 0 || balance == 0.0, "start {index} has a balance of {balance}");
+            limiter.charge_traffic(balance);
+            record_final_traffic(&limiter, &storage).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn network_time_takes_back_what_a_fast_clock_has_refilled() {
+        let (storage, now) = (Storage::new(Arc::new(MemoryDisk::new())).unwrap(), SystemEnvironment.get_wall_time());
+        let (day, limiter) = (Duration::from_hours(24), create_limiter(20, 1));
+        restore_traffic(&limiter, &storage, now);
+        let (rate, balance) = limiter.get_traffic().unwrap();
+        limiter.charge_traffic(balance);
+        record_final_traffic(&limiter, &storage).await;
+        for (wall_time, day_count) in [(now + 10 * day, 1), (now + 2 * day, 2)] {
+            let limiter = create_limiter(20, 1);
+            restore_traffic(&limiter, &storage, wall_time);
+            limiter.confirm_time(now + day_count * day);
+            let expected = rate.per_second * (day_count * day).as_secs_f64();
+            assert!((limiter.get_traffic().unwrap().1 - expected).abs() < 2.0, "day_count = {day_count}");
+            record_final_traffic(&limiter, &storage).await;
+        }
+    }
+
     /// Starts a relay with 5,000 Mbit/s and 20 GB a month, and sends `byte_count` bytes. Returns the use that it started with.
     async fn run_fast_relay(storage: &Storage, byte_count: usize, is_crash: bool) -> f64 {
         let (limiter, wall_time) = (create_limiter(5000, 20), Timestamp(0));
@@ -121,10 +149,10 @@ mod tests {
         let (mut stream, bytes) = (limiter.wrap_stream(sink()), vec![0; byte_count]);
         tokio::select! {
             result = stream.write_all(&bytes) => result.unwrap(),
-            () = record_traffic(limiter.clone(), storage.clone(), Arc::new(SystemEnvironment)) => unreachable!(),
+            () = record_traffic(limiter.clone(), storage.clone()) => unreachable!(),
         }
         if !is_crash {
-            record_final_traffic(&limiter, storage, wall_time).await;
+            record_final_traffic(&limiter, storage).await;
         }
         rate.burst - balance
     }

@@ -123,6 +123,10 @@ impl CatchUp {
                     }
                     if is_requested && !self.blocked.lacks_answers {
                         round.add_live_epochs(context, receive_state, subscriber);
+                        let open_epochs = epochs.end.through(context.get_network_time().epoch());
+                        for epoch in open_epochs.filter(|&epoch| view.directory.is_uncertain(epoch)) {
+                            receive_state.report_uncertain(epoch);
+                        }
                         self.request_progress = RequestProgress::Serving;
                         self.lacks_confirmation = self.blocked.lacks_confirmation;
                     }

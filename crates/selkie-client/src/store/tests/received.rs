@@ -286,7 +286,7 @@ fn new_channel_of_a_home_that_was_long_offline_has_an_unknown_period_and_no_expi
 }
 
 #[test]
-fn epochs_that_an_earlier_release_has_completed_are_never_reopened() {
+fn epochs_that_an_earlier_release_has_completed_count_as_imported() {
     let (store, mut channel) = create_store_with_channel();
     channel.complete_epochs.insert(EPOCH.0..EPOCH.0 + 5);
     store.save_cursor(&channel).unwrap();
@@ -295,7 +295,6 @@ fn epochs_that_an_earlier_release_has_completed_are_never_reopened() {
     store.save_cursor(&channel).unwrap();
     // The home has the messages of its own code.
     store.import_channels(&store.export_channels().unwrap(), TIME).unwrap();
-    let range = crate::rollback_counts::create_range(EPOCH.0..EPOCH.0 + 7, 2);
-    let raised_epochs = store.load_rollback_counts().unwrap().raise_counts(range);
-    assert_eq!(raised_epochs, Vec::from_iter(Some(EPOCH.0 + 5..EPOCH.0 + 7)));
+    let counts = store.load_rollback_counts().unwrap();
+    assert!((EPOCH.0..EPOCH.0 + 7).filter(|&epoch| counts.is_imported(epoch)).eq(EPOCH.0..EPOCH.0 + 5));
 }

@@ -323,7 +323,7 @@ impl Bulk {
                 self.reads.record_arrival(uptime, open.sealed.len());
                 Ok(Some(Body::StreamOpen(open)))
             }
-            body @ (None | Some(Body::StreamReply(_))) => Ok(body),
+            body @ (None | Some(Body::StreamReply(_) | Body::ShardRepair(_))) => Ok(body),
             Some(_) => Err(Rejection::malformed("bulk fragments carry a frame that belongs to no stream")),
         }
     }

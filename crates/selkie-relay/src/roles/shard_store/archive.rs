@@ -17,6 +17,8 @@ const ENTRY_BYTES: usize = KEY_BYTES + size_of::<u64>();
 /// Three epochs can be unfrozen. The others are those whose index could not be written yet.
 const MAX_OPEN_INDEXES: usize = 8;
 
+pub(super) type IndexKey = [u8; KEY_BYTES];
+
 fn get_log_segment(epoch: Epoch) -> SegmentId {
     SegmentId { kind: LOG_KIND, number: epoch.0 }
 }
@@ -54,7 +56,7 @@ pub fn scan_stored_shards(
 /// The index of a log, in memory.
 #[derive(Default)]
 pub(super) struct OpenIndex {
-    locations: BTreeMap<[u8; KEY_BYTES], Location>,
+    locations: BTreeMap<IndexKey, Location>,
     /// A read of the log has failed, so a later scan may find more.
     is_partial: bool,
 }
@@ -81,17 +83,31 @@ pub(super) struct Archive {
     /// Those with a log or an index.
     epochs: BTreeSet<Epoch>,
     open_indexes: BTreeMap<Epoch, OpenIndex>,
+    /// The epochs whose logs may have lost records since [`Self::scrub_log`].
+    pub suspect_epochs: BTreeSet<Epoch>,
 }
 
 impl Archive {
     /// Reads no file.
     pub fn load(storage: &Storage) -> Result<Self, StorageError> {
         let numbers = storage.list(LOG_KIND)?.into_iter().chain(storage.list(INDEX_KIND)?);
-        Ok(Self { epochs: numbers.map(Epoch).collect(), open_indexes: BTreeMap::new() })
+        Ok(Self {
+            epochs: numbers.map(Epoch).collect(),
+            open_indexes: BTreeMap::new(),
+            suspect_epochs: BTreeSet::new(),
+        })
     }
 
     pub fn get_first_epoch(&self) -> Option<Epoch> {
         self.epochs.first().copied()
+    }
+
+    pub fn list_epochs(&self) -> impl Iterator<Item = Epoch> {
+        self.epochs.iter().copied()
+    }
+
+    pub fn get_log_length(&self, storage: &Storage, epoch: Epoch) -> u64 {
+        storage.get_length(get_log_segment(epoch))
     }
 
     /// The length of each epoch's files, oldest first.
@@ -125,7 +141,7 @@ impl Archive {
         }
         self.open_index(storage, epoch)?;
         self.epochs.insert(epoch);
-        // It exists only if the clock has gone back.
+        // It exists during a repair, or if the clock has gone back.
         storage.remove(get_index_segment(epoch))?;
         let records = shards.iter().map(|(name, shard)| [&name.0[..], &shard.encode_to_vec()].concat());
         let result = storage.append(get_log_segment(epoch), records);
@@ -138,16 +154,67 @@ impl Archive {
         Ok(())
     }
 
+    /// Returns the record of the index on disk, unless it is missing or damaged, or the index is in memory.
+    fn read_index(&self, storage: &Storage, epoch: Epoch) -> Result<Option<Bytes>, StorageError> {
+        let mut stored_index = None;
+        if !self.open_indexes.contains_key(&epoch) {
+            storage.inspect_segment(get_index_segment(epoch), |_, record| stored_index = Some(record))?;
+        }
+        Ok(stored_index)
+    }
+
+    pub fn list_keys(&mut self, storage: &Storage, epoch: Epoch) -> Result<Vec<IndexKey>, StorageError> {
+        if !self.epochs.contains(&epoch) {
+            return Ok(Vec::new());
+        }
+        Ok(match self.read_index(storage, epoch)? {
+            Some(record) => record.as_chunks::<ENTRY_BYTES>().0.iter().map(take_prefix).collect(),
+            None => self.open_index(storage, epoch)?.locations.keys().copied().collect(),
+        })
+    }
+
+    /// Has the index of `epoch` rebuilt from the log when it is next needed.
+    pub fn discard_index(&mut self, storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
+        self.open_indexes.remove(&epoch);
+        storage.remove(get_index_segment(epoch))
+    }
+
+    /// Calls `visit` with each intact shard of `epoch`, discards damage that a later read cannot undo, and returns whether
+    /// the log has had any. A write that a crash has torn is no damage.
+    pub fn scrub_log(
+        &mut self,
+        storage: &Storage,
+        epoch: Epoch,
+        mut visit: impl FnMut(PartName, wire::Shard),
+    ) -> Result<bool, StorageError> {
+        let segment = get_log_segment(epoch);
+        // This reopens the file, and so notices its deletion.
+        let is_damaged =
+            !storage.is_intact(segment) && matches!(storage.check_segment(segment), Err(StorageError::Corrupt { .. }));
+        let integrity = storage.inspect_segment(segment, |_, record| {
+            decode_record(&record).into_iter().for_each(|(name, shard)| visit(name, shard))
+        })?;
+        if is_damaged && integrity != Integrity::Unreadable {
+            self.discard_index(storage, epoch)?;
+            storage.discard_damage(segment)?;
+        }
+        self.suspect_epochs.remove(&epoch);
+        Ok(is_damaged)
+    }
+
+    /// Marks the epochs whose logs were deleted or truncated as suspect, which takes no reading.
+    pub fn find_truncated_logs(&mut self, storage: &Storage) -> Result<(), StorageError> {
+        self.suspect_epochs.extend(storage.list_truncated(LOG_KIND)?.iter().map(|segment| Epoch(segment.number)));
+        Ok(())
+    }
+
     fn find_location(
         &mut self,
         storage: &Storage,
         epoch: Epoch,
         name: &PartName,
     ) -> Result<Option<Location>, StorageError> {
-        let (key, mut stored_index) = (take_prefix(&name.0), None);
-        if !self.open_indexes.contains_key(&epoch) {
-            storage.inspect_segment(get_index_segment(epoch), |_, record| stored_index = Some(record))?;
-        }
+        let (key, stored_index) = (take_prefix(&name.0), self.read_index(storage, epoch)?);
         let Some(record) = stored_index else {
             return Ok(self.open_index(storage, epoch)?.locations.get(&key).copied());
         };
@@ -169,7 +236,10 @@ impl Archive {
         let Some(location) = self.find_location(storage, epoch, name)? else { return Ok(None) };
         match storage.read(get_log_segment(epoch), location) {
             Ok(record) => Ok(decode_record(&record).filter(|(other, _)| other == name).map(|(_, shard)| shard)),
-            Err(StorageError::Corrupt { .. }) => Ok(None),
+            Err(StorageError::Corrupt { .. }) => {
+                self.suspect_epochs.insert(epoch);
+                Ok(None)
+            }
             Err(error) => Err(error),
         }
     }
@@ -188,6 +258,7 @@ impl Archive {
     }
 
     pub fn remove_epochs_before(&mut self, storage: &Storage, end_epoch: Epoch) -> Result<(), StorageError> {
+        self.suspect_epochs.retain(|&epoch| epoch >= end_epoch);
         while let Some(epoch) = self.get_first_epoch().filter(|&epoch| epoch < end_epoch) {
             storage.remove(get_index_segment(epoch))?;
             storage.remove(get_log_segment(epoch))?;

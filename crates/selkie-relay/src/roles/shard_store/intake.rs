@@ -16,7 +16,7 @@ use crate::chain::Chain;
 use crate::common::context::Context;
 
 /// Bounds the memory of an epoch's index. Full shards reach it at 900 Mbit/s.
-const MAX_EPOCH_SHARDS: usize = 65_536;
+pub(super) const MAX_EPOCH_SHARDS: usize = 65_536;
 
 /// A shard of an unfrozen epoch, whose path and certificate are unchecked.
 pub(super) struct PendingWrite {

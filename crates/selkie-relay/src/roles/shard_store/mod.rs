@@ -1,23 +1,31 @@
 //! The shard store: keeps shards of attachments for three days, and serves them to whoever knows a part's name.
 //!
 //! Requests wait in queues that are fair by proxy. One task at a time checks, writes and reads a batch of them on
-//! [`Lane::Shards`], which no text ever waits for.
+//! [`Lane::Shards`], which no text ever waits for. The same tasks rebuild the shards that the relay has lost.
 
 mod archive;
+mod backup;
 mod intake;
+mod manifests;
 mod quota;
+mod rebuild;
+mod repair;
+mod step;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use selkie_protocol::wire::reply;
+use selkie_protocol::wire::{peer_frame, reply, shard_repair_message};
 use selkie_protocol::{Epoch, Part, PartName, Rejection, RejectionCode, RelayId, RequestKind, Timestamp, wire};
 use selkie_storage::{Storage, StorageError};
 
 use self::archive::{Archive, reject_disk_error};
 use self::intake::{PendingWrite, write_shards};
 use self::quota::Quota;
+use self::repair::Repair;
+use self::step::Conditions;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::common::context::Context;
@@ -32,7 +40,10 @@ pub use self::archive::scan_stored_shards;
 /// With a batch in progress, they take 10 MB among ten relays or more, and 50 MB among fewer than seven.
 const MAX_QUEUED_WRITES: usize = 64;
 const MAX_QUEUED_READS: usize = 1024;
-/// Writes in one task, and likewise reads.
+const MAX_QUEUED_REPAIR_MESSAGES: usize = 64;
+/// The bulk frames of the repair belong to no stream.
+const REPAIR_STREAM_ID: u64 = u64::MAX;
+/// Writes in one task, and likewise reads and messages of the repair.
 const MAX_BATCH_LENGTH: usize = 32;
 /// How often epochs are indexed and expired, and the disk is measured.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
@@ -40,6 +51,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) struct ShardStore {
     writes: FairQueue<RelayId, SealedRequest>,
     reads: FairQueue<RelayId, SealedRequest>,
+    repair_messages: FairQueue<RelayId, (RelayId, shard_repair_message::Body)>,
+    /// The peers whose links have come up since the repair's last step.
+    new_link_ids: BTreeSet<RelayId>,
     /// `None` while a task has it.
     disk: Option<Box<ShardDisk>>,
     /// For the results of the task, in order.
@@ -52,6 +66,7 @@ pub(crate) struct ShardStore {
 struct ShardDisk {
     archive: Archive,
     quota: Quota,
+    repair: Repair,
 }
 
 /// The result of a batch: the replies to its writes, and then those to its reads.
@@ -59,6 +74,8 @@ pub(crate) struct Completion {
     disk: Box<ShardDisk>,
     results: Vec<Result<reply::Body, Rejection>>,
     stored_count: u64,
+    repair_messages: Vec<(RelayId, shard_repair_message::Body)>,
+    status: ShardStatus,
 }
 
 impl ShardDisk {
@@ -80,16 +97,27 @@ impl ShardDisk {
 
     fn get_status(&self) -> ShardStatus {
         let first_epoch = self.archive.get_first_epoch();
-        ShardStatus { first_epoch, stored_bytes: self.quota.stored_bytes, pressure: self.quota.get_pressure() }
+        ShardStatus {
+            first_epoch,
+            stored_bytes: self.quota.stored_bytes,
+            pressure: self.quota.get_pressure(),
+            ..Default::default()
+        }
     }
 }
 
 impl ShardStore {
     pub fn load(storage: &Storage) -> Result<Self, StorageError> {
-        let disk = Box::new(ShardDisk { archive: Archive::load(storage)?, quota: Quota::default() });
+        let disk = Box::new(ShardDisk {
+            archive: Archive::load(storage)?,
+            quota: Quota::default(),
+            repair: Repair::default(),
+        });
         Ok(Self {
             writes: FairQueue::new(MAX_QUEUED_WRITES),
             reads: FairQueue::new(MAX_QUEUED_READS),
+            repair_messages: FairQueue::new(MAX_QUEUED_REPAIR_MESSAGES),
+            new_link_ids: BTreeSet::new(),
             status: disk.get_status(),
             disk: Some(disk),
             responders: Vec::new(),
@@ -105,6 +133,27 @@ impl ShardStore {
         let queue = if request.kind == RequestKind::ShardWrite { &mut self.writes } else { &mut self.reads };
         if let Some(shed) = queue.push(request.key.proxy, request) {
             shed.refuse(context, Rejection::new(RejectionCode::Overloaded, "the shard store's queue is full"));
+        }
+    }
+
+    /// A message that the queue sheds is requested again after a timeout.
+    pub fn handle_repair_message(&mut self, peer: RelayId, message: wire::ShardRepairMessage) {
+        if let Some(body) = message.body {
+            _ = self.repair_messages.push(peer, (peer, body));
+        }
+    }
+
+    fn take_conditions(&mut self, context: &Context, chain: &Chain, first_epoch: Epoch) -> Conditions {
+        Conditions {
+            uptime: context.uptime,
+            current_epoch: context.now.epoch(),
+            frozen_epochs: first_epoch..context.now.first_unfrozen_epoch(),
+            keys: context.keys.clone(),
+            own_entry: context.own_entry.clone(),
+            directory: chain.get_directory().clone(),
+            reachable_ids: context.peers.list_reachable().filter(|&peer| peer != context.id).collect(),
+            new_link_ids: std::mem::take(&mut self.new_link_ids).into_iter().collect(),
+            messages: std::iter::from_fn(|| self.repair_messages.pop()).take(MAX_BATCH_LENGTH).collect(),
         }
     }
 
@@ -137,7 +186,13 @@ impl ShardStore {
     }
 
     pub fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
-        self.status = completion.disk.get_status();
+        self.status = completion.status;
+        for (peer, body) in completion.repair_messages {
+            if context.peers.is_linked(peer) && context.bulk.check_room(Destination::Peer(peer)).is_ok() {
+                let message = wire::ShardRepairMessage { body: Some(body) };
+                context.send_shard(peer, REPAIR_STREAM_ID, peer_frame::Body::ShardRepair(message));
+            }
+        }
         self.disk = Some(completion.disk);
         context.counters.stored_shards += completion.stored_count;
         for (responder, result) in self.responders.drain(..).zip(completion.results) {
@@ -156,7 +211,11 @@ impl Role for ShardStore {
 
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
         let needs_maintenance = context.is_clock_checked && context.uptime >= self.maintenance_time;
-        let has_work = needs_maintenance || self.writes.len() + self.reads.len() > 0;
+        let has_repair_work =
+            self.repair_messages.len() > 0 || self.disk.as_ref().is_some_and(|it| it.repair.has_due_epoch());
+        // The chain says which epochs are retained, and which key has encrypted their manifests.
+        let needs_repair = (needs_maintenance || has_repair_work) && context.is_clock_checked && chain.is_caught_up();
+        let has_work = needs_maintenance || needs_repair || self.writes.len() + self.reads.len() > 0;
         let Some(mut disk) = self.disk.take_if(|_| has_work) else { return };
         if needs_maintenance {
             self.maintenance_time = context.uptime + MAINTENANCE_INTERVAL;
@@ -165,18 +224,26 @@ impl Role for ShardStore {
         let (keys, checker, now) = (context.keys.clone(), context.checker.clone(), context.now);
         let (retention, own_entry) = (context.network.parameters().shard_retention(), context.own_entry.clone());
         let first_epoch = chain.get_first_retained_epoch(now, retention);
+        let conditions = needs_repair.then(|| self.take_conditions(context, chain, first_epoch));
         context.spawn(Lane::Shards, move |services| {
             let storage = &services.storage;
             if needs_maintenance {
                 disk.run_maintenance(storage, now, retention, first_epoch);
             }
-            let ShardDisk { archive, quota } = &mut *disk;
+            let ShardDisk { archive, quota, .. } = &mut *disk;
             let (parts, stored_count) = write_shards(storage, archive, quota, &checker, keys.relay_id(), writes);
             let sign_receipt = |part: Part| part.sign_receipt(keys.select_for_epoch(own_entry.as_deref(), part.epoch));
             let receipts = parts.into_iter().map(|part| Ok(reply::Body::ShardReceipt(sign_receipt(part?))));
             let results = receipts.chain(reads.iter().map(|read| disk.read_shard(storage, read))).collect();
-            Completion { disk, results, stored_count }
+            let repair_messages =
+                conditions.map_or_else(Vec::new, |it| disk.repair.run_step(storage, &mut disk.archive, it));
+            let status = disk.repair.add_losses(keys.relay_id(), disk.get_status());
+            Completion { disk, results, stored_count, repair_messages, status }
         });
+    }
+
+    fn handle_link_up(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
+        self.new_link_ids.insert(peer);
     }
 
     fn handle_link_down(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {

@@ -1,5 +1,7 @@
 //! Ten relays on the harness. The test plays a proxy.
 
+mod repair;
+
 use std::time::Duration;
 
 use prost::Message;

@@ -26,6 +26,10 @@ pub struct ShardStatus {
     pub stored_bytes: u64,
     /// How far they are ahead of the rate that the spare disk sustains, from 0 to 1.
     pub pressure: f64,
+    /// The epoch after the last one of which it lacks shards that it had, or 0.
+    pub lost_end_epoch: Epoch,
+    /// The epochs with lost shards that it has not tried to rebuild yet.
+    pub repair_backlog_epochs: u64,
 }
 
 #[derive(Clone, Default)]

@@ -63,6 +63,8 @@ pub(super) struct IncompleteGroup {
     /// Without its void sources.
     pub provenance: Provenance,
     pub digest: Bytes,
+    /// Whether the group was complete until a rollback notice.
+    pub is_reopened: bool,
     /// Whether the disk has the group as unrecoverable.
     pub was_unrecoverable: bool,
     /// Whether [`Marker::MERGED`] has the group, and no notice has voided that merge.
@@ -257,6 +259,7 @@ impl FrozenEpoch {
             holders: self.list_holders(group_id).iter().map(|holder| (holder.seat_index, holder.relay.id)).collect(),
             provenance: self.apply_notices(group_id, &coverages[&group_id]),
             digest: header[group_id].digest.clone(),
+            is_reopened: coverages[&group_id].coverage == Coverage::Complete,
             was_unrecoverable: unrecoverable_group_ids.contains(&group_id.into()),
             was_merged: merged_group_ids.contains(&group_id.into()) && !is_merge_void(group_id),
             has_leaver: self.list_holders(group_id).iter().any(|holder| holder.end_epoch.is_some()),

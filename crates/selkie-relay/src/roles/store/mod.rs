@@ -473,6 +473,7 @@ impl Role for Store {
             self.report_time = context.uptime + CUSTODY_REPORT_INTERVAL;
             let end_epoch = self.lifecycle.get_retained_epochs().end;
             self.status.blocked_epochs = self.reconciler.count_blocked_epochs(|peer| context.peers.is_reachable(peer));
+            self.rollbacks.confirm_notices(context, self.reconciler.take_wrong_epochs());
             self.status.custody = self.reconciler.report_custody(chain.get_directory().hash(), end_epoch);
         }
     }

@@ -92,6 +92,10 @@ pub(crate) struct Reconciler {
     pub needs_disk_probe: bool,
     jobs: BTreeMap<Epoch, Job>,
     pub states: EpochStates,
+    /// The epochs with a group that a rollback notice has reopened, until they are complete again.
+    reopened_epochs: BTreeSet<Epoch>,
+    /// Those of them that have since gained messages, until [`Self::take_wrong_epochs`].
+    extended_epochs: BTreeSet<Epoch>,
 }
 
 /// Merges all of the group's other stores at once, and returns the result as soon as it is known.
@@ -203,7 +207,16 @@ impl Reconciler {
         }
     }
 
+    /// Returns the epochs that the store may wrongly have reported as complete: the unrecoverable ones, and the reopened ones
+    /// that have gained messages since the last call.
+    pub fn take_wrong_epochs(&mut self) -> impl Iterator<Item = Epoch> {
+        let extended_epochs = std::mem::take(&mut self.extended_epochs);
+        let unrecoverable = self.states.list_states().filter(|(_, state)| state.defects.unrecoverable.is_some());
+        unrecoverable.map(|(epoch, _)| epoch).chain(extended_epochs)
+    }
+
     pub fn remove_expired(&mut self, first_retained_epoch: Epoch) {
+        self.reopened_epochs.retain(|&epoch| epoch >= first_retained_epoch);
         self.schedule.remove_expired(first_retained_epoch);
         self.states.remove_expired(first_retained_epoch);
     }
@@ -296,6 +309,7 @@ impl Reconciler {
     }
 
     pub fn handle_plan(&mut self, context: &mut Context, epoch: Epoch, was_damaged: bool, plan: RepairPlan) {
+        self.reopened_epochs.extend(plan.groups.values().any(|group| group.is_reopened).then_some(epoch));
         self.states.update_state(epoch, |state| {
             state.is_unplanned = false;
             state.defects.unindexed_provenance = None;
@@ -372,7 +386,12 @@ impl Reconciler {
         // Only the writer's probes show when the disk recovers, which ends the delay of the retry.
         self.needs_disk_probe |= !has_succeeded || job.has_disk_failed;
         let is_complete = self.states.update_state(epoch, |state| job.record_result(context, state, has_succeeded));
-        if !is_complete {
+        if job.has_copied && self.reopened_epochs.contains(&epoch) {
+            self.extended_epochs.insert(epoch);
+        }
+        if is_complete {
+            self.reopened_epochs.remove(&epoch);
+        } else {
             let failure_count = if job.has_copied { 0 } else { job.failure_count };
             self.schedule.delay_epoch(context, epoch, failure_count, job.failed_sources);
             self.schedule.track_failing_stores(context, job.holders);

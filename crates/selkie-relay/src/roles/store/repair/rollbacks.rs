@@ -2,6 +2,8 @@
 //!
 //! The store signs a notice that names its starts since the rollback. Every relay stores the notices, and passes them
 //! on when they are new and whenever a link comes up. [`super::provenance`] applies them.
+//!
+//! Phones believe no single relay. So a store that a notice has cost messages confirms it with a notice that names no start.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -188,20 +190,44 @@ impl Rollbacks {
     /// Revokes the reports up to `last_epoch` of this start, and of `earlier_starts` from `start_index` on.
     fn revoke_starts(&mut self, context: &mut Context, start_index: usize, last_epoch: u64) {
         let starts = Vec::from_iter(self.earlier_starts[start_index..].iter().chain([&self.start]));
-        let mut notice = RollbackNotice {
-            relay_id: context.id.0,
-            first_epoch: starts[0].first_epoch,
-            last_epoch,
-            boot_nonces: starts.iter().map(|start| start.boot_nonce).collect(),
-            ..Default::default()
-        };
+        let boot_nonces = starts.iter().map(|start| start.boot_nonce).collect();
+        self.sign_notice(context, starts[0].first_epoch..=last_epoch, boot_nonces);
+    }
+
+    /// Confirms the notices of other relays for `epochs`, which this store has found lost, or incomplete after all.
+    pub fn confirm_notices(&mut self, context: &mut Context, epochs: impl Iterator<Item = Epoch>) {
+        let (own, others): (Vec<_>, Vec<_>) = self.notices.0.iter().partition(|it| it.relay_id == context.id.0);
+        let has_epoch = |notice: &RollbackNotice, epoch: u64| (notice.first_epoch..=notice.last_epoch).contains(&epoch);
+        let confirmation_count = own.iter().filter(|notice| notice.boot_nonces.is_empty()).count();
+        let epochs = epochs.map(|epoch| epoch.0).filter(|&epoch| !own.iter().any(|notice| has_epoch(notice, epoch)));
+        let ranges = epochs.filter_map(|epoch| {
+            let notice = others.iter().find(|notice| !notice.boot_nonces.is_empty() && has_epoch(notice, epoch))?;
+            // The verdicts on a long rollback come one by one, and must not use up the notices.
+            let is_wide = confirmation_count >= MAX_NOTICES_PER_RELAY / 2;
+            Some(if is_wide {
+                (notice.first_epoch, notice.last_epoch.min(context.now.epoch().0))
+            } else {
+                (epoch, epoch)
+            })
+        });
+        let range = ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
+        if let Some((first_epoch, last_epoch)) = range.filter(|_| confirmation_count < MAX_NOTICES_PER_RELAY) {
+            self.sign_notice(context, first_epoch..=last_epoch, Vec::new());
+        }
+    }
+
+    fn sign_notice(&mut self, context: &mut Context, epochs: RangeInclusive<u64>, boot_nonces: Vec<u64>) {
+        let (first_epoch, last_epoch) = epochs.into_inner();
+        let mut notice =
+            RollbackNotice { relay_id: context.id.0, first_epoch, last_epoch, boot_nonces, ..Default::default() };
         notice.signature =
             context.select_keys(Epoch(last_epoch)).sign_digest(&hash_notice(&context.network.id, &notice));
         self.publish_notice(context, notice);
     }
 
     fn is_new_notice(&self, notice: &RollbackNotice) -> bool {
-        let known_count = self.notices.0.iter().filter(|known| known.relay_id == notice.relay_id).count();
+        let get_key = |notice: &RollbackNotice| (notice.relay_id, notice.boot_nonces.is_empty());
+        let known_count = self.notices.0.iter().filter(|known| get_key(known) == get_key(notice)).count();
         known_count < MAX_NOTICES_PER_RELAY
             && notice.boot_nonces.len() <= MAX_STARTS
             && notice.last_epoch >= self.first_retained_epoch.0
@@ -209,7 +235,9 @@ impl Rollbacks {
     }
 
     fn insert_notice(&mut self, notice: RollbackNotice) {
-        self.affected_epochs.push(Epoch(notice.first_epoch)..=Epoch(notice.last_epoch));
+        if !notice.boot_nonces.is_empty() {
+            self.affected_epochs.push(Epoch(notice.first_epoch)..=Epoch(notice.last_epoch));
+        }
         self.has_stale_ranges = true;
         // The copy frees the buffer that the signature points into.
         let signature = notice.signature.to_vec().into();
@@ -234,7 +262,9 @@ impl Rollbacks {
             )
         {
             let RollbackNotice { first_epoch, last_epoch, .. } = notice;
-            tracing::warn!(relay = %relay.id, first_epoch, last_epoch, "a store has detected its rollback late");
+            if !notice.boot_nonces.is_empty() {
+                tracing::warn!(relay = %relay.id, first_epoch, last_epoch, "a store has detected its rollback late");
+            }
             self.publish_notice(context, notice);
         }
     }

@@ -116,6 +116,44 @@ fn every_proxy_reports_the_epoch_that_late_progress_marks_have_reopened() {
     }
 }
 
+/// Four stores accept a message. One is rolled back, which only a returning relay can show, and `wiped_count` are wiped. If
+/// that leaves a fourth, it has departed, and returns too. Returns the cluster and the stores that were down during the write.
+fn detect_single_rollback(wiped_count: usize) -> (Cluster, Vec<RelayId>) {
+    let departures = Vec::from_iter((wiped_count < 3).then_some((3, EPOCH.next())));
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 11, departures, ..ClusterPlan::default() });
+    let (stores, mut absent_relays) = (cluster.list_stores(), cluster.list_relays());
+    let (writers, absent_stores) = stores.split_at(4);
+    let prefix = selkie_protocol::Tag::from(crate::test_cluster::TAG).prefix();
+    let custodians = cluster.directory.get_custodians(EPOCH, prefix, EPOCH.next());
+    absent_relays.retain(|relay_id| !writers.contains(relay_id));
+    let witness_index = absent_relays.iter().position(|&id| custodians.iter().all(|custodian| custodian.id != id));
+    let late_relays = [absent_relays.remove(witness_index.unwrap())];
+    absent_relays.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    let copy = MemoryDisk::clone(&cluster.disks[&writers[0]]);
+    cluster.store_message(writers);
+    cluster.run_for(12 * SECOND);
+    cluster.list_relays().into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
+    cluster.replace_disk(writers[0], copy);
+    writers[1..=wiped_count].iter().for_each(|&store| cluster.replace_disk(store, MemoryDisk::new()));
+    absent_relays.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+    cluster.run_past_freeze(EPOCH.next());
+    assert!(cluster.read_tag(absent_stores[0], EPOCH).is_complete);
+    late_relays.iter().chain(&writers[wiped_count + 1..]).for_each(|&relay_id| cluster.start_relay(relay_id));
+    cluster.run_for(60 * SECOND);
+    (cluster, absent_stores.to_vec())
+}
+
+fn assert_single_rollback_is_reported(wiped_count: usize) {
+    let (cluster, stores) = detect_single_rollback(wiped_count);
+    assert_eq!(cluster.list_durable_ids(stores[0]).len(), 3 - wiped_count);
+    assert!(cluster.list_relays().into_iter().all(|proxy| get_rollback_count(&cluster, proxy, EPOCH) >= 2));
+}
+
+#[test]
+fn every_proxy_reports_an_epoch_that_one_late_rollback_has_left_lost() {
+    assert_single_rollback_is_reported(3);
+}
+
 #[test]
 fn losses_that_are_detected_at_the_start_make_no_phone_read_again() {
     for is_wiped in [false, true] {

@@ -297,10 +297,10 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the rate is limited below a pressure of 0.75")]
-    fn known_issue_rate_of_a_channel_is_limited_below_a_pressure_of_0_75() {
+    fn rate_of_a_channel_is_limited_only_above_a_pressure_of_0_75() {
         let compute_share = |for_texts| GroupPressure { for_large_messages: for_texts, for_texts }.compute_rate_share();
         assert_eq!(compute_share(600_000), 1.0);
-        assert_eq!(compute_share(750_000), 1.0, "known issue: the rate is limited below a pressure of 0.75");
+        assert_eq!(compute_share(750_000), 1.0);
+        assert!(compute_share(760_000) < 1.0);
     }
 }

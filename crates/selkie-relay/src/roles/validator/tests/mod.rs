@@ -349,7 +349,7 @@ fn known_issue_channel_exceeds_a_rate_that_disk_pressure_has_lowered() {
         // This pressure lowers the limit to 101 messages per second.
         cluster.filter = Box::new(|_, _, body| {
             if let Body::Ping(heartbeat) | Body::Pong(heartbeat) = body {
-                heartbeat.disk_pressure = 655_000;
+                heartbeat.disk_pressure = 770_625;
             }
             true
         });

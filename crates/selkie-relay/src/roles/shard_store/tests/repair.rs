@@ -1,0 +1,144 @@
+//! Shards that a store has lost, and rebuilds from the other stores of their parts.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use selkie_protocol::encode_shards;
+use selkie_storage::SegmentId;
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Writes a correctly coded part to all of `store_ids` but the last `absent_count`.
+fn upload_part(cluster: &mut Cluster, part_bytes: usize, store_ids: &[RelayId], absent_count: usize) -> Part {
+    let layout = PartLayout::new(store_ids.len(), part_bytes).unwrap();
+    let mut ciphertext = vec![0; part_bytes];
+    rand::Rng::fill_bytes(&mut StdRng::seed_from_u64(cluster.allocate_number()), &mut ciphertext);
+    let (part, shards) = Part::build(cluster.get_time().epoch(), layout, store_ids, encode_shards(layout, ciphertext));
+    let nullifier = Nullifier::from_bytes(&[1; 32]).unwrap();
+    let certificate = cluster.network.certify_ballot(part.create_ballot(nullifier));
+    for (&store_id, shard) in store_ids[..store_ids.len() - absent_count].iter().zip(shards) {
+        write_shard(cluster, store_id, &part.create_write(shard, nullifier, certificate.clone())).unwrap();
+    }
+    part
+}
+
+/// Returns a cluster with two parts of a frozen epoch, and the stores that have their shards.
+fn start_with_parts(relay_count: usize) -> (Cluster, [Part; 2], Vec<RelayId>) {
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count, ..ClusterPlan::default() });
+    let mut store_ids = Vec::from_iter(cluster.list_relays().into_iter().take(10));
+    let absent_count = if relay_count > 5 { 2 } else { 1 };
+    let parts = [PART_UNIT_BYTES, MAX_PART_BYTES].map(|size| upload_part(&mut cluster, size, &store_ids, absent_count));
+    store_ids.truncate(store_ids.len() - absent_count);
+    cluster.run_until(parts[1].epoch.freeze_time() + 12 * SECOND);
+    (cluster, parts, store_ids)
+}
+
+fn has_shards(cluster: &mut Cluster, store_id: RelayId, parts: &[Part]) -> bool {
+    parts.iter().all(|part| has_shard(cluster, &[store_id], part))
+}
+
+fn get_log_name(part: &Part) -> String {
+    SegmentId { kind: "shards-v1", number: part.epoch.0 }.to_string()
+}
+
+#[test]
+fn parts_outlast_two_losses_of_every_disk_in_turn() {
+    for relay_count in [5, 7, 13] {
+        let (mut cluster, parts, store_ids) = start_with_parts(relay_count);
+        for relay_id in cluster.list_relays().repeat(2) {
+            cluster.replace_disk(relay_id, MemoryDisk::new());
+            cluster.run_for(15 * SECOND);
+            let expected = store_ids.contains(&relay_id);
+            assert_eq!(has_shards(&mut cluster, relay_id, &parts), expected, "relay_count = {relay_count}");
+        }
+    }
+}
+
+#[test]
+fn three_stores_that_lose_their_disks_together_rebuild_their_shards() {
+    let (mut cluster, parts, mut store_ids) = start_with_parts(10);
+    store_ids.sort_unstable();
+    store_ids[..3].iter().for_each(|&store_id| cluster.kill_relay(store_id));
+    store_ids[..3].iter().for_each(|&store_id| cluster.replace_disk(store_id, MemoryDisk::new()));
+    cluster.run_for(60 * SECOND);
+    assert!(store_ids.iter().all(|&store_id| has_shards(&mut cluster, store_id, &parts)));
+}
+
+#[test]
+fn damaged_truncated_and_deleted_logs_are_rebuilt_without_a_read() {
+    let (mut cluster, parts, store_ids) = start_with_parts(10);
+    let name = get_log_name(&parts[0]);
+    for is_restarted in [false, true] {
+        cluster.disks[&store_ids[0]].write_at(&name, 20_000, &[0; 4096]).unwrap();
+        cluster.disks[&store_ids[1]].truncate(&name, 1000).unwrap();
+        cluster.disks[&store_ids[2]].remove(&name).unwrap();
+        for &store_id in store_ids[..3].iter().filter(|_| is_restarted) {
+            _ = (store_id != store_ids[2]).then(|| cluster.disks[&store_id].sync(&name));
+            restart_relay(&mut cluster, store_id);
+        }
+        cluster.run_for(60 * SECOND);
+        for (index, &store_id) in store_ids.iter().enumerate() {
+            assert_eq!(count_stored_shards(&cluster, store_id), 2, "store {index}, is_restarted = {is_restarted}");
+            assert!(has_shards(&mut cluster, store_id, &parts));
+        }
+    }
+}
+
+#[test]
+fn store_reports_its_loss_until_it_has_rebuilt_the_shard() {
+    let (mut cluster, parts, store_ids) = start_with_parts(10);
+    let get_lost_end_epoch = |cluster: &Cluster| cluster.get_relay(store_ids[0]).get_shard_status().lost_end_epoch;
+    store_ids[1..4].iter().for_each(|&store_id| cluster.kill_relay(store_id));
+    cluster.disks[&store_ids[0]].write_at(&get_log_name(&parts[0]), 20_000, &[0; 4096]).unwrap();
+    for _ in 0..2 {
+        cluster.run_for(30 * SECOND);
+        assert_eq!(get_lost_end_epoch(&cluster), parts[0].epoch.next());
+        restart_relay(&mut cluster, store_ids[0]);
+    }
+    cluster.start_relay(store_ids[1]);
+    cluster.run_for(120 * SECOND);
+    assert_eq!(get_lost_end_epoch(&cluster), Epoch(0));
+    assert!(has_shards(&mut cluster, store_ids[0], &parts));
+}
+
+#[test]
+fn repair_shows_no_name_to_a_relay_outside_the_part() {
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 14, ..ClusterPlan::default() });
+    let (relay_ids, received) = (cluster.list_relays(), Rc::new(RefCell::new(BTreeMap::<RelayId, Vec<u8>>::new())));
+    let part = upload_part(&mut cluster, PART_UNIT_BYTES, &relay_ids[..10], 0);
+    let recorded = received.clone();
+    cluster.filter = Box::new(move |_, to, body| {
+        if let Body::BulkFragment(fragment) = body {
+            recorded.borrow_mut().entry(to).or_default().extend_from_slice(&fragment.data);
+        }
+        true
+    });
+    cluster.run_until(part.epoch.freeze_time() + 12 * SECOND);
+    cluster.replace_disk(relay_ids[0], MemoryDisk::new());
+    cluster.run_for(15 * SECOND);
+    assert_eq!(count_stored_shards(&cluster, relay_ids[0]), 1);
+    let received = received.borrow();
+    let has_name = |id: &RelayId| received.get(id).is_some_and(|it| it.windows(8).any(|it| it == &part.name.0[..8]));
+    assert!(relay_ids[1..10].iter().any(has_name) && !relay_ids[10..].iter().any(has_name));
+    assert!(relay_ids[10..].iter().any(|relay_id| received.contains_key(relay_id)));
+}
+
+/// No other relay takes the shard of a store that stays away, because readers ask only the stores that a part names.
+#[test]
+#[should_panic(expected = "known issue: the part has 4 shards")]
+fn known_issue_shards_of_relays_that_never_return_are_not_rebuilt() {
+    let (mut cluster, parts, store_ids) = start_with_parts(13);
+    for &store_id in &store_ids[..4] {
+        cluster.kill_relay(store_id);
+        cluster.run_for(120 * SECOND);
+    }
+    let mut shard_count = 0;
+    for relay_id in cluster.list_relays().into_iter().filter(|relay_id| !store_ids[..4].contains(relay_id)) {
+        let count_shard = |_, name, _| shard_count += usize::from(name == parts[0].name);
+        scan_stored_shards(&cluster.open_storage(relay_id), count_shard).unwrap();
+    }
+    assert!(shard_count >= parts[0].layout.data_shard_count(), "known issue: the part has {shard_count} shards");
+}
