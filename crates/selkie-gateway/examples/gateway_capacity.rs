@@ -81,7 +81,10 @@ async fn run_forwarder(
             for device in batch.iter().filter_map(|entry| entry.1) {
                 timings.lock().0.entry(device).or_insert_with(Instant::now);
             }
-            sender.send_frame(&wire::TokenBatch { tokens: batch.iter().flat_map(|entry| entry.0).collect() })?;
+            sender.send_frame(&wire::TokenBatch {
+                tokens: batch.iter().flat_map(|entry| entry.0).collect(),
+                has_lost_tokens: false,
+            })?;
         }
         anyhow::Ok(())
     };

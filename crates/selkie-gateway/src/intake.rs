@@ -76,7 +76,7 @@ pub(crate) fn start_link(gateway: &Arc<Gateway>, relay_id: RelayId, key: [u8; 32
     gateway.wakes.report_link();
     let task = tokio::spawn(async move {
         let result = tokio::select! {
-            result = serve_link(&task_gateway, Connection::new(stream, FRAME_LIMITS)) => result,
+            result = serve_link(&task_gateway, relay_id, Connection::new(stream, FRAME_LIMITS)) => result,
             () = task_gateway.roster.wait_until_unlisted(&key) => Err(anyhow!("the directory no longer lists the key")),
         };
         if let Err(error) = result {
@@ -92,7 +92,11 @@ pub(crate) fn start_link(gateway: &Arc<Gateway>, relay_id: RelayId, key: [u8; 32
     gateway.metrics.linked_relays.set(links.len() as u64);
 }
 
-async fn serve_link(gateway: &Arc<Gateway>, mut connection: Connection<ServerStream<TcpStream>>) -> Result<()> {
+async fn serve_link(
+    gateway: &Arc<Gateway>,
+    relay_id: RelayId,
+    mut connection: Connection<ServerStream<TcpStream>>,
+) -> Result<()> {
     let mut commits = FuturesOrdered::new();
     loop {
         tokio::select! {
@@ -101,6 +105,9 @@ async fn serve_link(gateway: &Arc<Gateway>, mut connection: Connection<ServerStr
             frame = timeout(SILENCE_TIMEOUT, connection.receive_frame()), if commits.len() < MAX_UNACKNOWLEDGED_BATCHES => {
                 let Some(batch) = frame?? else { return Ok(()) };
                 let (tokens, job_gateway) = (decode_token_batch(&batch)?.to_vec(), gateway.clone());
+                if batch.has_lost_tokens {
+                    gateway.wakes.report_loss(relay_id);
+                }
                 // The job itself submits the wake-ups: a token that counts as recent must not be lost with this task.
                 let job = move |table: &DeviceTable| Ok(job_gateway.wakes.submit_arrivals(open_tokens(&job_gateway, table, &tokens)?));
                 commits.push_back(gateway.openers.run_job(job).await);

@@ -18,7 +18,7 @@ static KEYS: LazyLock<RelayKeys> = LazyLock::new(|| RelayKeys::from_seed(&[2; 32
 pub fn build_token_batch() -> Vec<u8> {
     let content = TokenContent { handle: Handle([3; 16]), epoch: FIRST_EPOCH, hint: Hint([4; 12]) };
     let token = content.seal(&KEYS.sealing_key(), &mut create_rng()).unwrap();
-    wire::TokenBatch { tokens: token.to_vec().into() }.encode_to_vec()
+    wire::TokenBatch { tokens: token.to_vec().into(), has_lost_tokens: false }.encode_to_vec()
 }
 
 pub fn open_tokens(input: &[u8]) -> bool {

@@ -1,7 +1,7 @@
 //! The wake-ups of one device between their tokens and their push.
 //!
 //! A wake-up is *held* until its handle's rate allows a push. It is then *released*, and gets the device's next number. A
-//! wake-up that has to be dropped leaves a gap in the numbers, unless its handle is throttled. A handle's last one is never dropped.
+//! wake-up that has to be dropped leaves a gap in the numbers, unless a throttled handle has exceeded its own limit. A handle's last one is never dropped.
 //!
 //! The journal stores these types with postcard, so any change needs a new format version.
 
@@ -110,11 +110,10 @@ impl DeviceState {
         if std::mem::replace(&mut handle.limit, limit) != limit {
             handle.refill_time_ms = 0;
         }
-        let is_full =
-            held_count >= MAX_PUSH_WAKES || (limit.is_throttled && handle.held_wakes.len() >= MAX_THROTTLED_WAKES);
-        if is_full && !handle.held_wakes.is_empty() {
+        let is_flooded = limit.is_throttled && handle.held_wakes.len() >= MAX_THROTTLED_WAKES;
+        if (is_flooded || held_count >= MAX_PUSH_WAKES) && !handle.held_wakes.is_empty() {
             handle.held_wakes.remove(0);
-            handle.has_dropped_wakes |= !limit.is_throttled;
+            handle.has_dropped_wakes |= !is_flooded;
         }
         handle.held_wakes.push(wake.to_bytes());
         self.release_wakes(now);

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use flume::RecvTimeoutError;
 use selkie_protocol::push::{TOKEN_LIFETIME, Wake};
-use selkie_protocol::{Epoch, Timestamp};
+use selkie_protocol::{Epoch, RelayId, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 
 use self::device::HandleLimit;
@@ -71,6 +71,7 @@ enum Command {
     Report(DeviceIndex, Report),
     Retry(DeviceIndex),
     RecordLink,
+    RecordLoss(RelayId),
     GetLastNumber(DeviceIndex, oneshot::Sender<u32>),
 }
 
@@ -123,6 +124,11 @@ impl WakeQueue {
         _ = self.commands.send(Command::RecordLink);
     }
 
+    /// Notes that the forwarder `relay_id` has lost tokens.
+    pub fn report_loss(&self, relay_id: RelayId) {
+        _ = self.commands.send(Command::RecordLoss(relay_id));
+    }
+
     /// Ends the backoff of a device that has a new endpoint.
     pub fn retry_device(&self, device_index: DeviceIndex) {
         _ = self.commands.send(Command::Retry(device_index));
@@ -163,6 +169,7 @@ fn run_rounds(
                 Command::Report(device_index, report) => scheduler.handle_report(now, device_index, report),
                 Command::Retry(device_index) => scheduler.retry_device(device_index),
                 Command::RecordLink => outages.record_link(now),
+                Command::RecordLoss(relay_id) => outages.record_loss(relay_id),
                 Command::GetLastNumber(device_index, sender) => {
                     numbers.push((sender, scheduler.get_last_number(device_index)))
                 }

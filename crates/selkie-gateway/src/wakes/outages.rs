@@ -4,11 +4,12 @@
 //! cannot learn whose tokens those were, so it adds an offset to all numbers, and each device's next push starts a catch-up.
 //!
 //! An outage is a time without any relay that ends in a new link. An idle network has such times, but keeps its links.
+//! Forwarders that were cut off while others were not report their losses themselves.
 
 use std::time::Duration;
 
-use selkie_protocol::Timestamp;
 use selkie_protocol::push::MAX_PUSH_WAKES;
+use selkie_protocol::{RelayId, Timestamp};
 
 /// More than a push holds, so the gap shows even in a push whose wake-ups the device has already.
 const SKIPPED_NUMBER_COUNT: u32 = MAX_PUSH_WAKES as u32 + 1;
@@ -28,12 +29,14 @@ pub(super) struct OutageDetector {
     min_duration: Duration,
     /// The end of the last time without relays, unless that has caused a gap.
     silence_end_time: Option<Timestamp>,
+    /// The forwarder that has reported a loss since the last gap.
+    lossy_relay_id: Option<RelayId>,
 }
 
 impl OutageDetector {
     /// A start counts as a new link, because repeated pushes leave before any relay returns.
     pub fn new(now: Timestamp, record: OutageRecord, min_duration: Duration) -> Self {
-        let mut detector = Self { record, min_duration, silence_end_time: None };
+        let mut detector = Self { record, min_duration, silence_end_time: None, lossy_relay_id: None };
         if record.contact_time.is_some() {
             detector.record_link(now);
         }
@@ -50,8 +53,20 @@ impl OutageDetector {
     pub fn record_link(&mut self, now: Timestamp) {
         self.record_batch(now);
         if self.silence_end_time.take().is_some_and(|time| now <= time + REDIAL_DURATION) {
-            self.record.number_offset = self.record.number_offset.wrapping_add(SKIPPED_NUMBER_COUNT);
+            self.skip_numbers();
         }
+    }
+
+    /// A token has two forwarders, so one relay's losses hide no wake-up, and one liar cannot make all devices catch up.
+    pub fn record_loss(&mut self, relay_id: RelayId) {
+        if self.lossy_relay_id.replace(relay_id).is_some_and(|other_id| other_id != relay_id) {
+            self.skip_numbers();
+        }
+    }
+
+    fn skip_numbers(&mut self) {
+        self.record.number_offset = self.record.number_offset.wrapping_add(SKIPPED_NUMBER_COUNT);
+        self.lossy_relay_id = None;
     }
 
     /// Returns the number that a device sees for the scheduler's `number`.

@@ -72,6 +72,20 @@ fn flood_on_a_throttled_handle_causes_no_gap_and_delays_no_other_handle() {
     assert_eq!(send_pushes(&mut scheduler, add_seconds(60), Report::Finished), [(6, vec![97, 98, 99, 100])]);
 }
 
+/// The phone infers a throttled handle's loss only from four of its wake-ups in one push.
+#[test]
+fn throttled_wake_up_that_other_handles_displace_leaves_a_gap() {
+    let mut scheduler = Scheduler::new(LIMIT);
+    for (id, slot) in (1..).zip([0, 0, 0, 1]) {
+        scheduler.accept_arrival(START, &build_arrival(START, 1, slot, id));
+        send_pushes(&mut scheduler, START, Report::Finished);
+    }
+    (5..=20).for_each(|id| _ = scheduler.accept_arrival(START, &build_arrival(START, 1, 0, id)));
+    (21..=22).for_each(|id| _ = scheduler.accept_arrival(START, &build_arrival(START, 1, 1, id)));
+    assert_eq!(send_pushes(&mut scheduler, add_seconds(5), Report::Finished), [(20, (5..=20).collect())]);
+    assert_eq!(send_pushes(&mut scheduler, add_seconds(60), Report::Finished), [(22, vec![22])]);
+}
+
 #[test]
 fn deferred_push_backs_off_merges_and_is_given_up_after_a_day() {
     let mut scheduler = Scheduler::new(LIMIT);

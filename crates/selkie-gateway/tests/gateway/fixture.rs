@@ -343,7 +343,7 @@ pub fn open_code(secret: &DeviceSecret, bytes: &[u8]) -> [u8; 16] {
 
 /// Returns whether the gateway has acknowledged the batch, rather than closed the link.
 pub async fn exchange_batch(link: &mut Link, tokens: Vec<u8>) -> bool {
-    link.sender().send_frame(&wire::TokenBatch { tokens: tokens.into() }).unwrap();
+    link.sender().send_frame(&wire::TokenBatch { tokens: tokens.into(), has_lost_tokens: false }).unwrap();
     matches!(apply_timeout(link.receive_frame::<wire::TokenAcknowledgement>()).await, Ok(Some(_)))
 }
 

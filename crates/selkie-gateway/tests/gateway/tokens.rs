@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use selkie_protocol::push::{Handle, MAX_BATCH_TOKENS, PushCursor, TOKEN_BYTES};
-use selkie_protocol::{Epoch, RelayKeys};
+use selkie_protocol::{Epoch, RelayKeys, wire};
 
 use crate::fixture::*;
 
@@ -122,4 +122,17 @@ async fn outage_shows_as_one_gap_also_in_a_repeated_push() {
     fixture.wake_handle(handle, 2).await;
     let list = service.receive_wakes(&secret).await;
     assert!(cursor.advance(&list) == (&list.wakes[..], false));
+}
+
+#[tokio::test]
+async fn losses_of_two_forwarders_show_as_a_gap_and_those_of_one_do_not() {
+    let (fixture, mut service, secret) = (Fixture::start().await, MockService::start().await, create_secret(1));
+    let (handle, mut cursor) = (fixture.register_device(&secret, &mut service).await, PushCursor::default());
+    for (id, (relay_index, expects_gap)) in (1..).zip([(1, false), (1, false), (2, true), (2, false)]) {
+        let mut link = fixture.connect_relay(&fixture.network.relay_keys[relay_index]).await;
+        link.sender().send_frame(&wire::TokenBatch { has_lost_tokens: true, ..Default::default() }).unwrap();
+        apply_timeout(link.receive_frame::<wire::TokenAcknowledgement>()).await.unwrap().unwrap();
+        fixture.wake_handle(handle, id).await;
+        assert_eq!(cursor.advance(&service.receive_wakes(&secret).await).1, expects_gap, "push {id}");
+    }
 }

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_UNACKNOWLEDGED_BATCHES: usize = 16;
 /// For a dial, and for each acknowledgement.
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A gateway measures [`TOKEN_LIFETIME`] in epochs from the sender's, so it can refuse a token that has waited this long.
+const STALE_TOKEN_AGE: Duration = TOKEN_LIFETIME.saturating_sub(Duration::from_secs(60));
 /// An idle link carries an empty batch this often.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const REDIAL_DELAYS: std::ops::Range<Duration> = Duration::from_millis(200)..Duration::from_secs(4);
@@ -44,6 +47,8 @@ struct TokenQueue {
     /// By store, with the time of arrival.
     tokens: Mutex<FairQueue<RelayId, (Instant, Token)>>,
     arrival: Notify,
+    /// For the next batch.
+    has_lost_tokens: AtomicBool,
     /// The batches that were sent. The link's task holds the lock, and a moved gateway's new task takes it over.
     unacknowledged: tokio::sync::Mutex<VecDeque<wire::TokenBatch>>,
 }
@@ -51,33 +56,40 @@ struct TokenQueue {
 impl TokenQueue {
     fn new() -> Self {
         let tokens = Mutex::new(FairQueue::new(MAX_QUEUED_TOKENS));
-        Self { tokens, arrival: Notify::new(), unacknowledged: Default::default() }
+        Self { tokens, arrival: Notify::new(), has_lost_tokens: false.into(), unacknowledged: Default::default() }
     }
 
     /// Returns the number of tokens that were dropped.
     fn push_tokens(&self, store: RelayId, tokens: &[Token]) -> usize {
         let (mut queue, now) = (self.tokens.lock(), Instant::now());
         self.arrival.notify_one();
-        tokens.iter().filter_map(|&token| queue.push(store, (now, token))).count()
+        let shed_count = tokens.iter().filter_map(|&token| queue.push(store, (now, token))).count();
+        self.has_lost_tokens.fetch_or(shed_count > 0, Ordering::Relaxed);
+        shed_count
     }
 
     /// Returns the number of tokens that were dropped.
     fn remove_expired(&self) -> usize {
-        self.tokens.lock().take_expired(|(time, _)| time.elapsed() > TOKEN_LIFETIME).len()
+        let expired_count = self.tokens.lock().take_expired(|(time, _)| time.elapsed() > TOKEN_LIFETIME).len();
+        self.has_lost_tokens.fetch_or(expired_count > 0, Ordering::Relaxed);
+        expired_count
     }
 
     /// Sorts the batch, whose order would otherwise show which tokens came from one store.
     fn take_batch(&self) -> wire::TokenBatch {
         let mut queue = self.tokens.lock();
-        let mut tokens = Vec::from_iter(std::iter::from_fn(|| Some(queue.pop()?.1)).take(MAX_BATCH_TOKENS));
+        let entries = Vec::from_iter(std::iter::from_fn(|| queue.pop()).take(MAX_BATCH_TOKENS));
+        let has_lost_tokens = self.has_lost_tokens.swap(false, Ordering::Relaxed)
+            || entries.iter().any(|(time, _)| time.elapsed() > STALE_TOKEN_AGE);
+        let mut tokens = Vec::from_iter(entries.into_iter().map(|(_, token)| token));
         tokens.sort_unstable();
-        wire::TokenBatch { tokens: tokens.into_flattened().into() }
+        wire::TokenBatch { tokens: tokens.into_flattened().into(), has_lost_tokens }
     }
 
     /// Waits until a batch is due, given the `previous_time` of one.
     async fn wait_for_batch(&self, previous_time: Instant) {
         let wait_for_token = async {
-            while self.tokens.lock().len() == 0 {
+            while self.tokens.lock().len() == 0 && !self.has_lost_tokens.load(Ordering::Relaxed) {
                 self.arrival.notified().await;
             }
         };
@@ -169,11 +181,12 @@ async fn forward_tokens<F: Future<Output = Result<BoxedStream, TransportError>>>
     report: impl Fn(Progress),
 ) -> Infallible {
     let (mut unacknowledged, mut failure_count) = (queue.unacknowledged.lock().await, 0);
+    let mut acknowledgement_time = Instant::now();
     loop {
         let Err(error) = async {
             let stream = timeout(GATEWAY_TIMEOUT, dial()).await.map_err(std::io::Error::from)??;
             let handle_acknowledgement = |count| {
-                failure_count = 0;
+                (failure_count, acknowledgement_time) = (0, Instant::now());
                 report(Progress::Acknowledged(count));
             };
             serve_link(Connection::new(stream, FRAME_LIMITS), queue, &mut unacknowledged, handle_acknowledgement).await
@@ -182,6 +195,11 @@ async fn forward_tokens<F: Future<Output = Result<BoxedStream, TransportError>>>
         report(Progress::Failed(error));
         sleep(compute_backoff(failure_count, REDIAL_DELAYS).mul_f64(rand::random_range(0.5..1.0))).await;
         failure_count += 1;
+        if acknowledgement_time.elapsed() > STALE_TOKEN_AGE
+            && unacknowledged.iter().any(|batch| !batch.tokens.is_empty())
+        {
+            queue.has_lost_tokens.store(true, Ordering::Relaxed);
+        }
         report(Progress::Expired(queue.remove_expired()));
     }
 }
@@ -284,6 +302,26 @@ mod tests {
         assert_eq!(queue.take_batch().tokens.last(), Some(&2));
         sleep(TOKEN_LIFETIME + 2 * REDIAL_DELAYS.end).await;
         assert_eq!(queue.tokens.lock().len(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_batch_reports_shed_or_stale_tokens() {
+        let queue = TokenQueue::new();
+        queue.push_tokens(RelayId(1), &vec![[1; _]; MAX_QUEUED_TOKENS + 1]);
+        assert_eq!([(); 2].map(|()| queue.take_batch().has_lost_tokens), [true, false]);
+
+        for (outage_duration, expected) in [(Duration::from_secs(60), false), (TOKEN_LIFETIME * 2, true)] {
+            let (queue, mut links) = start_forwarder();
+            queue.push_tokens(RelayId(1), &[[1; _]]);
+            let (end_time, mut link) = (Instant::now() + outage_duration, links.recv().await.unwrap());
+            while Instant::now() < end_time {
+                link = links.recv().await.unwrap();
+            }
+            assert_eq!(receive_tokens(&mut link).await, [1]);
+            link.sender().send_frame(&wire::TokenAcknowledgement {}).unwrap();
+            let batch: wire::TokenBatch = link.receive_frame().await.unwrap().unwrap();
+            assert_eq!(batch.has_lost_tokens, expected);
+        }
     }
 
     #[test]

@@ -22,7 +22,7 @@ fn build_write(tokens: Vec<u8>) -> wire::PeerFrame {
 }
 
 fn build_batch(tokens: Vec<u8>) -> wire::PeerFrame {
-    wire::PeerFrame { body: Some(Body::Tokens(wire::TokenBatch { tokens: tokens.into() })) }
+    wire::PeerFrame { body: Some(Body::Tokens(wire::TokenBatch { tokens: tokens.into(), has_lost_tokens: false })) }
 }
 
 #[test]

@@ -79,7 +79,10 @@ type Batches = BTreeMap<RelayId, Vec<Token>>;
 fn send_batches(context: &mut Context, batches: Batches) {
     for (forwarder, tokens) in batches {
         for batch in tokens.chunks(MAX_BATCH_TOKENS) {
-            context.send(forwarder, Body::Tokens(wire::TokenBatch { tokens: batch.concat().into() }));
+            context.send(
+                forwarder,
+                Body::Tokens(wire::TokenBatch { tokens: batch.concat().into(), has_lost_tokens: false }),
+            );
         }
     }
 }
