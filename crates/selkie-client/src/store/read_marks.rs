@@ -6,6 +6,10 @@ use zeroize::Zeroize;
 use super::{ChannelId, Store};
 use crate::Result;
 
+/// How many of a chat's latest messages keep their marks in any case. A sender that has missed the acceptance, or a rotation,
+/// repeats its message in a later epoch.
+const RECENT_MARK_COUNT: usize = 128;
+
 /// A message that has been read.
 #[derive(prost::Message, Clone, Zeroize)]
 #[prost(skip_debug)]
@@ -18,7 +22,7 @@ pub(crate) struct ReadMark {
 }
 
 impl Store {
-    /// Returns the marks of the messages outside `read_epochs` that were read here, or before an import.
+    /// Returns the marks of the messages that were read here or before an import, and are recent or outside `read_epochs`.
     pub(super) fn export_read_marks(
         &self,
         channel_id: ChannelId,
@@ -29,7 +33,13 @@ impl Store {
                    UNION SELECT epoch, digest FROM pruned_digests WHERE channel_id = ?1 AND epoch IS NOT NULL";
         let mut marks =
             self.query_rows(sql, [channel_id.0], |row| Ok(ReadMark { epoch: row.get(0)?, digest: row.get(1)? }))?;
-        marks.retain(|mark| !read_epochs.contains(&mark.epoch));
+        marks.sort_by_key(|mark| mark.epoch);
+        let mut older_count = marks.len().saturating_sub(RECENT_MARK_COUNT);
+        marks.retain(|mark| {
+            let is_recent = older_count == 0;
+            older_count = older_count.saturating_sub(1);
+            is_recent || !read_epochs.contains(&mark.epoch)
+        });
         Ok(marks)
     }
 

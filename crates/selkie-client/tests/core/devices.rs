@@ -145,3 +145,20 @@ fn message_that_a_copy_can_send_is_not_rejected_at_its_first_refusal() {
     assert!(!world.relays.publishes.is_empty());
     assert_eq!(world.core.get_send_state(id).unwrap(), SendState::Pending);
 }
+
+#[test]
+fn imported_device_does_not_deliver_the_repeat_of_a_text_that_was_read() {
+    let mut world = World::connect(9, 1);
+    world.relays.default_verdict = crate::relays::Verdict::StoreWithoutAnswer;
+    let id = world.send("repeated");
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.take_texts(), ["repeated"]);
+    world.run_for(2 * EPOCH_DURATION);
+    let mut new_home = world.import_into_new_home();
+    world.relays.default_verdict = crate::relays::Verdict::Accept;
+    world.run_for(EPOCH_DURATION);
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    world.swap_home(&mut new_home);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.take_texts(), [""; 0]);
+}
