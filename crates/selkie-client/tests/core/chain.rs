@@ -99,6 +99,11 @@ impl Chain {
         }
     }
 
+    /// Registers a further member that runs phones. `leaf_index` must be at least 64.
+    pub fn add_member(&mut self, leaf_index: u32, leaf: TreeNode) {
+        self.tree.apply_changes(&[(leaf_index, leaf)]).unwrap();
+    }
+
     /// Registers a member in the phone's bucket, which a later restore loses.
     pub fn add_other_member(&mut self) {
         self.tree.apply_changes(&[(3 * LEAF_COUNT, derive_leaf(1))]).unwrap();
