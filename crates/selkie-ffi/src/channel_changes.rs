@@ -25,6 +25,17 @@ impl Client {
         Ok(self.0.apply_rotation(&name, &parse_secret(secret)?.with_first_epoch(Epoch(first_epoch)))?)
     }
 
+    /// Returns the names of the channels whose messages stay pending because their secret may have been replaced. A hold ends with
+    /// `apply_rotation` or `release_channel`, or after a message has waited for a day.
+    pub fn list_held_channels(&self) -> Result<Vec<String>> {
+        Ok(self.0.list_held_channels()?)
+    }
+
+    /// Sends the messages of a held channel under its present secret, which a removed member can have.
+    pub fn release_channel(&self, name: String) -> Result<()> {
+        Ok(self.0.release_channel(&name)?)
+    }
+
     /// Leaves a channel on all devices, and keeps its history. `join_channel` under the same name returns to it.
     pub fn archive_channel(&self, name: String) -> Result<()> {
         Ok(self.0.archive_channel(&name)?)

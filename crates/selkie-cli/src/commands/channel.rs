@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use selkie_client::Invite;
+use selkie_client::{Client, Invite};
 use serde_json::json;
 
 use super::network_wait::wait_for_network;
@@ -44,6 +44,11 @@ pub enum Command {
         /// The code that another member's `rotate` has printed, to follow that rotation
         invite: Vec<String>,
     },
+    /// Send the messages that wait because the channel's secret may have been replaced. A removed member can read them
+    Release {
+        /// The channel
+        name: String,
+    },
     /// Leave a channel, and keep its messages for `history`. `join` returns to it
     Archive {
         /// The channel
@@ -83,6 +88,11 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
             client.apply_rotation(&name, &invite.concat().parse()?)?;
             output.print_result(format_args!("rotated {name}"), json!({ "channel": name }))?;
         }
+        Command::Release { name } => {
+            client.release_channel(&name)?;
+            output.print_result(format_args!("released {name}"), json!({ "channel": name }))?;
+            flush_outbox(&client, None, None).await;
+        }
         Command::Archive { name } => {
             client.archive_channel(&name)?;
             output.print_result(format_args!("archived {name}"), json!({ "channel": name }))?;
@@ -105,4 +115,16 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
         }
     }
     Ok(())
+}
+
+/// Says on standard error why the messages to the channel `name` wait, once it is held. It never returns.
+pub async fn report_hold<T>(client: &Client, name: &str) -> T {
+    let mut changes = client.watch_changes();
+    while !client.list_held_channels().is_ok_and(|names| names.iter().any(|held_name| held_name == name)) {
+        changes.changed().await.expect("the client holds the sender");
+    }
+    print_notice(format_args!(
+        "The secret of {name} may have been replaced, so its messages wait. Pass the new code to `channel rotate`, or run `channel release`"
+    ));
+    std::future::pending().await
 }

@@ -143,6 +143,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
     };
     let state = tokio::select! {
         state = wait => state,
+        never = super::channel::report_hold(&client, &arguments.name) => never,
         never = report_upload(&client, id, &spinner) => never,
         () = &mut interruption => Err(anyhow!("interrupted")),
     };

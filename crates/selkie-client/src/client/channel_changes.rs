@@ -25,6 +25,18 @@ impl Client {
         self.update_secret(|core, now| core.apply_rotation(now, name, invite))
     }
 
+    /// Returns the names of the channels whose messages stay pending because their secret may have been replaced: a member has
+    /// announced a rotation, or the home is from a backup that is older than the network's retention. A hold ends with
+    /// [`Self::apply_rotation`] or [`Self::release_channel`], or after a message has waited for a day.
+    pub fn list_held_channels(&self) -> Result<Vec<String>> {
+        self.read_store(Store::list_held_channels)
+    }
+
+    /// Sends the messages of a [held](Self::list_held_channels) channel under its present secret, which a removed member can have.
+    pub fn release_channel(&self, name: &str) -> Result<()> {
+        self.update_core(Request::Reload, |core, now| core.release_channel(now, name))
+    }
+
     /// Leaves a channel on all devices, and keeps its history and secret. Queued messages still leave, but new ones are refused.
     /// [`Self::join_channel`] under the same name returns to it, and [`Self::leave_channel`] erases it.
     pub fn archive_channel(&self, name: &str) -> Result<()> {

@@ -15,6 +15,7 @@
 mod activity;
 mod attachments;
 mod catch_up;
+mod channel_wait;
 mod connections;
 mod contacts;
 mod context;

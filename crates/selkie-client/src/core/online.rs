@@ -7,6 +7,7 @@ use selkie_protocol::{Directory, Rate, RequestKind, TokenBucket};
 use selkie_rln::IdentitySecret;
 
 use super::catch_up::{CatchUp, RequestProgress};
+use super::channel_wait::ChannelWait;
 use super::connections::Connections;
 use super::context::Context;
 use super::preparation::Preparation;
@@ -33,6 +34,7 @@ pub struct Online {
     pub catch_up: CatchUp,
     pub preparation: Preparation,
     pub push_sharing: PushSharing,
+    channel_wait: ChannelWait,
     channel_change_quota: TokenBucket,
     /// Whether the application's catch-up request has to cover the next change of the channels. Its own messages can cause that.
     has_open_request: bool,
@@ -50,6 +52,7 @@ impl Online {
             catch_up: CatchUp::default(),
             preparation: Preparation::default(),
             push_sharing: PushSharing::default(),
+            channel_wait: ChannelWait::default(),
             channel_change_quota: TokenBucket::new(CHANNEL_CHANGE_RATE),
             has_open_request: false,
             has_advanced: false,
@@ -130,7 +133,13 @@ impl Online {
             self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
             self.sender.awaits_other_devices |= self.update_device_wait(context, receive_state);
+            if !receive_state.is_stale {
+                self.channel_wait.start(context, receive_state);
+            }
+            self.sender.awaits_channels = self.channel_wait.is_active();
             if self.requests.connections.get_view().is_some() {
+                self.sender.is_outbox_changed |=
+                    self.channel_wait.update_holds(context, receive_state.verified_time())?;
                 self.sender.is_outbox_changed |=
                     self.push_sharing.advance(context, self.catch_up.has_finished_round)?;
             }
@@ -149,6 +158,7 @@ impl Online {
             if !self.requests.has_replies() {
                 let is_waiting = self.update_device_wait(context, receive_state);
                 let has_changed = receive_state.save(context)?;
+                self.channel_wait.advance(context, self.catch_up.has_finished_round && !is_waiting);
                 // The held shares leave in the next pass, after the sender has followed the saved changes.
                 if std::mem::replace(&mut self.sender.awaits_other_devices, is_waiting) && !is_waiting {
                     context.wake_at(context.now);

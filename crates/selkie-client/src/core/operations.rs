@@ -44,6 +44,11 @@ impl ClientCore {
         self.update_store(now, |store| store.apply_rotation(name, invite, now))
     }
 
+    /// Sends the held messages of a channel under its present secret.
+    pub fn release_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
+        self.update_store(now, |store| store.release_channel(name))
+    }
+
     /// Unsubscribes, and keeps the channel's history.
     pub fn archive_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
         self.update_store(now, |store| store.assume_shared_record(name, now).and_then(|()| store.archive_channel(name)))

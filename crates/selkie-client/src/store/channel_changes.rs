@@ -61,7 +61,8 @@ impl Store {
             |&verified: &Timestamp| verified <= time + MAX_ESTIMATE_LAG && time <= verified + MAX_ESTIMATE_LEAD;
         let verified_time = self.load_verified_time()?.filter(agrees).ok_or(Error::UnconfirmedTime)?;
         let invite = channel.rotations.create_successor(secret, time.max(verified_time).epoch().next());
-        self.apply_rotation(name, &invite, now).map(|()| invite)
+        self.apply_rotation(name, &invite, now)?;
+        self.announce_rotation(channel.get_latest_invite(), time).map(|()| invite)
     }
 
     pub(crate) fn apply_rotation(&self, name: &str, invite: &Invite, now: Timestamp) -> Result<()> {
@@ -127,6 +128,9 @@ impl Store {
         let sql = "UPDATE outbox SET revision = revision + 1 WHERE is_pending AND channel_secret = ?";
         self.execute(sql, [channel.invite.expose_secret()])?;
         if has_other_secret {
+            if channel.get_latest_invite() == invite {
+                self.reset_hold(channel.id)?;
+            }
             self.discard_epochs(channel, epochs)?;
             // Each remaining device is announced under the new secret.
             let sql = "DELETE FROM push_records WHERE channel_id = ? AND origin != 'member' AND ?";
@@ -161,7 +165,8 @@ impl Store {
             parameters,
         )?;
         let sql = format!(
-            "UPDATE outbox SET is_pending = {is_kept}, epoch = iif({is_kept}, 0, NULL), has_receipt = FALSE, is_deferred = FALSE
+            "UPDATE outbox SET is_waiting = {is_kept} AND EXISTS (SELECT 1 FROM channels WHERE has_hold AND secret = ?1),
+             is_pending = {is_kept}, epoch = iif({is_kept}, 0, NULL), has_receipt = FALSE, is_deferred = FALSE
              WHERE sequence IN (SELECT sequence FROM {accepted})"
         );
         self.execute(&sql, parameters).map(drop)

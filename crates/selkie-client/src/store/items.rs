@@ -10,6 +10,7 @@ use rusqlite::{Params, Row};
 use selkie_protocol::{Epoch, SIZE_CLASSES, Timestamp, hash_parts, take_prefix};
 
 use self::schedule::IS_URGENT;
+use super::channel_holds::ROTATION_KIND;
 use super::contacts::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND, COPY_KIND, UPDATE_KIND, URGENT_UPDATE_KIND};
 use super::{ChannelId, Store};
 use crate::content::{APPLICATION_KIND, Content, Item, ItemKind, MAX_ITEM_BYTES, MAX_ITEMS};
@@ -204,6 +205,7 @@ impl Store {
             APPLICATION_KIND => self.insert_application_item(received).map(|()| false),
             ADDRESS_KIND | ACKNOWLEDGEMENT_KIND => self.apply_address_item(received),
             UPDATE_KIND | URGENT_UPDATE_KIND | COPY_KIND => self.apply_device_item(received, now),
+            ROTATION_KIND => self.apply_notice(received),
             RECORD_KIND => self.apply_records(*channel_id, *epoch, &item.content),
             ItemKind(kind) => {
                 tracing::debug!(channel_id = channel_id.0, %epoch, kind, "skipping an item of an unknown kind");

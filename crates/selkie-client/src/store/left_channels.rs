@@ -26,6 +26,7 @@ struct ChannelUpdate {
 impl Store {
     /// Call it before `channel` is deleted.
     pub(super) fn record_leave(&self, channel: &Channel) -> Result<()> {
+        self.delete_notices(channel)?;
         for invite in channel.list_invites() {
             let sql = "INSERT OR REPLACE INTO left_channels SELECT ?1, ?2 WHERE ?2 > 0";
             self.execute(sql, (hash_secret(invite), channel.archive_count))?;

@@ -9,6 +9,7 @@ mod cache;
 mod catch_up;
 mod channel_changes;
 mod channel_export;
+mod channel_holds;
 mod channels;
 mod clock;
 mod contacts;

@@ -99,7 +99,7 @@ impl Store {
             (terms, invite.expose_secret());
         self.run_transaction(|| {
             replacement_key.map(|key| self.replace_texts(invite, key, time.epoch())).transpose()?;
-            let is_waiting = self.lacks_address(invite, text.is_none())?;
+            let is_waiting = self.lacks_address(invite, text.is_none())? || self.is_chat_held(invite)?;
             let sql = "SELECT count(*) FROM outbox WHERE is_pending AND is_waiting = ?";
             // The sender limits the silent messages, and an error would stop it.
             if text.is_some() && self.query_value::<usize>(sql, [is_waiting])? >= MAX_PENDING_MESSAGES {
@@ -188,12 +188,17 @@ impl Store {
 
     /// Returns where the message `uid` goes, or `None` if it is no longer pending.
     pub(crate) fn find_pending_destination(&self, uid: MessageUid) -> Result<Option<Destination>> {
-        let sql = "SELECT channel_secret, first_epoch FROM outbox WHERE uid = ? AND is_pending";
+        let sql = "SELECT ifnull(former_secret, channel_secret), first_epoch, former_secret IS NOT NULL FROM outbox
+                   WHERE uid = ? AND is_pending";
         let chat = self.query_optional(sql, [uid.0], |row| {
             let chat = Invite::from_bytes(row.get(0)?);
-            Ok(row.get::<_, Option<u64>>(1)?.map(Epoch).into_iter().fold(chat, Invite::with_first_epoch))
+            Ok((row.get::<_, Option<u64>>(1)?.map(Epoch).into_iter().fold(chat, Invite::with_first_epoch), row.get(2)?))
         })?;
-        chat.map_or(Ok(None), |chat| self.find_destination(&chat))
+        match chat {
+            Some((former, true)) => Ok(Some(Destination::Channel(former))),
+            Some((chat, false)) => self.find_destination(&chat),
+            None => Ok(None),
+        }
     }
 
     /// Counts the pending messages that wait for no contact's address.

@@ -6,6 +6,7 @@ mod authorship;
 mod background;
 mod catch_up_request;
 mod chain;
+mod channel_holds;
 mod channels;
 mod clock_steps;
 mod cluster;

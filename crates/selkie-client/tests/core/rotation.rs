@@ -23,7 +23,7 @@ fn publish_text(world: &mut World, invite: &Invite, text: &str) {
 }
 
 /// Returns the texts that the phone has published under `invite`, with their epochs.
-fn list_readable(world: &World, invite: &Invite) -> Vec<(String, Epoch)> {
+pub fn list_readable(world: &World, invite: &Invite) -> Vec<(String, Epoch)> {
     let envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
     let texts = envelopes.filter_map(|envelope| {
         let (_, text) = invite.decrypt(envelope.epoch(), envelope.payload())?;

@@ -36,6 +36,9 @@ const RECORD_COPY: &str = "UPDATE outbox SET has_left = TRUE WHERE is_pending;
                            UPDATE device SET needs_linking = TRUE WHERE has_other_devices OR EXISTS (SELECT 1 FROM inboxes);
                            UPDATE device SET late_root_time_ms = 0x7fffffffffffffff;
                            DELETE FROM known_ids";
+/// Only an existing home knows the rotations since a backup. See [`Store::update_channel_holds`].
+const RECORD_BACKUP_TIME: &str =
+    "UPDATE device SET backup_time_ms = verified_time_ms; UPDATE channels SET is_from_backup = TRUE";
 /// The gateway and the chats can have later handles than a backup or a damaged database, so both are told these again.
 const OUTDATE_PUSH_STATE: &str =
     "UPDATE push_device SET has_unsent_handles = TRUE; DELETE FROM push_records WHERE origin = 'device'";
@@ -149,6 +152,8 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
                     return Err(refuse("it lacks the identity that this home holds".into()));
                 }
                 store.merge_keys(keys)?;
+            } else if read_version(&backup)? >= FIRST_WORKING_VERSION {
+                store.execute_batch(RECORD_BACKUP_TIME)?;
             }
             [OUTDATE_PUSH_STATE, RECORD_COPY].into_iter().try_for_each(|sql| store.execute_batch(sql))?;
             let Some(former) = &former else { return Ok(()) };

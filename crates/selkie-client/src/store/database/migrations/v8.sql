@@ -112,3 +112,17 @@ CREATE INDEX own_received ON received (epoch, uid) WHERE is_own;
 CREATE INDEX dated_outbox ON outbox (first_epoch) WHERE is_pending AND first_epoch IS NOT NULL;
 -- The admission slot that this device tries first. NULL until its first proof or export.
 ALTER TABLE device ADD COLUMN admission_slot INTEGER;
+
+-- Held channels.
+
+-- Whether new messages wait because the latest secret may have been replaced, and until when once one has waited.
+ALTER TABLE channels ADD COLUMN has_hold INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE channels ADD COLUMN hold_end_epoch INTEGER;
+CREATE INDEX held_channels ON channels (secret) WHERE has_hold;
+-- Whether a notice of a rotation has arrived under the latest secret.
+ALTER TABLE channels ADD COLUMN has_notice INTEGER NOT NULL DEFAULT 0;
+-- After a restore into an empty home and until the next connection: the backup's verified time, and its channels.
+ALTER TABLE device ADD COLUMN backup_time_ms INTEGER;
+ALTER TABLE channels ADD COLUMN is_from_backup INTEGER NOT NULL DEFAULT 0;
+-- For the notice of a rotation, the secret under which it leaves.
+ALTER TABLE outbox ADD COLUMN former_secret BLOB;

@@ -1,0 +1,114 @@
+//! Holds the messages to a channel whose secret may have been replaced, so that no removed member reads them.
+//!
+//! Whoever rotates a channel says so under the former secret. Any holder of that can forge the notice, so a secret is held only
+//! once, and until the user confirms it or a message has waited for [`MAX_HOLD_EPOCHS`].
+
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, Timestamp, hash_parts, take_prefix};
+
+use super::{Channel, ChannelId, ReceivedItem, Store};
+use crate::send_options::Terms;
+use crate::{Invite, ItemKind, MessageUid, Priority, Result};
+
+/// Says that the secret of its message has been replaced. It has no content.
+pub(super) const ROTATION_KIND: ItemKind = ItemKind(32);
+/// One day.
+const MAX_HOLD_EPOCHS: u64 = 1440;
+
+impl Store {
+    /// Queues the notice that `former` is no longer its channel's latest secret.
+    pub(super) fn announce_rotation(&self, former: &Invite, time: Timestamp) -> Result<()> {
+        // As a chat of its own, it neither waits for the rotation's epoch nor carries the channel's other items.
+        let chat = derive_notice_chat(former);
+        let uid = hash_parts("selkie rotation notice uid v1", &[chat.expose_secret(), &time.0.to_le_bytes()]);
+        let uid = MessageUid(take_prefix(&uid));
+        let sql = "INSERT INTO outbox_items (uid, channel_secret, kind, content, due_time_ms) VALUES (?, ?, ?, x'', 0)";
+        self.execute(
+            sql,
+            (
+                take_prefix::<16, _>(&hash_parts("selkie rotation item v1", &[&uid.0])),
+                chat.expose_secret(),
+                ROTATION_KIND.0,
+            ),
+        )?;
+        self.insert_outgoing(uid, &chat, None, Terms { priority: Priority::High, ..Terms::default() }, time)?;
+        let sql = "UPDATE outbox SET former_secret = ?, first_epoch = ? WHERE uid = ?";
+        self.execute(sql, (former.expose_secret(), former.first_epoch().map(|epoch| epoch.0), uid.0)).map(drop)
+    }
+
+    /// Deletes the notices of `channel`, which have its former secrets.
+    pub(super) fn delete_notices(&self, channel: &Channel) -> Result<()> {
+        let sql = "DELETE FROM outbox WHERE channel_secret = ?";
+        let mut chats = channel.list_invites().map(derive_notice_chat);
+        chats.try_for_each(|chat| self.execute(sql, [chat.expose_secret()]).map(drop))
+    }
+
+    /// Takes an item of [`ROTATION_KIND`], and returns whether it has started a hold.
+    pub(super) fn apply_notice(&self, ReceivedItem { channel_id, epoch, .. }: &ReceivedItem) -> Result<bool> {
+        let condition = "id = ? AND kind = 'channel' AND NOT has_notice";
+        let Some(channel) = self.query_channels(condition, [channel_id.0])?.pop() else { return Ok(false) };
+        if channel.get_secret(*epoch) != channel.get_latest_invite() {
+            return Ok(false);
+        }
+        self.execute("UPDATE channels SET has_notice = TRUE WHERE id = ?", [channel_id.0])?;
+        self.set_hold(*channel_id, true).map(|()| true)
+    }
+
+    /// Ends the hold of a channel that has a new latest secret.
+    pub(super) fn reset_hold(&self, channel_id: ChannelId) -> Result<()> {
+        self.execute("UPDATE channels SET has_notice = FALSE WHERE id = ?", [channel_id.0])?;
+        self.set_hold(channel_id, false)
+    }
+
+    /// Sends the held messages of the channel `name` under its present secret.
+    pub(crate) fn release_channel(&self, name: &str) -> Result<()> {
+        self.set_hold(self.find_own_channel(name)?.id, false)
+    }
+
+    pub(crate) fn list_held_channels(&self) -> Result<Vec<String>> {
+        self.query_rows("SELECT name FROM channels WHERE has_hold ORDER BY id", [], |row| row.get(0))
+    }
+
+    pub(super) fn is_chat_held(&self, chat: &Invite) -> Result<bool> {
+        self.query_value("SELECT EXISTS (SELECT 1 FROM channels WHERE has_hold AND secret = ?)", [chat.expose_secret()])
+    }
+
+    /// Starts and ends the holds that depend on `verified_time`. Returns whether the outbox may have changed.
+    pub(crate) fn update_channel_holds(&self, verified_time: Timestamp, retention: Duration) -> Result<bool> {
+        let sql = "SELECT backup_time_ms IS NOT NULL OR EXISTS (SELECT 1 FROM channels WHERE has_hold) FROM device";
+        if !self.query_value::<bool>(sql, [])? {
+            return Ok(false);
+        }
+        let set_holds = |condition: &str, parameter: u64, has_hold| {
+            let ids =
+                self.query_rows(&format!("SELECT id FROM channels, device WHERE {condition}"), [parameter], |row| {
+                    row.get(0)
+                })?;
+            ids.iter().try_for_each(|&id| self.set_hold(ChannelId(id), has_hold)).map(|()| !ids.is_empty())
+        };
+        let Epoch(epoch) = verified_time.epoch();
+        self.run_transaction(|| {
+            // The notices and the member's own records of the rotations since an old backup have expired.
+            let condition = "kind IN ('channel', 'archived') AND is_from_backup AND backup_time_ms < ?";
+            let has_started = set_holds(condition, (verified_time - retention).0, true)?;
+            self.execute("UPDATE device SET backup_time_ms = NULL WHERE backup_time_ms IS NOT NULL", [])?;
+            let sql = "UPDATE channels SET hold_end_epoch = ? WHERE has_hold AND hold_end_epoch IS NULL AND secret IN (
+                           SELECT channel_secret FROM outbox WHERE is_pending AND is_waiting)";
+            self.execute(sql, [epoch + MAX_HOLD_EPOCHS])?;
+            Ok(set_holds("channels.has_hold AND hold_end_epoch <= ?", epoch, false)? || has_started)
+        })
+    }
+
+    fn set_hold(&self, channel_id: ChannelId, has_hold: bool) -> Result<()> {
+        let sql = "UPDATE channels SET has_hold = ?1, hold_end_epoch = NULL, is_from_backup = FALSE WHERE id = ?2";
+        self.execute(sql, (has_hold, channel_id.0))?;
+        let sql = "UPDATE outbox SET is_waiting = ?1, revision = revision + 1
+                   WHERE is_pending AND is_waiting != ?1 AND channel_secret = (SELECT secret FROM channels WHERE id = ?2)";
+        self.execute(sql, (has_hold, channel_id.0)).map(drop)
+    }
+}
+
+fn derive_notice_chat(former: &Invite) -> Invite {
+    Invite::from_bytes(hash_parts("selkie rotation notice chat v1", &[former.expose_secret()]))
+}

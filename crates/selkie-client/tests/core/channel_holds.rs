@@ -1,0 +1,101 @@
+//! Messages to a channel whose secret may have been replaced.
+
+use std::time::Duration;
+
+use selkie_client::{Invite, SendState};
+use selkie_protocol::EPOCH_DURATION;
+
+use crate::contacts::Phones;
+use crate::rotation::{call_client, list_readable};
+use crate::world::{CHANNEL, World};
+
+const TURN_DURATION: Duration = Duration::from_secs(8);
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Returns phones on which Alice has rotated the channel while Bob was offline, with its former and its new invite.
+fn rotate_without_bob() -> (Phones, [Invite; 2]) {
+    let mut phones = Phones::new();
+    let old = phones.world.invite.clone().with_start_time(phones.world.time);
+    for name in ["bob", "alice"] {
+        let world = phones.open(name);
+        world.core.join_channel(world.time, CHANNEL, &old).unwrap();
+    }
+    let world = phones.open("alice");
+    let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.run_for(3 * EPOCH_DURATION);
+    (phones, [old, new])
+}
+
+fn count_readable(world: &World, invites: &[Invite; 2]) -> [usize; 2] {
+    invites.each_ref().map(|invite| list_readable(world, invite).len())
+}
+
+#[test]
+fn member_that_was_offline_during_a_rotation_writes_nothing_until_it_has_the_code() {
+    let (mut phones, invites) = rotate_without_bob();
+    let world = phones.open("bob");
+    // The notice arrives later than the proof and the reservation.
+    (world.proving_time, world.relays.unanswered_read) =
+        (Duration::ZERO, Some(world.time.epoch().previous().previous()));
+    let id = world.send("confidential");
+    world.core.send_silent(world.time, CHANNEL, b"receipt", &Default::default()).unwrap();
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!(world.core.get_send_state(id).unwrap(), SendState::Pending);
+    let envelopes = world.relays.publishes.iter().map(|seen| &seen.content.0);
+    assert_eq!(envelopes.filter(|envelope| envelope.tag() == invites[0].derive_tag(envelope.epoch())).count(), 1);
+    assert_eq!(call_client(world, |client| client.list_held_channels()).unwrap(), [CHANNEL]);
+
+    world.core.apply_rotation(world.time, CHANNEL, &invites[1]).unwrap();
+    world.run_for(TURN_DURATION);
+    assert_eq!(count_readable(world, &invites), [0, 1]);
+    assert_eq!(call_client(world, |client| client.list_held_channels()).unwrap(), [""; 0]);
+}
+
+#[test]
+fn notice_without_a_code_holds_a_secret_only_once_and_for_at_most_a_day() {
+    for is_released in [true, false] {
+        let (mut phones, invites) = rotate_without_bob();
+        let world = phones.open("bob");
+        world.run_for(TURN_DURATION);
+        // The day starts with the first message.
+        world.skip_offline_time((world.time + 30 * HOUR).epoch().end_time().duration_since(world.time), &[]);
+        world.send("held");
+        for duration in [23 * HOUR, 2 * HOUR] {
+            world.core.resume(world.time);
+            world.run_for(EPOCH_DURATION);
+            assert_eq!(count_readable(world, &invites), [0, 0]);
+            world.skip_offline_time(duration, &[]);
+            if is_released {
+                world.core.release_channel(world.time, CHANNEL).unwrap();
+                break;
+            }
+        }
+        world.core.resume(world.time);
+        world.run_for(TURN_DURATION);
+        assert_eq!(count_readable(world, &invites), [1, 0], "is_released = {is_released}");
+
+        world.core.send_item(world.time, CHANNEL, selkie_client::ItemKind(32), b"").unwrap();
+        world.run_for(TURN_DURATION);
+        world.send("after another notice");
+        world.run_for(TURN_DURATION);
+        assert_eq!(count_readable(world, &invites), [2, 0]);
+    }
+}
+
+#[test]
+fn backup_that_is_older_than_the_retention_writes_to_no_channel_until_that_is_confirmed() {
+    for (age, is_held) in [(24 * HOUR, false), (200 * HOUR, true)] {
+        let mut world = World::connect(9, 1);
+        let mut backup = world.copy_home();
+        world.skip_offline_time(age, &[]);
+        world.swap_home(&mut backup);
+        let new_invite = Invite::from_bytes([1; 32]).with_start_time(world.time);
+        world.core.join_channel(world.time, "new", &new_invite).unwrap();
+        let ids = [world.send("confidential"), world.core.send(world.time, "new", b"text").unwrap()];
+        world.run_for(3 * TURN_DURATION);
+        assert_eq!(ids.map(|id| world.list_accepted(&[id]).len()), [usize::from(!is_held), 1], "age = {age:?}");
+        world.core.release_channel(world.time, CHANNEL).unwrap();
+        world.run_for(TURN_DURATION);
+        assert_eq!(world.list_accepted(&ids).len(), 2);
+    }
+}
