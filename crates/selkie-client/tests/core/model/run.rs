@@ -88,7 +88,7 @@ impl Run {
                     exclusion.has_expired |= exclusion.effective_time.is_some();
                 }
             }
-            Step::ClockStep { member, device, step_s } => {
+            Step::ClockJump { member, device, step_s } => {
                 self.devices.step_clock(choose(self.list_devices(member), device).unwrap(), step_s)
             }
             Step::PauseRelay(choice) => {

@@ -30,7 +30,7 @@ pub enum Step {
     },
     /// No device runs until all messages have expired.
     LongAbsence,
-    ClockStep {
+    ClockJump {
         member: usize,
         device: Choice,
         step_s: i64,
@@ -154,7 +154,7 @@ fn list_candidates(rng: &mut StdRng, has_long_absence: bool) -> Vec<(u32, Step)>
     let faults = [
         (12, Step::Absence { epoch_count: *[1, 5, 5].choose(rng).unwrap() }),
         (3 * u32::from(has_long_absence), Step::LongAbsence),
-        (4, Step::ClockStep { member, device, step_s }),
+        (4, Step::ClockJump { member, device, step_s }),
         (2, Step::PauseRelay(rng.random_bool(0.5).then_some(choice))),
         (4, Step::ReuseUid(choice)),
     ];
