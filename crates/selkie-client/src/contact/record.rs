@@ -13,7 +13,7 @@ use super::cipher::{CodeKey, DirectionKey, HintKey, Introduction, derive_pair_se
 use super::code::{ContactCode, Location};
 use crate::invite::InviteDate;
 
-const MAX_ANNOUNCEMENTS: usize = 4;
+pub const MAX_ANNOUNCEMENTS: usize = 4;
 
 /// How this member has come to know the contact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]

@@ -23,8 +23,11 @@ const MAX_WAIT: Duration = Duration::from_secs(15);
 pub struct DeviceWait {
     /// The devices' channel, if the member may have another device.
     pub channel_id: Option<ChannelId>,
-    /// The epochs of that channel that a store or a fanout has delivered, or for which a wait has timed out.
+    /// The epochs of that channel that a store or a fanout has delivered.
     answered_epochs: RangeSet<u64>,
+    timed_out_epochs: RangeSet<u64>,
+    /// Whether all frozen epochs are answered.
+    pub is_answered: bool,
     /// When the current wait has started.
     start_time: Option<Timestamp>,
     /// When a read has last delivered a new message or a listing.
@@ -64,10 +67,14 @@ impl DeviceWait {
         if is_subscribed && epochs.end < time.epoch() {
             self.answered_epochs.insert(epochs.end.0..time.epoch().0);
         }
+        // A clock that was fast can have left these.
+        self.answered_epochs.remove(time.epoch().0..u64::MAX);
+        self.timed_out_epochs.remove(time.epoch().0..u64::MAX);
         let gaps = channel.list_unread_gaps(epochs);
-        let is_answered = (gaps.iter().flat_map(|gap| self.answered_epochs.gaps(gap)).flatten())
-            .all(|epoch| is_subscribed && subscriber.covers(Epoch(epoch), channel));
-        if is_answered {
+        let list_unanswered = || gaps.iter().flat_map(|gap| self.answered_epochs.gaps(gap));
+        let is_covered = |epoch| is_subscribed && subscriber.covers(Epoch(epoch), channel);
+        self.is_answered = list_unanswered().flatten().all(is_covered);
+        if self.is_answered || list_unanswered().all(|gap| self.timed_out_epochs.gaps(&gap).flatten().all(is_covered)) {
             self.start_time = None;
             return;
         }
@@ -77,7 +84,7 @@ impl DeviceWait {
         if is_admitted
             && (context.is_timed_out(self.progress_time + PROGRESS_TIMEOUT) || context.is_due(start_time + MAX_WAIT))
         {
-            self.answered_epochs.extend(gaps);
+            self.timed_out_epochs.extend(gaps);
             self.start_time = None;
         }
     }

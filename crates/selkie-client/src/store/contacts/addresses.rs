@@ -24,11 +24,14 @@ impl Store {
     /// Queues the current inbox's address for the contact.
     pub(super) fn announce_address(&self, record: &ContactRecord, now: Timestamp) -> Result<()> {
         let Some(location) = self.find_offered_location(record)? else { return Ok(()) };
-        // The inbox to which an approved acceptor has written can have been closed for longer than the retention.
-        let needs_resupply = record.role() == Role::Addressee
-            && !record.has_acknowledged()
-            && record.first_own_location[..] < location.0[..];
-        let known_location = if needs_resupply { &[0; Location::BYTES] } else { &record.acknowledged_location[..] };
+        let known_location = match record.role() {
+            _ if record.has_acknowledged() || record.first_own_location[..] >= location.0[..] => {
+                &record.acknowledged_location[..]
+            }
+            // The inbox to which an approved acceptor has written can have been closed for longer than the retention.
+            Role::Addressee => &[0; Location::BYTES],
+            _ => &record.first_own_location,
+        };
         let content = [&location.0[..], known_location].concat();
         self.enqueue_contact_item(&get_chat(record), ADDRESS_KIND, &content, Some(b""))?;
         self.postpone_announcement(record, now)

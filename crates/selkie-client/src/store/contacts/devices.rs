@@ -175,14 +175,20 @@ impl Store {
         updates.try_for_each(|(index, update)| self.share_update(&update, Some(&index.to_le_bytes())))
     }
 
+    /// Whether a part of the devices' channel has expired unread since the last exchange of all records.
+    pub(super) fn has_expired_updates(&self, network: &Network) -> Result<bool> {
+        let Some(channel) = self.find_device_channel()? else { return Ok(false) };
+        let start_epoch = channel.dismissed_end_epoch.max(Epoch(network.file.first_epoch));
+        Ok(!channel.list_unread_gaps(start_epoch..self.get_expiry_end(network)?).is_empty())
+    }
+
     /// Exchanges all records if a part of the devices' channel has expired unread, or this home has found that
     /// it is one of several. Returns whether it did.
     pub(super) fn resynchronize_devices(&self, network: &Network, now: Timestamp) -> Result<bool> {
         let Some(channel) = self.find_device_channel()? else { return Ok(false) };
-        let start_epoch = channel.dismissed_end_epoch.max(Epoch(network.file.first_epoch));
         let end_epoch = self.get_expiry_end(network)?;
         let is_new_device = self.execute("UPDATE device SET needs_linking = FALSE WHERE needs_linking", [])? > 0;
-        let has_expired_gap = !channel.list_unread_gaps(start_epoch..end_epoch).is_empty();
+        let has_expired_gap = self.has_expired_updates(network)?;
         if !has_expired_gap && channel.uncertain_epochs.is_empty() && !is_new_device {
             return Ok(false);
         }

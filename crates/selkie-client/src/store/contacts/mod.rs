@@ -167,7 +167,7 @@ impl Store {
     /// Returns where the messages of `chat` go. A blocked contact has no destination, nor has an invite before its acceptance.
     pub(crate) fn find_destination(&self, chat: &Invite) -> Result<Option<Destination>> {
         let Some(record) = self.find_chat_contact(chat)? else {
-            let destination = self.find_introduction_destination(chat)?;
+            let destination = self.find_probe_destination(chat)?;
             return destination.map_or_else(|| self.find_latest_invite(chat).map(Destination::Channel), Ok).map(Some);
         };
         let Some(key) = record.derive_sending_key().filter(|_| record.standing() == Standing::Open) else {
@@ -268,7 +268,7 @@ impl Store {
         )?;
         if let Some(previous) = previous.as_ref().filter(|previous| !is_open && previous.standing() == Standing::Open) {
             self.replace_push_handle()?;
-            self.delete_introductions(&get_chat(previous))?;
+            self.delete_probes(&get_chat(previous))?;
         }
         if merged.is_closed || (!merged.has_chat() && merged.standing() != Standing::Ignored) {
             let sql = "UPDATE contacts SET removal_number = (SELECT ifnull(max(removal_number), 0) + 1 FROM contacts

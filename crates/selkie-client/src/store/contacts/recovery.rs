@@ -5,6 +5,9 @@
 //! | The contact's current inbox | The contact *reminds* it, with a text if there is one |
 //! | The key of an accepted invite | An invitee whose texts get no answer introduces itself again |
 //! | Its own current inbox | It moves to a new one, and the contacts resupply their texts |
+//! | Both current inboxes | A contact whose texts get no answer sends a reminder to each of its earlier inboxes |
+//!
+//! The messages after a missing answer are *probes*. Probe 0 is the introduction, and probe `i` goes to `announcements[i]`.
 
 use std::time::Duration;
 
@@ -12,7 +15,8 @@ use selkie_protocol::{Epoch, Network, Timestamp, hash_parts, take_prefix};
 
 use super::addresses::ADDRESS_KIND;
 use super::{get_chat, read_record};
-use crate::contact::record::{ContactRecord, Role, Standing};
+use crate::contact::code::Location;
+use crate::contact::record::{ContactRecord, MAX_ANNOUNCEMENTS, Role, Standing};
 use crate::destination::Destination;
 use crate::store::{NewItem, Store};
 use crate::{Error, Invite, Result};
@@ -20,10 +24,23 @@ use crate::{Error, Invite, Result};
 /// A reminder that no text has carried for this many retention periods takes an id. The contact then still has its texts.
 const REMINDER_DELAY_FACTOR: u32 = 3;
 
-/// Returns the key of the outbox's rows that go to the inbox of the code of `chat`, or the reverse. They carry nothing
-/// else, because that inbox can be closed.
-fn toggle_introduction_chat(chat: &Invite) -> Invite {
-    Invite::from_bytes(chat.expose_secret().map(|byte| !byte))
+/// Returns the key of the outbox's rows for the probe `index` of `chat`, or the reverse. They carry nothing else, because their
+/// inbox is usually closed.
+fn toggle_probe_chat(chat: &Invite, index: usize) -> Invite {
+    Invite::from_bytes(chat.expose_secret().map(|byte| byte ^ !(index as u8)))
+}
+
+/// Returns the indexes of the probes that can reach an outdated copy of the contact's home.
+fn list_probes(record: &ContactRecord) -> Vec<usize> {
+    let is_invitee = record.role() == Role::Invitee && record.has_acknowledged() && !record.code.is_empty();
+    let has_moved = record.first_own_location < record.acknowledged_location;
+    // The introduction reaches the code's inbox, whose announcement has the epoch 0.
+    let is_needed = |index: usize| has_moved && !(is_invitee && record.announcements[index].epoch == 0);
+    is_invitee
+        .then_some(0)
+        .into_iter()
+        .chain((1..record.announcements.len()).filter(|&index| is_needed(index)))
+        .collect()
 }
 
 impl Store {
@@ -32,7 +49,20 @@ impl Store {
         let (time, retention) = (self.estimate_network_time(now)?, network.parameters().retention());
         let has_moved = self.replace_outdated_inbox(time, now)?;
         let has_reminded = self.enqueue_reminders(time, retention)?;
-        Ok(self.repeat_introductions((time - retention / 2).epoch())? || has_moved || has_reminded)
+        Ok(self.enqueue_probes((time - retention / 2).epoch())? || has_moved || has_reminded)
+    }
+
+    /// Moves a restored backup that is older than the retention to a new inbox, and returns whether it was one. Call it once the
+    /// retained part of the devices' channel is read.
+    #[allow(dead_code)]
+    pub(crate) fn repair_old_backup(&self, network: &Network, now: Timestamp) -> Result<bool> {
+        if !self.query_value::<bool>("SELECT needs_linking FROM device", [])? || !self.has_expired_updates(network)? {
+            return Ok(false);
+        }
+        self.run_transaction(|| {
+            self.resynchronize_devices(network, now)?;
+            self.replace_outdated_inbox(self.estimate_network_time(now)?, now).map(|_| true)
+        })
     }
 
     /// Queues the current inbox twice in each `retention` for the contacts that have acknowledged it, and had an older one.
@@ -55,7 +85,7 @@ impl Store {
 
     /// Notes that the network has accepted a text to the contact of `record` in `epoch`.
     pub(super) fn record_sent_text(&self, record: &ContactRecord, epoch: Epoch) -> Result<()> {
-        if record.role() != Role::Invitee || !record.has_acknowledged() || record.code.is_empty() {
+        if list_probes(record).is_empty() {
             return Ok(());
         }
         let sql = "UPDATE contacts SET last_sent_epoch = ?1, unanswered_epoch = ifnull(unanswered_epoch, ?1)
@@ -69,34 +99,47 @@ impl Store {
         self.execute(sql, (record.id, epoch.0)).map(drop)
     }
 
-    /// Sends one silent introduction to each inviter that has answered no text since `last_epoch`.
-    fn repeat_introductions(&self, last_epoch: Epoch) -> Result<bool> {
+    /// Queues the probes for each contact that has answered no text since `last_epoch`.
+    fn enqueue_probes(&self, last_epoch: Epoch) -> Result<bool> {
         let sql = "UPDATE contacts SET unanswered_epoch = NULL WHERE unanswered_epoch <= ? RETURNING record";
         let mut records: Vec<ContactRecord> = self.query_rows(sql, [last_epoch.0], read_record)?;
         records.retain(|record| record.standing() == Standing::Open);
         for record in &records {
             let Some(location) = self.find_offered_location(record)? else { continue };
-            let chat = toggle_introduction_chat(&get_chat(record));
-            // As a reminder, it needs no answer from an inviter that has the pair.
-            self.enqueue_contact_item(&chat, ADDRESS_KIND, &[location.0; 2].concat(), Some(b""))?;
+            for index in list_probes(record) {
+                // As a reminder, it needs no answer from a contact that is up to date.
+                let chat = toggle_probe_chat(&get_chat(record), index);
+                self.enqueue_contact_item(&chat, ADDRESS_KIND, &[location.0; 2].concat(), Some(b""))?;
+            }
         }
         Ok(!records.is_empty())
     }
 
-    /// Returns the destination of `chat` if that is the key of a repeated introduction.
-    pub(super) fn find_introduction_destination(&self, chat: &Invite) -> Result<Option<Destination>> {
-        let Some(record) = self.find_chat_contact(&toggle_introduction_chat(chat))? else { return Ok(None) };
-        let introduced = self.find_offered_location(&record)?.and_then(|location| record.build_introduction(location));
-        Ok(introduced.zip(record.derive_sending_key()).and_then(|((introduction, location), key)| {
-            Some(Destination::from_inbox(location.get_address()?, key, Some(introduction)))
-        }))
+    /// Returns the destination of `chat` if that is the key of a probe.
+    pub(super) fn find_probe_destination(&self, chat: &Invite) -> Result<Option<Destination>> {
+        if self.query_value("SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ?)", [chat.expose_secret()])? {
+            return Ok(None);
+        }
+        for index in 0..MAX_ANNOUNCEMENTS {
+            let Some(record) = self.find_chat_contact(&toggle_probe_chat(chat, index))? else { continue };
+            let own_location = self.find_offered_location(&record)?.filter(|_| index == 0);
+            let (introduction, code_location) =
+                own_location.and_then(|location| record.build_introduction(location)).unzip();
+            let location = code_location.or_else(|| Location::decode(&record.announcements.get(index)?.location));
+            let address = location.and_then(|location| location.get_address());
+            return Ok(address
+                .zip(record.derive_sending_key())
+                .map(|(address, key)| Destination::from_inbox(address, key, introduction)));
+        }
+        Ok(None)
     }
 
-    /// Deletes the repeated introductions of a blocked or removed `chat`.
-    pub(super) fn delete_introductions(&self, chat: &Invite) -> Result<()> {
-        let chat = toggle_introduction_chat(chat);
-        for table in ["outbox_items", "outbox"] {
-            self.execute(&format!("DELETE FROM {table} WHERE channel_secret = ?"), [chat.expose_secret()])?;
+    /// Deletes the probes of a blocked or removed `chat`.
+    pub(super) fn delete_probes(&self, chat: &Invite) -> Result<()> {
+        for chat in (0..MAX_ANNOUNCEMENTS).map(|index| toggle_probe_chat(chat, index)) {
+            for table in ["outbox_items", "outbox"] {
+                self.execute(&format!("DELETE FROM {table} WHERE channel_secret = ?"), [chat.expose_secret()])?;
+            }
         }
         Ok(())
     }

@@ -129,3 +129,20 @@ fn online_device_delays_no_text_for_the_devices_channel() {
         assert!(world.relays.publishes.len() > publish_count, "index = {index}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the backup moves only after its catch-up")]
+fn known_issue_old_backup_moves_to_a_new_inbox_before_it_has_read_a_week_of_the_old_one() {
+    let mut phones = Phones::new();
+    phones.connect("alice", "bob");
+    let world = phones.open("alice");
+    let mut backup_home = world.copy_home();
+    world.skip_offline_time(8 * 1440 * EPOCH_DURATION, &[]);
+    world.swap_home(&mut backup_home);
+    let deadline = world.time + 5 * SECOND;
+    while !world.core.list_contacts().unwrap()[0].uses_old_inbox {
+        assert!(world.time < deadline, "the inbox has not changed");
+        world.run_for(10 * POLL_INTERVAL);
+    }
+    assert!(world.relays.reads.len() < 10_000, "known issue: the backup moves only after its catch-up");
+}

@@ -366,3 +366,43 @@ fn contact_that_has_missed_a_new_push_handle_gets_it_until_it_writes() {
     phones.run(&[bob, alice]);
     assert_eq!(share_handle(&mut phones), 0);
 }
+
+#[test]
+fn backup_from_before_both_sides_have_changed_their_inboxes_regains_the_chat() {
+    for (is_inviter_restored, change_count) in [(false, 1), (true, 1), (false, 3), (true, 3)] {
+        let (mut phones, [alice, bob, carol]) = create_triangle();
+        let change_inboxes = |phones: &mut Phones| {
+            [alice, bob].into_iter().for_each(|device| phones.change_inbox(device).unwrap());
+            phones.run(&[alice, bob, carol, alice, bob, alice, bob, alice, bob, alice, bob]);
+        };
+        change_inboxes(&mut phones);
+        let (restored, names) = if is_inviter_restored { (alice, ["bob", "alice"]) } else { (bob, ["alice", "bob"]) };
+        let (backup, other) = (write_backup(&phones, restored), alice + bob - restored);
+        (0..change_count).for_each(|_| change_inboxes(&mut phones));
+        outlast_retention(&mut phones, &[alice, bob]);
+        restore_backup(&mut phones, restored, &backup);
+        phones.send(restored, names[0], "question");
+        phones.send(other, names[1], "news");
+        (0..2).for_each(|_| outlast_retention(&mut phones, &[alice, bob, alice, bob]));
+        let expected = [[format!("{}: news", names[0])], [format!("{}: question", names[1])]];
+        assert_eq!([phones.take_lines(restored), phones.take_lines(other)], expected, "change_count = {change_count}");
+    }
+}
+
+#[test]
+fn backup_from_before_its_confirmation_and_a_change_of_the_inbox_gets_the_texts_to_that() {
+    let mut phones = Phones::new(1);
+    let [alice, bob] = [(); 2].map(|()| phones.add_member());
+    let code = phones.invite(alice, "bob");
+    phones.accept(bob, "alice", &code).unwrap();
+    phones.run(&[bob]);
+    let backup = write_backup(&phones, bob);
+    phones.change_inbox(bob).unwrap();
+    phones.run(&[alice, bob, alice, bob]);
+    outlast_retention(&mut phones, &[alice, bob]);
+    phones.send(alice, "bob", "hello");
+    phones.run(&[alice]);
+    restore_backup(&mut phones, bob, &backup);
+    phones.run(&[bob, bob, alice, bob]);
+    assert_eq!(phones.take_lines(bob), ["alice: hello"]);
+}
