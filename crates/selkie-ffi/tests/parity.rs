@@ -8,7 +8,7 @@ const RENAMED: &str = "create open open_home open_suspended receive claim_messag
 /// These take Rust values, or serve the program and the simulator.
 const RUST_ONLY: &str =
     "open_with open_suspended_with environment run_suspended export_read_only_home export_read_only_home_with
-    is_home_read_only
+    is_home_read_only has_unsent_copies
     register_with get_identity get_included_height count_tree_bytes link_devices add_push_addresses
     adopt_contacts adopt_identity adopt_inbox adopt_push_registration";
 

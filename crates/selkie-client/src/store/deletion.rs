@@ -52,7 +52,7 @@ impl Store {
                 self.record_deletion(chat.id, "outbox", sequence)?;
                 self.erase_sent(sequence, true)?;
                 self.stop_message(sequence)?;
-                self.delete_queued_copies(|copied_uid| Ok(copied_uid == uid.0))?;
+                self.erase_queued_copies(uid)?;
             } else if sort_key.is_some() {
                 return Ok(false);
             }

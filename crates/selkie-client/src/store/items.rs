@@ -1,5 +1,6 @@
 //! Silent items. A queued item leaves with its chat's next text if that has room, or else in a *silent message* once it is due.
 
+mod erased_copies;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -9,6 +10,7 @@ use std::cell::Cell;
 use rusqlite::{Params, Row};
 use selkie_protocol::{Epoch, SIZE_CLASSES, Timestamp, hash_parts, take_prefix};
 
+use self::erased_copies::ErasedCopies;
 use self::schedule::IS_URGENT;
 use super::channel_holds::ROTATION_KIND;
 use super::contacts::{ACKNOWLEDGEMENT_KIND, ADDRESS_KIND, COPY_KIND, UPDATE_KIND, URGENT_UPDATE_KIND};
@@ -26,11 +28,12 @@ const MAX_URGENT_BYTES: usize = SIZE_CLASSES[2];
 pub(super) struct ItemState {
     /// See [`Store::set_item_salt`].
     salt: Cell<[u8; 32]>,
+    erased_copies: ErasedCopies,
 }
 
 impl Default for ItemState {
     fn default() -> Self {
-        Self { salt: Cell::new(rand::random()) }
+        Self { salt: Cell::new(rand::random()), erased_copies: ErasedCopies::default() }
     }
 }
 
@@ -176,6 +179,7 @@ impl Store {
              inbox_location = iif(kind = ?3 AND uid NOT IN (SELECT uid FROM outbox), ?4, NULL) WHERE {condition}"
         );
         self.execute(&sql, (uid.0, epoch.0, APPLICATION_KIND.0, self.find_inbox_location(uid)?))?;
+        self.forget_sent_copies()?;
         self.erase_items(&format!("{condition} AND inbox_location IS NULL"), [uid.0])
     }
 
@@ -192,7 +196,7 @@ impl Store {
     }
 
     fn read_item(&self, row: &Row) -> rusqlite::Result<Item> {
-        Ok(Item { kind: ItemKind(row.get(0)?), uid: MessageUid(row.get(1)?), content: row.get(2)? })
+        Ok(self.restore_copy(Item { kind: ItemKind(row.get(0)?), uid: MessageUid(row.get(1)?), content: row.get(2)? }))
     }
 
     /// Acts on a received item, in the transaction that saves its message.

@@ -74,19 +74,27 @@ impl Store {
         texts.into_iter().try_for_each(|(uid, epoch)| self.copy_to_devices(uid, epoch))
     }
 
-    /// Deletes the copies that have not reached the member's other devices, of each text for whose uid `is_deleted` holds.
-    pub(in crate::store) fn delete_queued_copies(&self, is_deleted: impl Fn(&[u8]) -> Result<bool>) -> Result<()> {
-        let Some(device_channel) = self.find_device_channel()? else { return Ok(()) };
+    /// Returns the sequence of each copy that has not reached the member's other devices, and that of its message, if
+    /// `is_selected` holds for the uid of its text.
+    pub(in crate::store) fn list_queued_copies(
+        &self,
+        is_selected: impl Fn(&[u8]) -> Result<bool>,
+    ) -> Result<Vec<(i64, Option<i64>)>> {
+        let Some(device_channel) = self.find_device_channel()? else { return Ok(Vec::new()) };
         let sql = "SELECT sequence, message_sequence, content FROM outbox_items
                    WHERE channel_secret = ? AND kind = ? AND content != x''";
         let copies = self.query_rows(sql, (device_channel.invite.expose_secret(), COPY_KIND.0), |row| {
-            Ok((row.get::<_, i64>(0)?, row.get::<_, Option<i64>>(1)?, CopyPart::decode(row.get_ref(2)?.as_blob()?)))
+            Ok(((row.get(0)?, row.get(1)?), CopyPart::decode(row.get_ref(2)?.as_blob()?).unwrap_or_default().uid))
         })?;
-        for (sequence, message_sequence, part) in copies {
-            if is_deleted(&part.unwrap_or_default().uid)? {
-                message_sequence.map(|sequence| self.stop_message(sequence)).transpose()?;
-                self.execute("DELETE FROM outbox_items WHERE sequence = ?", [sequence])?;
-            }
+        let selected = copies.into_iter().map(|(sequences, uid)| Ok(is_selected(&uid)?.then_some(sequences)));
+        selected.filter_map(Result::transpose).collect()
+    }
+
+    /// Deletes the results of [`Self::list_queued_copies`].
+    pub(in crate::store) fn delete_queued_copies(&self, is_deleted: impl Fn(&[u8]) -> Result<bool>) -> Result<()> {
+        for (sequence, message_sequence) in self.list_queued_copies(is_deleted)? {
+            message_sequence.map(|sequence| self.stop_message(sequence)).transpose()?;
+            self.execute("DELETE FROM outbox_items WHERE sequence = ?", [sequence])?;
         }
         Ok(())
     }

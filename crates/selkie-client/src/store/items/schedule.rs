@@ -74,6 +74,7 @@ impl Store {
     /// Puts the planned message into the outbox, if it may take an id at `time`.
     pub(crate) fn enqueue_library_message(&self, time: Timestamp) -> Result<()> {
         self.run_transaction(|| {
+            self.drop_lost_copies()?;
             let Some(plan) = self.plan_library_message(time)?.filter(|plan| plan.send_time <= time) else {
                 return Ok(());
             };

@@ -82,6 +82,26 @@ fn count_sent_copies(store: &Store) -> usize {
 }
 
 #[test]
+fn copy_of_a_deleted_text_leaves_the_database_and_is_still_sent() {
+    for is_packed in [false, true] {
+        let store = create_store_with_copy(is_packed);
+        assert!(store.delete_message("bob", UID).unwrap());
+        let sql = "SELECT count(*) FROM outbox_items WHERE instr(content, ?)";
+        assert_eq!(store.query_value::<u64>(sql, [TEXT]).unwrap(), 0);
+        assert_eq!(count_sent_copies(&store), 1, "is_packed: {is_packed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copy ends with the process")]
+fn known_issue_copy_of_a_deleted_text_survives_a_restart() {
+    let mut store = create_store_with_copy(false);
+    assert!(store.delete_message("bob", UID).unwrap());
+    store.item_state = Default::default();
+    assert_eq!(count_sent_copies(&store), 1, "known issue: the copy ends with the process");
+}
+
+#[test]
 fn copy_that_a_withdrawal_has_stopped_leaves_after_the_refund() {
     let store = create_store_with_copy(true);
     store.abandon_pending(&Rejection::malformed("removed"), false).unwrap();
