@@ -75,6 +75,7 @@ impl Preparation {
             if self.covered == goal || context.running_proof_count > 0 || !connections.is_admitted() {
                 return Ok(());
             }
+            context.store.initialize_revocation_time(connections.view.directory().replicas().revocation_time())?;
             let Some(target) = draw_missing_admission(context, connections, horizon)? else {
                 self.covered = goal;
                 context.revision += 1;

@@ -96,7 +96,8 @@ impl Roots {
         let latest = version.as_ref().filter(|version| version.path.leaf == leaf);
         // A wake-up or a registry call can have saved the directory of a restore that no `Roots` has followed.
         let revocation_time = directory.replicas().revocation_time();
-        let restore_time = context.store.load_followed_revocation_time(revocation_time)?.min(revocation_time);
+        let restore_time =
+            context.store.load_followed_revocation_time()?.unwrap_or(revocation_time).min(revocation_time);
         Ok(Self {
             leaf_index: member.leaf_index,
             leaf,

@@ -54,12 +54,15 @@ impl Store {
         self.execute("DELETE FROM admissions WHERE hour = ? AND relay_id = ?", (hour, relay_id.0)).map(drop)
     }
 
-    /// Returns the revocation time that the admissions and the cached bucket were made under, which at first is `current_time`.
-    pub(crate) fn load_followed_revocation_time(&self, current_time: Timestamp) -> Result<Timestamp> {
-        if let Some(time_ms) = self.query_value("SELECT followed_revocation_time_ms FROM device", [])? {
-            return Ok(Timestamp(time_ms));
-        }
-        self.execute("UPDATE device SET followed_revocation_time_ms = ?", [current_time.0]).map(|_| current_time)
+    /// Returns the revocation time that the prepared admissions were made under.
+    pub(crate) fn load_followed_revocation_time(&self) -> Result<Option<Timestamp>> {
+        Ok(self.query_value::<Option<u64>>("SELECT followed_revocation_time_ms FROM device", [])?.map(Timestamp))
+    }
+
+    /// Stores `time` for [`Self::load_followed_revocation_time`], unless that has one.
+    pub(crate) fn initialize_revocation_time(&self, time: Timestamp) -> Result<()> {
+        let sql = "UPDATE device SET followed_revocation_time_ms = ? WHERE followed_revocation_time_ms IS NULL";
+        self.execute(sql, [time.0]).map(drop)
     }
 
     /// Has the proofs after `hour` replaced because of the revocation at `time`. They stay in use until then, since only a
