@@ -293,8 +293,8 @@ async def check_push(sender: Client, receiver: Client, home: str) -> None:
         extension, body = await Client.open_offline(home, may_prove=False), await bodies.get()
         # The library finishes the call while the event loop is blocked, and the cancellation then drops its result.
         task = asyncio.create_task(extension.handle_push(body))
+        asyncio.get_running_loop().call_soon(time.sleep, 2)
         await asyncio.sleep(0)
-        time.sleep(2)
         task.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await task
