@@ -7,7 +7,7 @@ use selkie_protocol::take_prefix;
 use super::connection::{check_authentication, create_corruption_error, list_tables};
 
 /// Only a backup has it.
-const DIGEST_TABLE: &str = "backup_digest";
+pub const DIGEST_TABLE: &str = "backup_digest";
 
 pub type Digest = [u8; 16];
 

@@ -3,8 +3,8 @@
 //! It is a database with the same schema and only those rows, so the same migrations apply to it. In an encrypted home it is
 //! sealed, and so tells a wrong key from a damaged working database.
 //!
-//! Both have a digest of those rows in `device.key_digest`, so that damage to one is not copied to the other. It is NULL until
-//! the first opening after a migration or a replacement.
+//! Both have a digest of those rows and the schema in `device.key_digest`, so that damage to one is not copied to the other.
+//! A migration or a replacement must leave it NULL, and the next opening sets it.
 
 use std::fs;
 
@@ -13,7 +13,7 @@ use rusqlite::{Connection, MAIN_DB, params_from_iter};
 use zeroize::Zeroizing;
 
 use super::connection::{check_authentication, create_corruption_error, open_file, open_in_memory};
-use super::digest::{Digest, hash_rows};
+use super::digest::{DIGEST_TABLE, Digest, hash_rows};
 use super::schema::SCHEMA_VERSION;
 use crate::home::{Home, KEY_FILE, is_sealed};
 use crate::{Error, Result};
@@ -38,14 +38,20 @@ pub fn is_key_table(table: &str) -> bool {
     KEY_TABLES.iter().any(|&(name, _)| name == table)
 }
 
-/// Returns a query with one text for each row of the [`KEY_TABLES`].
+/// Returns a query with one text for each row of the [`KEY_TABLES`], and for each table and index, which the key file copies too.
 fn build_key_query(connection: &Connection) -> rusqlite::Result<String> {
     let build_select = |&(table, columns): &(&str, &str)| {
         let statement = connection.prepare(&format!("SELECT {columns} FROM main.{table}"))?;
         let values = Vec::from_iter(statement.column_names().map(|name| format!("quote({name})")));
         Ok(format!("SELECT concat_ws(',', '{table}', {}) FROM main.{table}", values.join(",")))
     };
-    Ok(KEY_TABLES.iter().map(build_select).collect::<rusqlite::Result<Vec<_>>>()?.join(" UNION ALL "))
+    let mut selects = KEY_TABLES.iter().map(build_select).collect::<rusqlite::Result<Vec<_>>>()?;
+    // A rename adds quotes to a name.
+    selects.push(format!(
+        "SELECT replace(sql, '\"', '') FROM main.sqlite_schema
+         WHERE type != 'trigger' AND name NOT GLOB 'sqlite_*' AND name != '{DIGEST_TABLE}'"
+    ));
+    Ok(selects.join(" UNION ALL "))
 }
 
 pub fn read_key_digest(connection: &Connection) -> rusqlite::Result<Option<Digest>> {

@@ -176,9 +176,12 @@ fn open_backup(home: &Home, path: &Path) -> Result<Connection> {
 /// Opens the working database that is about to be replaced, if it has a readable schema.
 fn open_former_database(home: &Home) -> Result<Option<Connection>> {
     let [path] = &home.list_databases()?[..] else { return Ok(None) };
-    match open_working_file(path, select_key(home, path)?)
-        .and_then(|connection| Ok((read_version(&connection)?, connection)))
-    {
+    let result = open_file(path, "", select_key(home, path)?).and_then(|connection| {
+        // SQLite then skips an invalid statement of the schema, and reads the other tables.
+        connection.execute_batch("PRAGMA writable_schema = ON; PRAGMA query_only = ON; SELECT 1 FROM sqlite_schema")?;
+        Ok((read_version(&connection)?, connection))
+    });
+    match result {
         Ok((version, connection)) => Ok((version >= FIRST_WORKING_VERSION).then_some(connection)),
         Err(error) if is_content_error(&error) => Ok(None),
         Err(error) => Err(error.into()),

@@ -273,7 +273,7 @@ fn snapshot_is_consistent_while_a_suspended_client_writes() {
     let (home, mut store) = create_home();
     // The two rows are 4 MB apart, so that a commit fits between their reads.
     store.execute("INSERT INTO cache VALUES ('padding', zeroblob(4000000))", []).unwrap();
-    store.execute("CREATE TABLE mirror AS SELECT 0 AS mirrored_ms", []).unwrap();
+    store.execute_batch("CREATE TABLE mirror AS SELECT 0 AS mirrored_ms; UPDATE device SET key_digest = NULL").unwrap();
     let writer = std::thread::spawn(move || {
         for count in 0..100 {
             let sql = format!("UPDATE device SET clock_offset_ms = {count}; UPDATE mirror SET mirrored_ms = {count}");

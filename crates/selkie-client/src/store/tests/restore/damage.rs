@@ -94,6 +94,21 @@ fn home_with_a_zeroed_sector_works_at_its_second_opening() {
 }
 
 #[test]
+fn flipped_bit_in_the_schema_is_repaired_and_keeps_the_other_tables() {
+    // The first changes the name of a column, and the second makes a statement invalid.
+    for text in ["is_notified INTEGER", "CREATE TABLE admissions"] {
+        let (home, store) = create_home();
+        receive_text(&store, "text");
+        drop(store);
+        flip_bit(&get_database_path(&home), text.as_bytes());
+        let store = open_store(&home).unwrap();
+        assert!(store.load_rebuild_report().unwrap().is_some(), "{text}");
+        store.execute("UPDATE received SET is_notified = TRUE", []).unwrap();
+        assert_eq!(store.count_pending().unwrap(), 1, "{text}");
+    }
+}
+
+#[test]
 fn database_is_checked_again_after_a_week() {
     let (home, store) = create_home();
     let offset = find_root_offset(&store, "admissions");
