@@ -743,8 +743,12 @@ fn rotation_stops_waking_former_devices_and_lets_only_the_new_secret_wake_this_o
     // Each rotation and archiving also sends one update to the member's other devices, under neither secret.
     let old = world.invite.clone();
     let count_records_and_updates = |world: &World| {
-        let envelopes = list_envelopes(world);
-        assert!(envelopes.iter().all(|envelope| old.decrypt_content(envelope.epoch(), envelope.payload()).is_none()));
+        let mut envelopes = list_envelopes(world);
+        let read_former = |envelope: &Envelope| old.decrypt_content(envelope.epoch(), envelope.payload());
+        // The former secret reads only the empty notice of the rotation.
+        let [notice] = &Vec::from_iter(envelopes.iter().filter_map(read_former))[..] else { panic!("expected one") };
+        assert!(notice.text.is_none() && notice.items.len() == 1 && notice.items[0].content.is_empty());
+        envelopes.retain(|envelope| read_former(envelope).is_none());
         let contents = Vec::from_iter(
             envelopes.iter().filter_map(|envelope| new.decrypt_content(envelope.epoch(), envelope.payload())),
         );

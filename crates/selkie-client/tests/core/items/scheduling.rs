@@ -86,7 +86,8 @@ fn block_and_rotation_share_the_first_id_of_the_next_epoch_behind_a_backlog() {
     let rotation = world.core.rotate_channel(world.time, CHANNEL).unwrap();
     start_epoch(world);
     world.run_for(10 * SECOND);
-    assert_eq!(world.list_accepted(&ids).len(), 39);
+    // The notice of the rotation takes one more.
+    assert_eq!(world.list_accepted(&ids).len(), 38);
     assert!(is_blocked_on_laptop(&mut phones));
     assert!(call_client(&phones.world, |client| client.get_invite(CHANNEL)).unwrap() == rotation);
 }
