@@ -155,6 +155,11 @@ fn every_proxy_reports_an_epoch_that_one_late_rollback_has_left_lost() {
 }
 
 #[test]
+fn every_proxy_reports_an_epoch_that_one_late_rollback_has_left_incomplete() {
+    assert_single_rollback_is_reported(2);
+}
+
+#[test]
 fn losses_that_are_detected_at_the_start_make_no_phone_read_again() {
     for is_wiped in [false, true] {
         let mut cluster = Cluster::start();
