@@ -122,3 +122,22 @@ async fn deletions_work_on_a_full_disk() {
         DISK.set(None);
     }
 }
+
+#[tokio::test]
+#[ignore = "a measurement for journal/bugs/slow-deletions.md"]
+async fn measure_waits_during_a_deletion() {
+    for chat in ["channel", "expiring"] {
+        let ((_home, client), start_time) = (create_home(chat, 150_000), std::time::Instant::now());
+        let mut longest_wait = Duration::ZERO;
+        std::thread::scope(|scope| {
+            let deletion = scope.spawn(|| delete_history(&client, chat).unwrap());
+            while !deletion.is_finished() {
+                let call_time = std::time::Instant::now();
+                client.list_channels().unwrap();
+                longest_wait = longest_wait.max(call_time.elapsed());
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        });
+        println!("{chat}: the deletion took {:?}, and another call at most {longest_wait:?}", start_time.elapsed());
+    }
+}

@@ -519,3 +519,19 @@ fn deleted_direct_text_is_neither_kept_nor_copied_to_another_device() {
     assert!(store.delete_message("bob", uid).unwrap());
     assert_eq!(store.query_value::<u64>(sql, []).unwrap(), 0);
 }
+
+#[test]
+fn removal_of_a_contact_deletes_the_queued_copies_of_its_texts_only() {
+    let mut phones = Phones::new(1);
+    let [alice, bob, carol] = [(); 3].map(|()| phones.add_member());
+    phones.connect((alice, "alice"), (bob, "bob"));
+    phones.connect((alice, "alice"), (carol, "carol"));
+    phones.add_device(alice);
+    let uids = ["bob", "carol"].map(|name| phones.send(alice, name, &format!("text for {name}")));
+    let store = &phones.stores[alice];
+    uids.into_iter().for_each(|uid| store.accept_message(uid, phones.time.epoch(), true).unwrap());
+    store.end_contact("bob", Standing::Removed).unwrap();
+    let sql = "SELECT count(*) FROM outbox_items WHERE instr(content, CAST(? AS BLOB))";
+    let counts = ["text for bob", "text for carol"].map(|text| store.query_value::<u64>(sql, [text]).unwrap());
+    assert_eq!(counts, [0, 1]);
+}
