@@ -2,6 +2,7 @@
 
 mod early_vote;
 mod epoch_records;
+mod floor;
 mod forwarding;
 mod idle_peers;
 mod incarnations;
@@ -24,13 +25,14 @@ use selkie_storage::{Storage, StorageError};
 
 use self::early_vote::EarlyVote;
 use self::epoch_records::{Insertion, Origin};
+use self::floor::close_epochs_before;
 use self::forwarding::{BacklogId, BacklogWrite, ShareForwarding};
 use self::idle_peers::IdlePeers;
 use self::incarnations::Incarnations;
 pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
 use self::matching::{MatchedPage, Matching};
-use self::open_records::{Commit, Durable, OpenRecords, StoredState, Waiters, close_epochs_before};
+use self::open_records::{Commit, Durable, OpenRecords, StoredState, Waiters};
 use self::records::{ForwardingProgress, Record};
 use self::recovery::Recovery;
 use self::repair::Repair;

@@ -5,10 +5,11 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, RelayId, Timestamp, wire};
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_storage::{Storage, StorageError};
 
 use super::early_vote::EarlyVote;
 use super::epoch_records::EpochRecords;
+use super::floor::load_floor;
 use super::forwarding::{BacklogId, MAX_UNDECIDED_TIME};
 use super::idle_peers::load_idle_ids;
 use super::incarnations::Incarnations;
@@ -27,17 +28,6 @@ use crate::common::pacer::VOTE_SLOT;
 /// Records stay in memory this long after their epoch closes, for requests that were queued at the last instant.
 const CLOSED_EPOCH_GRACE: Duration = Duration::from_secs(5);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// An empty segment whose number is the first epoch that the validator may still serve.
-const FLOOR_KIND: &str = "validator-floor-v1";
-
-/// Durably closes the epochs before `first_epoch`. This precedes the deletion of anything that a vote or grant in them
-/// depends on, because a restart with slow clocks can reopen an epoch that is not yet frozen.
-pub fn close_epochs_before(storage: &Storage, first_epoch: Epoch) -> Result<(), StorageError> {
-    let get_segment = |number| SegmentId { kind: FLOOR_KIND, number };
-    storage.replace(get_segment(first_epoch.0), [[]])?;
-    let mut earlier_numbers = storage.list(FLOOR_KIND)?.into_iter().filter(|&number| number < first_epoch.0);
-    earlier_numbers.try_for_each(|number| storage.remove(get_segment(number)))
-}
 
 /// What a starting validator reads from its disk.
 pub struct StoredState {
@@ -54,7 +44,7 @@ pub struct StoredState {
 
 impl StoredState {
     pub fn load(storage: &Storage, now: Timestamp) -> Result<Self, StorageError> {
-        let first_epoch = get_first_kept_epoch(now).max(Epoch(storage.list(FLOOR_KIND)?.pop().unwrap_or_default()));
+        let first_epoch = get_first_kept_epoch(now).max(load_floor(storage)?);
         let stored_epochs = RecordLog::ALL.list_epochs(storage)?;
         let (mut epochs, mut undecided, mut backlog_ids) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (age, &epoch) in stored_epochs.iter().rev().enumerate() {

@@ -15,7 +15,7 @@ use selkie_protocol::{
 use selkie_storage::{SegmentId, Storage, StorageError};
 use smallvec::SmallVec;
 
-use super::open_records::close_epochs_before;
+use super::floor::close_epochs_before;
 use super::{Validator, log_failure, reject_not_ready};
 use crate::chain::Chain;
 use crate::common::context::Context;
