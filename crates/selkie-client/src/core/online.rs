@@ -39,6 +39,7 @@ pub struct Online {
     /// Whether the application's catch-up request has to cover the next change of the channels. Its own messages can cause that.
     has_open_request: bool,
     has_advanced: bool,
+    has_checked_backup: bool,
     secret: IdentitySecret,
 }
 
@@ -56,6 +57,7 @@ impl Online {
             channel_change_quota: TokenBucket::new(CHANNEL_CHANGE_RATE),
             has_open_request: false,
             has_advanced: false,
+            has_checked_backup: false,
             secret: secret.clone(),
         })
     }
@@ -157,7 +159,11 @@ impl Online {
             self.requests.fail_orphaned_requests();
             if !self.requests.has_replies() {
                 let is_waiting = self.update_device_wait(context, receive_state);
-                let has_changed = receive_state.save(context)?;
+                let mut has_changed = receive_state.save(context)?;
+                // The catch-up of a week's inbox takes far longer than that of the devices' channel.
+                if receive_state.device_wait.is_answered && !std::mem::replace(&mut self.has_checked_backup, true) {
+                    has_changed |= context.store.repair_old_backup(&context.environment.network, context.now)?;
+                }
                 self.channel_wait.advance(context, self.catch_up.has_finished_round && !is_waiting);
                 // The held shares leave in the next pass, after the sender has followed the saved changes.
                 if std::mem::replace(&mut self.sender.awaits_other_devices, is_waiting) && !is_waiting {

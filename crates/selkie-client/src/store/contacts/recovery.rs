@@ -54,7 +54,6 @@ impl Store {
 
     /// Moves a restored backup that is older than the retention to a new inbox, and returns whether it was one. Call it once the
     /// retained part of the devices' channel is read.
-    #[allow(dead_code)]
     pub(crate) fn repair_old_backup(&self, network: &Network, now: Timestamp) -> Result<bool> {
         if !self.query_value::<bool>("SELECT needs_linking FROM device", [])? || !self.has_expired_updates(network)? {
             return Ok(false);

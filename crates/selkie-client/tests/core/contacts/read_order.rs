@@ -131,8 +131,7 @@ fn online_device_delays_no_text_for_the_devices_channel() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backup moves only after its catch-up")]
-fn known_issue_old_backup_moves_to_a_new_inbox_before_it_has_read_a_week_of_the_old_one() {
+fn old_backup_moves_to_a_new_inbox_before_it_has_read_a_week_of_the_old_one() {
     let mut phones = Phones::new();
     phones.connect("alice", "bob");
     let world = phones.open("alice");
@@ -144,5 +143,5 @@ fn known_issue_old_backup_moves_to_a_new_inbox_before_it_has_read_a_week_of_the_
         assert!(world.time < deadline, "the inbox has not changed");
         world.run_for(10 * POLL_INTERVAL);
     }
-    assert!(world.relays.reads.len() < 10_000, "known issue: the backup moves only after its catch-up");
+    assert!(world.relays.reads.len() < 10_000, "the backup moves only after its catch-up");
 }
