@@ -44,8 +44,21 @@ pub struct Output {
 impl Output {
     /// Prints `json` on one line if `--json` was given, and `text` otherwise.
     pub fn print_result(self, text: impl Display, json: serde_json::Value) -> io::Result<()> {
-        if self.is_json { print_line(json) } else { print_line(text) }
+        if self.is_json { print_line(format_json(&json)) } else { print_line(text) }
     }
+}
+
+/// `serde_json` escapes only the controls below U+0020. The others occur only in strings, and have one UTF-16 unit.
+fn format_json(json: &serde_json::Value) -> String {
+    let mut line = String::new();
+    for character in json.to_string().chars() {
+        if is_unsafe_control(character) {
+            line += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            line.push(character);
+        }
+    }
+    line
 }
 
 /// Writes `text` and a line break to standard output.
@@ -89,13 +102,17 @@ pub fn render_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<I
     table.trim_fmt()
 }
 
+/// Includes the bidirectional controls, and the line and paragraph separators.
+fn is_unsafe_control(character: char) -> bool {
+    character.is_control()
+        || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
 /// Escapes the characters of untrusted `text` that would move a terminal's cursor or reorder a line.
 pub fn escape_controls(text: &str) -> String {
-    // The bidirectional controls, and the line and paragraph separators.
-    let is_layout_control = |character| matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
-        if character.is_control() || is_layout_control(character) {
+        if is_unsafe_control(character) {
             escaped.extend(character.escape_default());
         } else {
             escaped.push(character);
@@ -113,5 +130,13 @@ mod tests {
         assert_eq!(escape_controls("a\x1b[2J\r\nb\u{9b}\u{202e}"), r"a\u{1b}[2J\r\nb\u{9b}\u{202e}");
         assert_eq!(escape_controls("\u{2028}\u{200f}\u{61c}"), r"\u{2028}\u{200f}\u{61c}");
         assert_eq!(escape_controls("héllo \"世界\" \\ 🦭"), "héllo \"世界\" \\ 🦭");
+    }
+
+    #[test]
+    fn json_has_no_raw_control_character_and_keeps_its_values() {
+        let json = serde_json::json!({ "text": "é\\\u{1b}\u{7f}\u{85}\u{9b}\u{2028}\u{202e}" });
+        let line = format_json(&json);
+        assert_eq!(line, r#"{"text":"é\\\u001b\u007f\u0085\u009b\u2028\u202e"}"#);
+        assert_eq!(serde_json::from_str::<serde_json::Value>(&line).unwrap(), json);
     }
 }

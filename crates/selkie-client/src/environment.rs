@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::{Arc, Once};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use quick_cache::sync::Cache;
 use selkie_protocol::{Checkpoint, Directory, Hash, Network, Pass, RelayId, RelayInfo, SignatureChecker, Timestamp};
@@ -151,6 +151,11 @@ pub trait Dialer: Send + Sync {
     /// The same for the push gateway.
     fn dial_gateway(&self, address: &str) -> DialFuture {
         self.dial(RelayId(0), address)
+    }
+
+    /// Returns how much longer than over TCP a dial can take, as through Tor. The default is zero.
+    fn get_max_delay(&self) -> Duration {
+        Duration::ZERO
     }
 }
 

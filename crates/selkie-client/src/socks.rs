@@ -1,6 +1,7 @@
 //! Connections through a SOCKS5 proxy.
 
 use std::str::FromStr;
+use std::time::Duration;
 use std::{fmt, io};
 
 use percent_encoding::percent_decode_str;
@@ -12,6 +13,8 @@ use url::Url;
 use crate::{DialFuture, Dialer, Error};
 
 const DEFAULT_PORT: u16 = 1080;
+/// Tor's default `SocksTimeout`.
+const MAX_CONNECT_DELAY: Duration = Duration::from_secs(120);
 
 /// A SOCKS5 proxy, which [`str::parse`] reads from `socks5://[USER:PASSWORD@]HOST[:PORT]` or `HOST:PORT`. It resolves the names
 /// of all targets, so the scheme `socks5h` means the same. `Display` omits the user and the password.
@@ -84,6 +87,10 @@ impl Dialer for Socks5Proxy {
             let add_context = |error: io::Error| io::Error::new(error.kind(), format!("SOCKS5 proxy {proxy}: {error}"));
             proxy.connect(&address).await.map_err(add_context)
         })
+    }
+
+    fn get_max_delay(&self) -> Duration {
+        MAX_CONNECT_DELAY
     }
 }
 

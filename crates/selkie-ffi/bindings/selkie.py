@@ -110,6 +110,25 @@ def _write_bytes(value: bytes, buffer: Any) -> None:
     buffer.write(value)
 
 
+async def _call_async(handle: int, poll: Any, complete: Any, free: Any, lift: Any, error_converter: object) -> Any:
+    """Await a Rust future as uniffi does, and lift a result that a cancellation has left in it, whose buffer would leak."""
+    has_completed = False
+
+    def complete_future(*arguments: object) -> Any:
+        nonlocal has_completed
+        has_completed = True
+        return complete(*arguments)
+
+    def free_future(handle: int) -> None:
+        if not has_completed:
+            # This raises if the future has failed or is unfinished.
+            with contextlib.suppress(Exception):
+                lift(getattr(selkie_ffi, _CALL_FUNCTION)(error_converter, complete, handle))
+        free(handle)
+
+    return await _call_async_unwrapped(handle, poll, complete_future, free_future, lift, error_converter)
+
+
 class _Continuation(ctypes.Structure):
     """See continuation_queue.rs, which says why the library's threads never call Python."""
 
@@ -142,6 +161,7 @@ def _reject_call_after_fork(_error_converter: object, function: Any, *_arguments
 
 
 _CALL_FUNCTION = selkie_ffi._uniffi_rust_call_with_error.__name__
+_call_async_unwrapped: Any = selkie_ffi._uniffi_rust_call_async
 _library, _set_future_result = selkie_ffi._UniffiLib, selkie_ffi._uniffi_set_future_result
 _library.selkie_pop_continuation.restype = _Continuation
 # The library has one queue for the process, so a second import of the generated module needs the same handles.
@@ -150,3 +170,4 @@ _push_continuation = selkie_ffi._UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK(("selk
 _replace_attribute(selkie_ffi, "_UniffiContinuationHandleMap", _continuations)
 _replace_attribute(selkie_ffi, "_uniffi_continuation_callback", _push_continuation)
 _replace_attribute(selkie_ffi._UniffiFfiConverterBytes, "write", staticmethod(_write_bytes))
+_replace_attribute(selkie_ffi, "_uniffi_rust_call_async", _call_async)

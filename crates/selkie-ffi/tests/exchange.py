@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import cast
+from unittest import mock
 
 from selkie import (
     Client,
@@ -71,6 +72,26 @@ async def check_cancelled_receives(sender: Client, receiver: Client) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             received_ids.append((await task).id)
     assert sorted(received_ids) == sorted(expected_ids)
+
+
+async def check_cancelled_peeks(sender: Client, receiver: Client) -> None:
+    """Expect that the result of a `peek` is lifted, which frees its buffer, although the call is cancelled after it was ready."""
+    sender.send("friends", b"peeked")
+    message, has_freed = await receiver.peek("friends"), False
+    converter = vars(sys.modules["selkie_ffi"])["_UniffiFfiConverterTypeMessage"]
+    with mock.patch.object(converter, "lift", wraps=converter.lift) as lift:
+        for iteration_count in range(1, 100):
+            lift.reset_mock()
+            task = asyncio.create_task(receiver.peek("friends"))
+            for _ in range(1 + iteration_count % 10):
+                asyncio.get_running_loop().call_soon(time.sleep, 0.02)
+                await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.wait([task])
+            if has_freed := task.cancelled() and lift.called:
+                break
+    assert has_freed
+    receiver.mark_read(message)
 
 
 async def check_dropped_results(sender: Client, receiver: Client) -> None:
@@ -444,6 +465,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     assert receiver.get_rebuild_report() is None
 
     await check_cancelled_receives(sender, receiver)
+    await check_cancelled_peeks(sender, receiver)
     await check_dropped_results(sender, receiver)
     await check_event_loop_stays_free(sender, receiver, glob.glob(f"{directory}/receiver/home-*.sqlite")[0])
     await check_program_exit(sender, receiver, f"{directory}/receiver", network_file)

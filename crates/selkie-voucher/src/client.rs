@@ -25,6 +25,7 @@ use crate::{BlindedVoucher, IssuerPublicKey, NetworkId, OwnerKey, Statement, Vou
 /// For the connection, and again for the request.
 const TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_RESPONSE_BYTES: usize = 1 << 16;
+const MAX_REASON_CHARS: usize = 500;
 
 /// Why the issuer gave no voucher.
 #[derive(Debug, thiserror::Error)]
@@ -106,7 +107,16 @@ impl IssuerClient {
         &self,
         dial: impl FnOnce(String) -> F,
     ) -> Result<IssuerConnection<'_, S>, IssuerError> {
-        let stream = apply_timeout(async {
+        self.connect_with_delay(Duration::ZERO, dial).await
+    }
+
+    /// Like [`Self::connect`], for a `dial` that can take `max_delay` longer than TCP does.
+    pub async fn connect_with_delay<S: AsyncRead + AsyncWrite + Unpin, F: Future<Output = io::Result<S>>>(
+        &self,
+        max_delay: Duration,
+        dial: impl FnOnce(String) -> F,
+    ) -> Result<IssuerConnection<'_, S>, IssuerError> {
+        let stream = apply_timeout(TIMEOUT + max_delay, async {
             let stream = dial(self.address.clone()).await?;
             Ok(match self.server_name.clone() {
                 Some(name) => Either::Right(TlsConnector::from(TLS_CONFIG.clone()).connect(name, stream).await?),
@@ -188,19 +198,30 @@ impl<S: AsyncRead + AsyncWrite + Unpin> IssuerConnection<'_, S> {
             .header(CONTENT_TYPE, "application/json")
             .body(Full::from(serde_json::to_vec(content).map_err(io::Error::from)?))
             .map_err(|_| IssuerError::InvalidUrl(url.to_string()))?;
-        let (status, body) = apply_timeout(exchange_request(self.stream, request)).await?;
+        let (status, body) = apply_timeout(TIMEOUT, exchange_request(self.stream, request)).await?;
         if !status.is_success() {
             return Err(match serde_json::from_slice::<ErrorResponse>(&body) {
                 Ok(ErrorResponse { keys, .. }) if status == StatusCode::PRECONDITION_FAILED => {
                     IssuerError::OtherKey { keys }
                 }
-                Ok(ErrorResponse { error, .. }) => IssuerError::Refused { status, reason: error },
+                Ok(ErrorResponse { error, .. }) => IssuerError::Refused { status, reason: escape_reason(&error) },
                 Err(_) => IssuerError::Refused { status, reason: "the response has no error body".into() },
             });
         }
         let response: IssueResponse = serde_json::from_slice(&body).map_err(io::Error::from)?;
         Ok(blinded.finalize(&response.blind_signature)?)
     }
+}
+
+/// Shortens the remote `reason`, which may reach a terminal or a log, and escapes what is not printable.
+fn escape_reason(reason: &str) -> String {
+    let mut escaped = String::new();
+    for character in reason.chars().take(MAX_REASON_CHARS) {
+        // Unlike `char`'s method, this keeps a combining mark that follows another character.
+        let is_printable = character.is_ascii_graphic() || format!(" {character}").escape_debug().count() == 2;
+        if is_printable { escaped.push(character) } else { escaped.extend(character.escape_default()) }
+    }
+    escaped
 }
 
 /// Sends `request` and returns the response's status and body. The body of a refusal is empty if it is unreadable.
@@ -230,6 +251,34 @@ async fn exchange_request(
     }
 }
 
-async fn apply_timeout<T>(operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    timeout(TIMEOUT, operation).await?
+async fn apply_timeout<T>(duration: Duration, operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(duration, operation).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+    use crate::IssuerSecretKey;
+
+    #[tokio::test]
+    async fn reason_of_a_refusal_is_escaped_and_bounded() {
+        let key = IssuerSecretKey::generate(&mut StdRng::seed_from_u64(1)).get_public_key();
+        let client = IssuerClient::new("http://issuer.invalid", &key.to_string(), &[7; 32]).unwrap();
+        let (stream, mut server) = tokio::io::duplex(1 << 16);
+        let body =
+            serde_json::json!({ "error": format!("\u{1b}[2K\r\u{202e}it's ungültig{}", "x".repeat(9000)) }).to_string();
+        let respond = async {
+            server.read_u8().await.unwrap();
+            let response = format!("HTTP/1.1 403 Forbidden\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+            server.write_all(response.as_bytes()).await.unwrap();
+        };
+        let (connection, owner_key) =
+            (client.connect(async |_| Ok(stream)).await.unwrap(), OwnerKey::from_seed(&[1; 32]));
+        let message = tokio::join!(connection.request_voucher(&owner_key, None), respond).0.err().unwrap().to_string();
+        assert!(message.contains(r"\u{1b}[2K\r\u{202e}it's ungültig") && message.len() < 1000, "{:.80?}", message);
+    }
 }

@@ -130,6 +130,18 @@ pub fn check_upload(client: &Client, id: MessageUid) -> Result<()> {
     Ok(())
 }
 
+/// Names those of the `pending` uploads that have failed on standard error, and removes all that have ended.
+pub fn report_failed_uploads(client: &Client, pending: &mut Vec<Upload>) {
+    pending.retain(|Upload { id, .. }| match client.get_upload(*id).map(|upload| upload.state) {
+        Ok(UploadState::Pending | UploadState::Deferred { .. }) => true,
+        Ok(UploadState::Failed { detail }) => {
+            print_notice(format_args!("The file of message {id} was not sent: {}", escape_controls(&detail)));
+            false
+        }
+        _ => false,
+    });
+}
+
 /// Makes `spinner` show the transferred and total bytes that `get_progress` returns. It never returns.
 async fn show_progress<T>(
     client: &Client,

@@ -11,7 +11,7 @@ use selkie_protocol::Epoch;
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use super::attachment::describe_attachment;
+use super::attachment::{describe_attachment, report_failed_uploads};
 use super::contact::find_chat;
 use super::listen_queue::{ListenQueue, Printable};
 use super::network_wait::{MIN_NETWORK_WAIT, wait_for_network};
@@ -94,7 +94,9 @@ async fn print_queue(
     };
     let watch_expiry = async {
         let (mut changes, mut lost_periods) = (client.watch_changes(), Vec::new());
+        let mut uploads = client.list_uploads()?;
         loop {
+            report_failed_uploads(client, &mut uploads);
             report_expired(client, name)?;
             report_lost(client, name, &mut lost_periods)?;
             changes.changed().await?;

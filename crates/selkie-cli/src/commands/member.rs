@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use selkie_client::{Client, Error, Membership, Status};
 use serde_json::json;
 
+use super::proxy_variables::check_proxy_variables;
 use crate::home::{Home, SetupArguments};
 use crate::output::{Output, escape_controls, format_time, print_notice, start_spinner};
 
@@ -31,6 +32,7 @@ pub struct WithdrawArguments {
 
 pub async fn register_member(arguments: RegisterArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.create_client(arguments.setup)?;
+    check_proxy_variables(&client)?;
     let spinner = start_spinner("Registering");
     client.register(arguments.credential.as_deref()).await?;
     drop(spinner);
@@ -119,6 +121,7 @@ pub async fn withdraw_member(arguments: WithdrawArguments, home: &Home, output: 
 
 pub async fn claim_refund(home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
+    check_proxy_variables(&client)?;
     let spinner = start_spinner("Claiming the refund");
     client.claim_refund().await.context("no refund")?;
     drop(spinner);

@@ -22,6 +22,7 @@ pub mod network;
 mod network_wait;
 mod outages;
 mod outbox;
+mod proxy_variables;
 pub mod push;
 pub mod relay;
 pub mod roster;

@@ -25,14 +25,19 @@ pub fn create_client(home: &Path) -> Client {
 
 /// Stores `texts` as unread messages of `epoch`.
 pub fn insert_messages(home: &Path, epoch: u32, texts: impl IntoIterator<Item = String>) {
+    insert_payloads(home, epoch, texts.into_iter().map(String::into_bytes));
+}
+
+/// Like [`insert_messages`], for any bytes.
+pub fn insert_payloads(home: &Path, epoch: u32, payloads: impl IntoIterator<Item = Vec<u8>>) {
     let mut database = rusqlite::Connection::open(selkie_client::find_database(home).unwrap().unwrap()).unwrap();
     let transaction = database.transaction().unwrap();
-    for text in texts {
-        let digest = hash_parts("selkie inbox digest v1", &[&[0; 16], text.as_bytes()]);
+    for payload in payloads {
+        let digest = hash_parts("selkie inbox digest v1", &[&[0; 16], &payload]);
         let sql = "INSERT INTO received (channel_id, digest, uid, epoch, time_ms, is_own, payload, tiebreak)
                    SELECT id, ?1, zeroblob(16), ?2, ?2 * 60000, FALSE, ?3, (SELECT ifnull(max(sequence), 0) + 1 FROM received)
                    FROM channels WHERE name = 'chat'";
-        transaction.execute(sql, (&digest[..16], epoch, text.as_bytes())).unwrap();
+        transaction.execute(sql, (&digest[..16], epoch, &payload)).unwrap();
     }
     transaction.commit().unwrap();
 }

@@ -31,7 +31,8 @@ impl Client {
         self.read_store(|store| store.get_upload(id))
     }
 
-    /// Returns the files that are being uploaded, oldest first. Each enters the history when it leaves this list.
+    /// Returns the files that are being uploaded, oldest first. Each enters the history when it leaves this list, unless
+    /// it was cancelled. The entry of a failed one has [`StopReason::UploadFailed`](crate::StopReason), and its name and caption as text.
     pub fn list_uploads(&self) -> Result<Vec<Upload>> {
         self.read_store(Store::list_uploads)
     }

@@ -1,6 +1,7 @@
 //! The dialer of a client's environment, which follows the home's proxy.
 
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+use std::time::Duration;
 
 use selkie_protocol::RelayId;
 
@@ -66,5 +67,9 @@ impl Dialer for HomeDialer {
 
     fn dial_gateway(&self, address: &str) -> DialFuture {
         self.dial_with(address, |dialer, address| dialer.dial_gateway(address))
+    }
+
+    fn get_max_delay(&self) -> Duration {
+        self.select_dialer().get_max_delay()
     }
 }

@@ -21,6 +21,10 @@ use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, Resul
 /// How often a process that is not the owner looks at the database and the lock.
 const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOOKUP_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// An abandoned dial that has lasted this long has timed out, and was not just overtaken.
+const MIN_DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The new quota is announced this long after the epoch's estimated start, which a later view can correct.
+const QUOTA_RESET_MARGIN: Duration = Duration::from_millis(100);
 /// A connection stops reading while this many events wait.
 const MAX_QUEUED_EVENTS: usize = 256;
 /// It also stops while this many bytes of its frames wait. That many large messages would take 16 MiB, and as much again
@@ -39,6 +43,13 @@ pub(super) struct Driver {
     shared: Arc<Shared>,
     input_sender: mpsc::Sender<Input>,
     connections: HashMap<ConnectionId, (AbortHandle, Option<FrameSender>)>,
+    /// When each unfinished dial started.
+    dial_times: HashMap<ConnectionId, Instant>,
+    /// How long a dial may wait for a slow [`Dialer`](crate::Dialer) before its timeout starts. It grows only with timeouts, so
+    /// that a silent relay behind a fast proxy is replaced as soon as without one.
+    dial_allowance: Duration,
+    /// When waiters are next told of a new quota.
+    quota_reset_time: Instant,
     /// Dropping it ends every connection.
     tasks: JoinSet<()>,
     /// Set while this process owns a home directory.
@@ -72,6 +83,9 @@ impl Driver {
             shared,
             input_sender,
             connections,
+            dial_times: HashMap::new(),
+            dial_allowance: Duration::ZERO,
+            quota_reset_time: Instant::now(),
             tasks,
             requests: None,
             next_acquire_time: Instant::now(),
@@ -128,10 +142,12 @@ impl Driver {
             if std::mem::replace(&mut self.ping_data_version, data_version) != data_version {
                 state.core.reload(now);
             }
+        } else if let Some(Request::Notify) = request {
+            shared.changes.send_replace(());
         } else if let Some(request) = request {
             state.core.reload(now);
             match request {
-                Request::Reload | Request::Ping => {}
+                Request::Reload | Request::Ping | Request::Notify => {}
                 Request::Connect => state.core.request_connection(now),
                 Request::NetworkChange => state.core.handle_network_change(now),
                 Request::Prepare => state.core.prepare(now),
@@ -224,6 +240,24 @@ impl Driver {
         let current = (data_version, state.core.get_revision(), state.connectivity);
         if std::mem::replace(&mut self.announced, current) != current || state.lock_error.is_some() {
             self.shared.changes.send_replace(());
+            self.schedule_quota_reset(state);
+        }
+    }
+
+    /// Tells waiters when a used quota is new, which only the clock causes.
+    fn schedule_quota_reset(&mut self, state: &State) {
+        if state.role == Role::Suspended || Instant::now() < self.quota_reset_time {
+            return;
+        }
+        if let Some(quota) =
+            state.core.get_quota(self.shared.get_time()).ok().filter(|quota| quota.remaining < quota.limit)
+        {
+            self.quota_reset_time = Instant::now() + quota.resets_in;
+            let (time, changes) = (self.quota_reset_time + QUOTA_RESET_MARGIN, self.shared.changes.clone());
+            self.tasks.spawn(async move {
+                tokio::time::sleep_until(time).await;
+                changes.send_replace(());
+            });
         }
     }
 
@@ -231,11 +265,15 @@ impl Driver {
         match input {
             Input::Connected(connection_id, sender, exporter) => {
                 self.connections.entry(connection_id).and_modify(|connection| connection.1 = Some(sender));
+                if let Some(time) = self.dial_times.remove(&connection_id) {
+                    self.dial_allowance = self.dial_allowance.min(2 * time.elapsed());
+                }
                 self.set_dial_error(state, None);
                 _ = self.redial_budget.refill(state.core.store());
                 Event::Connected(connection_id, exporter)
             }
             Input::DialFailed(connection_id, error) => {
+                self.dial_times.remove(&connection_id);
                 self.set_dial_error(state, Some(error));
                 Event::Disconnected(connection_id)
             }
@@ -260,8 +298,16 @@ impl Driver {
                 _ = self.redial_budget.synchronize(state.core.store());
                 let budget = self.redial_budget.clone();
                 let pass = state.core.find_pass(relay.id);
-                let task =
-                    run_connection(environment, connection_id, (relay, pass), redial_policy, budget, inputs.clone());
+                let allowance = self.dial_allowance.min(environment.dialer.get_max_delay());
+                self.dial_times.insert(connection_id, Instant::now());
+                let task = run_connection(
+                    environment,
+                    connection_id,
+                    (relay, pass, allowance),
+                    redial_policy,
+                    budget,
+                    inputs.clone(),
+                );
                 self.connections.insert(connection_id, (self.tasks.spawn(task), None));
             }
             Action::Send(connection_id, frame) => {
@@ -271,6 +317,10 @@ impl Driver {
                 }
             }
             Action::Close(connection_id) => {
+                let duration = self.dial_times.remove(&connection_id).map(|time| time.elapsed());
+                if let Some(duration) = duration.filter(|&duration| duration >= MIN_DIAL_TIMEOUT) {
+                    self.dial_allowance = self.dial_allowance.max(2 * duration);
+                }
                 if let Some((task, _)) = self.connections.remove(&connection_id) {
                     task.abort();
                 }
@@ -299,13 +349,18 @@ async fn propagate_panics(tasks: &mut JoinSet<()>) {
 async fn run_connection(
     environment: Environment,
     connection_id: ConnectionId,
-    (relay, pass): (Arc<RelayInfo>, Option<Pass>),
+    (relay, pass, allowance): (Arc<RelayInfo>, Option<Pass>, Duration),
     redial_policy: RedialPolicy,
     redial_budget: RedialBudget,
     inputs: mpsc::Sender<Input>,
 ) {
     // The driver outlives its tasks, so a send cannot fail.
     let report_lookup = async {
+        // A proxy looks the name up itself.
+        for _ in 0..allowance.as_millis() / LOOKUP_REPORT_INTERVAL.as_millis() {
+            tokio::time::sleep(LOOKUP_REPORT_INTERVAL).await;
+            let _ = inputs.send(Input::Event(Event::Resolving(connection_id))).await;
+        }
         while timeout(LOOKUP_REPORT_INTERVAL, wait_for_lookup(&relay.address)).await.is_err() {
             let _ = inputs.send(Input::Event(Event::Resolving(connection_id))).await;
         }

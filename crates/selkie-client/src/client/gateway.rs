@@ -259,14 +259,16 @@ impl Client {
         secret: &DeviceSecret,
         request: gateway_request::Body,
     ) -> Result<gateway_response::Body> {
+        let dialer = self.reload_environment().dialer;
+        let duration = REQUEST_TIMEOUT + dialer.get_max_delay();
         let exchange = async {
-            let stream = self.reload_environment().dialer.dial_gateway(&gateway.address).await?;
+            let stream = dialer.dial_gateway(&gateway.address).await?;
             let mut connection =
                 Connection::new(connect_as_phone(stream, gateway.public_key.as_bytes()).await?, FrameLimits::PHONE);
             connection.sender().send_frame(&secret.build_request(request))?;
             connection.receive_frame::<wire::GatewayResponse>().await?.ok_or(TransportError::Closed)
         };
-        let response = timeout(REQUEST_TIMEOUT, exchange).await.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))?;
+        let response = timeout(duration, exchange).await.map_err(|_| Error::Timeout(duration))?;
         match response.map_err(|cause| Error::Gateway(Arc::new(cause)))?.body.ok_or_else(reject_unexpected_reply)? {
             gateway_response::Body::Refusal(refusal) => Err(Rejection::from(refusal).into()),
             body => Ok(body),

@@ -242,7 +242,8 @@ impl Client {
     }
 
     async fn connect_to_issuer<'a>(&self, issuer: &'a IssuerClient) -> Result<IssuerConnection<'a, BoxedStream>> {
-        Ok(issuer.connect(|address| self.reload_environment().dialer.dial_issuer(&address)).await?)
+        let dialer = self.reload_environment().dialer;
+        Ok(issuer.connect_with_delay(dialer.get_max_delay(), |address| dialer.dial_issuer(&address)).await?)
     }
 
     /// Repeats `request` until it succeeds or fails for good.

@@ -412,8 +412,7 @@ impl Client {
         self.shared.lock_state().core.count_tree_bytes()
     }
 
-    /// Returns a receiver that is notified whenever a message, a send state or the status may have changed. The read marks
-    /// of another process may not notify it.
+    /// Returns a receiver that is notified whenever a message, a send state or the status may have changed.
     pub fn watch_changes(&self) -> watch::Receiver<()> {
         self.shared.changes.subscribe()
     }

@@ -7,6 +7,7 @@ use selkie_protocol::Epoch;
 
 use super::{Client, Role, State};
 use crate::home::claims::{Claim, ClaimKey, RELEASE_POLL_INTERVAL};
+use crate::home::ownership::Request;
 use crate::store::Expiry;
 use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, MessageUid, Result, SortKey};
 
@@ -119,6 +120,11 @@ impl Client {
     /// An app that marks the visible entries at each notification would loop if one without a change were sent.
     fn announce_read_marks(&self, has_changed: bool) {
         self.shared.changes.send_if_modified(|()| has_changed);
+        // The other processes poll the database.
+        if let Some(ownership) = self.shared.ownership.as_ref().filter(|ownership| has_changed && !ownership.is_held())
+        {
+            ownership.send_request(Request::Notify);
+        }
     }
 
     /// Puts a message that [`Self::receive`] returned back, so that the next call returns it again.

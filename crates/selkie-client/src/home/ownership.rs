@@ -58,6 +58,8 @@ pub enum Request {
     Ping,
     NetworkChange,
     PrepareAdmissions,
+    /// The owner notifies its watchers of a change that its core need not load.
+    Notify,
 }
 
 /// The owner's socket.
@@ -92,6 +94,7 @@ impl RequestReceiver {
                 Request::Ping,
                 Request::NetworkChange,
                 Request::PrepareAdmissions,
+                Request::Notify,
             ]
             .into_iter();
             let request = requests.find(|&request| request as u8 == datagram[self.address.len()]);

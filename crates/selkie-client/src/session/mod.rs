@@ -83,13 +83,13 @@ impl Session {
         relay: &RelayInfo,
         downloads: Downloads,
     ) -> Result<(Arc<Link>, JoinSet<()>)> {
-        let budget = RedialBudget::default();
+        let (budget, timeout) = (RedialBudget::default(), REQUEST_TIMEOUT + environment.dialer.get_max_delay());
         let dial = apply_dial_timeout(
             &relay.address,
-            REQUEST_TIMEOUT,
+            timeout,
             environment.connect(relay, None, RedialPolicy::ARRIVAL, &budget),
         );
-        let connection = dial.await.ok_or(Error::Timeout(REQUEST_TIMEOUT))??;
+        let connection = dial.await.ok_or(Error::Timeout(timeout))??;
         Ok(Link::start(connection, downloads))
     }
 

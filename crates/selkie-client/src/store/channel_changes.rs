@@ -119,7 +119,10 @@ impl Store {
              WHERE channel_secret = ?2 AND ?1 != ?2",
             secrets,
         )?;
-        self.execute("UPDATE uploads SET channel_secret = ?1 WHERE channel_secret = ?2 AND ?1 != ?2", secrets)?;
+        self.execute(
+            "UPDATE uploads SET channel_secret = ?1, first_epoch = NULL WHERE channel_secret = ?2 AND ?1 != ?2",
+            secrets,
+        )?;
         let Some(epochs) = channel.rotations.insert(first_epoch, invite) else { return Ok(false) };
         self.execute(
             "UPDATE channels SET rotations = ? WHERE id = ?",

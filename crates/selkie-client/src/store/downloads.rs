@@ -97,24 +97,25 @@ impl Store {
         self.execute(sql, (saved_bytes, download.part_hashes.as_flattened(), download.id.0)).map(drop)
     }
 
-    /// Notes that the partial file is about to be renamed to `path`.
+    /// Notes that the partial file is about to be renamed to `path`. It fails if another process has ended the download.
     pub(crate) fn save_download_path(&self, id: DownloadId, path: &Path) -> Result<()> {
-        self.execute("UPDATE downloads SET path = ? WHERE id = ?", (path.as_os_str().as_bytes(), id.0)).map(drop)
+        let sql = "UPDATE downloads SET path = ? WHERE id = ? AND state = 'pending'";
+        if self.execute(sql, (path.as_os_str().as_bytes(), id.0))? == 1 { Ok(()) } else { Err(Error::UnknownDownload) }
     }
 
     /// Gives a pending download its last `state`, and deletes any partial file.
     pub(crate) fn end_download(&self, id: DownloadId, state: &DownloadState) -> Result<()> {
-        let (state, detail) = match state {
+        let (state, detail, path) = match state {
             DownloadState::Pending => return Ok(()),
-            DownloadState::Saved { .. } => ("saved", None),
-            DownloadState::Lost => ("lost", None),
-            DownloadState::Failed { detail } => ("failed", Some(detail)),
+            DownloadState::Saved { path } => ("saved", None, Some(path.as_os_str().as_bytes())),
+            DownloadState::Lost => ("lost", None, None),
+            DownloadState::Failed { detail } => ("failed", Some(detail), None),
         };
         self.remove_partial_file(id)?;
         let sql =
-            "UPDATE downloads SET state = ?, detail = ?, partial_path = NULL, part_hashes = NULL, descriptor = NULL
-                   WHERE id = ? AND state = 'pending'";
-        self.execute(sql, (state, detail, id.0)).map(drop)
+            "UPDATE downloads SET state = ?, detail = ?, path = ifnull(?, path), partial_path = NULL, part_hashes = NULL,
+                   descriptor = NULL WHERE id = ? AND state = 'pending'";
+        self.execute(sql, (state, detail, path, id.0)).map(drop)
     }
 
     /// Forgets a download. A saved file stays.

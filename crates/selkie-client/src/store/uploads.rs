@@ -8,16 +8,17 @@ use ed25519_dalek::SigningKey;
 use prost::Message;
 use rand::{CryptoRng, RngExt};
 use rusqlite::{Params, Row};
-use selkie_protocol::{Hash, Timestamp};
+use selkie_protocol::{Epoch, Hash, Timestamp};
 use zeroize::Zeroizing;
 
 use super::Store;
+use super::received::{DIGEST_BYTES, compute_digest};
 use crate::attachment::coding::FileKey;
 use crate::attachment::descriptor::{Header, PartLocation, encode_descriptor};
 use crate::attachment::{MAX_TRANSFERS, OutgoingFile, SourceFile, Upload, UploadState};
 use crate::identity::derive_attachment_uid;
 use crate::send_options::Terms;
-use crate::{Error, Invite, MessageUid, Result, StopReason};
+use crate::{Error, Invite, MessageUid, Result, SortKey, StopReason};
 
 const SELECT_UPLOADS: &str =
     "SELECT uid, ifnull((SELECT name FROM channels WHERE secret = channel_secret), ''), byte_count,
@@ -53,10 +54,14 @@ impl Store {
         let header = Header { key: rng.random::<[u8; 32]>().into(), verifying_key, ..header };
         let prefix = Zeroizing::new(header.encode_prefix());
         let uid = derive_attachment_uid(uid_key, rng.random(), &self.find_latest_invite(chat)?, &prefix);
-        let sql = "INSERT INTO uploads (uid, channel_secret, time_ms, byte_count, path, signing_seed, part_hashes, descriptor_prefix)
-                   VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+        let sql = "INSERT INTO uploads (uid, channel_secret, time_ms, byte_count, path, signing_seed, part_hashes, descriptor_prefix,
+                   first_epoch) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
+        let first_epoch = chat.first_epoch().map(|epoch| epoch.0);
         let (secret, path, hashes) = (chat.expose_secret(), path.as_os_str().as_bytes(), part_hashes.as_flattened());
-        self.execute(sql, (uid.0, secret, time.0, header.byte_count, path, signing_key.as_bytes(), hashes, &*prefix))?;
+        self.execute(
+            sql,
+            (uid.0, secret, time.0, header.byte_count, path, signing_key.as_bytes(), hashes, &*prefix, first_epoch),
+        )?;
         Ok(uid)
     }
 
@@ -139,11 +144,13 @@ impl Store {
         deadlines: [Timestamp; 2],
     ) -> Result<()> {
         self.run_transaction(|| {
-            let sql =
-                "SELECT channel_secret, signing_seed, descriptor_prefix FROM uploads WHERE sequence = ? AND is_pending";
-            let row = self.query_optional(sql, [upload.sequence], |row| <(_, _, Vec<u8>)>::try_from(row))?;
-            let Some((secret, seed, prefix)) = row else { return Ok(()) };
-            let (chat, locations) = (Invite::from_bytes(secret), upload.locations.iter().flatten().cloned().collect());
+            let sql = "SELECT channel_secret, signing_seed, descriptor_prefix, first_epoch FROM uploads
+                       WHERE sequence = ? AND is_pending";
+            let row =
+                self.query_optional(sql, [upload.sequence], |row| <(_, _, Vec<u8>, Option<u64>)>::try_from(row))?;
+            let Some((secret, seed, prefix, first_epoch)) = row else { return Ok(()) };
+            let chat = first_epoch.map(Epoch).into_iter().fold(Invite::from_bytes(secret), Invite::with_first_epoch);
+            let locations = upload.locations.iter().flatten().cloned().collect();
             let payload = encode_descriptor(&prefix, locations, &SigningKey::from_bytes(&seed));
             self.enqueue_record_updates(Some(&chat), time)?;
             self.insert_outgoing(upload.uid, &chat, Some(&payload), Terms::default(), time)?;
@@ -171,11 +178,30 @@ impl Store {
             for sequence in self.query_rows(&sql, parameters, |row| row.get(0))? {
                 let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, silent_length, payload, has_left)
                            SELECT uid, channel_secret, time_ms, 0, x'', has_left FROM uploads WHERE sequence = ? RETURNING sequence";
-                self.settle_row(self.query_value(sql, [sequence])?, reason)?;
+                let message_sequence = self.query_value(sql, [sequence])?;
+                self.settle_row(message_sequence, reason)?;
+                if reason == StopReason::UploadFailed {
+                    self.save_failed_entry(sequence, message_sequence)?;
+                }
                 self.end_upload(sequence, Some(detail))?;
             }
             Ok(())
         })
+    }
+
+    /// Makes the tombstone `message_sequence` of the pending upload `sequence` an entry of the history. Its text is the file's name,
+    /// and any caption on the next line.
+    fn save_failed_entry(&self, sequence: i64, message_sequence: i64) -> Result<()> {
+        let upload = self.query_optional(&format!("{SELECT_UPLOADS} WHERE sequence = ?"), [sequence], read_upload)?;
+        let Some(Upload { id, time, file: Some(file), .. }) = upload else { return Ok(()) };
+        let text = format!("{}\n{}", file.file_name.unwrap_or_default(), file.caption);
+        let payload = text.trim_end_matches('\n').as_bytes();
+        let digest = compute_digest(&id, payload);
+        let sql =
+            "UPDATE outbox SET silent_length = NULL, payload = ?1, length = length(?1), tiebreak = ?2, digest = ?3
+                   WHERE sequence = ?4";
+        self.execute(sql, (payload, SortKey::new(time, &digest).tiebreak, &digest[..DIGEST_BYTES], message_sequence))
+            .map(drop)
     }
 
     /// Erases all but the progress.

@@ -1,5 +1,7 @@
 //! Files, which the phone uploads and then fetches from its own message.
 
+mod outcomes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;

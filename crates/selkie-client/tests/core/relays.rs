@@ -128,6 +128,8 @@ pub struct Relays {
     pub shard_reads: Vec<Seen<wire::ShardRead>>,
     /// These refuse every shard for lack of room.
     pub full_shard_stores: BTreeSet<RelayId>,
+    /// All stores refuse a longer shard write, as under pressure.
+    pub max_shard_write_bytes: usize,
     /// These change a byte of each shard that they serve.
     pub corrupting_stores: BTreeSet<RelayId>,
     pub reservations: Vec<Seen<wire::Reservation>>,
@@ -195,6 +197,7 @@ impl Relays {
             shard_writes: Vec::new(),
             shard_reads: Vec::new(),
             full_shard_stores: BTreeSet::new(),
+            max_shard_write_bytes: usize::MAX,
             corrupting_stores: BTreeSet::new(),
             reservations: Vec::new(),
             subscribes,
@@ -416,7 +419,9 @@ impl Relays {
             }
             RequestKind::ShardWrite => {
                 let seen: Seen<wire::ShardWrite> = self.open_stream(route, open);
-                if self.full_shard_stores.contains(&seen.target) {
+                if self.full_shard_stores.contains(&seen.target)
+                    || prost::Message::encoded_len(&seen.content) > self.max_shard_write_bytes
+                {
                     let refusal = Rejection::new(RejectionCode::StorageFull, "scripted");
                     self.send_reply(open.stream_id, reply::Body::Refusal(refusal.into()));
                 } else {

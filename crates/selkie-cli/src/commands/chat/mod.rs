@@ -15,7 +15,8 @@ use nix::unistd::getpgrp;
 use ratatui::backend::{Backend, CrosstermBackend};
 use ratatui::{DefaultTerminal, Terminal};
 use selkie_client::Client;
-use tui_input::InputRequest;
+use selkie_protocol::MAX_PAYLOAD_BYTES;
+use tui_input::Input;
 use tui_input::backend::crossterm::EventHandler;
 
 use self::screen::Screen;
@@ -55,7 +56,10 @@ pub async fn run_chat(arguments: Arguments, home: &Home) -> Result<()> {
 async fn run_event_loop(client: &Client, terminal: &mut DefaultTerminal, mut screen: Screen) -> Result<()> {
     let (mut events, mut changes) = (spawn_event_reader()?, client.watch_changes());
     loop {
-        draw_screen(client, terminal, &mut screen)?;
+        // Without bracketed paste, each pasted character is an event.
+        if events.is_empty() {
+            draw_screen(client, terminal, &mut screen)?;
+        }
         tokio::select! {
             event = events.recv() => match event.transpose()? {
                 // This clears the screen even if the size is unchanged, so that the next frame is drawn in full.
@@ -108,16 +112,35 @@ fn is_control_key(event: &Event, letter: char) -> bool {
         .is_some_and(|key| key.code == KeyCode::Char(letter) && key.modifiers.contains(KeyModifiers::CONTROL))
 }
 
+fn has_control_modifier(event: &Event) -> bool {
+    event.as_key_press_event().is_some_and(|key| key.modifiers.contains(KeyModifiers::CONTROL))
+}
+
+fn insert_paste(screen: &mut Screen, text: &str) {
+    // Terminals paste a line break as a carriage return.
+    let (text, value, cursor) =
+        (text.replace("\r\n", "\n").replace('\r', "\n"), screen.input.value(), screen.input.cursor());
+    let byte_count = value.len() + text.len();
+    if byte_count > MAX_PAYLOAD_BYTES {
+        screen.error =
+            Some(format!("the paste would make {byte_count} bytes, and at most {MAX_PAYLOAD_BYTES} are allowed"));
+        return;
+    }
+    let (before, after) = value.split_at(value.char_indices().nth(cursor).map_or(value.len(), |(index, _)| index));
+    screen.input = Input::new([before, &text, after].concat()).with_cursor(cursor + text.chars().count());
+}
+
 fn handle_input(client: &Client, screen: &mut Screen, event: &Event) {
     let was_empty = screen.input.value().is_empty();
     let step_lines = SCROLL_STEP_LINES.min(screen.visible_lines);
     screen.error = None;
     match (event, event.as_key_press_event().map(|key| key.code)) {
-        (Event::Paste(text), _) => {
-            // Terminals paste a line break as a carriage return.
-            for character in text.replace("\r\n", "\n").replace('\r', "\n").chars() {
-                screen.input.handle(InputRequest::InsertChar(character));
-            }
+        (Event::Paste(text), _) => insert_paste(screen, text),
+        // Such a text cannot be sent, and each insertion takes time in proportion to its length.
+        (_, Some(KeyCode::Char(_)))
+            if screen.input.value().len() > MAX_PAYLOAD_BYTES && !has_control_modifier(event) =>
+        {
+            screen.error = Some(format!("the text has more than {MAX_PAYLOAD_BYTES} bytes"));
         }
         (_, Some(KeyCode::PageUp)) => screen.scroll_lines += step_lines,
         (_, Some(KeyCode::PageDown)) => screen.scroll_lines = screen.scroll_lines.saturating_sub(step_lines),
@@ -244,5 +267,18 @@ mod tests {
             assert_eq!(client.get_status().unwrap().unread_count == 0, is_end_shown);
             handle_input(&client, &mut screen, &Event::Key(KeyCode::PageDown.into()));
         }
+    }
+
+    #[tokio::test]
+    async fn paste_is_inserted_at_the_cursor_unless_the_text_would_be_too_long() {
+        let home = tempfile::tempdir().unwrap();
+        let client = create_client(home.path());
+        let mut screen = Screen::new("chat".into(), Vec::new(), client.get_status().unwrap());
+        screen.input = Input::from("éz").with_cursor(1);
+        handle_input(&client, &mut screen, &Event::Paste("世\r\nb".into()));
+        assert_eq!((screen.input.value(), screen.input.cursor()), ("é世\nbz", 4));
+        handle_input(&client, &mut screen, &Event::Paste("a".repeat(65_536)));
+        assert_eq!(screen.input.value().len(), "é世\nbz".len());
+        assert!(screen.error.unwrap().contains("65536"));
     }
 }

@@ -127,6 +127,9 @@ impl Screen {
 fn format_entry(entry: &HistoryEntry, width: usize) -> Vec<Line<'static>> {
     let (state, reason) = match &entry.send_state {
         None => ("        ".into(), None),
+        Some(_) if entry.stop_reason == Some(StopReason::UploadFailed) => {
+            ("failed  ".red(), Some("(the file was not uploaded)".into()))
+        }
         Some(SendState::Pending) if entry.is_deferred => ("deferred".yellow(), None),
         Some(SendState::Pending) => ("pending ".yellow(), None),
         Some(SendState::Unconfirmed) if entry.stop_reason == Some(StopReason::Expired) => ("expired ".red(), None),

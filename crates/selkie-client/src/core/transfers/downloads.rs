@@ -132,7 +132,9 @@ impl ActiveDownload {
             self.state = match is_intact.then(|| publish_file(partial_path, &attachment.file_name, record_path)) {
                 None => DownloadState::Lost,
                 Some(Ok(path)) => DownloadState::Saved { path },
-                Some(Err(error @ Error::File { .. })) => DownloadState::Failed { detail: error.to_string() },
+                Some(Err(error @ (Error::File { .. } | Error::UnknownDownload))) => {
+                    DownloadState::Failed { detail: error.to_string() }
+                }
                 Some(Err(error)) => return Err(error),
             };
         }
@@ -186,7 +188,9 @@ impl Downloads {
         if self.downloads.is_empty() {
             return Ok(());
         }
-        self.downloads.sort_by_key(|download| download.unstarted_indices.len() + download.fetches.len());
+        self.downloads.sort_by_key(|download| {
+            (download.unstarted_indices.len() + download.fetches.len(), download.stored.attachment.byte_count)
+        });
         context.is_network_time_due(context.get_network_time().epoch().end_time());
         let mut fetch_count: usize = self.downloads.iter().map(|download| download.fetches.len()).sum();
         for download in &mut self.downloads {

@@ -1,6 +1,6 @@
 //! Takes files from their first part to their message.
 //!
-//! One chat's files go in order. Among chats, the file with the fewest missing parts goes first. Only the parts with a quorum
+//! One chat's files go in order. Among chats, the file with the fewest missing bytes goes first. Only the parts with a quorum
 //! of receipts are saved, so after a restart each other part takes another id.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +18,7 @@ use super::links::{AVOIDANCE_PERIOD, Conflict, Links, MAX_OPEN_BYTES, ShardReply
 use super::open_part::OpenPart;
 use super::pools::draw_stores;
 use crate::attachment::coding::{count_part_bytes, encode_shards};
+use crate::attachment::count_content_bytes;
 use crate::attachment::source::read_part;
 use crate::core::connections::Connections;
 use crate::core::context::Context;
@@ -41,6 +42,8 @@ pub struct Uploads {
     avoided_until: BTreeMap<RelayId, Timestamp>,
     failure_count: u32,
     resume_time: Timestamp,
+    /// The size of the smallest part among those failures. Stores refuse the largest first, so a smaller one does not wait.
+    failed_part_bytes: usize,
     /// In bytes per second.
     uplink_rate: Option<usize>,
     /// The current epoch and the transfer proxy of the next part, while that may take an id.
@@ -120,12 +123,12 @@ impl Uploads {
         let others = file.locations.iter().flatten().chain(open);
         let store_ids = draw_stores(roster, (epoch, unstarted.len() - 1), others, &mut context.rng, rank);
         let part_index = unstarted[0];
-        let content_bytes = crate::attachment::count_content_bytes(file.byte_count, part_index);
+        let content_bytes = count_content_bytes(file.byte_count, part_index);
         let layout = PartLayout::new(count_shards(roster), count_part_bytes(content_bytes))?;
         if store_ids.iter().filter(|&&store_id| !connections.is_unreachable(store_id)).count() < layout.receipt_quorum()
         {
             connections.view.invalidate();
-            self.record_failure(context, sequence, "too few relays are reachable to store a part")?;
+            self.record_failure(context, (sequence, layout), "too few relays are reachable to store a part")?;
             return Ok(None);
         }
         let content = match read_part(&file.path, file.byte_count, part_index, &file.part_hashes[part_index]) {
@@ -158,7 +161,9 @@ impl Uploads {
         let heads = unfinished.clone().filter(|file| {
             unfinished.clone().find(|other| other.chat == file.chat).is_some_and(|head| head.sequence == file.sequence)
         });
-        heads.min_by_key(|file| self.list_unstarted(file).count())
+        heads.min_by_key(|file| {
+            self.list_unstarted(file).map(|index| count_content_bytes(file.byte_count, index)).sum::<usize>()
+        })
     }
 
     /// Notes that `relay_id` carries the latest shard of the file `sequence`.
@@ -228,7 +233,12 @@ impl Uploads {
 
         let epoch = context.get_network_time().epoch();
         self.message_relays.retain(|(_, other), _| *other >= epoch.previous());
-        let sequence = self.find_next_file().map(|file| file.sequence).filter(|_| context.is_due(self.resume_time));
+        let is_smaller = |file: &PendingUpload| {
+            self.list_unstarted(file)
+                .all(|index| count_part_bytes(count_content_bytes(file.byte_count, index)) < self.failed_part_bytes)
+        };
+        let file = self.find_next_file().filter(|file| context.is_due(self.resume_time) || is_smaller(file));
+        let sequence = file.map(|file| file.sequence);
         let link_index = sequence.and_then(|sequence| {
             context.is_network_time_due(epoch.end_time());
             self.require_link(context, connections, links, (sequence, epoch), &[])
@@ -311,14 +321,25 @@ impl Uploads {
         };
         for part in Vec::from_iter(self.parts.extract_if(.., has_ended)).into_iter().filter(|part| !part.has_quorum()) {
             // Parts that were under way together show one failure.
-            if let Some(refusal) = part.refusal.filter(|_| part.earlier_failure_count >= self.failure_count) {
-                self.record_failure(context, part.upload_sequence, &refusal.to_string())?;
+            if part.earlier_failure_count >= self.failure_count {
+                let cause =
+                    part.refusal.map_or("the link is too slow to store a part within its epoch".into(), |refusal| {
+                        refusal.to_string()
+                    });
+                self.record_failure(context, (part.upload_sequence, part.part.layout), &cause)?;
             }
         }
         Ok(())
     }
 
-    fn record_failure(&mut self, context: &mut Context, sequence: i64, refusal: &str) -> Result<()> {
+    fn record_failure(
+        &mut self,
+        context: &mut Context,
+        (sequence, layout): (i64, PartLayout),
+        refusal: &str,
+    ) -> Result<()> {
+        let earlier_bytes = if self.failure_count == 0 { usize::MAX } else { self.failed_part_bytes };
+        self.failed_part_bytes = layout.part_bytes().min(earlier_bytes);
         self.failure_count += 1;
         self.resume_time = context.get_retry_time(self.failure_count, FAILURE_DELAYS);
         self.proxy = None;
@@ -345,6 +366,11 @@ impl Uploads {
                 && self.parts.iter().all(|part| part.upload_sequence != file.sequence || !part.has_unsent_shard())
                 && self.files[..index].iter().all(|earlier| earlier.chat != file.chat);
             let finish_upload = || {
+                // The user can have edited a part since it was read.
+                let check_part = |(index, hash)| read_part(&file.path, file.byte_count, index, hash).map(drop);
+                if let Err(error) = file.part_hashes.iter().enumerate().try_for_each(check_part) {
+                    return context.store.fail_upload(file.uid, &error.to_string());
+                }
                 // The message can wait in the outbox too, and must not be accepted once readers would lack that time.
                 let epoch = file.locations.iter().flatten().map(|location| location.get_epoch()).min();
                 // A repeat has readers who lack the file, and is useful as long as its parts are.

@@ -126,3 +126,8 @@ ALTER TABLE device ADD COLUMN backup_time_ms INTEGER;
 ALTER TABLE channels ADD COLUMN is_from_backup INTEGER NOT NULL DEFAULT 0;
 -- For the notice of a rotation, the secret under which it leaves.
 ALTER TABLE outbox ADD COLUMN former_secret BLOB;
+
+-- Uploads.
+
+-- As in outbox.
+ALTER TABLE uploads ADD COLUMN first_epoch INTEGER;

@@ -1,0 +1,98 @@
+//! How transfers end when their file changes, their stores refuse, or their link is slow.
+
+use super::*;
+use crate::rotation::list_readable;
+
+#[test]
+fn failed_upload_is_in_the_history_until_it_is_deleted() {
+    let mut world = World::connect(12, 1);
+    let file = world.send_file(1000);
+    fs::remove_file(file.get_path()).unwrap();
+    world.run_for(Duration::from_secs(5));
+    world.restart_phone();
+    world.run_for(Duration::from_secs(5));
+    let entries = world.core.list_history(CHANNEL, 9).unwrap();
+    let summaries = Vec::from_iter(entries.iter().map(|entry| (entry.id, entry.stop_reason, &entry.payload[..])));
+    assert_eq!(summaries, [(file.id, Some(StopReason::UploadFailed), &b"video.mp4"[..])]);
+    assert!(world.relays.publishes.is_empty());
+    assert!(call_client(&world, |client| client.delete_message(CHANNEL, file.id)).unwrap());
+    assert!(!world.has_stored_text("video.mp4"));
+}
+
+#[test]
+fn file_for_the_invite_of_a_rotation_waits_for_its_epoch() {
+    let mut world = World::connect(12, 2);
+    let (directory, first_epoch) = (tempfile::tempdir().unwrap(), world.time.epoch().next().next());
+    let (path, invite) = (directory.path().join("photo"), Invite::from_bytes([7; 32]).with_first_epoch(first_epoch));
+    fs::write(&path, [1; 1000]).unwrap();
+    let source = SourceFile::read(&OutgoingFile::new(path)).unwrap();
+    let id = world.core.send_file_to(world.time, &invite, source).unwrap();
+    world.use_coarse_timers();
+    world.run_until(first_epoch.start_time() + Duration::from_secs(20));
+    assert_eq!(world.list_accepted(&[id]), [first_epoch]);
+}
+
+#[test]
+fn edit_of_a_part_that_is_stored_fails_the_upload() {
+    let mut world = connect_at_5_mbit_s(12, 3);
+    let file = world.send_file(4 * PART_BYTES);
+    world.wait_until(5, |world| world.count_uploaded_bytes(&file) > 0);
+    fs::write(file.get_path(), [&[0; 64], &file.content[64..]].concat()).unwrap();
+    world.wait_until(20, |world| world.core.get_send_state(file.id).unwrap() != SendState::Pending);
+    let state = world.core.get_upload(file.id).unwrap().state;
+    assert!(matches!(&state, UploadState::Failed { detail } if detail.contains("has changed")), "{state:?}");
+    assert_eq!(list_readable(&world, &world.invite), []);
+}
+
+#[test]
+fn displaced_owner_leaves_the_path_of_a_saved_download_unchanged() {
+    let mut world = World::connect(12, 4);
+    let file = world.send_file(1000);
+    let attachment = world.receive_file(&file, 5);
+    let id = world.start_download(&file, &attachment);
+    world.wait_until(5, |world| !world.relays.shard_reads.is_empty());
+    assert_eq!(world.core.get_download(id).unwrap().state, DownloadState::Pending);
+    // Another process saves the file while the replies are under way.
+    let path = file.directory.path().join("saved/video.mp4");
+    fs::write(&path, &file.content).unwrap();
+    world.execute_sql(&format!("UPDATE downloads SET state = 'saved', path = CAST('{}' AS BLOB)", path.display()));
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.core.get_download(id).unwrap().state, DownloadState::Saved { path });
+    assert_eq!(file.list_downloaded_names(), ["video.mp4"]);
+}
+
+#[test]
+fn small_file_passes_the_refused_photos_of_another_chat() {
+    let mut world = World::connect(12, 5);
+    let invite = Invite::generate(&mut world.rng).with_start_time(world.time);
+    world.core.join_channel(world.time, "other", &invite).unwrap();
+    world.use_coarse_timers();
+    world.relays.max_shard_write_bytes = 50_000;
+    let photos = [(); 6].map(|()| world.send_file(500_000));
+    world.run_for(Duration::from_secs(130));
+    let small = world.send_file_in("other", 1000);
+    world.receive_file(&small, 10);
+    world.relays.max_shard_write_bytes = usize::MAX;
+    world.receive_file(&photos[0], 130);
+}
+
+/// With five relays each shard is the whole part, so a quorum takes 2.1 MB.
+fn upload_at_160_kbit_s_to_five_relays() -> UploadState {
+    let mut world = World::connect(5, 6);
+    world.link = Link::with_rate(20);
+    world.use_coarse_timers();
+    let file = world.send_file(PART_BYTES);
+    world.run_for(Duration::from_secs(300));
+    world.core.get_upload(file.id).unwrap().state
+}
+
+#[test]
+fn upload_whose_parts_miss_their_epochs_is_not_left_pending() {
+    assert_ne!(upload_at_160_kbit_s_to_five_relays(), UploadState::Pending);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the part")]
+fn known_issue_slow_uplink_stores_no_full_part_in_a_small_roster() {
+    assert_eq!(upload_at_160_kbit_s_to_five_relays(), UploadState::Stored, "known issue: the part misses each freeze");
+}
