@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use selkie_client::{Invite, SendState};
+use selkie_client::{Invite, SendState, Store};
 use selkie_protocol::EPOCH_DURATION;
 
 use crate::contacts::Phones;
 use crate::rotation::{call_client, list_readable};
-use crate::world::{CHANNEL, World};
+use crate::world::{BACKUP_FILE, CHANNEL, World};
 
 const TURN_DURATION: Duration = Duration::from_secs(8);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -84,11 +84,15 @@ fn notice_without_a_code_holds_a_secret_only_once_and_for_at_most_a_day() {
 
 #[test]
 fn backup_that_is_older_than_the_retention_writes_to_no_channel_until_that_is_confirmed() {
-    for (age, is_held) in [(24 * HOUR, false), (200 * HOUR, true)] {
+    for (age, was_opened, is_held) in [(24 * HOUR, false, false), (200 * HOUR, false, true), (200 * HOUR, true, true)] {
         let mut world = World::connect(9, 1);
-        let mut backup = world.copy_home();
+        let (backup, mut home) = (world.copy_home(), tempfile::tempdir().unwrap());
         world.skip_offline_time(age, &[]);
-        world.swap_home(&mut backup);
+        if was_opened {
+            Store::open(home.path(), &world.environment.network.id).unwrap();
+        }
+        std::fs::copy(backup.path().join(BACKUP_FILE), home.path().join(BACKUP_FILE)).unwrap();
+        world.swap_home(&mut home);
         let new_invite = Invite::from_bytes([1; 32]).with_start_time(world.time);
         world.core.join_channel(world.time, "new", &new_invite).unwrap();
         let ids = [world.send("confidential"), world.core.send(world.time, "new", b"text").unwrap()];
@@ -98,4 +102,18 @@ fn backup_that_is_older_than_the_retention_writes_to_no_channel_until_that_is_co
         world.run_for(TURN_DURATION);
         assert_eq!(world.list_accepted(&ids).len(), 2);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the former secret reads the text")]
+fn known_issue_identity_code_from_before_an_expired_rotation_writes_under_the_former_secret() {
+    let mut world = World::connect(9, 1);
+    let mut imported_home = world.import_into_new_home();
+    world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.run_for(2 * EPOCH_DURATION);
+    world.skip_offline_time(200 * HOUR, &[]);
+    world.swap_home(&mut imported_home);
+    world.send("confidential");
+    world.run_for(4 * TURN_DURATION);
+    assert!(list_readable(&world, &world.invite).is_empty(), "known issue: the former secret reads the text");
 }

@@ -275,7 +275,6 @@ impl Store {
     }
 
     /// Merges the contacts and inboxes of the `home` whose database this backup replaces.
-    #[allow(dead_code)]
     pub(in crate::store) fn merge_contacts_of(&self, home: &Store) -> Result<()> {
         self.merge_update(&home.load_all_records()?, Timestamp(0)).map(drop)
     }

@@ -146,14 +146,16 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
             load_intact_keys(home)?.map(|keys| migrate_schema(&keys).and_then(|()| Store::from_connection(keys)));
         let (keys, former) = (keys.transpose()?, open_former_database(home)?);
         store.run_transaction(|| {
+            let has_member = keys.as_ref().map(Store::load_member).transpose()?.flatten().is_some();
+            if !has_member && read_version(&backup)? >= FIRST_WORKING_VERSION {
+                store.execute_batch(RECORD_BACKUP_TIME)?;
+            }
             if let Some(keys) = &keys {
                 // A release before 0.4.0 that runs on this home creates an empty database under the backup's name.
                 if !store.merge_identity(keys)? {
                     return Err(refuse("it lacks the identity that this home holds".into()));
                 }
                 store.merge_keys(keys)?;
-            } else if read_version(&backup)? >= FIRST_WORKING_VERSION {
-                store.execute_batch(RECORD_BACKUP_TIME)?;
             }
             [OUTDATE_PUSH_STATE, RECORD_COPY].into_iter().try_for_each(|sql| store.execute_batch(sql))?;
             let Some(former) = &former else { return Ok(()) };

@@ -505,7 +505,7 @@ fn measure_contact_counts() {
 }
 
 #[test]
-fn deleted_direct_text_is_neither_kept_nor_copied_to_another_device() {
+fn deleted_direct_text_and_its_queued_copy_leave_the_database() {
     let mut phones = Phones::new(1);
     let (alice, bob) = (phones.add_member(), phones.add_member());
     phones.connect((alice, "alice"), (bob, "bob"));
