@@ -49,8 +49,12 @@ impl ChannelWait {
         }
     }
 
-    /// Ends the wait once all `is_read` and saved, or it has timed out.
-    pub fn advance(&mut self, context: &mut Context, is_read: bool) {
+    /// Ends the wait once all `is_read` and saved, or it has timed out. The timeout runs only while the phone `is_admitted`.
+    pub fn advance(&mut self, context: &mut Context, is_admitted: bool, is_read: bool) {
+        if self.is_active() && !is_admitted {
+            self.state = State::Reading { start_time: context.now };
+            return;
+        }
         // The clock may have been set back.
         if let State::Reading { start_time } = self.state
             && (is_read || context.now < start_time || context.is_due(start_time + MAX_WAIT))

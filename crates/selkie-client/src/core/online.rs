@@ -135,7 +135,7 @@ impl Online {
             self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
             self.sender.awaits_other_devices |= self.update_device_wait(context, receive_state);
-            if !receive_state.is_stale {
+            if !receive_state.is_stale && self.requests.connections.is_admitted() {
                 self.channel_wait.start(context, receive_state);
             }
             self.sender.awaits_channels = self.channel_wait.is_active();
@@ -164,7 +164,11 @@ impl Online {
                 if receive_state.device_wait.is_answered && !std::mem::replace(&mut self.has_checked_backup, true) {
                     has_changed |= context.store.repair_old_backup(&context.environment.network, context.now)?;
                 }
-                self.channel_wait.advance(context, self.catch_up.has_finished_round && !is_waiting);
+                self.channel_wait.advance(
+                    context,
+                    self.requests.connections.is_admitted(),
+                    self.catch_up.has_finished_round && !is_waiting,
+                );
                 // The held shares leave in the next pass, after the sender has followed the saved changes.
                 if std::mem::replace(&mut self.sender.awaits_other_devices, is_waiting) && !is_waiting {
                     context.wake_at(context.now);

@@ -41,6 +41,11 @@ pub(crate) struct ExportedChannel {
     rotations: Vec<u8>,
     #[prost(uint32, tag = "9")]
     archive_count: u32,
+    /// See [`Store::load_hold`].
+    #[prost(bool, tag = "16")]
+    has_hold: bool,
+    #[prost(bool, tag = "17")]
+    has_notice: bool,
 }
 
 impl ExportedChannel {
@@ -87,7 +92,10 @@ impl Store {
 
     pub(super) fn export_channel(&self, channel: &Channel, read_epochs: &RangeSet<u64>) -> Result<ExportedChannel> {
         let is_read_elsewhere = matches!(channel.kind, ChannelKind::Contact);
+        let (has_hold, has_notice) = self.load_hold(channel.id)?;
         Ok(ExportedChannel {
+            has_hold,
+            has_notice,
             name: channel.name.clone(),
             secret: channel.invite.expose_secret().to_vec(),
             first_epoch: channel.first_epoch.0,
@@ -159,7 +167,12 @@ impl Store {
         self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (name, secret))?;
         self.insert_channel(name, &invite, now)?;
         self.merge_channel_record(&exported.to_record())?;
-        if is_joined { Ok(()) } else { self.import_position(self.find_channel(name)?, exported) }
+        if is_joined {
+            return Ok(());
+        }
+        let channel = self.find_channel(name)?;
+        self.copy_hold(&channel, channel.get_latest_invite(), (exported.has_hold, exported.has_notice))?;
+        self.import_position(channel, exported)
     }
 
     /// Gives the new `channel` its exported read position.

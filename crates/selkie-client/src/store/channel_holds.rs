@@ -1,7 +1,7 @@
 //! Holds the messages to a channel whose secret may have been replaced, so that no removed member reads them.
 //!
 //! Whoever rotates a channel says so under the former secret. Any holder of that can forge the notice, so a secret is held only
-//! once, and until the user confirms it or a message has waited for [`MAX_HOLD_EPOCHS`].
+//! once, and until the user confirms it or a text has waited for [`MAX_HOLD_EPOCHS`].
 
 use std::time::Duration;
 
@@ -70,6 +70,26 @@ impl Store {
         self.query_rows("SELECT name FROM channels WHERE has_hold ORDER BY id", [], |row| row.get(0))
     }
 
+    /// Returns `has_hold` and `has_notice` of a channel.
+    pub(super) fn load_hold(&self, channel_id: ChannelId) -> Result<(bool, bool)> {
+        let sql = "SELECT has_hold, has_notice FROM channels WHERE id = ?";
+        Ok(self.query_optional(sql, [channel_id.0], |row| row.try_into())?.unwrap_or_default())
+    }
+
+    /// Gives `channel` the result of [`Self::load_hold`] in another database, if that has the same `latest` secret.
+    pub(super) fn copy_hold(
+        &self,
+        channel: &Channel,
+        latest: &Invite,
+        (has_hold, has_notice): (bool, bool),
+    ) -> Result<()> {
+        if channel.get_latest_invite() != latest || !(has_hold || has_notice) {
+            return Ok(());
+        }
+        self.execute("UPDATE channels SET has_notice = has_notice OR ? WHERE id = ?", (has_notice, channel.id.0))?;
+        self.set_hold(channel.id, has_hold)
+    }
+
     pub(super) fn is_chat_held(&self, chat: &Invite) -> Result<bool> {
         self.query_value("SELECT EXISTS (SELECT 1 FROM channels WHERE has_hold AND secret = ?)", [chat.expose_secret()])
     }
@@ -93,10 +113,17 @@ impl Store {
             let condition = "kind IN ('channel', 'archived') AND is_from_backup AND backup_time_ms < ?";
             let has_started = set_holds(condition, (verified_time - retention).0, true)?;
             self.execute("UPDATE device SET backup_time_ms = NULL WHERE backup_time_ms IS NOT NULL", [])?;
-            let sql = "UPDATE channels SET hold_end_epoch = ? WHERE has_hold AND hold_end_epoch IS NULL AND secret IN (
-                           SELECT channel_secret FROM outbox WHERE is_pending AND is_waiting)";
+            // Only a text that still waits counts, because the user sees no other message.
+            let sql = "UPDATE channels SET hold_end_epoch = iif(hold_end_epoch IS NULL, ?, NULL)
+                       WHERE has_hold AND (hold_end_epoch IS NULL) = (secret IN (
+                           SELECT channel_secret FROM outbox WHERE is_pending AND is_waiting AND silent_length IS NULL))";
             self.execute(sql, [epoch + MAX_HOLD_EPOCHS])?;
-            Ok(set_holds("channels.has_hold AND hold_end_epoch <= ?", epoch, false)? || has_started)
+            // The text that has started the day can have been cancelled and followed by another while the phone was offline.
+            let condition = format!(
+                "has_hold AND hold_end_epoch <= ?1 AND secret IN (SELECT channel_secret FROM outbox
+                 WHERE is_pending AND is_waiting AND silent_length IS NULL AND time_ms / 60000 + {MAX_HOLD_EPOCHS} <= ?1)"
+            );
+            Ok(set_holds(&condition, epoch, false)? || has_started)
         })
     }
 

@@ -31,6 +31,10 @@ impl Store {
             let sql = "INSERT OR REPLACE INTO left_channels SELECT ?1, ?2 WHERE ?2 > 0";
             self.execute(sql, (hash_secret(invite), channel.archive_count))?;
         }
+        // A device of release 0.4.0 cannot read a sealed record, and would keep writing to a removed member.
+        if self.has_other_devices()? {
+            return Ok(());
+        }
         let sql =
             "SELECT sequence, message_sequence, content FROM outbox_items WHERE kind IN (?, ?) AND instr(content, ?)";
         let parameters = (UPDATE_KIND.0, URGENT_UPDATE_KIND.0, channel.invite.expose_secret());

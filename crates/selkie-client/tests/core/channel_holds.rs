@@ -117,3 +117,86 @@ fn known_issue_identity_code_from_before_an_expired_rotation_writes_under_the_fo
     world.run_for(4 * TURN_DURATION);
     assert!(list_readable(&world, &world.invite).is_empty(), "known issue: the former secret reads the text");
 }
+
+fn list_held(world: &World) -> Vec<String> {
+    call_client(world, |client| client.list_held_channels()).unwrap()
+}
+
+#[test]
+fn only_a_text_that_still_waits_ends_a_hold() {
+    let (mut phones, invites) = rotate_without_bob();
+    let world = phones.open("bob");
+    world.run_for(TURN_DURATION);
+    world.core.send_silent(world.time, CHANNEL, b"receipt", &Default::default()).unwrap();
+    let id = world.send("cancelled");
+    world.run_for(2 * EPOCH_DURATION);
+    assert!(world.core.cancel_message(world.time, id).unwrap());
+    world.skip_offline_time((world.time + 30 * HOUR).epoch().end_time().duration_since(world.time), &[]);
+    world.send("confidential");
+    world.core.resume(world.time);
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
+}
+
+#[test]
+fn hold_outlasts_an_import_a_restore_and_a_rebuild() {
+    let mut world = World::connect(9, 1);
+    let backup = world.copy_home();
+    world.core.send_item(world.time, CHANNEL, selkie_client::ItemKind(32), b"").unwrap();
+    world.run_for(3 * EPOCH_DURATION);
+    let mut imported_home = world.import_into_new_home();
+    // Neither of the next two homes connects, so none reads the notice again.
+    world.swap_home(&mut imported_home);
+    assert_eq!(list_held(&world), [CHANNEL]);
+
+    std::fs::copy(backup.path().join(BACKUP_FILE), imported_home.path().join(BACKUP_FILE)).unwrap();
+    world.swap_home(&mut imported_home);
+    assert_eq!(list_held(&world), [CHANNEL]);
+
+    std::fs::remove_file(selkie_client::find_database(imported_home.path()).unwrap().unwrap()).unwrap();
+    world.swap_home(&mut imported_home);
+    assert_eq!(list_held(&world), [CHANNEL]);
+}
+
+#[test]
+fn phone_that_starts_without_a_link_still_reads_its_channel_first() {
+    let (mut phones, invites) = rotate_without_bob();
+    let world = phones.open("bob");
+    world.relays.paused.extend(world.relays.test.list_relay_ids());
+    (world.proving_time, world.relays.unanswered_read) =
+        (Duration::ZERO, Some(world.time.epoch().previous().previous()));
+    world.send("confidential");
+    world.run_for(TURN_DURATION);
+    world.relays.paused.clear();
+    world.run_for(EPOCH_DURATION);
+    assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
+}
+
+#[test]
+fn held_channel_does_not_count_as_untold_of_the_push_address() {
+    let mut world = crate::push::create_world(9, 1);
+    world.core.send_item(world.time, CHANNEL, selkie_client::ItemKind(32), b"").unwrap();
+    crate::push::register_device(&mut world, selkie_protocol::push::Handle([1; 16]));
+    world.run_for(TURN_DURATION);
+    world.core.set_muted(world.time, CHANNEL, true).unwrap();
+    world.run_for(TURN_DURATION);
+    assert_eq!(call_client(&world, |client| client.get_push_status()).unwrap().unshared_count, 0);
+}
+
+#[test]
+fn home_is_intact_after_a_restore_that_has_merged_a_rotation() {
+    let mut world = World::connect(9, 1);
+    let backup = world.copy_home();
+    world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    let mut home = tempfile::tempdir().unwrap();
+    world.swap_home(&mut home);
+    std::fs::copy(backup.path().join(BACKUP_FILE), home.path().join(BACKUP_FILE)).unwrap();
+    Store::open(home.path(), &world.environment.network.id).unwrap();
+    // The first opening of a copy checks the database.
+    let mut copy = tempfile::tempdir().unwrap();
+    for entry in std::fs::read_dir(home.path()).unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
+        std::fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    world.swap_home(&mut copy);
+    assert_eq!(call_client(&world, |client| client.get_rebuild_report()).unwrap(), None);
+}

@@ -33,14 +33,14 @@ fn list_addresses(count: usize) -> Vec<PushAddress> {
     (0..count as u128).map(|index| create_address(Handle(index.to_le_bytes()))).collect()
 }
 
-fn create_world(relay_count: usize, seed: u64) -> World {
+pub fn create_world(relay_count: usize, seed: u64) -> World {
     let gateway = GatewaySection::new(&get_gateway_keys(), "test", "gateway.test:1");
     let mut world = World::with_edit(relay_count, seed, 0, |file| file.gateways.push(gateway));
     world.run_for(Duration::from_secs(10));
     world
 }
 
-fn register_device(world: &mut World, handle: Handle) {
+pub fn register_device(world: &mut World, handle: Handle) {
     let secret = DeviceSecret::generate(&mut world.rng);
     world.core.adopt_push_registration(world.time, &secret, create_address(handle)).unwrap();
 }

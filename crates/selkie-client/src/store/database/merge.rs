@@ -82,6 +82,7 @@ impl Store {
         self.merge_contacts_of(home)?;
         for chat in home.query_channels("kind IN ('channel', 'archived', 'contact')", [])? {
             let Some(restored) = self.find_same_chat(&chat)? else { continue };
+            self.copy_hold(&restored, chat.get_latest_invite(), home.load_hold(chat.id)?)?;
             self.execute("UPDATE channels SET name = '' WHERE id = ?", [restored.id.0])?;
             // The name can have passed from a chat that was left to one that excludes somebody.
             let sql = "UPDATE channels SET name = ? WHERE name = ?";

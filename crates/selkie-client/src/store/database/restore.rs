@@ -158,6 +158,8 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
                 store.merge_keys(keys)?;
             }
             [OUTDATE_PUSH_STATE, RECORD_COPY].into_iter().try_for_each(|sql| store.execute_batch(sql))?;
+            // The merge has saved cursors, and no commit of a staging file has a number.
+            reset_commit_numbers(store.database.connect()?)?;
             let Some(former) = &former else { return Ok(()) };
             store.merge_stops(former)?;
             keys.as_ref().map(|keys| store.merge_deletions(former, keys)).transpose()?;

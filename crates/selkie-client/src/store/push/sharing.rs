@@ -152,7 +152,10 @@ impl Store {
         secrets.extend(changed.map(|update| *update.chat.invite.expose_secret()));
         secrets.sort_unstable();
         secrets.dedup();
-        Ok(secrets.len() as u64)
+        // The record of a held channel can wait for good.
+        let held_secrets: Vec<[u8; 32]> =
+            self.query_rows("SELECT secret FROM channels WHERE has_hold", [], |row| row.get(0))?;
+        Ok(secrets.iter().filter(|secret| !held_secrets.contains(secret)).count() as u64)
     }
 
     fn list_updates(&self, invite: Option<&Invite>, time: Timestamp) -> Result<Vec<Update>> {

@@ -1,0 +1,16 @@
+# A channel's hold ended early, and blocked `push enable`
+
+**Found by** two model-run tests of [the fix that introduced holds](late-sender-writes-to-removed-member.md). In each case but the last, the removed member read a text.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A day after a cancelled text, a receipt or a push record | Any waiting row started the day | Only a text that still waits counts |
+| On an imported device, after a restore into the same home, or after a rebuild | The hold was in no identity code or key file | Both have it, and a restore merges it |
+| On a phone without a link in its first 5 s | The wait for the notice timed out before the connection | Its timeout runs only while the phone is admitted |
+| `push enable` never ended | The held channel counted as not yet told | It is not counted |
+
+**Still open.** A device that is absent, or an identity code that is unused, until the notice has expired has no hold. Holding every channel after each absence of a week would stop far more
+texts than it protects.
+
+**Tests.** `only_a_text_that_still_waits_ends_a_hold`, `hold_outlasts_an_import_a_restore_and_a_rebuild`, `phone_that_starts_without_a_link_still_reads_its_channel_first`,
+`held_channel_does_not_count_as_untold_of_the_push_address`, `known_issue_identity_code_from_before_an_expired_rotation_writes_under_the_former_secret`.
