@@ -7,6 +7,7 @@
 | A day after a cancelled text, a receipt or a push record | Any waiting row started the day | Only a text that still waits counts |
 | On an imported device, after a restore into the same home, or after a rebuild | The hold was in no identity code or key file | Both have it, and a restore merges it |
 | On a phone without a link in its first 5 s | The wait for the notice timed out before the connection | Its timeout runs only while the phone is admitted |
+| `channel rotate` without quota exited silently | It warned only after a flush, and not of the notice | It says that the change has not left |
 | `push enable` never ended | The held channel counted as not yet told | It is not counted |
 
 **Still open.** A device that is absent, or an identity code that is unused, until the notice has expired has no hold. Holding every channel after each absence of a week would stop far more

@@ -110,9 +110,9 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
     // The channel has to stop waking this home, and the other devices have to follow.
     if is_change && client.has_due_updates()? {
         flush_outbox(&client, None, None).await;
-        if client.has_unsent_changes()? {
-            print_notice("The change has not left this home yet, and leaves with the next `send`, `listen` or `chat`");
-        }
+    }
+    if is_change && client.has_unsent_changes()? {
+        print_notice("The change has not left this home yet, and leaves with the next `send`, `listen` or `chat`");
     }
     Ok(())
 }

@@ -103,11 +103,11 @@ impl Store {
         self.enqueue_item(chat, NewItem { kind, content, due_time: Timestamp(0), replacement_key: key }, nonce)
     }
 
-    /// Whether the other devices or a contact have yet to be sent a change of the contacts or inboxes.
+    /// Whether the other devices or a contact have yet to be sent a change of the contacts or inboxes, or a channel its rotation.
     pub(crate) fn has_unsent_changes(&self) -> Result<bool> {
         let sql = "SELECT EXISTS (SELECT 1 FROM outbox_items LEFT JOIN outbox ON outbox.sequence = message_sequence
-                                  WHERE kind IN (?, ?, ?) AND (kind != ?3 OR due_time_ms = 0) AND ifnull(is_pending, TRUE))";
-        self.query_value(sql, [UPDATE_KIND.0, URGENT_UPDATE_KIND.0, ADDRESS_KIND.0])
+                                  WHERE kind IN (?, ?, ?, ?) AND (kind != ?3 OR due_time_ms = 0) AND ifnull(is_pending, TRUE))";
+        self.query_value(sql, [UPDATE_KIND.0, URGENT_UPDATE_KIND.0, ADDRESS_KIND.0, ROTATION_KIND.0])
     }
 
     /// Whether a text to a contact has yet to be copied to the member's other devices.

@@ -200,3 +200,20 @@ fn home_is_intact_after_a_restore_that_has_merged_a_rotation() {
     world.swap_home(&mut copy);
     assert_eq!(call_client(&world, |client| client.get_rebuild_report()).unwrap(), None);
 }
+
+#[test]
+fn notice_without_quota_counts_as_an_unsent_change() {
+    let mut world = World::connect(9, 1);
+    let ids = world.send_many(19);
+    world.run_for(2 * TURN_DURATION);
+    // The notice waits for the epoch of this rotation, so only the update for the other devices leaves.
+    let derived = Invite::from_bytes([7; 32]).with_first_epoch(world.time.epoch().next());
+    world.core.apply_rotation(world.time, CHANNEL, &derived).unwrap();
+    world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.run_for(TURN_DURATION);
+    assert_eq!(world.list_accepted(&ids).len(), 19);
+    for is_unsent in [true, false] {
+        assert_eq!(call_client(&world, |client| client.has_unsent_changes()).unwrap(), is_unsent);
+        world.run_for(EPOCH_DURATION);
+    }
+}
