@@ -18,7 +18,9 @@ use anyhow::{Context, Result, bail, ensure};
 use selkie_client::{Environment, Error};
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::{self, ReplicaPhase};
-use selkie_protocol::{CellsSection, Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys, RelaySection};
+use selkie_protocol::{
+    CellsSection, Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys, RelaySection, VERSION_5,
+};
 use selkie_registry::sign_command;
 use selkie_relay::{Config, read_key_file};
 use serde_json::json;
@@ -351,12 +353,30 @@ impl CommandSigner {
         Ok((text, json!({ "first_epoch": lease_end_epoch.0 })))
     }
 
+    /// Whether a removal by this signer would apply before `end_epoch`, which a routine delegate's has set.
+    async fn can_remove_before(&self, end_epoch: Epoch) -> Result<bool> {
+        let (directory, own_key) = (self.client.fetch_directory().await?, self.keys.public_key().to_wire());
+        let is_routine = |delegate: &wire::Delegate| delegate.public_key == own_key && !delegate.controls_registry;
+        if directory.versions().get_version(end_epoch) < VERSION_5
+            || directory.keys().grants().delegates.iter().any(is_routine)
+        {
+            return Ok(false);
+        }
+        Ok(self.client.fetch_current_status().await?.lease_end_epoch < end_epoch.0)
+    }
+
     async fn remove_relay(&self, label: &str) -> Result<Summary> {
         let RelayInfo { id, name, public_key, end_epoch, .. } = self.find_relay(label).await?;
-        if end_epoch.is_none() {
+        let needs_command = match end_epoch {
+            Some(end_epoch) => self.can_remove_before(end_epoch).await?,
+            None => true,
+        };
+        if needs_command {
             self.submit_action(Action::RemoveRelay(public_key.as_bytes().to_vec().into())).await?;
         }
-        let end_epoch = self.client.wait_for_directory(|directory| directory.get_relay(id)?.end_epoch).await?;
+        let is_current = |epoch: &Epoch| !needs_command || Some(*epoch) != end_epoch;
+        let end_epoch =
+            self.client.wait_for_directory(|directory| directory.get_relay(id)?.end_epoch.filter(is_current)).await?;
         let text = format!(
             "Relay {name} ({id}) is out of the roster from {}. Keep it running beyond then, until \
              `selkie network status` shows its handover as done.",

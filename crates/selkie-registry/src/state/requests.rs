@@ -284,7 +284,7 @@ impl Registry {
             Action::RotateRelayKey(entry) => (self.rotate_relay_key(entry)?, None),
             Action::Declare(declaration) => (editor.declare_relay(declaration)?, None),
             Action::RemoveRelay(public_key) => {
-                (editor.remove_relay(editor.resolve_key(public_key)?, change_epoch)?, None)
+                (editor.remove_relay(editor.resolve_removable_key(public_key, change_epoch)?, change_epoch)?, None)
             }
             Action::SetCellLayout(layout) => (editor.set_cell_layout(layout.clone(), change_epoch)?, None),
             Action::SetCompactCellLayout(layout) => {

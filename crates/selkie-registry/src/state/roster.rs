@@ -182,23 +182,29 @@ impl DirectoryEditor<'_> {
         Ok(if directory.has_seat_table() { self.plan_seats(&directory) } else { directory })
     }
 
-    /// Ends a relay's service before `end_epoch`.
+    /// Ends a relay's service before `end_epoch`. Under version 5, that brings a later removal forward.
     pub fn remove_relay(&self, relay_id: RelayId, end_epoch: Epoch) -> Result<Arc<Directory>, Rejection> {
-        let relay = self.get_admitted_relay(relay_id)?;
+        let relay = RelayInfo { end_epoch: None, ..self.get_removable_relay(relay_id, end_epoch)?.clone() };
         if self.directory.replicas().contains(relay_id) {
             return Err(to_conflict(format!("relay {relay_id} is a registry replica; replace the replica first")));
         }
-        if relay.is_staying() && !self.can_spare_relay(self.directory.relays().map(Arc::as_ref), relay_id, end_epoch) {
+        let relays = self.directory.relays().map(|other| if other.id == relay_id { &relay } else { other.as_ref() });
+        if relay.is_staying() && !self.can_spare_relay(relays, relay_id, end_epoch) {
             return Err(to_conflict(format!("the roster would have fewer than {MIN_RELAY_COUNT} relays")));
         }
-        Ok(self.replace_relay(&RelayInfo { end_epoch: Some(end_epoch), ..relay.clone() }))
+        Ok(self.replace_relay(&RelayInfo { end_epoch: Some(end_epoch), ..relay }))
     }
 
     /// Returns the id of the relay that has `public_key` and is not leaving. Ids alone are short enough to forge.
     pub fn resolve_key(&self, public_key: &[u8]) -> Result<RelayId, Rejection> {
+        self.resolve_removable_key(public_key, Epoch(u64::MAX))
+    }
+
+    /// Like [`Self::resolve_key`], but under version 5 also accepts a relay that leaves after `end_epoch`.
+    pub fn resolve_removable_key(&self, public_key: &[u8], end_epoch: Epoch) -> Result<RelayId, Rejection> {
         let public_key = PublicKey::from_bytes(public_key)?;
         let relay_id = self.directory.find_relay(&public_key).map_or(public_key.relay_id(), |relay| relay.id);
-        match self.get_admitted_relay(relay_id)? {
+        match self.get_removable_relay(relay_id, end_epoch)? {
             relay if relay.public_key == public_key => Ok(relay.id),
             relay => Err(to_conflict(format!("relay {} has another public_key", relay.id))),
         }
@@ -284,7 +290,12 @@ impl DirectoryEditor<'_> {
     }
 
     fn get_admitted_relay(&self, relay_id: RelayId) -> Result<&RelayInfo, Rejection> {
-        let relay = self.directory.get_relay(relay_id).filter(|relay| relay.end_epoch.is_none());
+        self.get_removable_relay(relay_id, Epoch(u64::MAX))
+    }
+
+    fn get_removable_relay(&self, relay_id: RelayId, end_epoch: Epoch) -> Result<&RelayInfo, Rejection> {
+        let is_later = |known_epoch: Epoch| known_epoch > end_epoch && self.has_version(VERSION_5);
+        let relay = self.directory.get_relay(relay_id).filter(|relay| relay.end_epoch.is_none_or(is_later));
         relay.map(Arc::as_ref).ok_or_else(|| to_conflict(format!("relay {relay_id} is unknown or already removed")))
     }
 

@@ -44,6 +44,10 @@ pub(super) enum Handover {
 impl Departure {
     /// Takes in the statistics of a relay whose messages are handed over, or `None` if it has not answered.
     pub fn apply_statistics(&mut self, directory: &Directory, statistics: Option<&wire::Statistics>) {
+        // A relay that was in no roster holds neither shares nor shards.
+        if directory.get_relay(self.id).is_some_and(|relay| relay.is_removed(relay.first_epoch)) {
+            return;
+        }
         // Only a relay that knows of its departure counts its shares in its repair backlog.
         let is_current = |report: &wire::CustodyReport| report.directory_hash == directory.hash()[..];
         self.handover = match statistics {
@@ -209,6 +213,21 @@ mod tests {
             let statistics = wire::Statistics { custody: custody.clone(), first_shard_epoch, ..Default::default() };
             departure.apply_statistics(&directory, Some(&statistics));
             assert_eq!((departure.handover, departure.get_lost_end_epoch()), (expected, 0));
+        }
+    }
+
+    #[test]
+    fn silent_relay_has_lost_shards_only_if_it_was_in_a_roster() {
+        let (done, unreachable) = ((Handover::Done, 0), (Handover::Unreachable, END_EPOCH));
+        for (first_epoch, expected) in [(END_EPOCH + 1, done), (END_EPOCH, done), (END_EPOCH - 1, unreachable)] {
+            let directory = TestNetwork::new(6).edit_directory(|directory| {
+                (directory.relays[0].first_epoch, directory.relays[0].end_epoch) = (first_epoch, Some(END_EPOCH))
+            });
+            let id = directory.relays().find(|relay| relay.end_epoch.is_some()).unwrap().id;
+            let (name, handover) = (String::new(), Handover::Done);
+            let mut departure = Departure { name, id, end_epoch: END_EPOCH, handover, reported_lost_end_epoch: 0 };
+            departure.apply_statistics(&directory, None);
+            assert_eq!((departure.handover, departure.get_lost_end_epoch()), expected, "first_epoch = {first_epoch}");
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{Epoch, Hash, RelayKeys, VERSION_5, wire};
+use selkie_protocol::{Epoch, Hash, RejectionCode, RelayKeys, VERSION_5, wire};
 
 use super::roster::make_layout;
 use super::{Fixture, Outcome};
@@ -43,6 +43,34 @@ fn changes_that_the_root_key_undoes_within_a_lease_reach_no_roster() {
         fixture.run_command(action).unwrap();
     }
     assert_eq!(list_roster_hashes(&fixture, first_epoch, 130), expected);
+}
+
+#[test]
+fn root_key_undoes_an_admission_that_the_delegate_has_removed_later() {
+    let (mut fixture, delegate) = start_with_delegate(5);
+    let (first_epoch, (new_keys, entry)) = (fixture.registry.get_lease_end_epoch(), make_new_relay(1));
+    let expected = list_roster_hashes(&fixture, first_epoch, 130);
+    let removal = Action::RemoveRelay(encode_public_key(&new_keys));
+    fixture.run_command_as(&delegate, Action::AdmitRelay(entry)).unwrap();
+    fixture.create_checkpoint_after(LEASE / 2);
+    fixture.run_command_as(&delegate, removal.clone()).unwrap();
+    assert_eq!(fixture.count_relays(Epoch(first_epoch.0 + 60)), 6);
+    fixture.run_command(removal.clone()).unwrap();
+    assert_eq!(list_roster_hashes(&fixture, first_epoch, 130), expected);
+    assert!(fixture.run_command_as(&delegate, removal).is_err());
+}
+
+#[test]
+fn earlier_removal_keeps_the_minimum_of_relays() {
+    let (mut fixture, delegate) = start_with_delegate(6);
+    fixture.report_absences([&[0], &[], &[]]);
+    for action in [Action::AdmitRelay(make_new_relay(1).1), fixture.make_removal(5)] {
+        fixture.run_command_as(&delegate, action).unwrap();
+    }
+    assert_eq!(fixture.run_command(fixture.make_removal(5)), Err(RejectionCode::Conflict));
+    fixture.run_command(Action::AdmitRelay(make_new_relay(2).1)).unwrap();
+    fixture.run_command(fixture.make_removal(5)).unwrap();
+    assert_eq!(fixture.count_relays(fixture.registry.get_lease_end_epoch()), 5);
 }
 
 #[test]

@@ -235,8 +235,8 @@ impl Role for ShardStore {
             let sign_receipt = |part: Part| part.sign_receipt(keys.select_for_epoch(own_entry.as_deref(), part.epoch));
             let receipts = parts.into_iter().map(|part| Ok(reply::Body::ShardReceipt(sign_receipt(part?))));
             let results = receipts.chain(reads.iter().map(|read| disk.read_shard(storage, read))).collect();
-            let repair_messages =
-                conditions.map_or_else(Vec::new, |it| disk.repair.run_step(storage, &mut disk.archive, it));
+            let repair_messages = conditions
+                .map_or_else(Vec::new, |it| disk.repair.run_step(storage, &mut disk.archive, &mut disk.quota, it));
             let status = disk.repair.add_losses(keys.relay_id(), disk.get_status());
             Completion { disk, results, stored_count, repair_messages, status }
         });

@@ -61,6 +61,15 @@ impl Quota {
         if is_full { 1.0 } else { (self.level_bytes / (BURST_SHARE * self.spare_bytes)).min(1.0) }
     }
 
+    /// Whether a rebuilt shard of any layout fits. It is no new traffic, so only the total limits it, and not the pressure.
+    pub fn has_room_for_rebuild(&self) -> bool {
+        (self.stored_bytes + MAX_PART_BYTES as u64 + OVERHEAD_BYTES) as f64 <= self.spare_bytes
+    }
+
+    pub fn charge_rebuilt_shard(&mut self, layout: PartLayout) {
+        self.stored_bytes += layout.shard_bytes() as u64 + OVERHEAD_BYTES;
+    }
+
     /// Charges one shard of a part with `layout`, or refuses it.
     pub fn take_room(&mut self, layout: PartLayout) -> Result<(), Rejection> {
         let byte_count = layout.shard_bytes() as u64 + OVERHEAD_BYTES;

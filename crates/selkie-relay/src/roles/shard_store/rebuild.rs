@@ -137,16 +137,21 @@ impl Rebuild {
         let Some(part) = identify_part(self.epoch, name, peer_id, &shard) else { return Ok(()) };
         lost.part = Some(part);
         lost.shards.insert(shard.index as usize, shard.data);
-        if lost.shards.len() < part.layout.data_shard_count() {
+        if lost.shards.len() < part.layout.data_shard_count() || !step.quota.has_room_for_rebuild() {
             return Ok(());
         }
         let shard = lost.decode_shard(&part, step.own_id);
         self.lost_shards.remove(&name);
+        step.quota.charge_rebuilt_shard(part.layout);
         step.archive.append_shards(step.storage, self.epoch, &BTreeMap::from_iter(shard.map(|shard| (name, shard))))
     }
 
     /// Returns whether the attempt goes on.
     pub fn send_requests(&mut self, step: &mut Step) -> bool {
+        if !self.lost_shards.is_empty() && !step.quota.has_room_for_rebuild() {
+            tracing::warn!(epoch = %self.epoch, "the shards' share of the disk budget has no room for the lost ones");
+            return false;
+        }
         let (uptime, reachable_ids) = (step.conditions.uptime, &step.conditions.reachable_ids);
         let is_open = |id: &RelayId, deadline: &mut Duration| uptime < *deadline && reachable_ids.contains(id);
         self.search_deadlines.retain(is_open);

@@ -14,6 +14,7 @@ use selkie_storage::{Storage, StorageError};
 use super::archive::Archive;
 use super::backup::{self, Backup};
 use super::manifests::{Manifests, PaddedPath};
+use super::quota::Quota;
 use super::rebuild::{self, Rebuild};
 use super::step::{Conditions, Step};
 use crate::roles::shared::status::ShardStatus;
@@ -77,6 +78,7 @@ impl Repair {
         &mut self,
         storage: &Storage,
         archive: &mut Archive,
+        quota: &mut Quota,
         mut conditions: Conditions,
     ) -> Vec<(RelayId, Body)> {
         if self.manifests.is_none() {
@@ -87,7 +89,8 @@ impl Repair {
         };
         let (messages, own_id) = (std::mem::take(&mut conditions.messages), conditions.keys.relay_id());
         log_error(manifests.remove_epochs_before(storage, conditions.frozen_epochs.start));
-        let step = &mut Step { storage, archive, manifests, conditions: &conditions, own_id, outputs: &mut outputs };
+        let step =
+            &mut Step { storage, archive, quota, manifests, conditions: &conditions, own_id, outputs: &mut outputs };
         work.retries.retain(|&epoch, _| step.is_retained(epoch));
         work.rebuild.take_if(|rebuild| !step.is_retained(rebuild.epoch));
         conditions.new_link_ids.iter().for_each(|&peer_id| work.backup.handle_link_up(peer_id));

@@ -10,6 +10,7 @@ use selkie_storage::Storage;
 
 use super::archive::Archive;
 use super::manifests::{ManifestKey, Manifests};
+use super::quota::Quota;
 
 /// What the event loop knew when it started the task.
 pub(super) struct Conditions {
@@ -29,6 +30,7 @@ pub(super) struct Conditions {
 pub(super) struct Step<'a> {
     pub storage: &'a Storage,
     pub archive: &'a mut Archive,
+    pub quota: &'a mut Quota,
     pub manifests: &'a mut Manifests,
     pub conditions: &'a Conditions,
     pub own_id: RelayId,

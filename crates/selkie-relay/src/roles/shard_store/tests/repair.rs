@@ -105,6 +105,24 @@ fn store_reports_its_loss_until_it_has_rebuilt_the_shard() {
 }
 
 #[test]
+fn rebuild_on_a_smaller_disk_stops_at_the_share_of_the_shards_and_resumes_with_a_larger_budget() {
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 5, ..ClusterPlan::default() });
+    let store_ids = cluster.list_relays();
+    let parts = Vec::from_iter((0..30).map(|_| upload_part(&mut cluster, MAX_PART_BYTES, &store_ids, 0)));
+    cluster.run_until(parts[parts.len() - 1].epoch.freeze_time() + 12 * SECOND);
+    cluster.disk_budget_bytes = (parts.len() * parts[0].layout.shard_bytes()) as u64;
+    cluster.replace_disk(store_ids[0], MemoryDisk::new());
+    cluster.run_for(60 * SECOND);
+    let shard_count = count_stored_shards(&cluster, store_ids[0]);
+    assert!((9..=18).contains(&shard_count), "shard_count = {shard_count}");
+    assert!(cluster.get_relay(store_ids[0]).get_shard_status().lost_end_epoch > parts[0].epoch);
+    cluster.disk_budget_bytes *= 2;
+    restart_relay(&mut cluster, store_ids[0]);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(count_stored_shards(&cluster, store_ids[0]), parts.len());
+}
+
+#[test]
 fn repair_shows_no_name_to_a_relay_outside_the_part() {
     let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 14, ..ClusterPlan::default() });
     let (relay_ids, received) = (cluster.list_relays(), Rc::new(RefCell::new(BTreeMap::<RelayId, Vec<u8>>::new())));
