@@ -306,3 +306,30 @@ Four earlier changes had no verdict:
 | The contacts' model had no bound on messages with an urgent update | **Restored.** A device may send one for each of its user's changes, and two for its first inboxes. |
 | An overstated link may be 85% full instead of 80% | Weaker for those links alone. An expected failure keeps the 80% with the same seeds, and the known issues have it. |
 | The simulator refuses histories of earlier versions | Justified. They are one run's intermediate files, and the error names the remedy. |
+
+## Changed from f33359f9 to dc282994
+
+A model-run review, independent of the changes, read the edits that `f33359f9..dc282994` made to existing tests, fixtures and `fault_check/`, and nine adapted
+reproduction scripts. It ran no test. No seed or timeout has changed, and no test was removed without a successor. Three changes were weaker. The first two were then tightened without a second review: overdue copies get at most three ids per epoch, and the rebuilds must keep over half of the texts, or none without a database.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `each_text_reaches_every_device_once_in_any_schedule` | The limit of two ids per epoch exempts each message with a copy from an earlier epoch. | **Weaker.** The exemption follows the fix, but has no bound, unlike that of urgent updates. Only fixed scenarios in `items::scheduling` bound these messages. |
+| `damage_in_any_page_is_reported_and_keeps_the_channels`, `interrupted_conversion_continues_with_any_key_or_none` | `has_all_texts` accepts any ordered subset of the texts, because a rebuild now keeps readable rows. | **Weaker.** The first test accepts any number of surviving texts, even none. The second required an empty history, and now only an incomplete one. |
+| The CLI's `listed_gateway_pushes_for_each_message_…` and `extension_shows_each_text_and_request_once_…` | An outage skips 17 numbers, so push numbers are compared modulo 17, or relative to the first push. | **Weaker.** The first passes with a missing or a spurious gap, and the second no longer checks the first number. The gateway's own tests check gaps. |
+| `fault_check`: `rotate_channel` | The rotating device first catches up, for at most 30 s. | Rightly changed: a rotation needs a confirmed time. A refused rotation still raises an error. |
+| `copy_that_overlaps_a_write_holds_the_stake_and_reports_a_rebuild` | A rebuild may keep the outbox. Payloads are now checked. | Rightly changed. A new test checks that an intact copy keeps its cursor. |
+| `device_without_a_free_slot_is_told_so…` | Exactly one eviction instead of none, with an accepted message and a bound on proofs. | Rightly changed |
+| `home_takes_another_network_unless_it_holds_a_stake`, `unanswered_credential_goes_only_to_its_own_network…` | An unanswered credential prevents a change of the network. | Rightly changed |
+| `cached_state_moves_into_the_device_and_its_channels` | The late root's time is the maximum. | Rightly changed: an import overwrites the migrated value. |
+| Late rotations, reopened epochs of imported and upgraded homes, the rate limit's start | Expected losses and three `should_panic` tests now assert the fixed behaviour. | Rightly changed |
+| Token counts, and what a former secret reads | One more message has tokens, and the former secret reads exactly one empty notice. | Rightly changed |
+| The gateway's fixture and its test of registration limits | Outage detection is off, except in its own test. Requests set `replaces_device`. | Rightly changed: the fixture's relays keep no link, and nullifiers are now reserved. |
+| `known_issue_channel_exceeds_a_rate_that_disk_pressure_has_lowered` | The pressure is 770,625 instead of 655,000. | As strict: it is the same point of the moved range. |
+| Fuzz seeds | They apply a fixed rotation instead of creating one. | Rightly changed: their homes have no confirmed time. |
+| Edits by SQL, signatures, new fields, names, one error text, the list of push recipients, added cases and assertions | The edits clear `key_digest`; the rest follows the interfaces. | As strict, or stricter |
+| Five scripts with a sender under a former secret | The sender releases the channel's hold first. | As strict: otherwise it would not send, and the fault would not arise. |
+| Script: a reused message id | It deletes by sort key after a refusal, and also requires that the spam is gone. | Rightly changed, and stricter |
+| Script: a rotation with a slow clock | It accepts only the refusal for an unconfirmed time, and rotates after connecting. | Rightly changed |
+| Script: undoing a delegate's change | It activates protocol version 5. | Rightly changed, but a new network starts without version 5, and so without the fix. |
+| Script: the gateway's backup | It uses `VACUUM INTO`, as the manual now does. | Rightly changed |

@@ -112,7 +112,8 @@ fn interrupted_conversion_continues_with_any_key_or_none() {
         fs::copy(create_home(Some(1)).path().join(KEY_FILE), home.path().join(KEY_FILE)).unwrap();
         assert!(has_all_texts(&open_store(home.path(), key_byte).unwrap()).unwrap());
         fs::remove_file(find_database(home.path()).unwrap().unwrap()).unwrap();
-        assert!(!has_all_texts(&open_store(home.path(), key_byte).unwrap()).unwrap(), "the key file has the channel");
+        let history = open_store(home.path(), key_byte).unwrap().list_history("#private name", None, 1);
+        assert_eq!(history.expect("the key file has the channel"), []);
     }
 }
 
@@ -170,7 +171,7 @@ fn home_of_release_0_3_0_is_converted() {
 fn damage_in_any_page_is_reported_and_keeps_the_channels() {
     let home = create_home(Some(1));
     let (files, path) = (map_files(home.path()), find_database(home.path()).unwrap().unwrap());
-    let (content, mut damaged_count) = (fs::read(&path).unwrap(), 0);
+    let (content, mut damaged_count, mut kept_text_count) = (fs::read(&path).unwrap(), 0, 0);
     // The first pages have the schema, and the last ones the texts.
     for offset in
         (100..content.len()).step_by(4096).filter(|&offset| offset < 20_000 || offset + 100_000 > content.len())
@@ -191,9 +192,14 @@ fn damage_in_any_page_is_reported_and_keeps_the_channels() {
         let store = open_store(copy.path(), Some(1)).unwrap();
         assert!(store.load_rebuild_report().unwrap().is_some(), "offset {offset}");
         has_all_texts(&store).unwrap();
+        kept_text_count += store.list_history("#private name", None, usize::MAX).unwrap().len();
         assert!(!has_plaintext(copy.path()));
     }
     assert!(damaged_count > 10, "only {damaged_count} pages were in use");
+    assert!(
+        2 * kept_text_count > damaged_count * TEXT_COUNT,
+        "{damaged_count} rebuilds have kept {kept_text_count} texts"
+    );
 }
 
 #[test]

@@ -153,13 +153,15 @@ impl Model {
                 assert!(is_active || self.pairs[name.parse::<usize>().unwrap()].blocker.is_some(), "{contact:?}");
             }
             let Some(channel) = self.phones.stores[device].find_device_channel().unwrap() else { continue };
-            let (mut epochs, mut urgent_count) = (Vec::new(), 0);
+            let (mut epochs, mut overdue_epochs, mut urgent_count) = (Vec::new(), Vec::new(), 0);
             for message in self.phones.messages.iter().filter(|message| message.sender == device) {
                 match channel.invite.decrypt_content(message.epoch, &message.ciphertext) {
                     Some(content) if content.items.iter().any(|item| item.kind == URGENT_UPDATE_KIND) => {
                         urgent_count += 1
                     }
-                    Some(content) if content.items.iter().any(|item| is_overdue_copy(item, message.epoch)) => {}
+                    Some(content) if content.items.iter().any(|item| is_overdue_copy(item, message.epoch)) => {
+                        overdue_epochs.push(message.epoch)
+                    }
                     Some(_) => epochs.push(message.epoch),
                     None => {}
                 }
@@ -171,6 +173,8 @@ impl Model {
                 "device {device} spends {urgent_count} ids on {change_count} changes"
             );
             assert!(epochs.windows(3).all(|window| window[0] != window[2]), "device {device} exceeds two ids");
+            let is_bounded = overdue_epochs.windows(4).all(|window| window[0] != window[3]);
+            assert!(is_bounded, "device {device} exceeds three ids for overdue copies");
         }
     }
 }
