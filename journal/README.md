@@ -140,6 +140,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Auditing unlinkability](privacy-audit.md)
 - [Fuzzing](fuzzing.md)
 - [An independent fault check](fault-check.md)
+- [What the fixes after 0.4.0 cost at the peak](cost-of-fixes.md)
 - [A model test of the phone](phone-model-test.md)
 - [A review of changed tests](test-review.md)
 - [Tests that had never been seen to fail](tests-without-their-fixes.md)

@@ -333,3 +333,6 @@ reproduction scripts. It ran no test. No seed or timeout has changed, and no tes
 | Script: a rotation with a slow clock | It accepts only the refusal for an unconfirmed time, and rotates after connecting. | Rightly changed |
 | Script: undoing a delegate's change | It activates protocol version 5. | Rightly changed, but a new network starts without version 5, and so without the fix. |
 | Script: the gateway's backup | It uses `VACUUM INTO`, as the manual now does. | Rightly changed |
+
+The expected failure for a message at the start of a zone's cut stopped failing in all of its 80 seeds, and is now an ordinary test that allows no miss. No change was traced as the cause, so the
+known issue stays listed.

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::fs;
 
 /// The wrappers in `bindings/` have these, or the bindings give them another name.
-const RENAMED: &str = "create open open_home open_suspended receive claim_message suspend resume";
+const RENAMED: &str =
+    "create open open_home open_suspended receive claim_message suspend resume handle_push mark_unshown";
 /// These take Rust values, or serve the program and the simulator.
 const RUST_ONLY: &str =
     "open_with open_suspended_with environment run_suspended export_read_only_home export_read_only_home_with
-    is_home_read_only has_unsent_copies
+    is_home_read_only has_unsent_copies has_unsent_wakes
     register_with get_identity get_included_height count_tree_bytes link_devices add_push_addresses
     adopt_contacts adopt_identity adopt_inbox adopt_push_registration";
 
