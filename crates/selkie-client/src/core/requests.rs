@@ -386,6 +386,10 @@ impl Requests {
                 self.view_mut().invalidate();
             }
             Err(RejectionCode::BadEpoch) => self.connections.distrust_time_source(context),
+            // The phone's proofs are valid, so this refusal is forged.
+            Err(RejectionCode::BadProof) if kind == RequestKind::Publish && forwarder.is_some() => {
+                self.end_subscriptions(context, connection_id)
+            }
             _ => {}
         }
         self.replies.push_back(Reply {
@@ -397,6 +401,19 @@ impl Requests {
             is_corrupt: is_sealed && forwarder.is_some(),
             body,
         });
+    }
+
+    /// Makes the subscriptions of a proxy that may lie start again through another. If it dropped their latest delivery, nothing
+    /// would show that before the epoch's end.
+    fn end_subscriptions(&mut self, context: &mut Context, connection_id: ConnectionId) {
+        let kind = RequestKind::Subscribe;
+        let requests =
+            self.open.iter().filter(|(_, request)| (request.connection_id, request.kind) == (connection_id, kind));
+        for (request_id, target) in Vec::from_iter(requests.map(|(&id, request)| (id, request.target))) {
+            self.cancel_request(context, request_id);
+            let detail = "the proxy has passed on a forged refusal";
+            self.replies.push_back(Reply::for_unreachable(request_id, kind, target, detail));
+        }
     }
 
     /// The request's timeouts wait, and no others, because the notice can be a lie.
