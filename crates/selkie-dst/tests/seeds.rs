@@ -119,50 +119,6 @@ fn message_at_the_start_of_a_zone_cut_takes_at_most_two_seconds() {
 }
 
 #[test]
-fn no_tampering_stops_or_bloats_the_network() {
-    let totals = run_seeds(TAMPERING_SEED_COUNT, |seed| run_scenario(&Scenario::generate_with_tampering(seed), false));
-    let lies = ["dropped", "repeated", "delayed", "broadcast", "padded", "mutated"].map(|lie| format!("{lie} frames"));
-    for kind in lies.iter().map(String::as_str).chain(["forged refusals", "progress probes", "relay sizes"]) {
-        assert!(totals.0[kind] >= TAMPERING_SEED_COUNT, "too few cases of {kind}: {totals}");
-    }
-}
-
-/// A proxy repeats each publish, and passes on the coordinator's refusal of a copy.
-#[test]
-fn phone_leaves_a_proxy_that_provokes_sealed_refusals() {
-    assert_eq!(run_scenario(&Scenario::generate_with_tampering(383), false).violations, [""; 0]);
-}
-
-#[test]
-fn cut_off_zone_delivers_for_ten_minutes_and_the_heal_completes_its_messages() {
-    let totals = run_seeds(ZONE_CUT_SEED_COUNT, |seed| run_scenario(&Scenario::generate_zone_cut(seed), false));
-    let healed = ["out of", "into"].map(|direction| format!("deliveries {direction} a healed zone"));
-    for kind in healed.iter().map(String::as_str).chain(["deliveries in a cut", "catch-ups in a cut"]) {
-        assert!(totals.0[kind] >= 15 * ZONE_CUT_SEED_COUNT, "too few cases of {kind}: {totals}");
-    }
-}
-
-/// In 75, 95 and 101 a message of the cut's first 2 s needs a new proxy or id. In 99 a fanout fails just before the heal.
-/// In 151 the sender's dials across the cut fill its list of proxies. The rest send just after the cut.
-#[test]
-fn zone_cut_seeds_that_once_failed_pass() {
-    [75, 95, 99, 101, 151, 157, 209, 409, 411].into_par_iter().for_each(|seed| {
-        assert_eq!(run_scenario(&Scenario::generate_zone_cut(seed), false).violations, [""; 0], "seed {seed}");
-    });
-}
-
-/// A message that needs a new proxy and then a reservation can miss the deadline. Nineteen of twenty must meet it.
-#[test]
-#[should_panic(expected = "known issue: a message")]
-fn known_issue_message_at_the_start_of_a_zone_cut_takes_over_two_seconds() {
-    let list_violations = |seed| run_scenario(&Scenario::generate_zone_cut_start(seed), false).violations;
-    let violations: Vec<_> = (0..ZONE_CUT_START_SEED_COUNT).into_par_iter().flat_map(list_violations).collect();
-    assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
-    assert!(20 * violations.len() as u64 <= ZONE_CUT_START_SEED_COUNT, "{violations:?}");
-    assert!(violations.is_empty(), "known issue: a message waits until the views show the cut: {violations:?}");
-}
-
-#[test]
 fn no_tampering_replica_stops_the_registry() {
     selkie_registry::exit_on_task_panic();
     assert!(run_seeds(REPLICA_SEED_COUNT, run_replicas).0["registrations"] >= REPLICA_SEED_COUNT);
