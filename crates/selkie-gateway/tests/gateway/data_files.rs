@@ -74,7 +74,12 @@ async fn check_restore_after_crash(is_compacted: bool) {
     fixture.stop_gateway().await;
     match is_compacted {
         true => _ = Connection::open(&path).unwrap().execute("VACUUM INTO ?", [backup_path.to_str()]).unwrap(),
-        false => _ = fs::copy(&path, &backup_path).unwrap(),
+        false => {
+            // Unlike `.backup`, a copy of the file lacks the commits that are only in the log.
+            let connection = Connection::open(&path).unwrap();
+            while connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0)).unwrap() {}
+            fs::copy(&path, &backup_path).unwrap();
+        }
     }
     fixture.restart_gateway().await;
     fixture.register_device(&secrets[1], &mut service).await;
