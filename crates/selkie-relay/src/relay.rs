@@ -521,6 +521,8 @@ impl Relay {
 
     fn update_status(&mut self) {
         (self.status.store, self.status.shards) = (self.store.get_status().clone(), self.shard_store.get_status());
+        self.shard_store.has_message_backlog =
+            self.status.store.repair_backlog_epochs > self.status.store.blocked_epochs;
         self.status.store.repair_backlog_epochs += self.status.shards.repair_backlog_epochs;
         self.status.store.lost_end_epoch = self.status.store.lost_end_epoch.max(self.status.shards.lost_end_epoch);
         // The relays that stay report whether they need a departed relay's messages.

@@ -85,6 +85,8 @@ pub(super) struct Archive {
     open_indexes: BTreeMap<Epoch, OpenIndex>,
     /// The epochs whose logs may have lost records since [`Self::scrub_log`].
     pub suspect_epochs: BTreeSet<Epoch>,
+    /// Those of them in which a read has failed.
+    damaged_epochs: BTreeSet<Epoch>,
 }
 
 impl Archive {
@@ -95,11 +97,17 @@ impl Archive {
             epochs: numbers.map(Epoch).collect(),
             open_indexes: BTreeMap::new(),
             suspect_epochs: BTreeSet::new(),
+            damaged_epochs: BTreeSet::new(),
         })
     }
 
     pub fn get_first_epoch(&self) -> Option<Epoch> {
         self.epochs.first().copied()
+    }
+
+    /// The epoch after the last one with damage that no manifest accounts for yet, or 0.
+    pub fn get_damaged_end_epoch(&self) -> Epoch {
+        self.damaged_epochs.last().map_or(Epoch(0), |epoch| epoch.next())
     }
 
     pub fn list_epochs(&self) -> impl Iterator<Item = Epoch> {
@@ -199,6 +207,7 @@ impl Archive {
             storage.discard_damage(segment)?;
         }
         self.suspect_epochs.remove(&epoch);
+        self.damaged_epochs.remove(&epoch);
         Ok(is_damaged)
     }
 
@@ -238,6 +247,7 @@ impl Archive {
             Ok(record) => Ok(decode_record(&record).filter(|(other, _)| other == name).map(|(_, shard)| shard)),
             Err(StorageError::Corrupt { .. }) => {
                 self.suspect_epochs.insert(epoch);
+                self.damaged_epochs.insert(epoch);
                 Ok(None)
             }
             Err(error) => Err(error),
@@ -259,6 +269,7 @@ impl Archive {
 
     pub fn remove_epochs_before(&mut self, storage: &Storage, end_epoch: Epoch) -> Result<(), StorageError> {
         self.suspect_epochs.retain(|&epoch| epoch >= end_epoch);
+        self.damaged_epochs.retain(|&epoch| epoch >= end_epoch);
         while let Some(epoch) = self.get_first_epoch().filter(|&epoch| epoch < end_epoch) {
             storage.remove(get_index_segment(epoch))?;
             storage.remove(get_log_segment(epoch))?;

@@ -60,6 +60,8 @@ pub(crate) struct ShardStore {
     responders: Vec<Responder>,
     status: ShardStatus,
     maintenance_time: Duration,
+    /// Whether the message store has epochs to repair from reachable relays.
+    pub has_message_backlog: bool,
 }
 
 /// All that the tasks keep between them.
@@ -79,10 +81,18 @@ pub(crate) struct Completion {
 }
 
 impl ShardDisk {
-    fn run_maintenance(&mut self, storage: &Storage, now: Timestamp, retention: Duration, first_epoch: Epoch) {
+    fn run_maintenance(
+        &mut self,
+        storage: &Storage,
+        now: Timestamp,
+        retention: Duration,
+        first_epoch: Epoch,
+        has_message_backlog: bool,
+    ) {
         let expired = self.archive.remove_epochs_before(storage, first_epoch);
         let indexed = self.archive.write_indexes_before(storage, now.first_unfrozen_epoch());
-        let measured = Quota::measure(storage, now, retention, &self.archive.list_lengths(storage));
+        let measured =
+            Quota::measure(storage, now, retention, &self.archive.list_lengths(storage), has_message_backlog);
         if let Err(error) = measured.map(|quota| self.quota = quota).and(expired).and(indexed) {
             tracing::warn!(%error, "cannot maintain the shards");
         }
@@ -101,6 +111,7 @@ impl ShardDisk {
             first_epoch,
             stored_bytes: self.quota.stored_bytes,
             pressure: self.quota.get_pressure(),
+            lost_end_epoch: self.archive.get_damaged_end_epoch(),
             ..Default::default()
         }
     }
@@ -122,6 +133,7 @@ impl ShardStore {
             disk: Some(disk),
             responders: Vec::new(),
             maintenance_time: Duration::ZERO,
+            has_message_backlog: true,
         })
     }
 
@@ -225,10 +237,11 @@ impl Role for ShardStore {
         let (retention, own_entry) = (context.network.parameters().shard_retention(), context.own_entry.clone());
         let first_epoch = chain.get_first_retained_epoch(now, retention);
         let conditions = needs_repair.then(|| self.take_conditions(context, chain, first_epoch));
+        let has_message_backlog = self.has_message_backlog;
         context.spawn(Lane::Shards, move |services| {
             let storage = &services.storage;
             if needs_maintenance {
-                disk.run_maintenance(storage, now, retention, first_epoch);
+                disk.run_maintenance(storage, now, retention, first_epoch, has_message_backlog);
             }
             let ShardDisk { archive, quota, .. } = &mut *disk;
             let (parts, stored_count) = write_shards(storage, archive, quota, &checker, keys.relay_id(), writes);

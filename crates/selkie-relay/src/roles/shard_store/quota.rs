@@ -11,6 +11,8 @@ use selkie_storage::{Storage, StorageError};
 /// Shards and all other files together stay below this share of the disk. However fast messages then grow, shards expire in
 /// time for the total to stay under 15/16, at which the store would refuse them.
 const MAX_TOTAL_SHARE: f64 = 0.6;
+/// Messages take at most 7/8 of the disk, and the store stops at 15/16, so shards within this share never displace them.
+const UNCONTESTED_SHARE: f64 = 1.0 / 16.0;
 /// The share of the spare bytes that the bucket holds. Its drain rate fills the rest in one retention.
 const BURST_SHARE: f64 = 0.2;
 /// The largest part is refused from this pressure on, and the smallest almost from 1.
@@ -24,6 +26,8 @@ pub(super) struct Quota {
     spare_bytes: f64,
     level_bytes: f64,
     pub stored_bytes: u64,
+    /// Limits rebuilt shards while the store lacks messages, which `spare_bytes` cannot count yet.
+    backlog_limit_bytes: Option<f64>,
 }
 
 impl Quota {
@@ -33,8 +37,13 @@ impl Quota {
         now: Timestamp,
         retention: Duration,
         lengths: &[(Epoch, u64)],
+        has_message_backlog: bool,
     ) -> Result<Self, StorageError> {
-        Ok(Self::compute(storage.measure_capacity()?, storage.get_used_bytes(), now, retention, lengths))
+        let capacity_bytes = storage.measure_capacity()?;
+        Ok(Self {
+            backlog_limit_bytes: has_message_backlog.then_some(UNCONTESTED_SHARE * capacity_bytes as f64),
+            ..Self::compute(capacity_bytes, storage.get_used_bytes(), now, retention, lengths)
+        })
     }
 
     fn compute(
@@ -52,7 +61,7 @@ impl Quota {
         let level_bytes = lengths.iter().zip(end_times).fold(0.0, |level, ((epoch, length), end_time)| {
             (level + *length as f64 - drain_rate * end_time.duration_since(epoch.start_time()).as_secs_f64()).max(0.0)
         });
-        Self { spare_bytes, level_bytes, stored_bytes }
+        Self { spare_bytes, level_bytes, stored_bytes, backlog_limit_bytes: None }
     }
 
     /// From 0 to 1.
@@ -63,7 +72,20 @@ impl Quota {
 
     /// Whether a rebuilt shard of any layout fits. It is no new traffic, so only the total limits it, and not the pressure.
     pub fn has_room_for_rebuild(&self) -> bool {
-        (self.stored_bytes + MAX_PART_BYTES as u64 + OVERHEAD_BYTES) as f64 <= self.spare_bytes
+        self.has_room_within(self.spare_bytes)
+    }
+
+    /// Whether a rebuilt shard has to wait for the repair of the messages.
+    pub fn is_rebuild_deferred(&self) -> bool {
+        self.backlog_limit_bytes.is_some_and(|limit_bytes| !self.has_room_within(limit_bytes))
+    }
+
+    pub fn can_store_rebuilt_shard(&self) -> bool {
+        self.has_room_for_rebuild() && !self.is_rebuild_deferred()
+    }
+
+    fn has_room_within(&self, limit_bytes: f64) -> bool {
+        (self.stored_bytes + MAX_PART_BYTES as u64 + OVERHEAD_BYTES) as f64 <= limit_bytes
     }
 
     pub fn charge_rebuilt_shard(&mut self, layout: PartLayout) {

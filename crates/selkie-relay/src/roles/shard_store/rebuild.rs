@@ -137,7 +137,7 @@ impl Rebuild {
         let Some(part) = identify_part(self.epoch, name, peer_id, &shard) else { return Ok(()) };
         lost.part = Some(part);
         lost.shards.insert(shard.index as usize, shard.data);
-        if lost.shards.len() < part.layout.data_shard_count() || !step.quota.has_room_for_rebuild() {
+        if lost.shards.len() < part.layout.data_shard_count() || !step.quota.can_store_rebuilt_shard() {
             return Ok(());
         }
         let shard = lost.decode_shard(&part, step.own_id);
@@ -148,8 +148,10 @@ impl Rebuild {
 
     /// Returns whether the attempt goes on.
     pub fn send_requests(&mut self, step: &mut Step) -> bool {
-        if !self.lost_shards.is_empty() && !step.quota.has_room_for_rebuild() {
-            tracing::warn!(epoch = %self.epoch, "the shards' share of the disk budget has no room for the lost ones");
+        if !self.lost_shards.is_empty() && !step.quota.can_store_rebuilt_shard() {
+            if !step.quota.has_room_for_rebuild() {
+                tracing::warn!(epoch = %self.epoch, "the shards' share of the disk budget has no room for the lost ones");
+            }
             return false;
         }
         let (uptime, reachable_ids) = (step.conditions.uptime, &step.conditions.reachable_ids);

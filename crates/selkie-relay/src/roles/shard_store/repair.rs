@@ -104,7 +104,7 @@ impl Repair {
     pub fn add_losses(&self, own_id: RelayId, mut status: ShardStatus) -> ShardStatus {
         for (epoch, summary) in self.manifests.iter().flat_map(|manifests| manifests.list_summaries(own_id)) {
             if summary.lacks_shards || summary.is_partial {
-                status.lost_end_epoch = epoch.next();
+                status.lost_end_epoch = status.lost_end_epoch.max(epoch.next());
             }
             status.repair_backlog_epochs += u64::from(summary.lacks_shards && !self.work.retries.contains_key(&epoch));
         }
@@ -129,12 +129,12 @@ impl Work {
         Ok(())
     }
 
-    /// Returns the newest frozen epoch that is new or suspect, or that lacks shards while no rebuild runs.
+    /// Returns the newest frozen epoch that is new or suspect, or that lacks shards while a rebuild can start.
     fn find_due_epoch(&self, step: &Step) -> Option<Epoch> {
         let is_new = |&epoch: &Epoch| step.manifests.get_summary(step.own_id, epoch).is_none();
         let summaries = step.manifests.list_summaries(step.own_id);
-        let lacking_epochs =
-            summaries.filter(|(_, it)| it.lacks_shards && self.rebuild.is_none()).map(|(epoch, _)| epoch);
+        let can_rebuild = self.rebuild.is_none() && !step.quota.is_rebuild_deferred();
+        let lacking_epochs = summaries.filter(|(_, it)| it.lacks_shards && can_rebuild).map(|(epoch, _)| epoch);
         let epochs = step.archive.list_epochs().filter(is_new).chain(step.archive.suspect_epochs.iter().copied());
         let is_due = |epoch: &Epoch| {
             step.conditions.frozen_epochs.contains(epoch)
@@ -178,7 +178,7 @@ impl Work {
         if let Some(epoch) = self.find_due_epoch(step) {
             match check_epoch(step, epoch) {
                 Ok(lost_paths) if !lost_paths.is_empty() => {
-                    if self.rebuild.is_none() {
+                    if self.rebuild.is_none() && !step.quota.is_rebuild_deferred() {
                         tracing::warn!(%epoch, shard_count = lost_paths.len(), "the store will rebuild lost shards");
                         self.rebuild = Some(Rebuild::new(step, epoch, lost_paths));
                     }

@@ -123,6 +123,43 @@ fn rebuild_on_a_smaller_disk_stops_at_the_share_of_the_shards_and_resumes_with_a
 }
 
 #[test]
+fn damage_that_a_read_has_found_is_reported_at_once_even_in_an_open_epoch() {
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 10, ..ClusterPlan::default() });
+    let store_ids = cluster.list_relays();
+    let part = upload_part(&mut cluster, MAX_PART_BYTES, &store_ids, 0);
+    cluster.disks[&store_ids[0]].write_at(&get_log_name(&part), 20_000, &[0; 4096]).unwrap();
+    assert!(!has_shards(&mut cluster, store_ids[0], &[part]));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_relay(store_ids[0]).get_shard_status().lost_end_epoch, part.epoch.next());
+}
+
+#[test]
+fn rebuild_takes_at_most_a_sixteenth_of_the_disk_until_the_messages_are_repaired() {
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 5, ..ClusterPlan::default() });
+    let store_ids = cluster.list_relays();
+    let parts = Vec::from_iter((0..12).map(|_| upload_part(&mut cluster, MAX_PART_BYTES, &store_ids, 0)));
+    cluster.store_messages(3, &store_ids);
+    cluster.run_until(parts[parts.len() - 1].epoch.freeze_time() + 12 * SECOND);
+    cluster.disk_budget_bytes = 16 * 3 * MAX_PART_BYTES as u64;
+    let wiped_id = store_ids[0];
+    cluster.filter = Box::new(move |_, to, body| {
+        let is_bulk = matches!(body, Body::BulkFragment(_) | Body::BulkAcknowledgement(_));
+        to != wiped_id || is_bulk || matches!(body, Body::Ping(_) | Body::Pong(_) | Body::Chain(_))
+    });
+    cluster.replace_disk(wiped_id, MemoryDisk::new());
+    cluster.run_for(60 * SECOND);
+    assert_eq!((cluster.list_durable_ids(wiped_id).len(), count_stored_shards(&cluster, wiped_id)), (0, 2));
+    cluster.filter = Box::new(|_, _, _| true);
+    // A link that has dropped frames has to reconnect.
+    for &store_id in &store_ids[1..] {
+        cluster.disconnect_link(wiped_id, store_id);
+        cluster.connect_link(wiped_id, store_id);
+    }
+    cluster.run_for(90 * SECOND);
+    assert_eq!((cluster.list_durable_ids(wiped_id).len(), count_stored_shards(&cluster, wiped_id)), (3, parts.len()));
+}
+
+#[test]
 fn repair_shows_no_name_to_a_relay_outside_the_part() {
     let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 14, ..ClusterPlan::default() });
     let (relay_ids, received) = (cluster.list_relays(), Rc::new(RefCell::new(BTreeMap::<RelayId, Vec<u8>>::new())));
