@@ -7,11 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use selkie_client::{BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Membership};
+use selkie_client::{
+    BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Membership, PreparedProof, ProofSource,
+};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, registry_request, registry_response, reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, RequestKind, Timestamp, open_request};
 use selkie_registry::issuer::{InvitationKey, Issuer, IssuerOptions, LedgerStorage, Policy};
+use selkie_rln::Witness;
 use selkie_storage::{MemoryDisk, Storage};
 use selkie_transport::{Connection, Endpoint, FrameLimits, FrameSender, TransportError};
 use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Voucher};
@@ -66,6 +69,19 @@ pub struct Network {
     start_instant: Instant,
     state: Arc<Mutex<State>>,
     issuer_host: Arc<IssuerHost>,
+}
+
+/// Runs a prover on the runtime's thread. The paused clock would advance by minutes while another thread waits for a core.
+struct InlineProver(Arc<dyn ProofSource>);
+
+impl ProofSource for InlineProver {
+    fn prepare(&self, witness: &Witness) -> selkie_client::Result<Box<dyn PreparedProof>> {
+        self.0.prepare(witness)
+    }
+
+    fn is_instant(&self) -> bool {
+        true
+    }
 }
 
 /// What outlasts a restart of the issuer.
@@ -185,7 +201,9 @@ impl Network {
 
     fn open_home(&self, directory: TempDir) -> Home {
         let (dialer, clock) = (Arc::new(self.clone()), Arc::new(self.clone()));
-        let environment = Environment { dialer, clock, ..Environment::new(self.test.network.clone()) };
+        let environment = Environment::new(self.test.network.clone());
+        let environment =
+            Environment { dialer, clock, proofs: Arc::new(InlineProver(environment.proofs)), ..environment };
         Home { client: Client::open_with(Some(directory.path()), environment).unwrap(), directory }
     }
 
