@@ -6,10 +6,10 @@ const MAX_PATH_LENGTH: usize = 8;
 /// The most leaves in a tree that a store or a validator signs. Each doubling halves the signatures, but adds 32 bytes to every path.
 pub(crate) const MAX_LEAF_COUNT: usize = 16;
 /// The sibling of the last node of a level with an odd length.
-const PADDING: Hash = [0; 32];
+pub(crate) const PADDING: Hash = [0; 32];
 
 /// Keyed BLAKE3 separates inner nodes from statements at no cost in input length.
-fn hash_children(children: &[Hash; 2]) -> Hash {
+pub(crate) fn hash_children(children: &[Hash; 2]) -> Hash {
     blake3::keyed_hash(b"selkie batch signature node v1\0\0", children.as_flattened()).into()
 }
 

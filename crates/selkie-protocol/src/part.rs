@@ -1,7 +1,7 @@
 //! The parts of attachments. One message id buys one *part*, which is erasure-coded into *shards* for as many stores.
 //!
 //! A part's *name* covers its epoch, its size, and a Merkle tree whose leaves pair each shard with its store. A certificate
-//! therefore buys one shard at each of ten stores, and no store learns the others.
+//! therefore buys one shard at each of ten stores, and the write does not name the others.
 
 use std::fmt;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use selkie_rln::{Nullifier, Signal};
 use crate::batch_tree::{build_tree, follow_path};
 use crate::{
     Ballot, Epoch, Hash, MIN_RELAY_COUNT, Parameters, Rejection, RelayId, RelayInfo, RelayKeys, Roster, Timestamp,
-    WRITE_QUORUM, hash_parts, require_field, to_array, wire,
+    WRITE_QUORUM, hash_bytes, hash_parts, require_field, to_array, wire,
 };
 
 /// The largest part, with the overhead of its encryption.
@@ -130,8 +130,8 @@ pub struct Part {
     pub name: PartName,
 }
 
-fn hash_leaf(store_id: RelayId, data: &[u8]) -> Hash {
-    hash_parts("selkie shard v1", &[&store_id.0.to_le_bytes(), &crate::hash_bytes(data)])
+pub(crate) fn hash_leaf(store_id: RelayId, data_hash: &Hash) -> Hash {
+    hash_parts("selkie shard v1", &[&store_id.0.to_le_bytes(), data_hash])
 }
 
 fn compute_name(epoch: Epoch, layout: PartLayout, root: &Hash) -> PartName {
@@ -158,7 +158,7 @@ impl Part {
     ) -> (Self, Vec<wire::Shard>) {
         assert_eq!([store_ids.len(), shards.len()], [layout.shard_count; 2], "the numbers of stores and shards");
         assert!(shards.iter().all(|data| data.len() == layout.shard_bytes()), "a shard lacks the layout's length");
-        let leaves = Vec::from_iter(store_ids.iter().zip(&shards).map(|(&id, data)| hash_leaf(id, data)));
+        let leaves = Vec::from_iter(store_ids.iter().zip(&shards).map(|(&id, data)| hash_leaf(id, &hash_bytes(data))));
         let (root, paths) = build_tree(&leaves);
         let paths = paths.chunks(paths.len() / leaves.len()).map(Bytes::copy_from_slice);
         let shards = (0..).zip(paths).zip(shards).map(|((index, path), data)| wire::Shard { index, path, data });
@@ -232,7 +232,7 @@ impl Part {
         // A deeper tree, or a leaf in its padding, would buy further shards.
         let path_bytes = layout.shard_count.next_power_of_two().ilog2() as usize * size_of::<Hash>();
         let root = (path.len() == path_bytes && (*index as usize) < layout.shard_count)
-            .then(|| follow_path(hash_leaf(store_id, data), *index, path));
+            .then(|| follow_path(hash_leaf(store_id, &hash_bytes(data)), *index, path));
         match root.flatten() {
             Some(root) if compute_name(self.epoch, layout, &root) == self.name => Ok(()),
             _ => Err(Rejection::malformed(format!("the part's name has no such shard {index} for relay {store_id}"))),
@@ -319,7 +319,7 @@ mod tests {
         let layout = PartLayout::new(MAX_SHARD_COUNT, PART_UNIT_BYTES).unwrap();
         for (leaf_count, expected_count) in [(16, MAX_SHARD_COUNT), (32, 0)] {
             let shards = create_shards(layout, leaf_count);
-            let leaves = Vec::from_iter((0..).zip(&shards).map(|(id, data)| hash_leaf(RelayId(id), data)));
+            let leaves = Vec::from_iter((0..).zip(&shards).map(|(id, data)| hash_leaf(RelayId(id), &hash_bytes(data))));
             let (root, paths) = build_tree(&leaves);
             let part = Part { epoch: EPOCH, layout, name: compute_name(EPOCH, layout, &root) };
             let valid =

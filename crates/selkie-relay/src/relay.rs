@@ -561,6 +561,7 @@ impl Relay {
             seat_pressures: self.store.capacity.list_seat_pressures(),
             disk_shortfall_mb: self.store.capacity.get_shortfall_mb(),
             has_unloaded_shares: self.validator.has_unloaded_shares(),
+            repairs_shards: true,
             is_undialable: self.status.is_undialable,
             mean_wait_ms: self.get_heartbeat().mean_wait_ms,
             ..wire::Heartbeat::default()

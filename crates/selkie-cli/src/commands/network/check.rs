@@ -108,7 +108,8 @@ pub(super) fn check_network(input: &CheckInput) -> Result<()> {
     reasons.extend(check.find_roster_reason());
     reasons.extend(input.find_domain_reason().filter(|_| !input.allows_domain_quorum));
     reasons.extend(check.list_custody_reasons());
-    reasons.extend(check.find_shard_reason().filter(|_| !input.keeps_disk));
+    reasons
+        .extend(check.find_shard_reason().or_else(|| check.find_degraded_shard_reason()).filter(|_| !input.keeps_disk));
     if reasons.is_empty() {
         return Ok(());
     }
@@ -309,7 +310,13 @@ impl<'a> Check<'a> {
         })
     }
 
-    /// Nobody knows all stores of a part, so any relays that have lost shards of its epoch may be among them.
+    fn find_degraded_shard_reason(&self) -> Option<String> {
+        let relays = self.input.relays.iter().filter(|it| it.degraded_shard_epochs > 0 && !self.is_absent(it));
+        let names = Vec::from_iter(relays.map(|relay| relay.name.as_str())).join(", ");
+        (!names.is_empty()).then(|| format!("attachments on {names} still lack shards (see --keep-disk)"))
+    }
+
+    /// Readers of 0.4.0 ask no successor, and any relays that have lost shards of a part's epoch may be among its named stores.
     fn find_shard_reason(&self) -> Option<String> {
         let relays = self.input.relays.iter().map(|relay| match self.is_unreachable_or_ignored(relay) {
             true => (relay.id, &relay.name, u64::MAX),
@@ -532,6 +539,17 @@ mod tests {
         fixture.relays[7].state = "unreachable";
         assert_eq!(fixture.list_reasons(), expected.replace("11", "7"));
         fixture.keeps_disk = true;
+        assert_eq!(fixture.list_reasons(), "");
+    }
+
+    #[test]
+    fn wipe_is_refused_while_a_present_relay_has_a_part_that_lacks_a_shard() {
+        let mut fixture = Fixture::new(12);
+        fixture.relays[6].degraded_shard_epochs = 1;
+        assert_eq!(fixture.list_reasons(), "attachments on 6 still lack shards (see --keep-disk)");
+        fixture.keeps_disk = true;
+        assert_eq!(fixture.list_reasons(), "");
+        (fixture.keeps_disk, fixture.ignored_names) = (false, vec!["6".into()]);
         assert_eq!(fixture.list_reasons(), "");
     }
 

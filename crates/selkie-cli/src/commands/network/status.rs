@@ -163,6 +163,8 @@ pub(super) struct RelayReport {
     pub lost_epochs: Option<u64>,
     /// The oldest epoch of which it holds shards of attachments.
     pub first_shard_epoch: Option<u64>,
+    /// The epochs in which one of its parts lacks a shard, or may do so.
+    pub degraded_shard_epochs: u64,
     /// It has lost its shards of the epochs before this one.
     #[serde(skip)]
     pub lost_end_epoch: u64,
@@ -398,6 +400,7 @@ async fn query_relay(
         repair_backlog_epochs: Some(statistics.repair_backlog_epochs),
         lost_epochs: statistics.custody.as_ref().map(|custody| custody.unrecoverable_epochs),
         first_shard_epoch: statistics.first_shard_epoch,
+        degraded_shard_epochs: statistics.degraded_shard_epochs,
         lost_end_epoch: statistics.lost_end_epoch,
         custody: statistics.custody,
         unreachable_ids,

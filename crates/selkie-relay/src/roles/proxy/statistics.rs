@@ -56,6 +56,7 @@ impl EpochTotals {
             limited_size_class: find_limited_class(self.heartbeat.disk_pressure).map(|class| class as u32),
             first_shard_epoch: status.shards.first_epoch.map(|epoch| epoch.0),
             lost_end_epoch: status.store.lost_end_epoch.0,
+            degraded_shard_epochs: status.shards.degraded_epochs,
             disk_shortfall_mb: self.heartbeat.disk_shortfall_mb,
         }
     }

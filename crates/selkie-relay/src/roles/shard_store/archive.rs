@@ -1,6 +1,6 @@
 //! The shards on disk. Each epoch has a log, and from its freeze on an index, which is rebuilt if it is missing or damaged.
 //!
-//! A record of the log is a part's name and an encoded `Shard`. The only record of the index has an entry for each: the
+//! A record of the log is a part's name or a shard's alias, and an encoded `Shard`. The only record of the index has an entry for each: the
 //! first 16 bytes of the name, and the location in 8 little-endian bytes. The entries are sorted.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +9,8 @@ use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{Epoch, Hash, PartName, Rejection, RejectionCode, take_prefix, wire};
 use selkie_storage::{Integrity, Location, SegmentId, Storage, StorageError};
+
+use super::placements::{PLACEMENT_KIND, remove_placements};
 
 const LOG_KIND: &str = "shards-v1";
 const INDEX_KIND: &str = "shard-index-v1";
@@ -80,7 +82,7 @@ impl OpenIndex {
 }
 
 pub(super) struct Archive {
-    /// Those with a log or an index.
+    /// Those with a log, an index or placements.
     epochs: BTreeSet<Epoch>,
     open_indexes: BTreeMap<Epoch, OpenIndex>,
     /// The epochs whose logs may have lost records since [`Self::scrub_log`].
@@ -92,9 +94,9 @@ pub(super) struct Archive {
 impl Archive {
     /// Reads no file.
     pub fn load(storage: &Storage) -> Result<Self, StorageError> {
-        let numbers = storage.list(LOG_KIND)?.into_iter().chain(storage.list(INDEX_KIND)?);
+        let numbers = [storage.list(LOG_KIND)?, storage.list(INDEX_KIND)?, storage.list(PLACEMENT_KIND)?].concat();
         Ok(Self {
-            epochs: numbers.map(Epoch).collect(),
+            epochs: numbers.into_iter().map(Epoch).collect(),
             open_indexes: BTreeMap::new(),
             suspect_epochs: BTreeSet::new(),
             damaged_epochs: BTreeSet::new(),
@@ -271,6 +273,7 @@ impl Archive {
         self.suspect_epochs.retain(|&epoch| epoch >= end_epoch);
         self.damaged_epochs.retain(|&epoch| epoch >= end_epoch);
         while let Some(epoch) = self.get_first_epoch().filter(|&epoch| epoch < end_epoch) {
+            remove_placements(storage, epoch)?;
             storage.remove(get_index_segment(epoch))?;
             storage.remove(get_log_segment(epoch))?;
             self.open_indexes.remove(&epoch);

@@ -35,6 +35,11 @@ impl ManifestKey {
         take_prefix(&hash_parts("selkie manifest nonce v1", &[&self.0, plaintext]))
     }
 
+    /// Returns bytes that no other relay can tell from the start of a part's name.
+    pub fn derive_decoy(&self, index: usize) -> [u8; 16] {
+        take_prefix(&hash_parts("selkie shard decoy v1", &[&self.0, &(index as u64).to_le_bytes()]))
+    }
+
     fn apply_keystream(&self, entry: &mut Entry) {
         let (nonce, content) = entry.split_at_mut(NONCE_BYTES);
         for (index, block) in (0u8..).zip(content.chunks_mut(size_of::<Hash>())) {

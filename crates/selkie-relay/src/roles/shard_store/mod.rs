@@ -1,16 +1,23 @@
 //! The shard store: keeps shards of attachments for three days, and serves them to whoever knows a part's name.
 //!
 //! Requests wait in queues that are fair by proxy. One task at a time checks, writes and reads a batch of them on
-//! [`Lane::Shards`], which no text ever waits for. The same tasks rebuild the shards that the relay has lost.
+//! [`Lane::Shards`], which no text ever waits for. The same tasks return each part to its full number of shards.
 
 mod archive;
+mod assignment;
+mod audit;
+mod auditor;
+mod availability;
 mod backup;
+mod download;
 mod intake;
 mod manifests;
+mod placements;
 mod quota;
 mod rebuild;
 mod repair;
 mod step;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -156,6 +163,9 @@ impl ShardStore {
     }
 
     fn take_conditions(&mut self, context: &Context, chain: &Chain, first_epoch: Epoch) -> Conditions {
+        let is_legacy = |&peer: &RelayId| {
+            context.peers.get_heartbeat(peer).is_some_and(|it| it.is_clock_checked && !it.repairs_shards)
+        };
         Conditions {
             uptime: context.uptime,
             current_epoch: context.now.epoch(),
@@ -164,6 +174,7 @@ impl ShardStore {
             own_entry: context.own_entry.clone(),
             directory: chain.get_directory().clone(),
             reachable_ids: context.peers.list_reachable().filter(|&peer| peer != context.id).collect(),
+            legacy_ids: context.peers.list_reachable().filter(is_legacy).collect(),
             new_link_ids: std::mem::take(&mut self.new_link_ids).into_iter().collect(),
             messages: std::iter::from_fn(|| self.repair_messages.pop()).take(MAX_BATCH_LENGTH).collect(),
         }

@@ -1,4 +1,4 @@
-//! Finds the shards that the relay has lost, and has them rebuilt. It runs inside the shard store's tasks.
+//! Finds the shards that the relay has lost, and has them rebuilt and the epochs audited. It runs inside the shard store's tasks.
 //!
 //! A log is compared with its manifest at the epoch's freeze, after a failed read, when a keeper has supplied further
 //! entries, and in a slow cycle over all epochs.
@@ -8,15 +8,18 @@ use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::wire::shard_repair_message::Body;
-use selkie_protocol::{Epoch, PartName, RelayId, compute_backoff};
+use selkie_protocol::{Epoch, PartName, RelayId, compute_backoff, wire};
 use selkie_storage::{Storage, StorageError};
 
 use super::archive::Archive;
+use super::auditor::Auditor;
 use super::backup::{self, Backup};
+use super::download;
 use super::manifests::{Manifests, PaddedPath};
 use super::quota::Quota;
-use super::rebuild::{self, Rebuild};
+use super::rebuild::Rebuild;
 use super::step::{Conditions, Step};
+use super::survey;
 use crate::roles::shared::status::ShardStatus;
 
 const RETRY_DELAYS: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(3600);
@@ -34,11 +37,12 @@ pub(super) struct Repair {
 struct Work {
     backup: Backup,
     rebuild: Option<Rebuild>,
+    auditor: Auditor,
     /// For each epoch whose check or rebuild has failed, the number of failures and the uptime of the next attempt.
     retries: BTreeMap<Epoch, (u32, Duration)>,
     next_scrub_epoch: Epoch,
     next_scrub_time: Duration,
-    /// Whether the last step has left an epoch to check.
+    /// Whether the last step has left an epoch to check or to audit.
     has_due_epoch: bool,
 }
 
@@ -60,6 +64,10 @@ fn check_epoch(step: &mut Step, epoch: Epoch) -> Result<BTreeMap<PartName, Padde
     let lost_paths = BTreeMap::from_iter(listed.filter(|(name, _)| !entries.contains_key(name)));
     if !lost_paths.is_empty() {
         step.archive.discard_index(step.storage, epoch)?;
+    } else if is_damaged {
+        // No manifest names the damaged shards, but the other stores of their parts can.
+        let search = wire::ShardTags { epoch: epoch.0, is_loss: true, ..Default::default() };
+        step.outputs.extend(step.conditions.reachable_ids.iter().map(|&id| (id, Body::Search(search.clone()))));
     }
     step.manifests.merge_entries(step.storage, (step.own_id, epoch), entries.into_values(), |summary| {
         summary.lacks_shards = !lost_paths.is_empty();
@@ -108,23 +116,34 @@ impl Repair {
             }
             status.repair_backlog_epochs += u64::from(summary.lacks_shards && !self.work.retries.contains_key(&epoch));
         }
-        status
+        ShardStatus { degraded_epochs: self.work.auditor.count_degraded_epochs(), ..status }
     }
 }
 
 impl Work {
     fn handle_message(&mut self, step: &mut Step, peer_id: RelayId, body: Body) -> Result<(), StorageError> {
-        match (body, &mut self.rebuild) {
-            (Body::ListRequest(_), _) => backup::send_list(step, peer_id),
-            (Body::List(list), _) => self.backup.handle_list(step, peer_id, &list),
-            (Body::ManifestRead(request), _) => backup::serve_read(step, peer_id, &request)?,
-            (Body::ManifestWrite(page), _) => backup::serve_write(step, peer_id, &page)?,
-            (Body::ManifestPage(page), _) => self.backup.handle_page(step, peer_id, &page)?,
-            (Body::Search(search), _) => rebuild::serve_search(step, peer_id, &search)?,
-            (Body::Read(read), _) => rebuild::serve_read(step, peer_id, read)?,
-            (Body::Matches(matches), Some(rebuild)) => rebuild.handle_matches(step, peer_id, &matches),
-            (Body::Shard(answer), Some(rebuild)) => rebuild.handle_shard(step, peer_id, answer)?,
-            (Body::Matches(_) | Body::Shard(_), None) => {}
+        match body {
+            Body::ListRequest(_) => backup::send_list(step, peer_id),
+            Body::List(list) => self.backup.handle_list(step, peer_id, &list),
+            Body::ManifestRead(request) => backup::serve_read(step, peer_id, &request)?,
+            Body::ManifestWrite(page) => backup::serve_write(step, peer_id, &page)?,
+            Body::ManifestPage(page) => self.backup.handle_page(step, peer_id, &page)?,
+            Body::Search(search) => {
+                if search.is_loss {
+                    self.auditor.handle_loss(peer_id, Epoch(search.epoch));
+                }
+                survey::serve_search(step, peer_id, &search)?
+            }
+            Body::Matches(matches) => {
+                self.rebuild.iter_mut().for_each(|rebuild| rebuild.survey.handle_matches(step, peer_id, &matches));
+                self.auditor.audit.iter_mut().for_each(|audit| audit.handle_matches(step, peer_id, &matches));
+            }
+            Body::Read(read) => download::serve_read(step, peer_id, read)?,
+            Body::Shard(answer) => {
+                self.rebuild.iter_mut().for_each(|rebuild| rebuild.handle_shard(peer_id, &answer));
+                self.auditor.audit.iter_mut().for_each(|audit| audit.handle_shard(peer_id, &answer));
+            }
+            Body::Offers(offers) => self.auditor.handle_offers(step, &offers),
         }
         Ok(())
     }
@@ -189,11 +208,20 @@ impl Work {
                 }
             }
         }
-        if let Some(Rebuild { epoch, .. }) = self.rebuild.take_if(|rebuild| !rebuild.send_requests(step)) {
+        let progress = self.rebuild.as_mut().map_or(Ok(false), |rebuild| rebuild.send_requests(step));
+        if let Some(Rebuild { epoch, .. }) = self.rebuild.take_if(|_| !matches!(progress, Ok(true))) {
             let result = check_epoch(step, epoch);
             self.record_result(uptime, epoch, result.as_ref().is_ok_and(BTreeMap::is_empty));
-            log_error(result.map(drop));
+            log_error(progress.and(result).map(drop));
+            self.auditor.schedule_audit(epoch);
         }
-        self.has_due_epoch = self.find_due_epoch(step).is_some();
+        let busy_epoch = self.rebuild.as_ref().map(|rebuild| rebuild.epoch);
+        self.auditor.update_epochs(step);
+        if let Some(epoch) = self.auditor.advance_audit(step, busy_epoch) {
+            // The next check adds the new shards to the manifest.
+            step.archive.suspect_epochs.insert(epoch);
+            self.retries.remove(&epoch);
+        }
+        self.has_due_epoch = self.find_due_epoch(step).or(self.auditor.find_due_epoch(step, busy_epoch)).is_some();
     }
 }

@@ -1,5 +1,6 @@
 //! What one step of the repair works with.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,10 +22,19 @@ pub(super) struct Conditions {
     pub keys: Arc<RelayKeys>,
     pub own_entry: Option<Arc<RelayInfo>>,
     pub directory: Arc<Directory>,
+    /// Sorted, and without the relay itself.
     pub reachable_ids: Vec<RelayId>,
+    /// Those of them that run release 0.4.0.
+    pub legacy_ids: BTreeSet<RelayId>,
     /// The peers whose links have come up since the last step.
     pub new_link_ids: Vec<RelayId>,
     pub messages: Vec<(RelayId, Body)>,
+}
+
+impl Conditions {
+    pub fn is_reachable(&self, peer_id: RelayId) -> bool {
+        self.reachable_ids.binary_search(&peer_id).is_ok()
+    }
 }
 
 pub(super) struct Step<'a> {

@@ -1,5 +1,6 @@
 //! Ten relays on the harness. The test plays a proxy.
 
+mod audit;
 mod repair;
 
 use std::time::Duration;

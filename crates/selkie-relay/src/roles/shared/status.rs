@@ -30,6 +30,8 @@ pub struct ShardStatus {
     pub lost_end_epoch: Epoch,
     /// The epochs with lost shards that it has not tried to rebuild yet.
     pub repair_backlog_epochs: u64,
+    /// As `Statistics.degraded_shard_epochs`.
+    pub degraded_epochs: u64,
 }
 
 #[derive(Clone, Default)]

@@ -9,10 +9,15 @@ use selkie_storage::SegmentId;
 
 use super::*;
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
 /// Writes a correctly coded part to all of `store_ids` but the last `absent_count`.
-fn upload_part(cluster: &mut Cluster, part_bytes: usize, store_ids: &[RelayId], absent_count: usize) -> Part {
+pub(super) fn upload_part(
+    cluster: &mut Cluster,
+    part_bytes: usize,
+    store_ids: &[RelayId],
+    absent_count: usize,
+) -> Part {
     let layout = PartLayout::new(store_ids.len(), part_bytes).unwrap();
     let mut ciphertext = vec![0; part_bytes];
     rand::Rng::fill_bytes(&mut StdRng::seed_from_u64(cluster.allocate_number()), &mut ciphertext);
@@ -25,13 +30,12 @@ fn upload_part(cluster: &mut Cluster, part_bytes: usize, store_ids: &[RelayId], 
     part
 }
 
-/// Returns a cluster with two parts of a frozen epoch, and the stores that have their shards.
+/// Returns a cluster with two parts of a frozen epoch, and their stores. The last ones have missed the upload.
 fn start_with_parts(relay_count: usize) -> (Cluster, [Part; 2], Vec<RelayId>) {
     let mut cluster = Cluster::start_with(ClusterPlan { relay_count, ..ClusterPlan::default() });
-    let mut store_ids = Vec::from_iter(cluster.list_relays().into_iter().take(10));
+    let store_ids = Vec::from_iter(cluster.list_relays().into_iter().take(10));
     let absent_count = if relay_count > 5 { 2 } else { 1 };
     let parts = [PART_UNIT_BYTES, MAX_PART_BYTES].map(|size| upload_part(&mut cluster, size, &store_ids, absent_count));
-    store_ids.truncate(store_ids.len() - absent_count);
     cluster.run_until(parts[1].epoch.freeze_time() + 12 * SECOND);
     (cluster, parts, store_ids)
 }
@@ -40,7 +44,7 @@ fn has_shards(cluster: &mut Cluster, store_id: RelayId, parts: &[Part]) -> bool 
     parts.iter().all(|part| has_shard(cluster, &[store_id], part))
 }
 
-fn get_log_name(part: &Part) -> String {
+pub(super) fn get_log_name(part: &Part) -> String {
     SegmentId { kind: "shards-v1", number: part.epoch.0 }.to_string()
 }
 
@@ -91,7 +95,7 @@ fn damaged_truncated_and_deleted_logs_are_rebuilt_without_a_read() {
 fn store_reports_its_loss_until_it_has_rebuilt_the_shard() {
     let (mut cluster, parts, store_ids) = start_with_parts(10);
     let get_lost_end_epoch = |cluster: &Cluster| cluster.get_relay(store_ids[0]).get_shard_status().lost_end_epoch;
-    store_ids[1..4].iter().for_each(|&store_id| cluster.kill_relay(store_id));
+    store_ids[1..6].iter().for_each(|&store_id| cluster.kill_relay(store_id));
     cluster.disks[&store_ids[0]].write_at(&get_log_name(&parts[0]), 20_000, &[0; 4096]).unwrap();
     for _ in 0..2 {
         cluster.run_for(30 * SECOND);
@@ -181,10 +185,8 @@ fn repair_shows_no_name_to_a_relay_outside_the_part() {
     assert!(relay_ids[10..].iter().any(|relay_id| received.contains_key(relay_id)));
 }
 
-/// No other relay takes the shard of a store that stays away, because readers ask only the stores that a part names.
 #[test]
-#[should_panic(expected = "known issue: the part has 4 shards")]
-fn known_issue_shards_of_relays_that_never_return_are_not_rebuilt() {
+fn part_stays_decodable_when_four_of_the_eight_stores_with_a_receipt_never_return() {
     let (mut cluster, parts, store_ids) = start_with_parts(13);
     for &store_id in &store_ids[..4] {
         cluster.kill_relay(store_id);
@@ -195,5 +197,5 @@ fn known_issue_shards_of_relays_that_never_return_are_not_rebuilt() {
         let count_shard = |_, name, _| shard_count += usize::from(name == parts[0].name);
         scan_stored_shards(&cluster.open_storage(relay_id), count_shard).unwrap();
     }
-    assert!(shard_count >= parts[0].layout.data_shard_count(), "known issue: the part has {shard_count} shards");
+    assert!(shard_count >= parts[0].layout.data_shard_count(), "the part has {shard_count} shards");
 }
