@@ -46,6 +46,18 @@ pub(crate) fn shuffle_relays(directory: &Directory, epoch: Epoch, rng: &mut impl
     }
 }
 
+/// Returns a key that orders relays at random, so that each comes first in proportion to its bandwidth.
+pub(crate) fn draw_bandwidth_key(relay: &RelayInfo, rng: &mut impl Rng) -> u64 {
+    draw_weighted_key(relay.get_credited_capacity().compute_byte_rate(), rng)
+}
+
+/// Returns an exponentially distributed key, whose rate is `weight`.
+fn draw_weighted_key(weight: f64, rng: &mut impl Rng) -> u64 {
+    let uniform = (f64::from(rng.random::<u32>()) + 0.5) / 2f64.powi(32);
+    // The bits of positive floats have their order.
+    (-(-uniform).ln_1p() / weight).to_bits()
+}
+
 /// Orders relays at random, so that each comes first in proportion to its weight.
 pub(crate) struct DrawKeys<'a>(Option<&'a WeightScale>);
 
@@ -54,11 +66,8 @@ impl<'a> DrawKeys<'a> {
         Self(get_scale(directory, epoch))
     }
 
-    /// Returns an exponentially distributed key, whose rate is the weight of `relay`.
     pub fn draw_key(&self, relay: &RelayInfo, rng: &mut impl Rng) -> u64 {
-        let uniform = (f64::from(rng.random::<u32>()) + 0.5) / 2f64.powi(32);
-        // The bits of positive floats have their order.
-        (-(-uniform).ln_1p() / self.get_weight(relay) as f64).to_bits()
+        draw_weighted_key(self.get_weight(relay) as f64, rng)
     }
 
     fn get_weight(&self, relay: &RelayInfo) -> u64 {

@@ -80,7 +80,7 @@ fn measure_load(seed: u64, links: Links, load_factor: usize) -> (u128, usize, us
     let is_finished = |_: &usize| {
         network.advance_time(Duration::from_secs(1));
         let downloads = network.downloads.clone();
-        let is_saved = |(phone, id)| {
+        let is_saved = |(phone, id, _)| {
             matches!(
                 network.update_phone(phone, |core, _| core.get_download(id).unwrap().state),
                 DownloadState::Saved { .. }

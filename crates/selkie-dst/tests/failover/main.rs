@@ -2,6 +2,7 @@
 
 mod attachments;
 mod bottlenecks;
+mod file_speed;
 mod network;
 mod noisy_machines;
 mod recovery;

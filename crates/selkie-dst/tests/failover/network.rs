@@ -119,8 +119,8 @@ pub struct Network {
     pub invites: Vec<Invite>,
     /// Each phone fetches every file that it receives into this.
     pub download_directory: PathBuf,
-    /// Each with its phone.
-    pub downloads: Vec<(usize, DownloadId)>,
+    /// Each with its phone and its caption.
+    pub downloads: Vec<(usize, DownloadId, String)>,
     messages: BTreeMap<MessageUid, SentMessage>,
     trace: Option<Trace>,
 }
@@ -216,7 +216,7 @@ impl Model for Network {
                 let directory = self.download_directory.join(format!("phone-{phone}"));
                 let id =
                     self.update_phone(phone, |core, now| core.start_download(now, &attachment, &directory).unwrap());
-                self.downloads.push((phone, id));
+                self.downloads.push((phone, id, attachment.caption));
                 continue;
             }
             let sent = self.messages.get_mut(&message.id).unwrap();

@@ -5,7 +5,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
-use selkie_protocol::{EPOCH_DURATION, MIN_SEPARATING_ROSTER, RelayId, hash_bytes};
+use selkie_protocol::{EPOCH_DURATION, MIN_SEPARATING_ROSTER, RelayId, RequestKind, hash_bytes};
 
 use super::fetch::{Fetch, ReadState};
 use super::links::{Conflict, Links, ShardReply};
@@ -80,7 +80,8 @@ impl ActiveDownload {
             can_avoid(avoided_ids).then_some(store_ids)
         });
         let store_ids = avoided_parts.flatten();
-        if let Some(link_index) = links.require_link(context, connections, epoch, find_conflict, store_ids)
+        if let Some(link_index) =
+            links.require_link(context, connections, (epoch, RequestKind::ShardRead), find_conflict, store_ids)
             && links.is_ready(context, link_index)
         {
             self.fetches[index].send_reads(context, &view.directory, (links, link_index), read_state);
@@ -157,7 +158,7 @@ impl Downloads {
         self.downloads.is_empty()
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, reply: ShardReply) -> Result<()> {
+    pub fn handle_reply(&mut self, context: &mut Context, links: &mut Links, reply: ShardReply) -> Result<()> {
         let Some((index, download)) = self.downloads.iter_mut().find_map(|download| {
             Some((download.fetches.iter().position(|fetch| fetch.has_request(reply.request_id))?, download))
         }) else {
@@ -166,6 +167,7 @@ impl Downloads {
         download.fetches[index].handle_reply(context, &mut self.read_state, reply);
         if download.fetches[index].is_complete() {
             let fetch = download.fetches.remove(index);
+            fetch.list_requests().for_each(|request_id| links.cancel_request(context, request_id));
             download.save_part(context, &fetch)?;
         }
         Ok(())
@@ -192,6 +194,7 @@ impl Downloads {
             (download.unstarted_indices.len() + download.fetches.len(), download.stored.attachment.byte_count)
         });
         context.is_network_time_due(context.get_network_time().epoch().end_time());
+        self.read_state.restart_after_idle_period(context.now, links);
         let mut fetch_count: usize = self.downloads.iter().map(|download| download.fetches.len()).sum();
         for download in &mut self.downloads {
             for index in 0..download.fetches.len() {

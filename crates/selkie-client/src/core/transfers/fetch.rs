@@ -1,5 +1,7 @@
 //! The reads of one part: as many shards as decode it, and another for each that is late, missing or corrupt.
 //!
+//! A late read stays open, and the first shards to arrive win.
+//!
 //! A store that got reads for two epochs from one proxy could link those epochs. Within ten minutes it therefore gets only one
 //! epoch directly. If too few other stores are left, the read takes a second hop, after a random delay.
 
@@ -8,7 +10,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::seq::SliceRandom;
 use selkie_protocol::wire::reply;
 use selkie_protocol::{Directory, Epoch, Part, RelayId, RequestKind, Timestamp};
 
@@ -17,7 +18,7 @@ use crate::attachment::coding::decode_shards;
 use crate::attachment::descriptor::PartLocation;
 use crate::core::RequestId;
 use crate::core::context::Context;
-use crate::draw::draw_relay;
+use crate::draw::{draw_bandwidth_key, draw_relay};
 use crate::timing::compute_backoff;
 
 /// They double with each failure of the store.
@@ -30,6 +31,8 @@ const SECOND_HOP_DELAYS: Range<Duration> = Duration::ZERO..Duration::from_secs(1
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// A part's worth of shards.
 const INITIAL_WINDOW_BYTES: usize = 512 << 10;
+/// After this long without a read, the window and the least latency describe other relays and are forgotten.
+const IDLE_PERIOD: Duration = Duration::from_secs(2);
 
 /// What the fetches of all parts share.
 pub struct ReadState {
@@ -39,18 +42,26 @@ pub struct ReadState {
     failure_times: BTreeMap<RelayId, Timestamp>,
     window_bytes: usize,
     min_latency: Duration,
+    /// Of the last reply.
+    reply_time: Timestamp,
 }
 
 impl Default for ReadState {
     fn default() -> Self {
-        let (direct_reads, failure_times) = Default::default();
-        Self { direct_reads, failure_times, window_bytes: INITIAL_WINDOW_BYTES, min_latency: Duration::MAX }
+        let (direct_reads, failure_times, reply_time) = Default::default();
+        Self { direct_reads, failure_times, window_bytes: INITIAL_WINDOW_BYTES, min_latency: Duration::MAX, reply_time }
     }
 }
 
 impl ReadState {
     pub fn has_room(&self, links: &Links) -> bool {
         links.has_room(RequestKind::ShardRead, self.window_bytes)
+    }
+
+    pub fn restart_after_idle_period(&mut self, now: Timestamp, links: &Links) {
+        if now >= self.reply_time + IDLE_PERIOD && links.count_open_bytes(RequestKind::ShardRead) == 0 {
+            (self.window_bytes, self.min_latency) = (INITIAL_WINDOW_BYTES, Duration::MAX);
+        }
     }
 
     fn needs_second_hop(&self, now: Timestamp, store_id: RelayId, epoch: Epoch) -> bool {
@@ -71,6 +82,8 @@ enum StoreState {
         retry_time: Timestamp,
     },
     Open(RequestId),
+    /// It is open, but no longer expected.
+    Late(RequestId),
     Delivered,
     /// It has no shard, has sent a corrupt one, or has left the directory.
     Lacking,
@@ -85,7 +98,7 @@ struct StoreRead {
 pub struct Fetch {
     pub part_index: usize,
     part: Part,
-    /// In random order.
+    /// In random order, weighted by the stores' bandwidths.
     reads: Vec<StoreRead>,
     shards: BTreeMap<usize, Bytes>,
     /// From when its reads may take a second hop.
@@ -108,7 +121,9 @@ impl Fetch {
                 failure_count: 0,
             }
         }));
-        reads.shuffle(&mut context.rng);
+        reads.sort_by_cached_key(|read| {
+            directory.get_relay(read.store_id).map(|store| draw_bandwidth_key(store, &mut context.rng))
+        });
         let second_hop_time = context.now + context.draw_duration(SECOND_HOP_DELAYS);
         Self { part_index, part: *part, reads, shards: BTreeMap::new(), second_hop_time }
     }
@@ -154,7 +169,8 @@ impl Fetch {
         due.retain(|read| !link.excludes_store(read.store_id));
         due.sort_by_key(|&&mut StoreRead { store_id, failure_count, .. }| {
             let has_failed = shared.failure_times.get(&store_id).is_some_and(|&time| now < time + RETRY_DELAYS.end);
-            let health = (link.connections().is_unreachable(store_id), failure_count, has_failed);
+            let is_marked = links.marked_ids.contains(&store_id);
+            let health = (link.connections().is_unreachable(store_id), failure_count, has_failed, is_marked);
             (health, needs_second_hop(link, shared, store_id))
         });
         for read in due.into_iter().take(missing_count) {
@@ -186,12 +202,19 @@ impl Fetch {
         }
     }
 
+    pub fn list_requests(&self) -> impl Iterator<Item = RequestId> {
+        self.reads.iter().filter_map(StoreRead::get_request)
+    }
+
     pub fn has_request(&self, request_id: RequestId) -> bool {
-        self.reads.iter().any(|read| read.has_request(request_id))
+        self.list_requests().any(|other_id| other_id == request_id)
     }
 
     pub fn handle_reply(&mut self, context: &mut Context, shared: &mut ReadState, reply: ShardReply) {
-        let Some(read) = self.reads.iter_mut().find(|read| read.has_request(reply.request_id)) else { return };
+        let Some(read) = self.reads.iter_mut().find(|read| read.get_request() == Some(reply.request_id)) else {
+            return;
+        };
+        shared.reply_time = context.now;
         read.state = match reply.outcome {
             ShardOutcome::Answered(reply::Body::Shard(shard))
                 if self.part.verify_shard(read.store_id, &shard).is_ok() =>
@@ -206,13 +229,20 @@ impl Fetch {
                 shared.failure_times.insert(read.store_id, context.now);
                 StoreState::Waiting { retry_time: context.get_retry_time(read.failure_count + 1, RETRY_DELAYS) }
             }
+            ShardOutcome::Late => {
+                shared.failure_times.insert(read.store_id, context.now);
+                StoreState::Late(reply.request_id)
+            }
             ShardOutcome::Interrupted => StoreState::Waiting { retry_time: context.now },
         };
     }
 }
 
 impl StoreRead {
-    fn has_request(&self, request_id: RequestId) -> bool {
-        matches!(self.state, StoreState::Open(id) if id == request_id)
+    fn get_request(&self) -> Option<RequestId> {
+        match self.state {
+            StoreState::Open(request_id) | StoreState::Late(request_id) => Some(request_id),
+            _ => None,
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::ops::{Index, IndexMut, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::wire::reply;
+use selkie_protocol::wire::{ProxyFrame, proxy_frame, reply};
 use selkie_protocol::{
     Epoch, MAX_OPEN_SHARD_REQUESTS, MIN_SEPARATING_ROSTER, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind,
     Timestamp,
@@ -35,8 +35,19 @@ const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::f
 const PROBE_DELAY: Duration = Duration::from_secs(2);
 /// A proxy is replaced after this many requests in a row without a store's answer.
 const MAX_UNANSWERED_REQUESTS: u32 = 10;
+/// A late read stays open for this multiple of its timeout, beside the read that replaces it.
+const READ_TIMEOUT_FACTOR: u32 = 3;
+/// Signs of progress postpone a request's failure by at most this long, because a proxy can forge them.
+const MAX_EXTENSION: Duration = Duration::from_secs(30);
+/// A relay sends a peer shards at up to an eighth of that one's bandwidth, and with up to 80% of its own.
+const RECEIVER_SHARE: f64 = 0.125;
+const SENDER_SHARE: f64 = 0.8;
+/// A file's sender can name a store that declares almost no bandwidth.
+const MAX_PACED_DURATION: Duration = Duration::from_secs(10);
 /// A failed proxy or store is drawn last for this long.
 pub const AVOIDANCE_PERIOD: Duration = Duration::from_secs(120);
+/// Reads prefer other proxies for this long after one has refused a read as overload.
+const BUSY_PERIOD: Duration = Duration::from_secs(10);
 /// The links of one epoch. Among 20 relays, each serves at least half of the parts.
 const MAX_LINKS: usize = 6;
 /// The shards under way in each direction.
@@ -50,7 +61,7 @@ pub struct Conflict {
     pub has_related_role: bool,
 }
 
-/// How a request for a shard has ended.
+/// What has become of a request for a shard.
 #[allow(clippy::large_enum_variant)]
 pub enum ShardOutcome {
     Answered(reply::Body),
@@ -58,11 +69,14 @@ pub enum ShardOutcome {
     Failed(Rejection),
     /// The proxy has failed or is overloaded, which says nothing about the store.
     Interrupted,
+    /// The read has passed its timeout. It stays open, so another outcome follows.
+    Late,
 }
 
 pub struct ShardReply {
     pub request_id: RequestId,
     pub outcome: ShardOutcome,
+    /// Without the time that the relays' pacing takes.
     pub latency: Duration,
 }
 
@@ -73,7 +87,7 @@ pub struct ShardRequest<'a, T> {
     pub store: &'a Arc<RelayInfo>,
     pub second_hop: Option<RelayId>,
     pub shard_bytes: usize,
-    /// It counts only while the phone's link is not busy.
+    /// It counts only while the phone's link is not busy, and the time that the relays' pacing takes is added.
     pub timeout: Duration,
 }
 
@@ -81,7 +95,27 @@ struct OpenRequest {
     kind: RequestKind,
     shard_bytes: usize,
     sent_time: Timestamp,
+    paced_duration: Duration,
+    /// With `paced_duration`.
+    timeout: Duration,
+    /// When a read becomes [`ShardOutcome::Late`], unless it has.
+    late_time: Option<Timestamp>,
     deadline: Timestamp,
+}
+
+impl OpenRequest {
+    /// Postpones the failure, because the request was seen waiting for a link at `now`.
+    fn extend_deadline(&mut self, now: Timestamp) {
+        let factor = if self.kind == RequestKind::ShardRead { READ_TIMEOUT_FACTOR } else { 1 };
+        self.deadline = now.min(self.sent_time + MAX_EXTENSION) + factor * self.timeout;
+    }
+}
+
+/// Returns how long `byte_count` bytes take on an idle link from `sender` to `receiver`.
+fn compute_paced_duration(byte_count: usize, sender: &RelayInfo, receiver: &RelayInfo) -> Duration {
+    let [sender_rate, receiver_rate] = [sender, receiver].map(|relay| relay.get_own_limit().compute_byte_rate());
+    let rate = (SENDER_SHARE * sender_rate).min(RECEIVER_SHARE * receiver_rate);
+    Duration::from_secs_f64(byte_count as f64 / rate).min(MAX_PACED_DURATION)
 }
 
 /// One connection to a transfer proxy.
@@ -90,6 +124,7 @@ pub struct Link {
     connection_id: ConnectionId,
     pub epoch: Epoch,
     pub proxy_id: RelayId,
+    proxy: Arc<RelayInfo>,
     /// Whether the roster is large enough that the proxy must not see a part's name.
     pub is_strict: bool,
     open: BTreeMap<RequestId, OpenRequest>,
@@ -97,6 +132,8 @@ pub struct Link {
     activity_time: Timestamp,
     unanswered_count: u32,
     resume_time: Timestamp,
+    /// The end of its [`BUSY_PERIOD`].
+    busy_end_time: Timestamp,
     /// Whether this pass has asked for it.
     is_needed: bool,
 }
@@ -112,6 +149,8 @@ pub struct Links {
     redial_time: Timestamp,
     /// While set, no link takes a request.
     pub(super) is_paused: bool,
+    /// Those of the newest view.
+    pub(super) marked_ids: Vec<RelayId>,
 }
 
 impl Link {
@@ -132,13 +171,44 @@ impl Link {
         let route = Route { connection_id: self.connection_id, target: store.clone() };
         let schedule = second_hop.map_or(Schedule::Immediate, Schedule::Via);
         let request_id = self.requests.send_request(context, &route, kind, content, schedule);
-        let (sent_time, deadline) = (context.now, context.now + timeout);
-        self.open.insert(request_id, OpenRequest { kind, shard_bytes, sent_time, deadline });
+        let (is_read, proxy) = (kind == RequestKind::ShardRead, &self.proxy);
+        let hop = second_hop.and_then(|relay_id| self.connections().view.directory().get_relay(relay_id));
+        let compute_duration = |sender, receiver| compute_paced_duration(shard_bytes, sender, receiver);
+        let paced_duration = match hop {
+            Some(hop) => compute_duration(store, hop) + compute_duration(hop, proxy),
+            None if is_read => compute_duration(store, proxy),
+            None => compute_duration(proxy, store),
+        };
+        let (sent_time, timeout) = (context.now, timeout + paced_duration);
+        let late_time = is_read.then_some(sent_time + timeout);
+        let mut request =
+            OpenRequest { kind, shard_bytes, sent_time, paced_duration, timeout, late_time, deadline: sent_time };
+        request.extend_deadline(sent_time);
+        self.open.insert(request_id, request);
         request_id
     }
 
+    /// Postpones the timeouts of the requests that `frame` shows to be waiting for the proxy's links.
+    fn record_progress(&mut self, now: Timestamp, frame: &ProxyFrame) {
+        let request_id = RequestId(frame.request_id);
+        match (&frame.body, self.open.get_mut(&request_id)) {
+            (Some(proxy_frame::Body::Delayed(_)), Some(request)) => request.extend_deadline(now),
+            // A proxy forwards the reads of a connection in order, so the later ones have waited for this one.
+            (Some(proxy_frame::Body::Reply(_)), Some(OpenRequest { kind: RequestKind::ShardRead, .. })) => {
+                let requests = self.open.range_mut(request_id..).map(|(_, request)| request);
+                for request in requests.filter(|request| request.kind == RequestKind::ShardRead) {
+                    request.extend_deadline(now);
+                    let start_time = now.min(request.sent_time + MAX_EXTENSION);
+                    request.late_time = request.late_time.map(|_| start_time + request.timeout);
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn end_request(&mut self, now: Timestamp, request_id: RequestId, outcome: ShardOutcome) -> Option<ShardReply> {
-        let latency = now.duration_since(self.open.remove(&request_id)?.sent_time);
+        let request = self.open.remove(&request_id)?;
+        let latency = now.duration_since(request.sent_time).saturating_sub(request.paced_duration);
         Some(ShardReply { request_id, outcome, latency })
     }
 
@@ -152,6 +222,9 @@ impl Link {
                     if reply.forwarder.is_some() =>
                 {
                     self.resume_time = context.get_retry_time(self.unanswered_count + 1, OVERLOAD_DELAYS);
+                    if reply.kind == RequestKind::ShardRead {
+                        self.busy_end_time = context.now + BUSY_PERIOD;
+                    }
                     ShardOutcome::Interrupted
                 }
                 Err(rejection) => ShardOutcome::Failed(rejection),
@@ -174,6 +247,11 @@ impl Link {
             let rejection = Rejection::new(RejectionCode::Unreachable, "the store has not answered in time");
             replies.extend(self.end_request(context.now, request_id, ShardOutcome::Failed(rejection)));
         }
+        for (&request_id, request) in &mut self.open {
+            if request.late_time.take_if(|time| context.is_timed_out(*time)).is_some() {
+                replies.push(ShardReply { request_id, outcome: ShardOutcome::Late, latency: request.timeout });
+            }
+        }
         self.unanswered_count < MAX_UNANSWERED_REQUESTS
     }
 }
@@ -194,8 +272,8 @@ impl IndexMut<usize> for Links {
 
 impl Links {
     pub fn new(secret: IdentitySecret) -> Self {
-        let (links, replies, avoided_until, redial_time) = Default::default();
-        Self { secret, links, replies, avoided_until, failure_count: 0, redial_time, is_paused: false }
+        let (links, replies, avoided_until, redial_time, marked_ids) = Default::default();
+        Self { secret, links, replies, avoided_until, failure_count: 0, redial_time, is_paused: false, marked_ids }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -210,11 +288,28 @@ impl Links {
         self.links.iter().filter(|link| link.epoch == epoch).count()
     }
 
+    fn list_requests(&self, kind: RequestKind) -> impl Iterator<Item = &OpenRequest> {
+        self.links.iter().flat_map(|link| link.open.values()).filter(move |request| request.kind == kind)
+    }
+
+    /// Counts the shards of the open requests of `kind`. Late reads are left out, so that others can replace them.
+    pub fn count_open_bytes(&self, kind: RequestKind) -> usize {
+        let is_expected = |request: &&OpenRequest| kind != RequestKind::ShardRead || request.late_time.is_some();
+        self.list_requests(kind).filter(is_expected).map(|request| request.shard_bytes).sum()
+    }
+
     /// Whether the open requests of `kind` are for fewer than `window_bytes`, and leave room for another.
     pub fn has_room(&self, kind: RequestKind, window_bytes: usize) -> bool {
-        let requests = self.links.iter().flat_map(|link| link.open.values());
-        let sizes = requests.filter(|request| request.kind == kind).map(|request| request.shard_bytes);
-        sizes.clone().count() < MAX_OPEN_SHARD_REQUESTS && sizes.sum::<usize>() < window_bytes
+        self.list_requests(kind).count() < MAX_OPEN_SHARD_REQUESTS && self.count_open_bytes(kind) < window_bytes
+    }
+
+    /// Ends a request whose reply is no longer needed, so that the relays drop its shard.
+    pub fn cancel_request(&mut self, context: &mut Context, request_id: RequestId) {
+        for link in &mut self.links {
+            if link.open.remove(&request_id).is_some() {
+                link.requests.cancel_request(context, request_id);
+            }
+        }
     }
 
     /// Whether the link at `index` takes requests.
@@ -223,14 +318,14 @@ impl Links {
         !self.is_paused && link.connections().is_admitted() && context.is_due(link.resume_time)
     }
 
-    /// Keeps or dials the link of `epoch` with the least conflict, and returns its index. `connections` are those of the texts.
+    /// Keeps or dials the link of `epoch` with the least conflict for requests of `kind`, and returns its index. `connections` are those of the texts.
     ///
     /// Among equal relays, a dial takes one that is the least often in `avoided_ids`, so that its link serves further parts.
     pub fn require_link(
         &mut self,
         context: &mut Context,
         connections: &Connections,
-        epoch: Epoch,
+        (epoch, kind): (Epoch, RequestKind),
         find_conflict: impl Fn(RelayId) -> Conflict,
         avoided_ids: impl Iterator<Item = RelayId>,
     ) -> Option<usize> {
@@ -238,20 +333,35 @@ impl Links {
         let is_strict =
             directory.get_roster(epoch).is_some_and(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER);
         let find_conflict = |relay_id| if is_strict { find_conflict(relay_id) } else { Conflict::default() };
+        let is_busy = |relay_id| {
+            let mut links = self.links.iter().filter(|link| link.proxy_id == relay_id);
+            kind == RequestKind::ShardRead && links.any(|link| now < link.busy_end_time)
+        };
         // A store of the part is a worse proxy than a relay that has failed once.
         let rank_relay = |relay_id| {
             let failure_time = self.avoided_until.get(&relay_id).copied().filter(|&time| now < time);
-            let (conflict, health) = (find_conflict(relay_id), (connections.is_avoided(now, relay_id), failure_time));
-            (connections.is_unreachable(relay_id), conflict.stores_part, health, conflict.has_related_role)
+            let is_avoided = connections.is_avoided(now, relay_id) || self.marked_ids.contains(&relay_id);
+            let (conflict, health) = (find_conflict(relay_id), (is_avoided, failure_time));
+            (
+                connections.is_unreachable(relay_id),
+                conflict.stores_part,
+                health,
+                conflict.has_related_role,
+                is_busy(relay_id),
+            )
         };
-        let has_better_relay = |conflict: Conflict| {
-            let link_rank = (false, conflict.stores_part, (false, None), conflict.has_related_role);
-            conflict != Conflict::default()
+        // A marked or busy proxy gives way only to one that has no further conflict.
+        let has_better_relay = |(conflict, is_slow): (Conflict, bool)| {
+            let link_rank = (false, conflict.stores_part, (false, None), conflict.has_related_role, is_slow);
+            (is_slow || conflict != Conflict::default())
                 && directory.relays().any(|relay| relay.is_active(epoch) && rank_relay(relay.id) < link_rank)
         };
+        let rank_link = |&Link { proxy_id, .. }: &Link| {
+            (find_conflict(proxy_id), self.marked_ids.contains(&proxy_id) || is_busy(proxy_id))
+        };
         let links = self.links.iter().enumerate().filter(|(_, link)| link.epoch == epoch);
-        let best = links.map(|(index, link)| (find_conflict(link.proxy_id), index)).min();
-        if let Some((_, index)) = best.filter(|&(conflict, _)| !has_better_relay(conflict)) {
+        let best = links.map(|(index, link)| (rank_link(link), index)).min();
+        if let Some((_, index)) = best.filter(|&(rank, _)| !has_better_relay(rank)) {
             self.links[index].is_needed = true;
             return Some(index);
         }
@@ -264,17 +374,19 @@ impl Links {
         let relay = draw_relay(directory, epoch, &mut context.rng, rank)?;
         let (proxy_id, timeout) = (relay.id, compute_backoff(self.failure_count, CONNECT_TIMEOUTS));
         let view = ViewTracker::new(directory.clone(), None);
-        let (connections, connection_id) = Connections::for_transfers(context, view, relay, timeout);
+        let (connections, connection_id) = Connections::for_transfers(context, view, relay.clone(), timeout);
         self.links.push(Link {
             requests: Requests::new(connections),
             connection_id,
             epoch,
             proxy_id,
+            proxy: relay,
             is_strict,
             open: BTreeMap::new(),
             activity_time: now,
             unanswered_count: 0,
             resume_time: now,
+            busy_end_time: now,
             is_needed: true,
         });
         Some(self.links.len() - 1)
@@ -297,7 +409,10 @@ impl Links {
         let Some(link) = self.links.iter_mut().find(|link| link.connection_id == id) else { return Ok(Some(event)) };
         link.activity_time = context.now;
         match event {
-            Event::Frame(id, frame) => link.requests.handle_frame(context, Some(roots), id, frame).map(|()| None),
+            Event::Frame(id, frame) => {
+                link.record_progress(context.now, &frame);
+                link.requests.handle_frame(context, Some(roots), id, frame).map(|()| None)
+            }
             event => link.requests.claim_event(context, event).map(|_| None),
         }
     }

@@ -45,7 +45,7 @@ impl Transfers {
         }
         for reply in self.links.start_pass(context) {
             if let Some(reply) = self.uploads.handle_reply(context, connections.view.directory(), reply)? {
-                self.downloads.handle_reply(context, reply)?;
+                self.downloads.handle_reply(context, &mut self.links, reply)?;
             }
         }
         Ok(())
@@ -67,6 +67,7 @@ impl Transfers {
         // The texts' view can be minutes old, and a link's is from this epoch.
         let link_views = self.links.list_links().filter_map(|link| link.connections().get_view());
         let view = link_views.fold(view, |view, other| if other.is_ahead_of(&view) { other } else { view });
+        self.links.marked_ids.clone_from(&view.checkpoint.marked_relay_ids);
         let mut silence_starts = connections.list_proxies().filter_map(|proxy| proxy.get_silence_start());
         self.links.is_paused = has_unsent_text || silence_starts.any(|time| context.now >= time + MAX_PROBE_DELAY);
         let has_queued = self.uploads.advance(context, connections, &view, &mut self.links)?;

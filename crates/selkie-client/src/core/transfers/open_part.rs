@@ -156,6 +156,7 @@ impl OpenPart {
             }
             (ShardOutcome::Answered(_), _) => Err(reject_unexpected_reply()),
             (ShardOutcome::Failed(rejection), _) => Err(rejection),
+            (ShardOutcome::Late, _) => return None,
             (ShardOutcome::Interrupted, _) => {
                 write.state = WriteState::Waiting { retry_time: context.now };
                 return None;

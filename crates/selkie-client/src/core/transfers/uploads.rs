@@ -40,6 +40,8 @@ pub struct Uploads {
     /// Oldest first.
     parts: Vec<OpenPart>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
+    /// Those of the newest view.
+    marked_ids: Vec<RelayId>,
     failure_count: u32,
     resume_time: Timestamp,
     /// The size of the smallest part among those failures. Stores refuse the largest first, so a smaller one does not wait.
@@ -121,7 +123,8 @@ impl Uploads {
             (connections.is_unreachable(relay_id), relay_id == proxy_id, has_failed)
         };
         let others = file.locations.iter().flatten().chain(open);
-        let store_ids = draw_stores(roster, (epoch, unstarted.len() - 1), others, &mut context.rng, rank);
+        let store_ids =
+            draw_stores(roster, (epoch, unstarted.len() - 1), others, &self.marked_ids, &mut context.rng, rank);
         let part_index = unstarted[0];
         let content_bytes = count_content_bytes(file.byte_count, part_index);
         let layout = PartLayout::new(count_shards(roster), count_part_bytes(content_bytes))?;
@@ -227,6 +230,7 @@ impl Uploads {
         view: &NetworkView,
         links: &mut Links,
     ) -> Result<bool> {
+        self.marked_ids.clone_from(&view.checkpoint.marked_relay_ids);
         self.send_shards(context, connections, links);
         self.remove_ended_parts(context, connections)?;
         let has_queued = self.finish_files(context, view)?;
@@ -266,7 +270,7 @@ impl Uploads {
         links.require_link(
             context,
             connections,
-            epoch,
+            (epoch, RequestKind::ShardWrite),
             find_conflict,
             open.flat_map(|part| part.location.list_stores()),
         )

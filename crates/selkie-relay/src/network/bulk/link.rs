@@ -9,7 +9,7 @@ use super::create_bucket;
 
 /// The window shrinks while an acknowledgement takes this much longer than the round trip. Each end may read its sockets
 /// only every 10 ms.
-const TARGET_DELAY: Duration = Duration::from_millis(30);
+pub(super) const TARGET_DELAY: Duration = Duration::from_millis(30);
 /// A fragment takes this long at the link's rate.
 const FRAGMENT_DURATION: Duration = Duration::from_millis(5);
 const MIN_FRAGMENT_BYTES: usize = 2 << 10;
@@ -57,6 +57,11 @@ impl Link {
         (self.flight_bytes < self.window_bytes).then(|| self.pacer.get_refill_delay(uptime).unwrap_or_default())
     }
 
+    /// When the oldest unacknowledged fragment has left.
+    pub fn get_first_flight_time(&self) -> Option<Duration> {
+        self.flights.front().map(|&(.., send_time)| send_time)
+    }
+
     pub fn get_fragment_bytes(&self) -> usize {
         let paced_bytes = (self.bytes_per_second * FRAGMENT_DURATION.as_secs_f64()) as usize;
         paced_bytes.min(self.window_bytes / MIN_FRAGMENTS_PER_WINDOW).clamp(MIN_FRAGMENT_BYTES, MAX_FRAGMENT_BYTES)
@@ -72,19 +77,24 @@ impl Link {
     }
 
     /// In one round trip, the window at most doubles or halves. It grows only while half of it is in use.
-    /// Returns whether the acknowledgement is late, unless it is for no fragment.
-    pub fn handle_acknowledgement(&mut self, uptime: Duration, sequence: u64, round_trip: Duration) -> Option<bool> {
-        let mut is_late = None;
+    /// Returns how much longer than `round_trip` the acknowledgement has taken, unless it is for no fragment.
+    pub fn handle_acknowledgement(
+        &mut self,
+        uptime: Duration,
+        sequence: u64,
+        round_trip: Duration,
+    ) -> Option<Duration> {
+        let mut delay = None;
         let max_bytes = self.window_bytes.max(2 * self.flight_bytes).min(MAX_WINDOW_BYTES);
         while let Some((_, byte_count, send_time)) = self.flights.pop_front_if(|flight| flight.0 <= sequence) {
             self.flight_bytes -= byte_count;
             let ratio = (round_trip + TARGET_DELAY).div_duration_f64(uptime - send_time);
-            is_late = Some(ratio < 1.0);
+            delay = Some(uptime.saturating_sub(send_time + round_trip));
             self.is_starting &= ratio >= 1.0;
             let growth = if self.is_starting { 1.0 } else { (ratio - 1.0).clamp(-0.5, 1.0) };
             let window_bytes = self.window_bytes as f64 + growth * byte_count as f64;
             self.window_bytes = (window_bytes as usize).clamp(MIN_WINDOW_BYTES, max_bytes);
         }
-        is_late
+        delay
     }
 }

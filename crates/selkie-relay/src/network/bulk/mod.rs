@@ -1,7 +1,7 @@
 //! Sends shards with the bandwidth that all other frames leave.
 //!
 //! While shards wait, every frame of the relay draws on one budget of 80% of its bandwidth, and only shards wait for that.
-//! They travel in short fragments, so that no text queues behind a whole shard. Destinations take turns.
+//! They travel in short fragments, so that no text queues behind a whole shard. Destinations take turns, and small shards pass large ones.
 //! `journal/shards.md` has the measurements.
 
 mod link;
@@ -9,7 +9,7 @@ mod reads;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use selkie_protocol::wire::{self, peer_frame::Body};
 use selkie_protocol::{Directory, Rate, Reassembler, Rejection, RejectionCode, RelayId, TokenBucket};
 use selkie_transport::FrameLimits;
 
-use self::link::Link;
+use self::link::{Link, TARGET_DELAY};
 use self::reads::Reads;
 use super::load_reporter::OwnLimits;
 
@@ -46,6 +46,15 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(60);
 /// The relay is congested while the last acknowledgements of this many peers are late, for at most this long.
 const MIN_LATE_PEERS: usize = 3;
 const CONGESTION_PERIOD: Duration = Duration::from_secs(1);
+/// One acknowledgement with less delay shows that the relay's own link has no queue, whatever has delayed the others.
+const MAX_PROMPT_DELAY: Duration = Duration::from_millis(15);
+/// Frames leave in the order of their queue times, each plus its length at this many bytes per second. A photo's shard thus
+/// passes those of a video that are up to 2 s older.
+const ORDER_BYTES_PER_SECOND: f64 = 25_000.0;
+/// See [`Bulk::is_small_relay`].
+const MIN_LARGER_SHARE: f64 = 0.5;
+/// A link counts as stalled once a fragment or the peer's next one is overdue by this long.
+const STALL_DURATION: Duration = Duration::from_secs(2);
 
 /// Where a shard goes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +81,12 @@ struct QueuedFrame {
     queue_time: Duration,
 }
 
+impl QueuedFrame {
+    fn compute_order(&self) -> Duration {
+        self.queue_time + Duration::from_secs_f64(self.data.len() as f64 / ORDER_BYTES_PER_SECOND)
+    }
+}
+
 #[derive(Default)]
 struct Queue {
     frames: VecDeque<QueuedFrame>,
@@ -88,6 +103,8 @@ pub(crate) struct Bulk {
     links: BTreeMap<RelayId, Link>,
     /// The peers whose last acknowledgement was late, and when it came.
     late_times: BTreeMap<RelayId, Duration>,
+    /// When each peer's last fragment came.
+    arrival_times: BTreeMap<RelayId, Duration>,
     bytes_per_second: f64,
     budget: TokenBucket,
     /// Whether frames draw on `budget`. They do not while it is full and no shard waits, which saves measuring them.
@@ -116,6 +133,7 @@ impl Bulk {
             last_served: None,
             links: BTreeMap::new(),
             late_times: BTreeMap::new(),
+            arrival_times: BTreeMap::new(),
             bytes_per_second: 0.0,
             budget: create_bucket(1.0),
             is_metering: false,
@@ -180,9 +198,27 @@ impl Bulk {
         self.push_frame(Destination::Phone(connection), request_id, Bytes::copy_from_slice(ciphertext), uptime);
     }
 
+    /// Refuses a read of `connection` as [`Self::check_room`] does, and a new download that a larger relay would carry sooner.
+    pub fn check_read(&self, uptime: Duration, connection: u64) -> Result<(), Rejection> {
+        if self.reads.has_backlog(uptime, connection) && self.is_small_relay() {
+            return Err(Rejection::new(RejectionCode::Overloaded, "the relay's downlink has a backlog of shards"));
+        }
+        self.check_room(Destination::Phone(connection))
+    }
+
+    /// Whether relays with at least twice its bandwidth have [`MIN_LARGER_SHARE`] of the total. Among equal relays, a
+    /// refusal would only cost the phone another connection and another proof.
+    fn is_small_relay(&self) -> bool {
+        let relays = self.directory.relays().filter(|relay| relay.is_staying());
+        let (bandwidths, own_bandwidth) =
+            (Vec::from_iter(relays.map(|relay| self.get_bandwidth(relay.id))), self.get_bandwidth(self.own_id));
+        let larger_total: f64 = bandwidths.iter().filter(|&&bandwidth| bandwidth >= 2.0 * own_bandwidth).sum();
+        larger_total >= MIN_LARGER_SHARE * bandwidths.iter().sum::<f64>()
+    }
+
     /// Queues a phone's read of a shard until the downlink has room for the reply.
-    pub fn queue_read(&mut self, connection: u64, target: RelayId, open: wire::StreamOpen) {
-        self.reads.push_read(connection, target, open);
+    pub fn queue_read(&mut self, uptime: Duration, connection: u64, target: RelayId, open: wire::StreamOpen) {
+        self.reads.push_read(uptime, connection, target, open);
     }
 
     /// Notes `byte_count` bytes of a phone's upload, for which reads wait.
@@ -194,7 +230,9 @@ impl Bulk {
         let queue = self.queues.entry(destination).or_default();
         queue.byte_count += data.len();
         self.queued_bytes += data.len();
-        queue.frames.push_back(QueuedFrame { id, data, is_started: false, queue_time });
+        let frame = QueuedFrame { id, data, is_started: false, queue_time };
+        let is_ahead = |other: &QueuedFrame| other.is_started || other.compute_order() <= frame.compute_order();
+        queue.frames.insert(queue.frames.iter().rposition(is_ahead).map_or(0, |index| index + 1), frame);
     }
 
     fn retain_frames(&mut self, destination: Destination, is_kept: impl Fn(&QueuedFrame) -> bool) {
@@ -220,6 +258,7 @@ impl Bulk {
         self.retain_frames(destination, |_| false);
         if let Destination::Peer(peer) = destination {
             self.links.remove(&peer);
+            self.arrival_times.remove(&peer);
             self.reassembler.remove_link(&peer);
         }
     }
@@ -300,10 +339,25 @@ impl Bulk {
     /// `round_trip` is that of the pings to `peer`.
     pub fn handle_acknowledgement(&mut self, uptime: Duration, peer: RelayId, sequence: u64, round_trip: Duration) {
         let link = self.links.get_mut(&peer);
-        if let Some(is_late) = link.and_then(|link| link.handle_acknowledgement(uptime, sequence, round_trip)) {
-            self.late_times.retain(|&other, time| other != peer && uptime < *time + CONGESTION_PERIOD);
-            self.late_times.extend(is_late.then_some((peer, uptime)));
+        if let Some(delay) = link.and_then(|link| link.handle_acknowledgement(uptime, sequence, round_trip)) {
+            let is_kept = |other, time| delay > MAX_PROMPT_DELAY && other != peer && uptime < time + CONGESTION_PERIOD;
+            self.late_times.retain(|&other, time| is_kept(other, *time));
+            self.late_times.extend((delay > TARGET_DELAY).then_some((peer, uptime)));
         }
+    }
+
+    /// Returns the target and the id of each stream whose request waits here for a link that works.
+    pub fn list_waiting_requests(&self, uptime: Duration) -> BTreeSet<(RelayId, u64)> {
+        let works = |link: &Link| link.get_first_flight_time().is_none_or(|time| uptime < time + STALL_DURATION);
+        let links = self.links.iter().filter(|(_, link)| works(link));
+        let queues = links.filter_map(|(&peer, _)| Some((peer, self.queues.get(&Destination::Peer(peer))?)));
+        let frames = queues.flat_map(|(peer, queue)| queue.frames.iter().map(move |frame| (peer, frame.id)));
+        frames.chain(self.reads.list_streams()).collect()
+    }
+
+    /// Whether shards are arriving from `peer`, so that a further one can be queued behind them.
+    pub fn is_receiving(&self, uptime: Duration, peer: RelayId) -> bool {
+        self.arrival_times.get(&peer).is_some_and(|&time| uptime < time + STALL_DURATION)
     }
 
     /// Whether frames queue on the relay's own link, in either direction. That may be slower than declared.
@@ -318,6 +372,7 @@ impl Bulk {
         peer: RelayId,
         fragment: &wire::Fragment,
     ) -> Result<Option<Body>, Rejection> {
+        self.arrival_times.insert(peer, uptime);
         match self.reassembler.add_fragment(peer, fragment)?.and_then(|frame| frame.body) {
             Some(Body::StreamOpen(open)) => {
                 self.reads.record_arrival(uptime, open.sealed.len());

@@ -14,10 +14,23 @@ use super::{MAX_DEBT_DURATION, create_bucket};
 const INITIAL_REPLY_BYTES: f64 = 64_000.0;
 /// The weight of each reply in the mean length.
 const REPLY_WEIGHT: f64 = 0.25;
+/// A queue's first reads, which are those of one part, pass the queues of longer downloads in all turns but one of this many.
+const FIRST_READ_COUNT: usize = 5;
+const TURN_CYCLE_LENGTH: u64 = 4;
+/// The reads have a backlog while such first reads wait this long.
+const MAX_FIRST_READ_DELAY: Duration = Duration::from_secs(1);
+
+struct ReadQueue {
+    reads: VecDeque<(RelayId, wire::StreamOpen)>,
+    /// When it was created, and its reads that have left since.
+    start_time: Duration,
+    sent_count: usize,
+}
 
 pub(super) struct Reads {
     /// By the number of the connection, which bounds them. None is empty.
-    queues: BTreeMap<u64, VecDeque<(RelayId, wire::StreamOpen)>>,
+    queues: BTreeMap<u64, ReadQueue>,
+    turn: u64,
     last_connection: u64,
     budget: TokenBucket,
     /// A request is sealed, so each is charged the recent mean.
@@ -28,6 +41,7 @@ impl Reads {
     pub fn new() -> Self {
         Self {
             queues: BTreeMap::new(),
+            turn: 0,
             last_connection: 0,
             budget: create_bucket(1.0),
             reply_bytes: INITIAL_REPLY_BYTES,
@@ -38,14 +52,34 @@ impl Reads {
         self.budget = create_bucket(bytes_per_second);
     }
 
-    pub fn push_read(&mut self, connection: u64, target: RelayId, open: wire::StreamOpen) {
-        self.queues.entry(connection).or_default().push_back((target, open));
+    pub fn push_read(&mut self, uptime: Duration, connection: u64, target: RelayId, open: wire::StreamOpen) {
+        let queue = ReadQueue { reads: VecDeque::new(), start_time: uptime, sent_count: 0 };
+        self.queues.entry(connection).or_insert(queue).reads.push_back((target, open));
+    }
+
+    /// Returns the start time and the connection of the oldest queue whose first reads have not all left.
+    fn find_first_new_queue(&self) -> Option<(Duration, u64)> {
+        let new_queues = self.queues.iter().filter(|(_, queue)| queue.sent_count < FIRST_READ_COUNT);
+        new_queues.map(|(&connection, queue)| (queue.start_time, connection)).min()
+    }
+
+    /// Whether a read of `connection` would start a queue behind a backlog.
+    pub fn has_backlog(&self, uptime: Duration, connection: u64) -> bool {
+        let is_late = |(start_time, _)| uptime > start_time + MAX_FIRST_READ_DELAY;
+        !self.queues.contains_key(&connection)
+            && (self.budget.get_refill_delay(uptime) > Some(MAX_FIRST_READ_DELAY)
+                || self.find_first_new_queue().is_some_and(is_late))
+    }
+
+    /// Returns the target and the stream id of each read.
+    pub fn list_streams(&self) -> impl Iterator<Item = (RelayId, u64)> {
+        self.queues.values().flat_map(|queue| &queue.reads).map(|(target, open)| (*target, open.stream_id))
     }
 
     pub fn cancel_read(&mut self, target: RelayId, stream_id: u64) {
         self.queues.retain(|_, queue| {
-            queue.retain(|(other, open)| (*other, open.stream_id) != (target, stream_id));
-            !queue.is_empty()
+            queue.reads.retain(|(other, open)| (*other, open.stream_id) != (target, stream_id));
+            !queue.reads.is_empty()
         });
     }
 
@@ -63,12 +97,20 @@ impl Reads {
     /// Returns a read that may leave now, and its target. Connections take turns.
     pub fn take_read(&mut self, uptime: Duration) -> Option<(RelayId, wire::StreamOpen)> {
         self.get_delay(uptime).filter(Duration::is_zero)?;
-        let mut later = self.queues.range((Bound::Excluded(self.last_connection), Bound::Unbounded));
-        self.last_connection = *later.next().or(self.queues.first_key_value())?.0;
-        let queue = self.queues.get_mut(&self.last_connection)?;
-        let read = queue.pop_front();
-        if queue.is_empty() {
-            self.queues.remove(&self.last_connection);
+        self.turn += 1;
+        let connection = match self.find_first_new_queue() {
+            Some((_, connection)) if !self.turn.is_multiple_of(TURN_CYCLE_LENGTH) => connection,
+            _ => {
+                let mut later = self.queues.range((Bound::Excluded(self.last_connection), Bound::Unbounded));
+                self.last_connection = *later.next().or(self.queues.first_key_value())?.0;
+                self.last_connection
+            }
+        };
+        let queue = self.queues.get_mut(&connection)?;
+        let read = queue.reads.pop_front();
+        queue.sent_count += 1;
+        if queue.reads.is_empty() {
+            self.queues.remove(&connection);
         }
         self.budget.charge(uptime, self.reply_bytes);
         read

@@ -83,7 +83,8 @@ fn frame_after_a_cancelled_one_arrives_whole_and_only_streams_are_carried() {
     let ((mut sender, peers), (mut receiver, _)) = (create_bulk(), create_bulk());
     let (peer, mut results) = (peers[0], Vec::new());
     let frames = [create_frame(0, SHARD_BYTES), create_frame(1, SHARD_BYTES), Body::BulkFragment(Default::default())];
-    (0..).zip(frames).for_each(|(id, frame)| sender.queue_frame(Duration::ZERO, peer, id, frame));
+    // The short frame is so much younger that it does not pass the others.
+    (0..).zip(frames).for_each(|(id, frame)| sender.queue_frame(Duration::from_secs(5 * id), peer, id, frame));
     for uptime in (0..20).map(|index| index * TICK) {
         for output in sender.take_outputs(uptime).0 {
             let Output::Fragment(_, fragment) = output else { panic!("no reply was queued") };
@@ -101,7 +102,12 @@ fn run_reads(upload_share: f64) -> [f64; 2] {
     let ((mut bulk, peers), mut shares) = (create_bulk(), [0.0; 2]);
     (0..20).for_each(|_| bulk.reads.record_reply(SHARD_BYTES));
     for stream_id in 0..2000 {
-        bulk.queue_read(stream_id / 1500, peers[0], wire::StreamOpen { stream_id, ..Default::default() });
+        bulk.queue_read(
+            Duration::ZERO,
+            stream_id / 1500,
+            peers[0],
+            wire::StreamOpen { stream_id, ..Default::default() },
+        );
     }
     bulk.cancel_frames(Destination::Peer(peers[0]), 1);
     for uptime in (0..1000).map(|index| index * TICK) {
@@ -134,4 +140,57 @@ fn reply_to_a_phone_leaves_in_pieces() {
     }
     assert_eq!(Vec::from_iter(pieces.iter().map(|piece| piece.is_last)), [&[false; 6][..], &[true]].concat());
     assert!(pieces.iter().flat_map(|piece| &piece.ciphertext).eq(&ciphertext));
+}
+
+#[test]
+fn small_shard_passes_the_large_ones_that_are_neither_started_nor_old() {
+    let (mut bulk, peers) = create_bulk();
+    bulk.queue_frame(Duration::ZERO, peers[0], 0, create_frame(0, SHARD_BYTES));
+    bulk.take_outputs(Duration::ZERO);
+    for (stream_id, time_s, byte_count) in [(1, 0, SHARD_BYTES), (2, 4, SHARD_BYTES), (3, 5, 13_000)] {
+        bulk.queue_frame(Duration::from_secs(time_s), peers[0], stream_id, create_frame(stream_id, byte_count));
+    }
+    let frames = &bulk.queues[&Destination::Peer(peers[0])].frames;
+    assert_eq!(Vec::from_iter(frames.iter().map(|frame| frame.id)), [0, 1, 3, 2]);
+}
+
+#[test]
+fn reads_of_one_part_pass_those_of_long_downloads_in_three_turns_of_four() {
+    let (mut bulk, peers) = create_bulk();
+    let queue_reads = |bulk: &mut Bulk, connection, count| {
+        let open = wire::StreamOpen { stream_id: connection, ..Default::default() };
+        (0..count).for_each(|_| bulk.queue_read(Duration::ZERO, connection, peers[0], open.clone()));
+    };
+    let take_reads = |bulk: &mut Bulk, times_s: std::ops::Range<u64>| {
+        Vec::from_iter(times_s.map(|time_s| bulk.reads.take_read(Duration::from_secs(time_s)).unwrap().1.stream_id))
+    };
+    (0..8).for_each(|connection| queue_reads(&mut bulk, connection, 30));
+    take_reads(&mut bulk, 0..80);
+    queue_reads(&mut bulk, 8, 5);
+    let stream_ids = take_reads(&mut bulk, 80..86);
+    assert_eq!(stream_ids.iter().filter(|&&stream_id| stream_id == 8).count(), 5, "{stream_ids:?}");
+}
+
+#[test]
+fn late_peers_are_no_congestion_once_another_acknowledges_promptly() {
+    let (mut bulk, peers) = create_bulk();
+    let mut acknowledge = |index: u32, delay| {
+        let (peer, send_time) = (peers[index as usize], index * 20 * TICK);
+        bulk.queue_frame(send_time, peer, 0, create_frame(0, 1000));
+        bulk.take_outputs(send_time);
+        bulk.handle_acknowledgement(send_time + ROUND_TRIP + delay, peer, 1, ROUND_TRIP);
+        bulk.is_congested(send_time + ROUND_TRIP + delay)
+    };
+    let states = [(0, 5), (1, 5), (2, 5), (3, 2), (4, 1)].map(|(index, ticks)| acknowledge(index, ticks * TICK));
+    assert_eq!(states, [false, false, true, true, false]);
+}
+
+#[test]
+fn requests_count_as_waiting_only_while_their_link_works() {
+    let (mut bulk, peers) = create_bulk();
+    bulk.queue_frame(Duration::ZERO, peers[0], 1, create_frame(1, SHARD_BYTES));
+    bulk.take_outputs(Duration::ZERO);
+    bulk.queue_read(Duration::ZERO, 0, peers[1], wire::StreamOpen { stream_id: 2, ..Default::default() });
+    assert_eq!(bulk.list_waiting_requests(TICK), [(peers[0], 1), (peers[1], 2)].into());
+    assert_eq!(bulk.list_waiting_requests(STALL_DURATION), [(peers[1], 2)].into());
 }
