@@ -34,6 +34,6 @@ hold a claim that it never signed, for another message than the one that the sur
 The first merge sent the whole ledger in one response, which the server's 30 s limit on a connection would have cut at a few million claims. It now
 has 16 pages, and skips those with equal fingerprints.
 
-Nothing stops an operator from passing `--take-over` to both. That needs a third party.
+Only a third party can stop `--take-over` on both, and [the registry does](bugs/two-takeovers-spend-code-twice.md).
 
 **Tests:** `issuer::tests::partners`, `former_key_keeps_its_codes_and_only_repeats_signatures_unless_it_is_revoked`, and the client's `issuer_keys`.

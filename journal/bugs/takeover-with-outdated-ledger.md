@@ -10,8 +10,7 @@
 
 **Cost.** A merge holds the ledger twice in memory. The first start needs a running network.
 
-**Open.** If B is down throughout A's takeover, and A is down when B takes over, B's disk is the same as after a joint outage from which A never returns.
-Only a third party could tell those apart: `known_issue_issuer_that_was_down_during_a_takeover_honors_spent_codes`.
+An issuer that was down throughout the takeover [needed a third party](two-takeovers-spend-code-twice.md).
 
 **Tests.** `merge_that_a_full_disk_has_failed_is_written_before_a_takeover`, `issuer_that_has_taken_over_may_do_so_again_before_a_merge`,
 `issuer_that_has_seen_a_takeover_may_take_over_only_after_a_merge`, and the end of `invitation_code_registers_one_member`.

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use selkie_client::Environment;
-use selkie_protocol::{Network, read_text_file};
+use selkie_client::{Environment, Error, Session};
+use selkie_protocol::wire::registry_response::Body;
+use selkie_protocol::{Network, Rejection, RejectionCode, read_text_file};
 use selkie_registry::issuer::{
-    InvitationKey, Issuer, IssuerOptions, LedgerStorage, Policy, Topology, Url, repair_ledger,
+    InvitationKey, Issuer, IssuerOptions, LedgerStorage, Policy, TakeoverRequests, Topology, Url, repair_ledger,
 };
 use selkie_rln::UpperTree;
 use selkie_storage::{Storage, StorageError};
@@ -55,9 +56,12 @@ pub struct RunArguments {
     /// Serve beside the issuer at this URL, which has the same key and names this one. Both must run
     #[arg(long, value_name = "URL", value_parser = parse_http_url)]
     partner: Option<Url>,
-    /// Continue without the partner, which then issues nothing. Never pass it to both
+    /// Continue without the partner, which then issues nothing. It needs the registry, which lets only one of the two do so
     #[arg(long, conflicts_with = "partner")]
     take_over: bool,
+    /// Take over although the partner has served alone and its ledger is lost. What only that ledger had works again
+    #[arg(long, requires = "take_over")]
+    allow_outdated_ledger: bool,
     /// Holds the ledger of used codes and paid refunds
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -113,32 +117,71 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
     };
     let topology = match arguments.partner {
         Some(url) => Topology::Partner(url),
+        None if arguments.allow_outdated_ledger => Topology::ForceTakeOver,
         None if arguments.take_over => Topology::TakeOver,
         None => Topology::Single,
     };
     let former_keys = arguments.former_key.iter().map(|path| read_issuer_key(path)).collect::<Result<_>>()?;
-    let issuer = Issuer::open_with(network.clone(), key, storage, policy, IssuerOptions { former_keys, topology })?;
+    let needs_merge = matches!(topology, Topology::Partner(_));
+    let mut issuer = Issuer::open_with(network.clone(), key, storage, policy, IssuerOptions { former_keys, topology })?;
     let listener = TcpListener::bind(arguments.listen)
         .await
         .with_context(|| format!("cannot bind --listen {}", arguments.listen))?;
     let (shutdown, address) = (watch_signals()?, listener.local_addr()?);
     output.print_result(format_args!("The issuer listens on http://{address}"), json!({ "address": address }))?;
-    let mut shutdown = std::pin::pin!(shutdown);
-    if issuer.relies_on_empty_ledger() && !arguments.allow_empty_ledger {
-        tokio::select! {
-            result = check_no_members(network) => result?,
-            () = &mut shutdown => return Ok(()),
-        }
+    let (mut shutdown, client) = (std::pin::pin!(shutdown), RegistryClient::new(Environment::new(network)));
+    let needs_check = issuer.relies_on_empty_ledger() && !arguments.allow_empty_ledger;
+    if needs_check && needs_merge {
+        let check =
+            async { check_no_members(&client).await.map_err(|error| std::io::Error::other(format!("{error:#}"))) };
+        return Ok(issuer.serve_with_check(listener, shutdown, check).await?);
     }
-    Ok(issuer.serve(listener, shutdown).await?)
+    let prepare_issuer = async {
+        if needs_check {
+            check_no_members(&client).await?;
+        }
+        issuer.complete_takeover(async |requests| register_takeover(&client, requests).await).await
+    };
+    let requests = tokio::select! {
+        result = prepare_issuer => result?,
+        () = &mut shutdown => return Ok(()),
+    };
+    let free_leaf = async {
+        if let Some(requests) = requests
+            && let Err(error) = client.call_registry(&requests.withdrawal).await
+        {
+            tracing::warn!(%error, "the takeover's registration still counts as a member");
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = issuer.serve(listener, shutdown) => Ok(result?),
+        never = free_leaf => never,
+    }
+}
+
+/// Returns false if the partner has taken over first. A relay cannot fake a success, because the path is verified.
+async fn register_takeover(client: &RegistryClient, requests: &TakeoverRequests) -> Result<bool> {
+    tracing::info!("waiting for the registry to record the takeover");
+    let register = async |session: Session| {
+        if let Some(Body::Registered(registered)) = session.call_registry(requests.registration.clone()).await?.body
+            && session.fetch_path(registered.leaf_index, None).await?.leaf == requests.commitment.into()
+        {
+            return Ok(());
+        }
+        Err(Rejection::new(RejectionCode::NotReady, "no signed checkpoint has the takeover yet").into())
+    };
+    match client.query_network(register).await {
+        Err(Error::Refused(rejection)) if rejection.code == RejectionCode::VoucherSpent => Ok(false),
+        result => result.map(|()| true).context("the registry has not recorded --take-over"),
+    }
 }
 
 /// Only the network can tell a first start from the loss of both copies of the ledger.
-async fn check_no_members(network: Arc<Network>) -> Result<()> {
+async fn check_no_members(client: &RegistryClient) -> Result<()> {
     tracing::info!(
         "the ledger is empty, so the issuer waits for a checkpoint without members, or --allow-empty-ledger"
     );
-    let client = RegistryClient::new(Environment::new(network));
     let root = client.query_network(async |session| Ok(session.get_view().checkpoint.root)).await;
     ensure!(
         root.context("cannot check that the ledger is rightly empty; --allow-empty-ledger skips that")?

@@ -268,6 +268,45 @@ async fn invitation_code_registers_one_member() {
 }
 
 #[tokio::test]
+async fn registry_lets_only_one_of_two_issuers_take_over() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_five_replicas().await;
+    let mut ports = PortReservations::default();
+    let addresses = [(); 2].map(|()| ports.reserve_any().unwrap());
+    let build_command = |index: usize, directory: &str, options: &str| {
+        format!(
+            "issuer run --network net/network.toml --key net/issuer.pem --data {directory}-{index} \
+             --mirror {directory}-mirror-{index} --listen {} {options}",
+            addresses[index]
+        )
+    };
+    let build_partner_command = |index: usize, directory| {
+        build_command(index, directory, &format!("--partner http://{}", addresses[1 - index]))
+    };
+    let mut network = Network::load(&workspace.join("net/network.toml")).unwrap();
+    network.file.issuer.url = format!("http://{}", addresses[0]);
+    std::fs::write(workspace.join("net/invited.toml"), network.to_toml()).unwrap();
+    let register_member = async |name| {
+        let code = workspace.run("issuer invite --key net/issuer.pem").await;
+        workspace.run(&format!("--home {name} register --network net/invited.toml --credential {code}")).await;
+    };
+
+    let issuers = [0, 1].map(|index| workspace.spawn(&build_partner_command(index, "ledger")));
+    register_member("alice").await;
+    let [first, second] = issuers;
+    tokio::join!(first.stop(Signal::TERM), second.stop(Signal::TERM));
+    let issuer = workspace.spawn(&build_command(0, "ledger", "--take-over"));
+    register_member("bob").await;
+    issuer.stop(Signal::TERM).await;
+    workspace.expect_failure(&build_command(1, "ledger", "--take-over"), 1, "the partner has taken over since").await;
+
+    let partner = workspace.spawn(&format!("{} --allow-empty-ledger", build_partner_command(1, "empty")));
+    workspace.expect_failure(&build_partner_command(0, "empty"), 1, "but the network has members").await;
+    partner.stop(Signal::TERM).await;
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
 async fn relay_leaves_although_every_address_of_its_network_file_is_outdated() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let devnet = workspace.start_five_replicas().await;

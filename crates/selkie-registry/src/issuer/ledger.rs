@@ -6,9 +6,11 @@ use std::io;
 use parking_lot::Mutex;
 use selkie_protocol::{Hash, hash_bytes, take_prefix};
 use selkie_storage::{Location, SegmentId, Storage, StorageError};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::OpenError;
+use super::takeover::Generation;
 use crate::codec;
 
 const SEGMENT: SegmentId = SegmentId { kind: "issuer", number: 0 };
@@ -16,6 +18,10 @@ const SEGMENT: SegmentId = SegmentId { kind: "issuer", number: 0 };
 const PAIRING_SEGMENT: SegmentId = SegmentId { kind: "issuer-pairing-v1", number: 0 };
 /// Exists from a takeover until the next merge, or until the partner takes over too.
 const TAKEOVER_SEGMENT: SegmentId = SegmentId { kind: "issuer-takeover-v1", number: 0 };
+/// Its one record is a [`Generation`].
+const GENERATION_SEGMENT: SegmentId = SegmentId { kind: "issuer-generation-v1", number: 0 };
+/// Its one record distinguishes this issuer's pending takeover from the partner's.
+const NONCE_SEGMENT: SegmentId = SegmentId { kind: "issuer-nonce-v1", number: 0 };
 
 /// A truncated hash, from which neither a credential nor an owner key can be recovered.
 type Digest = [u8; 16];
@@ -37,6 +43,19 @@ pub struct Record {
 impl Record {
     pub fn new(claim: &Hash, blinded_message: &[u8]) -> Self {
         Self { claim: take_prefix(claim), blinded_message: take_prefix(&hash_bytes(blinded_message)) }
+    }
+}
+
+/// A response of release 0.4.0 has no other field that could carry a generation.
+impl From<Generation> for Record {
+    fn from(generation: Generation) -> Self {
+        Self { claim: generation.seed, blinded_message: generation.takeover_count.to_le_bytes() }
+    }
+}
+
+impl From<Record> for Generation {
+    fn from(record: Record) -> Self {
+        Self { seed: record.claim, takeover_count: u128::from_le_bytes(record.blinded_message) }
     }
 }
 
@@ -200,11 +219,13 @@ impl ClaimLedger {
         self.list_copies().into_iter().all(|copy| copy.get_length(TAKEOVER_SEGMENT) > 0)
     }
 
-    /// Blocks.
-    pub fn record_takeover(&self) -> io::Result<()> {
+    /// Records a takeover with which `generation` starts. Blocks.
+    pub fn record_takeover(&self, generation: Generation) -> io::Result<()> {
+        self.write_generation(generation)?;
         let write_copy = |copy: &Storage| copy.replace(TAKEOVER_SEGMENT, [[]]).map(drop);
         self.list_copies().into_iter().try_for_each(write_copy).map_err(io::Error::other)?;
-        self.write_pairing(Pairing::Single)
+        self.write_pairing(Pairing::Single)?;
+        self.list_copies().into_iter().try_for_each(|copy| copy.remove(NONCE_SEGMENT)).map_err(io::Error::other)
     }
 
     /// Records what an answer of the partner has shown, which outdates an own takeover. Blocks.
@@ -217,15 +238,39 @@ impl ClaimLedger {
 
     /// Returns the higher pairing of the two copies. Blocks.
     pub fn read_pairing(&self) -> io::Result<Pairing> {
-        self.list_copies().into_iter().try_fold(Pairing::Single, |pairing, copy| {
-            let record = copy.scan_intact(PAIRING_SEGMENT).map_err(io::Error::other)?.pop();
-            Ok(record.map(|(_, record)| codec::decode(&record)).transpose()?.unwrap_or(pairing).max(pairing))
-        })
+        Ok(self.read_max_value(PAIRING_SEGMENT)?.unwrap_or(Pairing::Single))
     }
 
     /// Blocks.
     pub fn write_pairing(&self, pairing: Pairing) -> io::Result<()> {
-        let write_copy = |copy: &Storage| copy.replace(PAIRING_SEGMENT, [codec::encode(&pairing)]).map(drop);
+        self.write_value(PAIRING_SEGMENT, &pairing)
+    }
+
+    /// Returns `None` before the first merge or takeover. Blocks.
+    pub fn read_generation(&self) -> io::Result<Option<Generation>> {
+        self.read_max_value(GENERATION_SEGMENT)
+    }
+
+    /// The ledger must have every claim of the earlier generations. Blocks.
+    pub fn write_generation(&self, generation: Generation) -> io::Result<()> {
+        self.write_value(GENERATION_SEGMENT, &generation)
+    }
+
+    /// Returns a random value that stays the same until [`Self::record_takeover`]. Blocks.
+    pub fn load_takeover_nonce(&self) -> io::Result<Digest> {
+        let nonce = self.read_max_value(NONCE_SEGMENT)?.unwrap_or_else(rand::random);
+        self.write_value(NONCE_SEGMENT, &nonce).map(|()| nonce)
+    }
+
+    fn read_max_value<T: DeserializeOwned + Ord>(&self, segment: SegmentId) -> io::Result<Option<T>> {
+        self.list_copies().into_iter().try_fold(None, |value, copy| {
+            let record = copy.scan_intact(segment).map_err(io::Error::other)?.pop();
+            Ok(record.map(|(_, record)| codec::decode(&record)).transpose()?.max(value))
+        })
+    }
+
+    fn write_value(&self, segment: SegmentId, value: &impl Serialize) -> io::Result<()> {
+        let write_copy = |copy: &Storage| copy.replace(segment, [codec::encode(value)]).map(drop);
         self.list_copies().into_iter().try_for_each(write_copy).map_err(io::Error::other)
     }
 

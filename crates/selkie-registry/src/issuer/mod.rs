@@ -4,12 +4,14 @@ mod invitation;
 mod keys;
 mod ledger;
 mod partner;
+mod takeover;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::extract::rejection::JsonRejection;
@@ -38,6 +40,8 @@ use ledger::{ClaimLedger, Pairing, Record};
 pub use ledger::{LedgerStorage, repair_ledger};
 use partner::{GuardedMessages, PARTNER_PATH, Partner, SpendError};
 pub use reqwest::Url;
+pub use takeover::TakeoverRequests;
+use takeover::to_ledger_error;
 
 use crate::{run_blocking, serve_http};
 
@@ -75,8 +79,10 @@ pub enum Topology {
     Single,
     /// The one at this base URL does, and names this one in turn.
     Partner(Url),
-    /// This issuer continues without its partner, which then issues nothing.
+    /// This issuer continues without its partner, which then issues nothing. See [`Issuer::complete_takeover`].
     TakeOver,
+    /// Like `TakeOver`, even if only the partner's ledger has some claims, which can then be spent once more.
+    ForceTakeOver,
 }
 
 /// What most issuers do not need.
@@ -103,10 +109,15 @@ pub enum OpenError {
     /// It could honor a credential that the partner has spent.
     #[error(
         "--take-over needs a ledger that has been merged with the partner's, and the partner has served alone since, or \
-         this one never was. If the partner's ledger is lost or has no claim, pair this issuer once with one that has an \
-         empty ledger"
+         this one never was. If the partner's ledger is lost or has no claim, add --allow-outdated-ledger"
     )]
     UnmergedLedger,
+    /// The registry has recorded a takeover whose claims this ledger lacks.
+    #[error(
+        "the partner has taken over since this ledger was last merged with its own, so codes and refunds could work twice. \
+         Start the partner instead, or both with --partner. If its ledger is lost, add --allow-outdated-ledger"
+    )]
+    OutdatedLedger,
     /// Without its ledger, it could honor a credential twice.
     #[error("cannot open the issuer's ledger in {name}: {cause}")]
     ClaimLedger { name: &'static str, cause: io::Error },
@@ -138,6 +149,10 @@ pub struct Issuer {
     check: Check,
     ledger: Arc<ClaimLedger>,
     partner: Option<Partner>,
+    /// Until the registry has recorded the takeover, whether it may proceed with an outdated ledger.
+    pending_takeover: Option<bool>,
+    /// Whether requests are refused until the check of [`Self::serve_with_check`] has ended.
+    is_ledger_unchecked: AtomicBool,
     request_permits: Semaphore,
     /// Those that have a [`MessageGuard`].
     guarded_messages: GuardedMessages,
@@ -196,24 +211,57 @@ impl Issuer {
             Policy::Hook { url } => Check::Hook { url, client: create_client()? },
         };
         let ledger = Arc::new(ClaimLedger::open(storage)?);
-        update_pairing(&ledger, &options.topology)?;
+        let pending_takeover = update_pairing(&ledger, &options.topology)?;
         let partner = match &options.topology {
             Topology::Partner(url) => {
                 Some(Partner::new(url, create_client()?, &keys.list_keys()[0].secret_key, ledger.clone()))
             }
-            Topology::Single | Topology::TakeOver => None,
+            Topology::Single | Topology::TakeOver | Topology::ForceTakeOver => None,
         };
         let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
-        Ok(Self { network, keys, check, ledger, partner, request_permits, guarded_messages: Mutex::default() })
+        Ok(Self {
+            network,
+            keys,
+            check,
+            ledger,
+            partner,
+            pending_takeover,
+            is_ledger_unchecked: false.into(),
+            request_permits,
+            guarded_messages: Mutex::default(),
+        })
     }
 
-    /// Returns whether this issuer checks credentials against a ledger without any claim, which no partner completes.
+    /// Returns whether this issuer checks credentials against a ledger without any claim.
     pub fn relies_on_empty_ledger(&self) -> bool {
-        !matches!(self.check, Check::Open) && self.partner.is_none() && self.ledger.is_empty()
+        !matches!(self.check, Check::Open) && self.ledger.is_empty()
     }
 
     /// Serves HTTP on `listener` until `shutdown` completes.
     pub async fn serve(self, listener: TcpListener, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+        self.serve_router(listener, shutdown, async { Ok(()) }).await
+    }
+
+    /// Like [`Self::serve`], but if the ledger is still empty after its first merge, only once `check` has succeeded.
+    pub async fn serve_with_check(
+        self,
+        listener: TcpListener,
+        shutdown: impl Future<Output = ()>,
+        check: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        self.is_ledger_unchecked.store(self.relies_on_empty_ledger(), Ordering::Relaxed);
+        self.serve_router(listener, shutdown, check).await
+    }
+
+    async fn serve_router(
+        self,
+        listener: TcpListener,
+        shutdown: impl Future<Output = ()>,
+        check: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        if self.pending_takeover.is_some() {
+            return Err(io::Error::other("the issuer cannot serve before complete_takeover has succeeded"));
+        }
         let issuer = Arc::new(self);
         let router = Router::new()
             .route(VOUCHERS_PATH, post(issue_voucher).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)))
@@ -225,11 +273,39 @@ impl Issuer {
         tokio::select! {
             never = serve_http(listener, router, MAX_CONNECTION_COUNT) => match never {},
             Some(never) = async { Some(issuer.partner.as_ref()?.follow_runs().await) } => match never {},
+            Err(error) = issuer.check_empty_ledger(check) => Err(error),
             () = shutdown => Ok(()),
         }
     }
 
+    /// Runs `check` if the ledger has no claim, and the partner's has none either.
+    async fn check_empty_ledger(self: &Arc<Self>, check: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        if !self.is_ledger_unchecked.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        if let Some(partner) = &self.partner {
+            partner.wait_for_merge().await;
+        }
+        let is_empty = async || {
+            let ledger = self.ledger.clone();
+            run_blocking(move || ledger.is_empty()).await
+        };
+        // The partner can issue the first voucher during `check`.
+        if is_empty().await
+            && let Err(error) = check.await
+            && is_empty().await
+        {
+            return Err(error);
+        }
+        self.is_ledger_unchecked.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
     fn admit_request(&self) -> Result<SemaphorePermit<'_>, Failure> {
+        if self.is_ledger_unchecked.load(Ordering::Relaxed) {
+            let error = "no voucher is issued until the issuer's partner answers, and its empty ledger is checked";
+            return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, error));
+        }
         let error = format!("the issuer has its limit of {MAX_CONCURRENT_REQUESTS} requests in progress");
         self.request_permits.try_acquire().map_err(|_| Failure::new(StatusCode::TOO_MANY_REQUESTS, error))
     }
@@ -376,6 +452,9 @@ async fn issue_refund(
 
 async fn get_health(State(issuer): State<Arc<Issuer>>) -> (StatusCode, &'static str) {
     match issuer.partner.as_ref().is_none_or(Partner::is_available) {
+        true if issuer.is_ledger_unchecked.load(Ordering::Relaxed) => {
+            (StatusCode::SERVICE_UNAVAILABLE, "no voucher is issued until the empty ledger is checked\n")
+        }
         true => (StatusCode::OK, "ok\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "no voucher is issued until the partner answers\n"),
     }
@@ -390,15 +469,17 @@ async fn answer_partner(State(issuer): State<Arc<Issuer>>, body: Bytes) -> Resul
     })
 }
 
-/// Refuses a `topology` in which `ledger` could lack a spent claim, and records any other.
-fn update_pairing(ledger: &ClaimLedger, topology: &Topology) -> Result<(), OpenError> {
-    let to_error = |cause| OpenError::ClaimLedger { name: "--data or --mirror", cause };
-    match (topology, ledger.read_pairing().map_err(to_error)?) {
-        (Topology::Partner(_), Pairing::Single) => ledger.write_pairing(Pairing::Joining).map_err(to_error),
+/// Refuses a `topology` in which `ledger` could lack a spent claim. Returns the value of [`Issuer::pending_takeover`].
+fn update_pairing(ledger: &ClaimLedger, topology: &Topology) -> Result<Option<bool>, OpenError> {
+    match (topology, ledger.read_pairing().map_err(to_ledger_error)?) {
+        (Topology::Partner(_), Pairing::Single) => {
+            ledger.write_pairing(Pairing::Joining).map(|()| None).map_err(to_ledger_error)
+        }
+        (Topology::Partner(_), _) | (_, Pairing::Single) => Ok(None),
         (Topology::TakeOver, Pairing::Joining) if !ledger.has_taken_over() => Err(OpenError::UnmergedLedger),
-        (Topology::TakeOver, Pairing::Joining | Pairing::Paired) => ledger.record_takeover().map_err(to_error),
-        (Topology::Single, Pairing::Joining | Pairing::Paired) => Err(OpenError::MissingPartner),
-        _ => Ok(()),
+        (Topology::TakeOver, _) => Ok(Some(false)),
+        (Topology::ForceTakeOver, _) => Ok(Some(true)),
+        (Topology::Single, _) => Err(OpenError::MissingPartner),
     }
 }
 

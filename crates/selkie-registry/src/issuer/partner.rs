@@ -17,9 +17,11 @@ use selkie_protocol::{Hash, hash_parts};
 use selkie_voucher::IssuerSecretKey;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use super::ledger::{ClaimLedger, PAGE_COUNT, Pairing, Record, compute_fingerprint};
+use super::takeover::Generation;
 use crate::{codec, run_blocking};
 
 /// Where an issuer answers its partner.
@@ -30,6 +32,8 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// [`Action::GetPage`] with this index asks whether the message whose hash is `fingerprint` has a guard. A partner of
 /// release 0.4.0 answers with an empty page, whereas it fails on a new action.
 const GUARD_PAGE_INDEX: u8 = u8::MAX;
+/// The page with this index has the stored [`Generation`], if there is one.
+const GENERATION_PAGE_INDEX: u8 = u8::MAX - 1;
 
 /// The truncated hashes of the blinded messages for which a request can be using the hook.
 pub type GuardedMessages = Mutex<HashSet<u128>>;
@@ -85,6 +89,8 @@ pub struct Partner {
     merged_run_id: Mutex<Option<u128>>,
     /// Whether the last poll of the partner has succeeded.
     is_available: AtomicBool,
+    first_merge: SetOnce<()>,
+    first_generation: Generation,
 }
 
 impl Partner {
@@ -100,11 +106,17 @@ impl Partner {
             own_run_id: rand::random(),
             merged_run_id: Mutex::default(),
             is_available: false.into(),
+            first_merge: SetOnce::new(),
+            first_generation: Generation::derive_first(key),
         }
     }
 
     pub fn is_available(&self) -> bool {
         self.is_available.load(Ordering::Relaxed)
+    }
+
+    pub async fn wait_for_merge(&self) {
+        self.first_merge.wait().await;
     }
 
     /// Merges the ledger of each run of the partner.
@@ -136,20 +148,27 @@ impl Partner {
         if Some(run_id) == *self.merged_run_id.lock() {
             return Ok(());
         }
+        let fetch_page = async |page_index, fingerprint| {
+            let response = self.send_request(Action::GetPage { page_index, fingerprint }, PAGE_TIMEOUT).await?;
+            (response.run_id == run_id).then_some(response.records).ok_or(io::Error::other("the partner has restarted"))
+        };
+        // It is read first, so the pages have every claim of the generations before it.
+        let generation = fetch_page(GENERATION_PAGE_INDEX, 0).await?.pop().map(Generation::from);
         let mut records = Vec::new();
         for page_index in 0..PAGE_COUNT {
             let ledger = self.ledger.clone();
             let fingerprint = run_blocking(move || compute_fingerprint(&ledger.list_page(page_index))).await;
-            let response = self.send_request(Action::GetPage { page_index, fingerprint }, PAGE_TIMEOUT).await?;
-            if response.run_id != run_id {
-                return Err(io::Error::other("the partner has restarted"));
-            }
-            records.extend(response.records);
+            records.extend(fetch_page(page_index, fingerprint).await?);
         }
-        let ledger = self.ledger.clone();
-        run_blocking(move || ledger.merge_records(&records).and_then(|()| ledger.record_contact(Pairing::Paired)))
-            .await?;
+        let (ledger, first_generation) = (self.ledger.clone(), self.first_generation);
+        let save_merge = move || {
+            ledger.merge_records(&records)?;
+            ledger.write_generation(ledger.read_generation()?.max(generation).unwrap_or(first_generation))?;
+            ledger.record_contact(Pairing::Paired)
+        };
+        run_blocking(save_merge).await?;
         *self.merged_run_id.lock() = Some(run_id);
+        _ = self.first_merge.set(());
         tracing::info!("this issuer has its partner's ledger, and can take over");
         Ok(())
     }
@@ -200,6 +219,9 @@ impl Partner {
         match action {
             Action::GetPage { page_index: GUARD_PAGE_INDEX, fingerprint } => {
                 response.is_spent = Some(guarded_messages.lock().contains(&fingerprint))
+            }
+            Action::GetPage { page_index: GENERATION_PAGE_INDEX, .. } => {
+                response.records.extend(run_blocking(move || ledger.read_generation()).await?.map(Record::from))
             }
             Action::GetPage { page_index, fingerprint } => {
                 let list_records =

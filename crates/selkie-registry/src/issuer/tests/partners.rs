@@ -3,10 +3,32 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use selkie_voucher::IssuerSecretKey;
 use tokio::task::JoinHandle;
 
 use super::*;
-use crate::issuer::Topology;
+use crate::issuer::{TakeoverRequests, Topology};
+use crate::state::Registry;
+use crate::testing::START_EPOCH;
+use crate::{RequestKeys, verify_request};
+
+thread_local! {
+    /// That of the test which runs on this thread.
+    static REGISTRY: std::cell::RefCell<Registry> = create_registry().into();
+}
+
+fn create_registry() -> Registry {
+    let mut registry = Registry::new(make_network(5).network);
+    let order = registry.make_checkpoint_order(START_EPOCH.start_time(), 0, 0);
+    registry.apply_unattested_order(order).map(|()| registry).unwrap()
+}
+
+/// Returns false for `VoucherSpent`.
+fn apply_request(network: &Network, request: &wire::RegistryRequest) -> bool {
+    let request = verify_request(network, &RequestKeys::new(network, &network.keys), request).unwrap();
+    let result = REGISTRY.with_borrow_mut(|registry| registry.apply_request(&request));
+    result.inspect_err(|rejection| assert_eq!(rejection.code, wire::RejectionCode::VoucherSpent)).is_ok()
+}
 
 /// One issuer's address and disks, which outlast its process.
 struct Host {
@@ -16,6 +38,8 @@ struct Host {
     listener: std::net::TcpListener,
     task: Option<JoinHandle<std::io::Result<()>>>,
     policy: Policy,
+    network: Arc<Network>,
+    key: IssuerSecretKey,
 }
 
 impl Host {
@@ -23,7 +47,8 @@ impl Host {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let (address, policy) = (listener.local_addr().unwrap(), Policy::Invitations);
-        Self { address, disks: Default::default(), listener, task: None, policy }
+        let (network, key) = (make_network(5).network, ISSUER_KEY.clone());
+        Self { address, disks: Default::default(), listener, task: None, policy, network, key }
     }
 
     fn to_partner(&self) -> Topology {
@@ -37,14 +62,32 @@ impl Host {
         }
     }
 
-    async fn restart(&mut self, topology: Topology) -> Result<(), OpenError> {
+    async fn open(&mut self, topology: Topology) -> Result<Issuer, OpenError> {
         self.stop().await;
         let (storage, options) = (open_copies(self.disks.each_ref()), IssuerOptions { topology, ..Default::default() });
-        let issuer =
-            Issuer::open_with(make_network(5).network, ISSUER_KEY.clone(), storage, self.policy.clone(), options)?;
-        let listener = TcpListener::from_std(self.listener.try_clone().unwrap()).unwrap();
-        self.task = Some(tokio::spawn(issuer.serve(listener, std::future::pending())));
+        Issuer::open_with(self.network.clone(), self.key.clone(), storage, self.policy.clone(), options)
+    }
+
+    fn clone_listener(&self) -> TcpListener {
+        TcpListener::from_std(self.listener.try_clone().unwrap()).unwrap()
+    }
+
+    async fn restart(&mut self, topology: Topology) -> Result<(), OpenError> {
+        let mut issuer = self.open(topology).await?;
+        let register = async |requests: &TakeoverRequests| Ok(apply_request(&self.network, &requests.registration));
+        if let Some(requests) = issuer.complete_takeover::<OpenError>(register).await? {
+            assert!(apply_request(&self.network, &requests.withdrawal));
+        }
+        self.task = Some(tokio::spawn(issuer.serve(self.clone_listener(), std::future::pending())));
         Ok(())
+    }
+
+    /// Starts an issuer whose check of an empty ledger waits for a result from the returned sender.
+    async fn restart_with_check(&mut self, topology: Topology) -> tokio::sync::oneshot::Sender<std::io::Result<()>> {
+        let (issuer, (sender, receiver)) = (self.open(topology).await.unwrap(), tokio::sync::oneshot::channel());
+        let check = async { receiver.await.unwrap() };
+        self.task = Some(tokio::spawn(issuer.serve_with_check(self.clone_listener(), std::future::pending(), check)));
+        sender
     }
 
     fn create_client(&self) -> IssuerClient {
@@ -182,6 +225,7 @@ async fn request_that_one_full_disk_refuses_leaves_the_code_unspent() {
 async fn request_that_is_refused_without_the_partner_leaves_the_code_unspent() {
     // The run ids are random, and the outcome must not depend on their order.
     for _ in 0..8 {
+        REGISTRY.set(create_registry());
         let (mut first, mut second, code) = (Host::new(), Host::new(), generate_code());
         pair_hosts(&mut first, &mut second).await;
         second.restart(Topology::TakeOver).await.unwrap();
@@ -232,19 +276,88 @@ async fn issuer_that_has_seen_a_takeover_may_take_over_only_after_a_merge() {
     assert_eq!(second.request_voucher(2, &code).await, 409);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: an issuer that has missed a takeover takes over")]
-async fn known_issue_issuer_that_was_down_during_a_takeover_honors_spent_codes() {
+/// Returns two stopped issuers, of which the first has taken over unseen by the second, and a code that it has spent since.
+async fn take_over_without_partner() -> (Host, Host, String) {
     let (mut first, mut second, code) = (Host::new(), Host::new(), generate_code());
     pair_hosts(&mut first, &mut second).await;
     second.stop().await;
     first.restart(Topology::TakeOver).await.unwrap();
     assert_eq!(first.request_voucher(1, &code).await, 200);
     first.stop().await;
-    if second.restart(Topology::TakeOver).await.is_ok() {
-        let status = second.request_voucher(2, &code).await;
-        assert_eq!(status, 409, "known issue: an issuer that has missed a takeover takes over");
+    (first, second, code)
+}
+
+#[tokio::test]
+async fn issuer_that_was_down_during_a_takeover_may_take_over_only_after_a_merge() {
+    let (mut first, mut second, code) = take_over_without_partner().await;
+    assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+    assert!(matches!(second.restart(Topology::Single).await, Err(OpenError::MissingPartner)));
+    pair_hosts(&mut first, &mut second).await;
+    first.stop().await;
+    second.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(second.request_voucher(2, &code).await, 409);
+    assert!(matches!(first.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+    assert_eq!(REGISTRY.with_borrow(Registry::get_member_count), 0);
+}
+
+#[tokio::test]
+async fn missed_takeover_counts_after_a_key_rotation_and_a_merge_with_an_empty_ledger() {
+    let ((_, mut second, _), mut third) = (take_over_without_partner().await, Host::new());
+    pair_hosts(&mut second, &mut third).await;
+    let test = make_network(5);
+    let network = Arc::new(test.network.replace_keys(Some(&rotate_issuer_key(&test, false))).unwrap());
+    for host in [&mut second, &mut third] {
+        host.stop().await;
     }
+    for host in [&mut second, &mut third] {
+        (host.network, host.key) = (network.clone(), NEXT_ISSUER_KEY.clone());
+        assert!(matches!(host.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+    }
+}
+
+#[tokio::test]
+async fn forced_takeover_serves_with_an_outdated_ledger_and_excludes_the_partner() {
+    let (mut first, mut second, _) = take_over_without_partner().await;
+    second.restart(Topology::ForceTakeOver).await.unwrap();
+    assert_eq!(second.request_voucher(1, &generate_code()).await, 200);
+    first.restart(start_unreachable_partner().await).await.unwrap();
+    assert!(matches!(first.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+}
+
+#[tokio::test]
+async fn takeover_whose_answer_was_lost_serves_nothing_and_can_be_repeated() {
+    let (mut first, mut second) = (Host::new(), Host::new());
+    pair_hosts(&mut first, &mut second).await;
+    second.stop().await;
+    let mut issuer = first.open(Topology::TakeOver).await.unwrap();
+    let lose_answer = async |requests: &TakeoverRequests| {
+        assert!(apply_request(&first.network, &requests.registration));
+        Err(OpenError::WrongKey)
+    };
+    assert!(issuer.complete_takeover(lose_answer).await.is_err());
+    assert!(issuer.serve(first.clone_listener(), async {}).await.is_err());
+    assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+    first.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(first.request_voucher(1, &generate_code()).await, 200);
+}
+
+#[tokio::test]
+async fn partners_with_empty_ledgers_issue_only_after_the_check() {
+    let (mut first, mut second, code) = (Host::new(), Host::new(), generate_code());
+    let first_check = first.restart_with_check(second.to_partner()).await;
+    second.restart(first.to_partner()).await.unwrap();
+    second.wait_for_health(200).await;
+    assert_eq!((first.request_voucher(1, &code).await, first.fetch_health().await), (503, 503));
+    first_check.send(Err(std::io::Error::other("the network has members"))).unwrap();
+    assert!(first.task.take().unwrap().await.unwrap().is_err());
+
+    first.restart_with_check(second.to_partner()).await.send(Ok(())).unwrap();
+    assert_eq!(first.wait_for_answer(1, &code).await, 200);
+
+    // The partner completes a lost ledger, which then needs no check.
+    first.disks = Default::default();
+    let _pending_check = first.restart_with_check(second.to_partner()).await;
+    assert_eq!(first.wait_for_answer(2, &code).await, 409);
 }
 
 #[tokio::test]

@@ -1,0 +1,105 @@
+//! Lets only one of two issuers take over from a pairing, even if neither runs while the other does.
+//!
+//! The registry accepts a voucher for one commitment only. Both issuers derive the same voucher from their [`Generation`], and
+//! a takeover registers a commitment of its own with it. Only a merge gives the other issuer the next generation.
+
+use std::io;
+
+use selkie_protocol::wire::{self, registry_request::Body};
+use selkie_protocol::{Hash, hash_parts, take_prefix};
+use selkie_rln::Commitment;
+use selkie_voucher::{IssuerSecretKey, OwnerKey, Statement};
+use serde::{Deserialize, Serialize};
+
+use super::{Issuer, OpenError};
+
+/// Identifies the period between two takeovers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation {
+    pub takeover_count: u128,
+    /// Secret, and stored so that it outlasts a rotation of the issuer's key.
+    pub seed: [u8; 16],
+}
+
+impl Generation {
+    /// Returns the generation of two ledgers that have stored none.
+    pub fn derive_first(key: &IssuerSecretKey) -> Self {
+        let seed = take_prefix(&hash_parts("selkie issuer generation seed v1", &[key.to_pem().as_bytes()]));
+        Self { takeover_count: 0, seed }
+    }
+
+    fn compute_hash(&self, label: &str, nonce: &[u8]) -> Hash {
+        hash_parts(label, &[&self.seed, &self.takeover_count.to_le_bytes(), nonce])
+    }
+}
+
+/// The requests that record one takeover.
+#[derive(Clone)]
+pub struct TakeoverRequests {
+    /// No identity secret is known for it, so it can send nothing.
+    pub commitment: Commitment,
+    /// Is refused with `VoucherSpent` if the other issuer has taken over.
+    pub registration: wire::RegistryRequest,
+    /// Frees the leaf once the takeover is complete. The voucher stays spent.
+    pub withdrawal: wire::RegistryRequest,
+}
+
+impl Issuer {
+    /// Completes [`Topology::TakeOver`](super::Topology::TakeOver), and returns the requests unless no takeover was pending.
+    ///
+    /// `register` sends the registration, and returns whether a signed checkpoint has the commitment, or false for
+    /// `VoucherSpent`. Blocks.
+    pub async fn complete_takeover<E: From<OpenError>>(
+        &mut self,
+        register: impl AsyncFn(&TakeoverRequests) -> Result<bool, E>,
+    ) -> Result<Option<TakeoverRequests>, E> {
+        let Some(allows_outdated_ledger) = self.pending_takeover else { return Ok(None) };
+        let first_generation = Generation::derive_first(&self.keys.list_keys()[0].secret_key);
+        let mut generation = self.ledger.read_generation().map_err(to_ledger_error)?.unwrap_or(first_generation);
+        // A start that follows a crash repeats the same registration.
+        let nonce = self.ledger.load_takeover_nonce().map_err(to_ledger_error)?;
+        loop {
+            let requests = self.build_takeover_requests(&generation, &nonce)?;
+            let is_registered = register(&requests).await?;
+            generation.takeover_count += 1;
+            if is_registered {
+                self.ledger.record_takeover(generation).map_err(to_ledger_error)?;
+                self.pending_takeover = None;
+                return Ok(Some(requests));
+            } else if !allows_outdated_ledger {
+                return Err(OpenError::OutdatedLedger.into());
+            }
+        }
+    }
+
+    fn build_takeover_requests(&self, generation: &Generation, nonce: &[u8]) -> Result<TakeoverRequests, OpenError> {
+        let network_id = &self.network.id.0;
+        let owner_key = OwnerKey::from_seed(&generation.compute_hash("selkie issuer takeover owner v1", &[]));
+        let voucher = self.keys.list_keys()[0].secret_key.issue_voucher(network_id, &owner_key);
+        let voucher = voucher.map_err(|_| OpenError::WrongKey)?;
+        let mut commitment = generation.compute_hash("selkie issuer takeover commitment v1", nonce);
+        commitment[31] = 1;
+        let sign_statement = |statement| owner_key.sign_statement(network_id, statement).to_vec().into();
+        let encoded_owner_key = bytes::Bytes::copy_from_slice(voucher.owner_key.as_bytes());
+        let registration = Body::Register(wire::Register {
+            voucher: Some(wire::Voucher { owner_key: encoded_owner_key.clone(), signature: voucher.signature.into() }),
+            commitment: commitment.to_vec().into(),
+            signature: sign_statement(Statement::Register { commitment: &commitment }),
+        });
+        let withdrawal = Body::Withdraw(wire::Withdraw {
+            commitment: commitment.to_vec().into(),
+            signature: sign_statement(Statement::Withdraw { commitment: &commitment }),
+            owner_key: encoded_owner_key,
+            expiry_time_ms: None,
+        });
+        Ok(TakeoverRequests {
+            commitment: Commitment::from_bytes(&commitment).expect("a top byte of 1 gives a canonical non-zero scalar"),
+            registration: wire::RegistryRequest { body: Some(registration) },
+            withdrawal: wire::RegistryRequest { body: Some(withdrawal) },
+        })
+    }
+}
+
+pub fn to_ledger_error(cause: io::Error) -> OpenError {
+    OpenError::ClaimLedger { name: "--data or --mirror", cause }
+}
