@@ -51,7 +51,7 @@ the root key signs a delegate with `controls_registry`, so that it never has to 
 
 ## Limits
 
-- On a network of 0.3.0, whoever publishes a successor first wins. Nothing can tell the operator from a thief there.
+- On a network of 0.3.0, whoever publishes a successor first wins. Only [a restore and a new network file](bugs/thief-commits-first-successor.md) undo a thief's.
 - A phone that has seen no commitment, and then follows a thief's own rotation, needs the operator's network file.
 - A relay knows a rotation from its chain or its network file. A wiped one with an old file follows whoever it meets first, until it meets the real chain.
 

@@ -339,9 +339,10 @@ impl Network {
         Self::new(NetworkFile { keys: encoded.map(|encoded| BASE64.encode(&encoded)), ..self.file.clone() })
     }
 
-    /// Returns the key list of `directory`, unless the file has a later one.
+    /// Returns the key list of `directory`, unless the file has a later one, or another successor of a root key.
     pub fn select_keys<'a>(&'a self, directory: &'a Directory) -> &'a Arc<KeyList> {
-        if self.keys.supersedes(directory.keys()) { &self.keys } else { directory.keys() }
+        let has_conflict = self.keys.roots().conflicts_with(directory.keys().roots());
+        if has_conflict || self.keys.supersedes(directory.keys()) { &self.keys } else { directory.keys() }
     }
 
     /// Verifies an encoded `KeyList` of this network, however old it is.

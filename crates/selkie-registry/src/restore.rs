@@ -9,7 +9,8 @@ use std::io;
 use std::sync::Arc;
 
 use openraft::EntryPayload;
-use selkie_protocol::{Epoch, Network, RelayKeys, ReplicaSet, Timestamp, sign_checkpoint, wire};
+use prost::Message;
+use selkie_protocol::{Directory, Epoch, Network, RelayKeys, ReplicaSet, Timestamp, sign_checkpoint, wire};
 use selkie_rln::TreeNode;
 use selkie_storage::Storage;
 
@@ -17,7 +18,7 @@ use crate::codec::to_invalid_data;
 use crate::raft::log_store::{Log, LogStore};
 use crate::raft::state_machine::{Applied, StateMachine};
 use crate::raft::{Command, Entry, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
-use crate::state::{PublishedChain, Registry};
+use crate::state::{PublishedChain, Registry, decode_directory};
 use crate::{Request, RequestKeys, verify_request};
 
 pub use self::file::RestoreFile;
@@ -74,10 +75,23 @@ pub fn describe_backup(network: &Arc<Network>, storage: &Storage) -> io::Result<
     }
     let committed = machine.applied.borrow().registry.get_checkpoints().back().cloned();
     let committed = committed.ok_or_else(|| to_invalid_data("the backup has no checkpoint"))?;
-    committed.directory.replicas().check_under_roots(network.keys.roots()).map_err(to_invalid_data)?;
+    check_handovers(network, &committed.directory)?;
     let (head, directory) = (committed.checkpoint.clone(), committed.directory.clone());
     let bucket_roots = committed.tree.iter().flat_map(|tree| tree.get_bucket_roots()).collect();
     Ok(PublishedChain { history: vec![(head.clone(), None)], head, directory, bucket_roots })
+}
+
+/// Refuses a `directory` whose replicas a thief of a root key has installed by a restore. One that only has a thief's root
+/// records passes, because the restore replaces those with the network file's.
+fn check_handovers(network: &Network, directory: &Directory) -> io::Result<()> {
+    let roots = network.keys.roots();
+    if !roots.conflicts_with(directory.keys().roots()) {
+        return directory.replicas().check_under_roots(roots).map_err(to_invalid_data);
+    }
+    let replaced = wire::Directory { keys: Some(network.keys.to_wire()), ..decode_directory(directory) };
+    Directory::decode(network, replaced.encode_to_vec().into()).map(drop).map_err(|rejection| {
+        to_invalid_data(format!("the backup is from after a restore that is not yours: {}", rejection.detail))
+    })
 }
 
 /// Replaces the copy of a backup in `storage` with the state from which `order.replicas` continue `chain`. Blocks.

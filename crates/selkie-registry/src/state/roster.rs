@@ -216,7 +216,7 @@ impl DirectoryEditor<'_> {
         let directory = self.try_edit_directory(|directory| {
             directory.handovers.push(handover);
             directory.standby_ids.retain(|id| !replica_ids.contains(id));
-            if keys.supersedes(self.directory.keys()) {
+            if keys.supersedes(self.directory.keys()) || keys.roots().conflicts_with(self.directory.keys().roots()) {
                 directory.keys = Some(keys.to_wire());
             }
         })?;

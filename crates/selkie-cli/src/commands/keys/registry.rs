@@ -49,6 +49,12 @@ pub async fn publish_keys(arguments: &Arguments, discards_published: bool) -> Re
         let directory = client.fetch_directory().await?;
         check_last_restore(&network, &directory)?;
         ensure!(
+            !network.keys.roots().conflicts_with(directory.keys().roots()),
+            "the registry has another successor of the root key than the network file: {}.\n\
+             If that is a thief's, rotate the root key, and run `selkie network restore --without-chain --discard-published`",
+            KeysReport::new(&network, directory.keys())
+        );
+        ensure!(
             discards_published || network.keys.descends_from(directory.keys()),
             "the network file is outdated, and could bring back a revoked key. The registry has: {}.\n\
              If those keys are yours, run `selkie keys fetch --discard-unpublished` and repeat the file's unpublished \

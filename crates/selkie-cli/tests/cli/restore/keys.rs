@@ -109,6 +109,66 @@ async fn successor_recovers_the_network_from_a_thiefs_restore_with_a_backup_from
 }
 
 #[tokio::test]
+async fn operator_recovers_a_network_whose_first_successor_a_thief_has_committed() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment { workspace: Workspace::new(), relays: BTreeMap::new() };
+    let (names, address) = (["a", "b", "c", "d", "e", "f"], ports.reserve_any().unwrap());
+    for name in names.iter().chain(&["new"]) {
+        init_relay(&deployment.workspace, &mut ports, name).await;
+    }
+    let create = format!("network create --dir net --name test --issuer-url http://{address} --test-key");
+    deployment.workspace.run(&format!("{create} {REPLICAS} --relays f/entry.toml")).await;
+    // The file of a network from before release 0.4.0 has no keys.
+    let network = selkie_protocol::Network::load(&deployment.workspace.join("net/network.toml")).unwrap();
+    let root_keys = selkie_relay::read_key_file(&deployment.workspace.join("net/operator.key")).unwrap();
+    let first_file = network.replace_keys(None).unwrap().sign_first_directory(&root_keys).to_toml();
+    for name in ["net/network.toml", "net/thief.toml"] {
+        fs::write(deployment.workspace.join(name), &first_file).unwrap();
+    }
+    fs::remove_file(deployment.workspace.join("net/successor.key")).unwrap();
+    deployment.start_relays(&names);
+    let workspace = &deployment.workspace;
+    let issuer =
+        format!("issuer run --network net/network.toml --key net/issuer.pem --data ledger --open --listen {address}");
+    let _issuer = workspace.spawn(&issuer);
+    deployment.wait_for_member_count(0).await;
+
+    workspace.run("keys commit-successor --new-key thief.key --network net/thief.toml --key net/operator.key").await;
+    workspace.run("keys rotate-root --new-key thief-2.key --network net/thief.toml --key thief.key").await;
+    workspace.run("keys publish --network net/thief.toml").await;
+    workspace.register_members(&["alice"]).await;
+    // Only the leader is certain to have the registration.
+    let find_leader = async || {
+        let output = workspace.run_with_input("--json network status --network net/thief.toml".split(' '), b"").await;
+        Some(serde_json::from_slice::<Value>(&output.stdout).ok()?["leader"].as_str()?.to_owned())
+    };
+    let leader = poll_until(find_leader).await;
+    workspace.run(&format!("keys commit-successor --new-key net/successor.key {ROOT}")).await;
+    workspace.run(&format!("keys rotate-root --new-key net/successor-2.key {SUCCESSOR}")).await;
+    workspace.expect_failure(&format!("{PUBLISH} --discard-published"), 1, "network restore --without-chain").await;
+
+    // Every backup has the thief's keys by now.
+    deployment.stop_relays(&names).await;
+    let restore =
+        format!("network restore --backup {leader}/data --without-chain --dir restored {REPLICAS} {SUCCESSOR}");
+    deployment.workspace.expect_failure(&restore, 1, "--discard-published").await;
+    deployment.workspace.run(&format!("{restore} --discard-published")).await;
+    deployment.install_files(&REPLICA_NAMES);
+    deployment.start_relays(&["f"]);
+    deployment.wait_for_member_count(1).await;
+    let workspace = &deployment.workspace;
+    wait_for_relays(workspace, 6, |relay| relay["state"] == "ready").await;
+    workspace.run(&format!("roster admit new/entry.toml {SUCCESSOR}")).await;
+    for key in ["thief.key", "net/operator.key"] {
+        workspace
+            .expect_failure(&format!("roster remove new --network net/network.toml --key {key}"), 1, "revoked")
+            .await;
+    }
+    workspace.run("--home alice register --network net/network.toml").await;
+    workspace.run("--home alice withdraw").await;
+}
+
+#[tokio::test]
 async fn replica_and_relay_rotate_their_keys_while_another_relay_is_offline() {
     let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
     let mut deployment = Deployment::create_stopped(&mut ports, &["f", "g"]).await;
