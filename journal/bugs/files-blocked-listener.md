@@ -4,8 +4,8 @@
 
 **Cause:** The listener claimed nothing while its downloads were full.
 
-**Fix:** It keeps claiming, and further files wait in a queue. Those files still wait behind the 64.
+**Fix:** It keeps claiming, and further files wait in a queue. After 30 s without progress, up to 16 of those replace the latest downloads that have no part yet, which then queue again.
 
 **Cost:** A waiting file keeps its descriptor in memory.
 
-**Test:** `text_passes_more_files_than_are_fetched_at_once`.
+**Tests:** `text_passes_more_files_than_are_fetched_at_once`, `later_files_replace_downloads_that_never_arrive`.

@@ -2,12 +2,18 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use futures_util::FutureExt;
-use selkie_client::{Attachment, ClaimedMessage, Client, Error, Result};
+use selkie_client::{Attachment, ClaimedMessage, Client, DownloadId, Error, Result};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 const MAX_DOWNLOADS: usize = 64;
+/// After this long without any progress, waiting files replace some downloads.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Only the latest downloads are replaced, so that the others still finish on a slow link.
+const MAX_REPLACED_DOWNLOADS: usize = 16;
 
 /// A message to print.
 pub struct Printable {
@@ -21,9 +27,13 @@ pub struct ListenQueue<'a> {
     name: &'a str,
     download_directory: Option<PathBuf>,
     /// Each holds the claim of its message, which stays unread if the process ends.
-    downloads: JoinSet<(ClaimedMessage, Result<PathBuf>)>,
+    downloads: JoinSet<(DownloadId, ClaimedMessage, Result<PathBuf>)>,
     /// The files beyond `MAX_DOWNLOADS`, oldest first.
     waiting_files: VecDeque<(ClaimedMessage, Attachment)>,
+    /// Those of `downloads`.
+    download_ids: Vec<DownloadId>,
+    /// When [`Self::replace_stalled_downloads`] is due, and how many bytes the downloads had at its last call.
+    stall_check: (Instant, u64),
     /// How many more messages may be claimed.
     remaining_count: u64,
     pub lost_count: u64,
@@ -38,6 +48,8 @@ impl<'a> ListenQueue<'a> {
             download_directory,
             downloads: JoinSet::new(),
             waiting_files: VecDeque::new(),
+            download_ids: Vec::new(),
+            stall_check: (Instant::now(), 0),
             remaining_count,
             lost_count: 0,
         }
@@ -63,8 +75,24 @@ impl<'a> ListenQueue<'a> {
                         return Ok(printable);
                     }
                 }
+                () = sleep_until(self.stall_check.0), if !self.waiting_files.is_empty() => self.replace_stalled_downloads()?,
             }
         }
+    }
+
+    /// Cancels downloads that have no part yet. Their messages are claimed again, and then wait behind the other files.
+    fn replace_stalled_downloads(&mut self) -> Result<()> {
+        let mut downloads = self.client.list_downloads()?;
+        downloads.retain(|download| self.download_ids.contains(&download.id));
+        let transferred_bytes = downloads.iter().map(|download| download.transferred_bytes).sum();
+        let (_, previous_bytes) =
+            std::mem::replace(&mut self.stall_check, (Instant::now() + STALL_TIMEOUT, transferred_bytes));
+        if transferred_bytes > previous_bytes {
+            return Ok(());
+        }
+        let unstarted = downloads.iter().rev().filter(|download| download.transferred_bytes == 0);
+        let replaced_count = self.waiting_files.len().min(MAX_REPLACED_DOWNLOADS);
+        unstarted.take(replaced_count).try_for_each(|download| self.client.cancel_download(download.id))
     }
 
     /// Returns the next message if that needs no waiting.
@@ -104,16 +132,25 @@ impl<'a> ListenQueue<'a> {
             && let Some((claimed, attachment)) = self.waiting_files.pop_front()
         {
             let (client, id) = (self.client.clone(), self.client.start_download(&attachment, directory)?);
-            self.downloads.spawn(async move { (claimed, client.wait_for_download(id).await) });
+            self.download_ids.push(id);
+            self.stall_check.0 = Instant::now() + STALL_TIMEOUT;
+            self.downloads.spawn(async move { (id, claimed, client.wait_for_download(id).await) });
         }
         Ok(())
     }
 
     /// Any failure but a loss leaves the message unread, so that a later run can fetch its file.
-    fn end_download(&mut self, (claimed, result): (ClaimedMessage, Result<PathBuf>)) -> Result<Option<Printable>> {
+    fn end_download(
+        &mut self,
+        (id, claimed, result): (DownloadId, ClaimedMessage, Result<PathBuf>),
+    ) -> Result<Option<Printable>> {
+        // Two messages can have the same file.
+        if let Some(index) = self.download_ids.iter().position(|&other| other == id) {
+            self.download_ids.swap_remove(index);
+        }
         self.start_downloads()?;
         let download = match result {
-            // Another process has deleted the download. If it has left the message, that is claimed again.
+            // The download was replaced, or another process has deleted it. If the message remains, it is claimed again.
             Err(Error::UnknownDownload) => {
                 self.remaining_count += 1;
                 return Ok(None);
@@ -162,29 +199,36 @@ mod tests {
         (home, client)
     }
 
-    async fn wait_for_text(queue: &mut ListenQueue<'_>) {
+    async fn wait_for_text(queue: &mut ListenQueue<'_>) -> ClaimedMessage {
         let result = tokio::time::timeout(std::time::Duration::from_secs(5), queue.wait_for_message()).await;
-        assert_eq!(result.expect("the text waits for the files").unwrap().claimed.message().payload, b"text");
+        let claimed = result.expect("the text waits for the files").unwrap().claimed;
+        assert_eq!(claimed.message().payload, b"text");
+        claimed
     }
 
     #[tokio::test(start_paused = true)]
     async fn text_passes_more_files_than_are_fetched_at_once() {
         let (home, client) = create_backlog();
         let mut queue = ListenQueue::new(&client, "chat", Some(home.path().join("files")), None);
-        wait_for_text(&mut queue).await;
+        let _text = wait_for_text(&mut queue).await;
         let downloads = client.list_downloads().unwrap();
         assert_eq!((queue.count_downloads(), downloads.len()), (70, 64));
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: the last files")]
-    async fn known_issue_files_wait_behind_64_that_never_arrive() {
+    async fn later_files_replace_downloads_that_never_arrive() {
         let (home, client) = create_backlog();
         let mut queue = ListenQueue::new(&client, "chat", Some(home.path().join("files")), None);
-        wait_for_text(&mut queue).await;
-        _ = tokio::time::timeout(std::time::Duration::from_secs(120), queue.wait_for_message()).await;
-        let last = Attachment::from_payload(&forge_descriptor(69)).unwrap();
-        let download = client.find_download(&last, &home.path().join("files")).unwrap();
-        assert!(download.is_some(), "known issue: the last files are never tried");
+        let _text = wait_for_text(&mut queue).await;
+        let is_started = |index| {
+            let attachment = Attachment::from_payload(&forge_descriptor(index)).unwrap();
+            client.find_download(&attachment, &home.path().join("files")).unwrap().is_some()
+        };
+        // The replaced files get their next turn, and the oldest keep theirs.
+        for expected in [[true, false, true], [true, true, false]] {
+            let deadline = queue.stall_check.0 + Duration::from_secs(1);
+            assert!(tokio::time::timeout_at(deadline, queue.wait_for_message()).await.is_err());
+            assert_eq!(([0, 63, 69].map(is_started), queue.count_downloads()), (expected, 70));
+        }
     }
 }
