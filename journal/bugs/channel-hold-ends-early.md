@@ -10,8 +10,7 @@
 | `channel rotate` without quota exited silently | It warned only after a flush, and not of the notice | It says that the change has not left |
 | `push enable` never ended | The held channel counted as not yet told | It is not counted |
 
-**Still open.** A device that is absent, or an identity code that is unused, until the notice has expired has no hold. Holding every channel after each absence of a week would stop far more
-texts than it protects.
+A notice that expires unread [has its own fix](expired-notice-gives-no-hold.md).
 
 **Tests.** `only_a_text_that_still_waits_ends_a_hold`, `hold_outlasts_an_import_a_restore_and_a_rebuild`, `phone_that_starts_without_a_link_still_reads_its_channel_first`,
-`held_channel_does_not_count_as_untold_of_the_push_address`, `known_issue_identity_code_from_before_an_expired_rotation_writes_under_the_former_secret`.
+`held_channel_does_not_count_as_untold_of_the_push_address`.

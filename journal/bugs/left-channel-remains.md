@@ -8,7 +8,7 @@
 join continues from there.
 
 **Still open.** A 0.4.0 device skips an encrypted record. A model-run test of this fix showed one writing to the removed member, which is worse than the secret. So a home that knows of another
-device keeps the plain record until it is sent: `known_issue_home_with_another_device_keeps_a_left_secret_until_it_has_sent_its_archiving`.
+device keeps the plain record until it is sent. Nothing else can work while such a device has to follow, because it reads only what the keys of this home decrypt: `known_issue_home_with_another_device_keeps_a_left_secret_until_it_has_sent_its_archiving`.
 
 **Rejected.** Deleting the records: the other devices would keep writing to the removed member. Encrypting every record: 0.4.0 devices would follow no rotation. So a record that had left
 before the leave stays readable with the home's keys until the network deletes it.

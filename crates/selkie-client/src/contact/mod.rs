@@ -5,6 +5,7 @@
 
 pub(crate) mod cipher;
 pub(crate) mod code;
+pub(crate) mod device_cipher;
 pub(crate) mod record;
 
 use std::fmt;

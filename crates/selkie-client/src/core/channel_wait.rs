@@ -1,5 +1,7 @@
 //! Makes a phone that returns from an absence read its channels before it writes to them, so that it learns of their rotations.
+//! The same holds for a new secret, whose code can be outdated.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, Timestamp};
@@ -8,21 +10,27 @@ use super::catch_up::get_readable_epochs;
 use super::context::Context;
 use super::receive_state::ReceiveState;
 use crate::Result;
-use crate::store::ChannelKind;
+use crate::store::{Channel, ChannelId, ChannelKind};
 
 /// It bounds the delay that a long absence, a slow link or a lying store can cause.
 const MAX_WAIT: Duration = Duration::from_secs(5);
+/// After a shorter outage, the subscriptions deliver all that the phone has missed.
+const MIN_ABSENCE: Duration = Duration::from_secs(90);
 
 #[derive(Default)]
 pub struct ChannelWait {
     state: State,
     /// The verified epoch of the last [`Self::update_holds`].
     hold_epoch: Option<Epoch>,
+    /// The joined channels that [`Self::start`] has examined, each with its number of rotations.
+    rotation_counts: BTreeMap<ChannelId, usize>,
+    /// The time of the last pass in which the phone was admitted, and whether a later one has found it disconnected.
+    last_admission: Option<(Timestamp, bool)>,
 }
 
 #[derive(Clone, Copy, Default)]
 enum State {
-    /// The channels are not loaded yet.
+    /// The channels have yet to be examined.
     #[default]
     Unknown,
     Reading {
@@ -37,16 +45,41 @@ impl ChannelWait {
         matches!(self.state, State::Reading { .. })
     }
 
-    /// Starts the wait if a joined channel has an unread frozen epoch. Call it once the channels are loaded.
-    pub fn start(&mut self, context: &Context, receive_state: &ReceiveState) {
-        if matches!(self.state, State::Unknown) {
-            let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
-            let mut channels = receive_state.channels.values();
-            let has_gap = channels.any(|channel| {
-                matches!(channel.kind, ChannelKind::Channel) && !channel.list_unread_gaps(epochs.clone()).is_empty()
-            });
-            self.state = if has_gap { State::Reading { start_time: context.now } } else { State::Ended };
+    /// Makes the next [`Self::start`] examine the new and the rotated channels, and the next [`Self::update_holds`] run.
+    pub fn handle_channel_change(&mut self) {
+        self.hold_epoch = None;
+        // A running wait starts again.
+        if self.is_active() {
+            self.rotation_counts.clear();
         }
+        self.state = State::Unknown;
+    }
+
+    /// Starts the wait if a joined channel has an unread frozen epoch, and the phone was absent or has not examined its latest
+    /// secret. Returns whether it did, which then needs a new round of the catch-up.
+    pub fn start(&mut self, context: &Context, receive_state: &ReceiveState, is_admitted: bool) -> bool {
+        if !is_admitted {
+            self.last_admission = self.last_admission.map(|(time, _)| (time, true));
+            return false;
+        }
+        if let Some((time, true)) = self.last_admission.replace((context.now, false))
+            && context.now > time + MIN_ABSENCE
+        {
+            (self.state, self.rotation_counts) = (State::Unknown, BTreeMap::new());
+        }
+        if receive_state.is_stale || !matches!(self.state, State::Unknown) {
+            return false;
+        }
+        let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
+        let channels = receive_state.channels.values().filter(|channel| matches!(channel.kind, ChannelKind::Channel));
+        let count_rotations = |channel: &Channel| channel.rotations.list_invites().len();
+        let has_gap = channels.clone().any(|channel| {
+            self.rotation_counts.get(&channel.id) != Some(&count_rotations(channel))
+                && !channel.list_unread_gaps(epochs.clone()).is_empty()
+        });
+        self.rotation_counts = channels.map(|channel| (channel.id, count_rotations(channel))).collect();
+        self.state = if has_gap { State::Reading { start_time: context.now } } else { State::Ended };
+        has_gap
     }
 
     /// Ends the wait once all `is_read` and saved, or it has timed out. The timeout runs only while the phone `is_admitted`.
@@ -69,8 +102,7 @@ impl ChannelWait {
         if self.hold_epoch.replace(verified_time.epoch()) == Some(verified_time.epoch()) {
             return Ok(false);
         }
-        let retention = context.environment.network.parameters().retention();
-        let has_changed = context.store.update_channel_holds(verified_time, retention)?;
+        let has_changed = context.store.update_channel_holds(&context.environment.network, verified_time)?;
         context.revision += u64::from(has_changed);
         Ok(has_changed)
     }

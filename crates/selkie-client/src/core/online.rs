@@ -135,8 +135,8 @@ impl Online {
             self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
             self.sender.awaits_other_devices |= self.update_device_wait(context, receive_state);
-            if !receive_state.is_stale && self.requests.connections.is_admitted() {
-                self.channel_wait.start(context, receive_state);
+            if self.channel_wait.start(context, receive_state, self.requests.connections.is_admitted()) {
+                (self.catch_up.has_finished_round, receive_state.has_new_gaps) = (false, true);
             }
             self.sender.awaits_channels = self.channel_wait.is_active();
             if self.requests.connections.get_view().is_some() {
@@ -205,6 +205,7 @@ impl Online {
         {
             self.channel_change_quota.charge(now, 1.0);
             self.subscriber.handle_channel_change(context, &mut self.requests, receive_state);
+            self.channel_wait.handle_channel_change();
             self.catch_up.has_finished_round = false;
             if self.has_open_request {
                 (context.is_catch_up_requested, self.catch_up.request_progress) = (true, RequestProgress::NotStarted);

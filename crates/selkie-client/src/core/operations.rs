@@ -46,7 +46,7 @@ impl ClientCore {
 
     /// Sends the held messages of a channel under its present secret.
     pub fn release_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
-        self.update_store(now, |store| store.release_channel(name))
+        self.update_store(now, |store| store.release_channel(name, now))
     }
 
     /// Unsubscribes, and keeps the channel's history.

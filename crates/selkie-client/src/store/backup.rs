@@ -9,7 +9,7 @@ use selkie_protocol::NetworkId;
 
 use super::Store;
 use super::database::Database;
-use super::database::connection::{check_integrity, copy_database, copy_into_memory, open_file};
+use super::database::connection::{check_integrity, copy_database, copy_into_memory, export_database, open_file};
 use super::database::digest::add_backup_digest;
 use super::database::key_file::{open_key_file, verify_keys};
 use super::database::schema::{SCHEMA_VERSION, migrate_schema, read_version};
@@ -37,7 +37,10 @@ impl Store {
         let file = directory.create_staging_file(&format!("{prefix}{:016x}", rand::random::<u64>()))?;
         self.has_backup.set(true);
         self.database.run(|connection| {
-            copy_database(connection, file.path())?;
+            match self.home().and_then(Home::key).filter(|_| self.database.is_unmigrated()) {
+                Some(key) => export_database(connection, file.path(), key)?,
+                None => copy_database(connection, file.path())?,
+            }
             let backup = open_file(file.path(), "", self.home().and_then(Home::key))?;
             backup.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
             check_integrity(&backup, None)?;

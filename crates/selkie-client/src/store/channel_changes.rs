@@ -80,7 +80,11 @@ impl Store {
         }
         self.follow_devices(now)?;
         self.share_channel(&channel)?;
-        if channel.get_latest_invite() == invite { self.announce_other_devices(channel.id, now) } else { Ok(()) }
+        if channel.get_latest_invite() != invite {
+            return Ok(());
+        }
+        self.confirm_secret(channel.id, now)?;
+        self.announce_other_devices(channel.id, now)
     }
 
     /// Lets a home read the rotations of its copies, and merges those that an import by release 0.4.0 has left unmerged.

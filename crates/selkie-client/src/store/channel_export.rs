@@ -46,6 +46,9 @@ pub(crate) struct ExportedChannel {
     has_hold: bool,
     #[prost(bool, tag = "17")]
     has_notice: bool,
+    /// See [`Store::find_unwatched_epoch`]. If it is absent, the end of `read_epochs` counts.
+    #[prost(uint64, optional, tag = "18")]
+    unwatched_epoch: Option<u64>,
 }
 
 impl ExportedChannel {
@@ -66,6 +69,10 @@ impl ExportedChannel {
         }
     }
 
+    fn get_unwatched_epoch(&self) -> Option<Epoch> {
+        self.unwatched_epoch.or(decode_epochs(&self.read_epochs).last().map(|epochs| epochs.end)).map(Epoch)
+    }
+
     pub(super) fn has_read_marks(&self) -> bool {
         !self.read_marks.is_empty()
     }
@@ -74,7 +81,7 @@ impl ExportedChannel {
 impl Store {
     pub(crate) fn export_channels(&self) -> Result<Vec<ExportedChannel>> {
         let export_channel = |channel| self.export_channel(channel, &self.collect_read_epochs(channel)?);
-        self.load_joined_channels()?.iter().map(export_channel).collect()
+        self.query_channels("kind IN ('channel', 'archived')", [])?.iter().map(export_channel).collect()
     }
 
     /// Returns the epochs that an importing home need not read.
@@ -93,9 +100,14 @@ impl Store {
     pub(super) fn export_channel(&self, channel: &Channel, read_epochs: &RangeSet<u64>) -> Result<ExportedChannel> {
         let is_read_elsewhere = matches!(channel.kind, ChannelKind::Contact);
         let (has_hold, has_notice) = self.load_hold(channel.id)?;
+        let read_end = read_epochs.last().map(|epochs| epochs.end);
         Ok(ExportedChannel {
             has_hold,
             has_notice,
+            unwatched_epoch: self
+                .find_unwatched_epoch(channel)?
+                .map(|epoch| epoch.0)
+                .filter(|&epoch| Some(epoch) != read_end),
             name: channel.name.clone(),
             secret: channel.invite.expose_secret().to_vec(),
             first_epoch: channel.first_epoch.0,
@@ -166,13 +178,15 @@ impl Store {
         // The migration of an old home can have left two rows with one secret.
         self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (name, secret))?;
         self.insert_channel(name, &invite, now)?;
+        let former_invite = self.find_channel(name)?.get_latest_invite().clone();
         self.merge_channel_record(&exported.to_record())?;
-        if is_joined {
-            return Ok(());
-        }
         let channel = self.find_channel(name)?;
-        self.copy_hold(&channel, channel.get_latest_invite(), (exported.has_hold, exported.has_notice))?;
-        self.import_position(channel, exported)
+        // All that is known about a new latest secret is from the code, which can be old.
+        if !is_joined || *channel.get_latest_invite() != former_invite {
+            self.copy_hold(&channel, channel.get_latest_invite(), (exported.has_hold, exported.has_notice))?;
+            self.save_watched_epoch(channel.id, exported.get_unwatched_epoch())?;
+        }
+        if is_joined { Ok(()) } else { self.import_position(channel, exported) }
     }
 
     /// Gives the new `channel` its exported read position.

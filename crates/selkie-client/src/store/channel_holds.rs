@@ -1,12 +1,12 @@
 //! Holds the messages to a channel whose secret may have been replaced, so that no removed member reads them.
 //!
 //! Whoever rotates a channel says so under the former secret. Any holder of that can forge the notice, so a secret is held only
-//! once, and until the user confirms it or a text has waited for [`MAX_HOLD_EPOCHS`].
+//! once, and until the user confirms it or a text has waited for [`MAX_HOLD_EPOCHS`]. An epoch that has expired unread can have
+//! had a notice, so it starts a hold too.
 
-use std::time::Duration;
+use selkie_protocol::{Epoch, Network, Timestamp, hash_parts, take_prefix};
 
-use selkie_protocol::{Epoch, Timestamp, hash_parts, take_prefix};
-
+use super::expiry::get_oldest_retained_epoch;
 use super::{Channel, ChannelId, ReceivedItem, Store};
 use crate::send_options::Terms;
 use crate::{Invite, ItemKind, MessageUid, Priority, Result};
@@ -62,12 +62,37 @@ impl Store {
     }
 
     /// Sends the held messages of the channel `name` under its present secret.
-    pub(crate) fn release_channel(&self, name: &str) -> Result<()> {
-        self.set_hold(self.find_own_channel(name)?.id, false)
+    pub(crate) fn release_channel(&self, name: &str, now: Timestamp) -> Result<()> {
+        let channel_id = self.find_own_channel(name)?.id;
+        self.confirm_secret(channel_id, now)?;
+        self.set_hold(channel_id, false)
     }
 
     pub(crate) fn list_held_channels(&self) -> Result<Vec<String>> {
-        self.query_rows("SELECT name FROM channels WHERE has_hold ORDER BY id", [], |row| row.get(0))
+        let sql = "SELECT name FROM channels WHERE has_hold AND (kind = 'channel' OR secret IN (
+                       SELECT channel_secret FROM outbox WHERE is_pending AND is_waiting AND silent_length IS NULL)) ORDER BY id";
+        self.query_rows(sql, [], |row| row.get(0))
+    }
+
+    /// Records that the user has vouched for the channel's latest secret at `now`, by the phone's clock.
+    pub(super) fn confirm_secret(&self, channel_id: ChannelId, now: Timestamp) -> Result<()> {
+        // The clock of a phone that has never been online can be years slow.
+        let epoch = self.estimate_network_time(now)?.epoch();
+        self.save_watched_epoch(channel_id, self.load_verified_time()?.map(|_| epoch))
+    }
+
+    pub(super) fn save_watched_epoch(&self, channel_id: ChannelId, epoch: Option<Epoch>) -> Result<()> {
+        let sql = "UPDATE channels SET watched_epoch = ? WHERE id = ?";
+        self.execute(sql, (epoch.map(|epoch| epoch.0), channel_id.0)).map(drop)
+    }
+
+    /// Returns the first epoch in which `channel` can have an unread notice, or `None` before its first check.
+    pub(super) fn find_unwatched_epoch(&self, channel: &Channel) -> Result<Option<Epoch>> {
+        let sql = "SELECT watched_epoch FROM channels WHERE id = ?";
+        let Some(epoch) = self.query_value::<Option<u64>>(sql, [channel.id.0])? else { return Ok(None) };
+        // A lost epoch would hold every channel of the network.
+        let gaps = channel.list_unread_gaps(Epoch(epoch)..Epoch(u64::MAX));
+        Ok(gaps.iter().find_map(|gap| channel.lost_epochs.gaps(gap).next()).map(|gap| Epoch(gap.start)))
     }
 
     /// Returns `has_hold` and `has_notice` of a channel.
@@ -95,40 +120,44 @@ impl Store {
     }
 
     /// Starts and ends the holds that depend on `verified_time`. Returns whether the outbox may have changed.
-    pub(crate) fn update_channel_holds(&self, verified_time: Timestamp, retention: Duration) -> Result<bool> {
-        let sql = "SELECT backup_time_ms IS NOT NULL OR EXISTS (SELECT 1 FROM channels WHERE has_hold) FROM device";
-        if !self.query_value::<bool>(sql, [])? {
+    pub(crate) fn update_channel_holds(&self, network: &Network, verified_time: Timestamp) -> Result<bool> {
+        // The watched epoch moves only when it expires, so a channel is examined about once per retention.
+        const IS_DUE: &str = "kind IN ('channel', 'archived') AND ifnull(watched_epoch, 0) NOT BETWEEN ?1 AND ?2 + 60";
+        let (Epoch(epoch), oldest_epoch) = (verified_time.epoch(), get_oldest_retained_epoch(network, verified_time));
+        let sql = format!("SELECT EXISTS (SELECT 1 FROM channels WHERE has_hold OR {IS_DUE})");
+        if !self.query_value::<bool>(&sql, (oldest_epoch.0, epoch))? {
             return Ok(false);
         }
-        let set_holds = |condition: &str, parameter: u64, has_hold| {
-            let ids =
-                self.query_rows(&format!("SELECT id FROM channels, device WHERE {condition}"), [parameter], |row| {
-                    row.get(0)
-                })?;
-            ids.iter().try_for_each(|&id| self.set_hold(ChannelId(id), has_hold)).map(|()| !ids.is_empty())
-        };
-        let Epoch(epoch) = verified_time.epoch();
         self.run_transaction(|| {
-            // The notices and the member's own records of the rotations since an old backup have expired.
-            let condition = "kind IN ('channel', 'archived') AND is_from_backup AND backup_time_ms < ?";
-            let has_started = set_holds(condition, (verified_time - retention).0, true)?;
-            self.execute("UPDATE device SET backup_time_ms = NULL WHERE backup_time_ms IS NOT NULL", [])?;
+            let mut has_started = false;
+            for channel in self.query_channels(IS_DUE, (oldest_epoch.0, epoch))? {
+                let unwatched_epoch = self.find_unwatched_epoch(&channel)?.unwrap_or(Epoch(epoch));
+                let unwatched_epoch = unwatched_epoch.max(Epoch(network.file.first_epoch)).min(Epoch(epoch));
+                if unwatched_epoch < oldest_epoch && !self.load_hold(channel.id)?.0 {
+                    self.set_hold(channel.id, true)?;
+                    has_started = true;
+                }
+                let next_epoch = if unwatched_epoch < oldest_epoch { Epoch(epoch) } else { unwatched_epoch };
+                self.save_watched_epoch(channel.id, Some(next_epoch))?;
+            }
             // Only a text that still waits counts, because the user sees no other message.
             let sql = "UPDATE channels SET hold_end_epoch = iif(hold_end_epoch IS NULL, ?, NULL)
                        WHERE has_hold AND (hold_end_epoch IS NULL) = (secret IN (
                            SELECT channel_secret FROM outbox WHERE is_pending AND is_waiting AND silent_length IS NULL))";
             self.execute(sql, [epoch + MAX_HOLD_EPOCHS])?;
             // The text that has started the day can have been cancelled and followed by another while the phone was offline.
-            let condition = format!(
-                "has_hold AND hold_end_epoch <= ?1 AND secret IN (SELECT channel_secret FROM outbox
+            let sql = format!(
+                "SELECT id FROM channels WHERE has_hold AND hold_end_epoch <= ?1 AND secret IN (SELECT channel_secret FROM outbox
                  WHERE is_pending AND is_waiting AND silent_length IS NULL AND time_ms / 60000 + {MAX_HOLD_EPOCHS} <= ?1)"
             );
-            Ok(set_holds(&condition, epoch, false)? || has_started)
+            let ended_ids = self.query_rows(&sql, [epoch], |row| row.get(0).map(ChannelId))?;
+            ended_ids.iter().try_for_each(|&id| self.set_hold(id, false))?;
+            Ok(has_started || !ended_ids.is_empty())
         })
     }
 
     fn set_hold(&self, channel_id: ChannelId, has_hold: bool) -> Result<()> {
-        let sql = "UPDATE channels SET has_hold = ?1, hold_end_epoch = NULL, is_from_backup = FALSE WHERE id = ?2";
+        let sql = "UPDATE channels SET has_hold = ?1, hold_end_epoch = NULL WHERE id = ?2";
         self.execute(sql, (has_hold, channel_id.0))?;
         let sql = "UPDATE outbox SET is_waiting = ?1, revision = revision + 1
                    WHERE is_pending AND is_waiting != ?1 AND channel_secret = (SELECT secret FROM channels WHERE id = ?2)";

@@ -167,7 +167,9 @@ impl Store {
         self.run_transaction(|| {
             invite.first_epoch().map(|epoch| self.check_first_epoch(epoch, now)).transpose()?;
             let channel_count = self.count_channels()?;
-            match self.find_by_secret(invite.expose_secret())? {
+            let known = self.find_by_secret(invite.expose_secret())?;
+            let is_new = known.is_none();
+            match known {
                 Some(channel) if channel.invite == *invite => self.insert_channel(name, invite, now)?,
                 Some(channel) if channel.name != name => return Err(Error::ChannelJoined(channel.name)),
                 Some(_) => {}
@@ -175,6 +177,9 @@ impl Store {
             }
             let mut channel = self.find_own_channel(name)?;
             invite.first_epoch().map(|epoch| self.insert_rotation(&mut channel, epoch, invite)).transpose()?;
+            if is_new {
+                self.confirm_secret(channel.id, now)?;
+            }
             self.restore_channel(channel, invite)?;
             // Only a join has the limit. A member's devices can exceed it together, and an import has to take what they have.
             if channel_count >= MAX_CHANNELS && self.count_channels()? > channel_count {

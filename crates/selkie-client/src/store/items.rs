@@ -86,6 +86,11 @@ impl Store {
         self.item_state.salt.set(salt);
     }
 
+    /// Returns a secret that no file has.
+    pub(super) fn get_item_salt(&self) -> [u8; 32] {
+        self.item_state.salt.get()
+    }
+
     /// Queues an item that is due at once.
     pub(super) fn enqueue_contact_item(
         &self,
@@ -149,9 +154,11 @@ impl Store {
         let group_sql = "SELECT EXISTS (SELECT 1 FROM channels WHERE secret = ? AND kind IN ('channel', 'archived'))";
         let is_group_text = content.text.is_some() && self.query_value(group_sql, [invite.expose_secret()])?;
         let parameters = (invite.expose_secret(), is_group_text);
-        let items = self.query_rows(&sql, parameters, |row| Ok((self.read_item(row)?, row.get::<_, bool>(3)?)))?;
+        let items = self.query_rows(&sql, parameters, |row| Ok((read_item(row)?, row.get::<_, bool>(3)?)))?;
         let has_urgent_item = items.first().is_some_and(|&(_, is_urgent)| is_urgent);
         for (item, is_urgent) in items {
+            // The stored form of an erased copy is the longer one, unless it is empty.
+            let item = if item.content.is_empty() { self.restore_copy(item) } else { item };
             let (uid, length) = (item.uid, content.compute_payload_length() + item.content.len());
             let is_excluded = (is_group_text && item.kind == RECORD_KIND)
                 || (has_urgent_item && !is_urgent && length > MAX_URGENT_BYTES);
@@ -192,11 +199,7 @@ impl Store {
     /// Returns the items of the outbox's message `sequence`.
     pub(super) fn load_items(&self, sequence: i64) -> Result<Vec<Item>> {
         let sql = "SELECT kind, uid, content FROM outbox_items WHERE message_sequence = ? ORDER BY sequence";
-        self.query_rows(sql, [sequence], |row| self.read_item(row))
-    }
-
-    fn read_item(&self, row: &Row) -> rusqlite::Result<Item> {
-        Ok(self.restore_copy(Item { kind: ItemKind(row.get(0)?), uid: MessageUid(row.get(1)?), content: row.get(2)? }))
+        self.query_rows(sql, [sequence], |row| Ok(self.restore_copy(read_item(row)?)))
     }
 
     /// Acts on a received item, in the transaction that saves its message.
@@ -217,4 +220,8 @@ impl Store {
             }
         }
     }
+}
+
+fn read_item(row: &Row) -> rusqlite::Result<Item> {
+    Ok(Item { kind: ItemKind(row.get(0)?), uid: MessageUid(row.get(1)?), content: row.get(2)? })
 }

@@ -1,6 +1,7 @@
 //! What remains of a channel that was left: nothing that reads it.
 //!
-//! Its records can still be queued for the member's other devices, or come back from them after a new join.
+//! Its records can still be queued for the member's other devices, or come back from them after a new join. A restored
+//! backup can have the channel too.
 
 use prost::Message;
 use selkie_protocol::{Epoch, Hash, hash_parts};
@@ -28,7 +29,7 @@ impl Store {
     pub(super) fn record_leave(&self, channel: &Channel) -> Result<()> {
         self.delete_notices(channel)?;
         for invite in channel.list_invites() {
-            let sql = "INSERT OR REPLACE INTO left_channels SELECT ?1, ?2 WHERE ?2 > 0";
+            let sql = "INSERT OR REPLACE INTO left_channels VALUES (?, ?)";
             self.execute(sql, (hash_secret(invite), channel.archive_count))?;
         }
         // A device of release 0.4.0 cannot read a sealed record, and would keep writing to a removed member.
@@ -54,6 +55,18 @@ impl Store {
     pub(super) fn take_archive_count(&self, invite: &Invite) -> Result<u32> {
         let sql = "DELETE FROM left_channels WHERE digest = ? RETURNING archive_count";
         Ok(self.query_optional(sql, [hash_secret(invite)], |row| row.get(0))?.unwrap_or(0))
+    }
+
+    /// Whether this home has left `channel`, which is a row of another database, and has not joined it again.
+    pub(super) fn has_left(&self, channel: &Channel) -> Result<bool> {
+        for invite in channel.list_invites() {
+            if self
+                .query_value("SELECT EXISTS (SELECT 1 FROM left_channels WHERE digest = ?)", [hash_secret(invite)])?
+            {
+                return Ok(self.find_by_record(&channel.to_record())?.is_none());
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the content of a sealed record, if this home has its channel.

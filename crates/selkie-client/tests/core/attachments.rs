@@ -448,6 +448,8 @@ fn aged_parts_are_uploaded_again_and_an_expired_file_is_lost_although_no_store_a
     world.wait_until(20, |world| world.count_uploaded_bytes(&file) == 16 * PART_BYTES as u64);
     world.core.suspend(world.time);
     world.run_for(Duration::from_secs(240));
+    // The absence exceeds this network's retention.
+    world.core.release_channel(world.time, CHANNEL).unwrap();
     world.core.resume(world.time);
     let attachment = world.receive_file(&file, 70);
     world.expect_download(&file, &attachment, 10);

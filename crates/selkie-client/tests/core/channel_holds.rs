@@ -105,17 +105,68 @@ fn backup_that_is_older_than_the_retention_writes_to_no_channel_until_that_is_co
 }
 
 #[test]
-#[should_panic(expected = "known issue: the former secret reads the text")]
-fn known_issue_identity_code_from_before_an_expired_rotation_writes_under_the_former_secret() {
-    let mut world = World::connect(9, 1);
-    let mut imported_home = world.import_into_new_home();
-    world.core.rotate_channel(world.time, CHANNEL).unwrap();
-    world.run_for(2 * EPOCH_DURATION);
+fn identity_code_that_is_older_than_the_retention_holds_its_channels() {
+    // The exporting home has finished no epoch, or some.
+    for (online_duration, age) in
+        [(Duration::ZERO, 200 * HOUR), (3 * EPOCH_DURATION, 200 * HOUR), (Duration::ZERO, 24 * HOUR)]
+    {
+        let mut world = World::connect(9, 1);
+        world.run_for(online_duration);
+        let mut imported_home = world.import_into_new_home();
+        world.core.rotate_channel(world.time, CHANNEL).unwrap();
+        world.run_for(2 * EPOCH_DURATION);
+        world.skip_offline_time(age, &[]);
+        world.swap_home(&mut imported_home);
+        let id = world.send("confidential");
+        world.run_for(4 * TURN_DURATION);
+        assert_eq!(world.list_accepted(&[id]).len(), usize::from(age == 24 * HOUR), "age = {age:?}");
+    }
+}
+
+#[test]
+fn member_that_was_absent_until_the_notice_expired_writes_nothing_until_it_has_the_code() {
+    let (mut phones, invites) = rotate_without_bob();
+    let world = phones.open("bob");
     world.skip_offline_time(200 * HOUR, &[]);
-    world.swap_home(&mut imported_home);
     world.send("confidential");
-    world.run_for(4 * TURN_DURATION);
-    assert!(list_readable(&world, &world.invite).is_empty(), "known issue: the former secret reads the text");
+    world.core.resume(world.time);
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
+    world.core.apply_rotation(world.time, CHANNEL, &invites[1]).unwrap();
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 1], Vec::new()));
+}
+
+#[test]
+fn phone_that_catches_up_within_each_retention_is_never_held() {
+    let mut world = World::connect(9, 1);
+    for _ in 0..4 {
+        world.skip_offline_time(100 * HOUR, &[]);
+        world.core.resume(world.time);
+        let id = world.send("text");
+        world.run_for(2 * EPOCH_DURATION);
+        assert_eq!((world.list_accepted(&[id]).len(), list_held(&world)), (1, Vec::new()));
+    }
+}
+
+#[test]
+fn outdated_rotation_code_releases_no_held_text() {
+    let (mut phones, invites) = rotate_without_bob();
+    let world = phones.open("alice");
+    let notice_epoch = world.time.epoch();
+    let latest = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.run_for(3 * EPOCH_DURATION);
+    let world = phones.open("bob");
+    world.send("confidential");
+    world.run_for(2 * TURN_DURATION);
+    // The second notice arrives later than the proof and the reservation.
+    (world.proving_time, world.relays.unanswered_read) = (Duration::ZERO, Some(notice_epoch));
+    world.core.apply_rotation(world.time, CHANNEL, &invites[1]).unwrap();
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
+    world.core.apply_rotation(world.time, CHANNEL, &latest).unwrap();
+    world.run_for(TURN_DURATION);
+    assert_eq!(list_readable(world, &latest).len(), 1);
 }
 
 fn list_held(world: &World) -> Vec<String> {

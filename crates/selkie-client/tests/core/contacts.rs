@@ -99,6 +99,26 @@ impl Phones {
 }
 
 #[test]
+fn text_that_another_process_deletes_at_once_reaches_each_other_device() {
+    let mut phones = Phones::new();
+    phones.connect("alice", "bob");
+    // The third device and the second know of each other only through the network.
+    phones.add_device("alice", "laptop");
+    phones.add_device("alice", "tablet");
+    phones.run(&["tablet", "laptop"]);
+    let id = phones.send("laptop", "bob", "deleted text");
+    while phones.world.list_accepted(&[id]).is_empty() {
+        phones.world.run_for(Duration::from_millis(1));
+    }
+    assert!(crate::rotation::call_client(&phones.world, |client| client.delete_message("bob", id)).unwrap());
+    assert!(!phones.world.has_stored_text("deleted text"));
+    phones.run(&["bob", "laptop"]);
+    for name in ["alice", "tablet"] {
+        assert_eq!(phones.receive(name), ["bob> deleted text"], "{name}");
+    }
+}
+
+#[test]
 fn home_without_any_chat_gets_the_contact_of_its_copy() {
     let mut phones = Phones::new();
     let copy = phones.open("alice").copy_home();

@@ -64,6 +64,21 @@ fn channel_that_was_archived_left_and_joined_again_stays_joined() {
 }
 
 #[test]
+fn imported_device_has_an_archived_channel_and_follows_the_return_to_it() {
+    let mut world = World::connect(9, 1);
+    world.core.archive_channel(world.time, CHANNEL).unwrap();
+    let mut other_home = world.import_into_new_home();
+    world.swap_home(&mut other_home);
+    assert_eq!(call_client(&world, |client| client.list_archived_channels()).unwrap(), [CHANNEL]);
+    world.swap_home(&mut other_home);
+    world.core.join_channel(world.time, CHANNEL, &world.invite.clone()).unwrap();
+    world.run_for(TURN_DURATION);
+    world.swap_home(&mut other_home);
+    world.run_for(TURN_DURATION);
+    assert_eq!(world.core.get_status(world.time).unwrap().channel_count, 1);
+}
+
+#[test]
 fn return_from_the_archive_keeps_the_channel_limit_and_an_import_takes_what_was_exported() {
     let mut world = World::new(5, 3, 0);
     world.core.archive_channel(world.time, CHANNEL).unwrap();

@@ -2,16 +2,18 @@
 
 use prost::Message;
 use selkie_protocol::{Epoch, Timestamp};
+use zeroize::Zeroizing;
 
 use super::read_record;
+use crate::contact::device_cipher::MAX_OVERHEAD_BYTES;
 use crate::contact::record::ContactRecord;
 use crate::store::{ChannelId, Delivery, Store};
 use crate::{ItemKind, MAX_ITEM_BYTES, MessageUid, Result};
 
 /// A [`CopyPart`].
 pub const COPY_KIND: ItemKind = ItemKind(19);
-/// The longest text and its header do not fit one item.
-const MAX_PART_BYTES: usize = MAX_ITEM_BYTES - 64;
+/// The longest text and its header do not fit one item. A part leaves room for [`Store::seal_copy`].
+const MAX_PART_BYTES: usize = MAX_ITEM_BYTES - 64 - MAX_OVERHEAD_BYTES - 4;
 
 #[derive(Message)]
 #[prost(skip_debug)]
@@ -37,6 +39,9 @@ struct CopyPart {
     /// That of the text's sort key.
     #[prost(uint64, tag = "8")]
     time_ms: u64,
+    /// In place of the other fields, a part that only other devices can decrypt.
+    #[prost(bytes, tag = "9")]
+    sealed: Vec<u8>,
 }
 
 impl Store {
@@ -61,6 +66,7 @@ impl Store {
                 part_index,
                 time_ms,
                 content: content.into(),
+                sealed: Vec::new(),
             };
             self.enqueue_contact_item(&device_channel.invite, COPY_KIND, &part.encode_to_vec(), None)?;
         }
@@ -99,11 +105,24 @@ impl Store {
         Ok(())
     }
 
+    /// Returns the `content` of a copy in a form that this device cannot read, or nothing if it knows no other device's key.
+    pub(in crate::store) fn seal_copy(&self, content: &[u8]) -> Result<Vec<u8>> {
+        let sealed = self.encrypt_for_other_devices(content)?.unwrap_or_default();
+        let encoded = CopyPart { sealed, ..Default::default() }.encode_to_vec();
+        // A part that release 0.4.0 has queued can lack the room.
+        Ok(if encoded.len() <= MAX_ITEM_BYTES { encoded } else { Vec::new() })
+    }
+
+    /// Returns `None` unless `content` is the result of another device's [`Self::seal_copy`].
+    pub(in crate::store) fn decrypt_sealed_copy(&self, content: &[u8]) -> Result<Option<Zeroizing<Vec<u8>>>> {
+        self.decrypt_from_other_device(&CopyPart::decode(content).unwrap_or_default().sealed)
+    }
+
     /// Takes a part of a copy, unless this device has sent the text.
     pub(super) fn receive_copy(&self, content: &[u8]) -> Result<()> {
-        let Ok(CopyPart { contact_id, uid, epoch, length, part_index, content, pair_id, time_ms }) =
-            CopyPart::decode(content)
-        else {
+        let decrypted = self.decrypt_sealed_copy(content)?;
+        let part = CopyPart::decode(decrypted.as_deref().map_or(content, Vec::as_slice));
+        let Ok(CopyPart { contact_id, uid, epoch, length, part_index, content, pair_id, time_ms, .. }) = part else {
             return Ok(());
         };
         let time_ms = time_ms.min(Epoch(epoch.into()).close_time().0);

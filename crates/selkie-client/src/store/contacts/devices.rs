@@ -44,6 +44,9 @@ pub(super) struct DeviceUpdate {
     /// How to wake `contacts`, for a device that has missed their own records.
     #[prost(message, repeated, tag = "5")]
     pub push_chats: Vec<ExportedPushChat>,
+    /// See [`super::device_keys`].
+    #[prost(bytes, repeated, tag = "6")]
+    pub device_keys: Vec<Vec<u8>>,
 }
 
 /// The part of an identity code that concerns contacts.
@@ -62,6 +65,9 @@ pub(crate) struct ExportedContacts {
     /// That of the exporting device. See [`DeviceNumber::AdmissionSlot`].
     #[prost(uint32, optional, tag = "8")]
     admission_slot: Option<u32>,
+    /// For the importing device. See [`super::device_keys`].
+    #[prost(bytes, tag = "9")]
+    device_secret: Vec<u8>,
 }
 
 /// An inbox that no contact writes to from `end_epoch` on. Another device's contact can reopen it, so it is no part of the record.
@@ -172,7 +178,8 @@ impl Store {
         let channel_updates = (self.list_channel_records()?.into_iter())
             .map(|record| DeviceUpdate { channels: vec![record], ..Default::default() });
         let mut updates = (0u32..).zip(inbox_updates.chain(contact_updates).chain(channel_updates));
-        updates.try_for_each(|(index, update)| self.share_update(&update, Some(&index.to_le_bytes())))
+        updates.try_for_each(|(index, update)| self.share_update(&update, Some(&index.to_le_bytes())))?;
+        self.repeat_device_key()
     }
 
     /// Whether a part of the devices' channel has expired unread since the last exchange of all records.
@@ -247,6 +254,7 @@ impl Store {
     fn merge_update(&self, update: &DeviceUpdate, now: Timestamp) -> Result<bool> {
         let (previous_location, time) = (self.find_current_location()?, self.estimate_network_time(now)?);
         update.inboxes.iter().try_for_each(|inbox| self.merge_inbox(inbox).map(drop))?;
+        update.device_keys.iter().try_for_each(|public_key| self.insert_device_key(public_key, true))?;
         let mut has_new_contact = false;
         for record in &update.contacts {
             if let Some(merged) = self.merge_contact(record)? {
@@ -282,6 +290,7 @@ impl Store {
     /// Returns the contacts for an identity code, and links this device to those that import it.
     pub(crate) fn export_contacts(&self, network: &Network, now: Timestamp) -> Result<ExportedContacts> {
         let device_channel = self.load_channel(self.add_device_channel(self.get_current_date(now)?)?)?;
+        let (device_keys, device_secret) = self.export_device_keys()?;
         self.record_other_devices()?;
         // The importing home reads each epoch again in which something is unread or held.
         let sql = "SELECT epoch FROM received WHERE NOT is_read AND channel_id IN (SELECT channel_id FROM contacts)
@@ -315,7 +324,8 @@ impl Store {
         let admission_slot = self.load_number::<Option<u32>>(DeviceNumber::AdmissionSlot)?.or(Some(0));
         self.save_number(DeviceNumber::AdmissionSlot, admission_slot)?;
         Ok(ExportedContacts {
-            records: self.load_all_records()?,
+            records: DeviceUpdate { device_keys, ..self.load_all_records()? },
+            device_secret,
             device_channel,
             positions,
             inbox_ends,
@@ -338,6 +348,9 @@ impl Store {
         if self.load_number::<Option<u32>>(DeviceNumber::AdmissionSlot)?.is_none() {
             let next_slot = exported.admission_slot.map(|slot| slot.wrapping_add(1) % u32::from(ADMISSION_LIMIT));
             self.save_number(DeviceNumber::AdmissionSlot, next_slot)?;
+        }
+        if let Ok(secret) = exported.device_secret[..].try_into() {
+            self.adopt_device_secret(secret, false)?;
         }
         self.merge_update(&exported.resolve_names(), now)?;
         for InboxEnd { location, end_epoch } in &exported.inbox_ends {

@@ -3,6 +3,7 @@
 mod acceptances;
 mod addresses;
 mod copies;
+mod device_keys;
 mod devices;
 mod inboxes;
 mod incoming;
@@ -315,7 +316,7 @@ impl Store {
     pub(crate) fn maintain_contacts(&self, network: &selkie_protocol::Network, now: Timestamp) -> Result<bool> {
         self.run_transaction(|| {
             let has_bound = self.bind_acceptances(now)?;
-            let has_asked = self.resynchronize_devices(network, now)?;
+            let has_asked = self.resynchronize_devices(network, now)? | self.announce_device_key()?;
             self.erase_direct_texts(network, now)?;
             let has_announced = self.repeat_announcements(network, now)?;
             let has_acknowledged = self.enqueue_acknowledgements(self.estimate_network_time(now)?.epoch())?;

@@ -13,6 +13,12 @@ use crate::home::{HomeKey, defer_lock_wait_hook, wait_for_lock};
 
 const STATEMENT_CACHE_CAPACITY: usize = 96;
 
+#[cfg(test)]
+thread_local! {
+    /// Whether the working databases that this thread opens cannot grow.
+    pub static IS_DISK_FULL: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
 /// Opens the existing file at `path` with the parameters of `uri_query`, without reading it.
 pub fn open_file(path: &Path, uri_query: &str, key: Option<&HomeKey>) -> Result<Connection> {
     let escaped_path: String = path.as_os_str().as_bytes().iter().map(|byte| format!("%{byte:02X}")).collect();
@@ -27,6 +33,10 @@ pub fn open_file(path: &Path, uri_query: &str, key: Option<&HomeKey>) -> Result<
 pub fn open_working_file(path: &Path, key: Option<&HomeKey>) -> Result<Connection> {
     let connection = open_file(path, "", key)?;
     connection.execute_batch("PRAGMA fullfsync = ON; PRAGMA synchronous = FULL; PRAGMA journal_mode = TRUNCATE")?;
+    #[cfg(test)]
+    if IS_DISK_FULL.get() {
+        connection.execute_batch("PRAGMA max_page_count = 1")?;
+    }
     Ok(connection)
 }
 
@@ -37,7 +47,7 @@ pub fn open_in_memory() -> Result<Connection> {
     configure_connection(connection)
 }
 
-fn configure_connection(mut connection: Connection) -> Result<Connection> {
+pub fn configure_connection(mut connection: Connection) -> Result<Connection> {
     connection.busy_handler(Some(wait_for_lock))?;
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     // Otherwise SQLite compiles a cached statement again whenever a bound value could change its plan.
@@ -110,6 +120,22 @@ pub fn copy_into_memory(source: &Connection) -> Result<Connection> {
     let mut connection = Connection::open_in_memory()?;
     Backup::new(source, &mut connection)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
     Ok(connection)
+}
+
+/// Like [`copy_into_memory`], for an encrypted `source`.
+pub fn decrypt_into_memory(source: &Connection) -> Result<Connection> {
+    let version: u32 = source.query_row("PRAGMA main.user_version", [], |row| row.get(0))?;
+    source.execute_batch(&format!(
+        "ATTACH ':memory:' AS copy KEY ''; BEGIN; SELECT sqlcipher_export('copy'); PRAGMA copy.user_version = {version}; COMMIT"
+    ))?;
+    check_authentication(source)?;
+    let mut connection = Connection::open_in_memory()?;
+    Backup::new_with_names(source, "copy", &mut connection, rusqlite::MAIN_DB)?.run_to_completion(
+        i32::MAX,
+        Duration::ZERO,
+        None,
+    )?;
+    source.execute_batch("DETACH copy").map(|()| connection)
 }
 
 /// Writes the rows of the database into the empty file `path`, and none of its free space. The copy has the same key.

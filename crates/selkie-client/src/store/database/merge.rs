@@ -75,6 +75,11 @@ impl Store {
         if home.load_push_device()?.is_some() {
             self.replace_tables(home, &["push_device", "push_handles"])?;
         }
+        for channel in self.query_channels("kind IN ('channel', 'archived')", [])? {
+            if home.has_left(&channel)? {
+                self.remove_channel(&channel.name)?;
+            }
+        }
         let last_id: i64 = self.query_value("SELECT ifnull(max(id), 0) FROM channels", [])?;
         for channel in home.query_channels("kind IN ('channel', 'archived', 'devices')", [])? {
             self.merge_channel(&channel)?;
@@ -127,6 +132,15 @@ impl Store {
             ChannelKind::Contact => Ok(self.query_channels("secret = ?", [chat.invite.expose_secret()])?.pop()),
             _ => self.find_by_record(&chat.to_record()),
         }
+    }
+
+    /// Makes the notices count as read for as long as the `former` database was online.
+    pub(super) fn merge_watched_epochs(&self, former: Option<&Connection>) -> Result<()> {
+        let sql = "SELECT verified_time_ms / 60000 FROM device";
+        let read_epochs = |former| read_intact_rows(former, sql, |row| row.get::<_, Option<u64>>(0));
+        let epoch = former.map(read_epochs).transpose()?.and_then(|mut epochs| epochs.pop()).flatten();
+        let sql = "UPDATE channels SET watched_epoch = max(ifnull(watched_epoch, 0), ?) WHERE kind IN ('channel', 'archived')";
+        self.execute(sql, [epoch]).map(drop)
     }
 
     /// Stops what the `former` database has stopped.

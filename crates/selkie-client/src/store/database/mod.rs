@@ -8,11 +8,13 @@ mod merge;
 pub mod restore;
 mod salvage;
 pub mod schema;
+mod unmigrated;
 
 use std::cell::{Cell, OnceCell};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use rusqlite::{Connection, ErrorCode};
 use selkie_protocol::NetworkId;
@@ -23,7 +25,8 @@ use self::connection::{
 };
 use self::key_file::{read_key_digest, save_changed_keys, save_keys, watch_keys};
 use self::restore::open_database;
-use self::schema::{migrate_schema, read_network_id};
+use self::schema::{SCHEMA_VERSION, migrate_schema, read_network_id, read_version};
+use self::unmigrated::{compute_retry_time, load_migrated_copy, run_read_transaction};
 use crate::home::Home;
 use crate::{Error, Result};
 
@@ -32,6 +35,10 @@ pub struct Database {
     home: Option<Home>,
     network_id: NetworkId,
     open_file: OnceCell<OpenFile>,
+    /// Supersedes an `open_file` that is an [`unmigrated`] home's copy.
+    migrated_file: OnceCell<OpenFile>,
+    /// When the migration of such a home is tried again. `None` during a call, which must keep its connection.
+    retry_time: Cell<Option<Instant>>,
     is_replaced: Cell<bool>,
     /// Whether the open file has the triggers of [`watch_keys`]. They cost twice its opening, so only a write creates them.
     is_watching_keys: Cell<bool>,
@@ -60,6 +67,8 @@ impl Database {
             home,
             network_id: *network_id,
             open_file: file.into(),
+            migrated_file: OnceCell::new(),
+            retry_time: Cell::new(Some(Instant::now())),
             is_replaced: Cell::new(false),
             is_watching_keys: Cell::new(false),
             close_count: 0,
@@ -75,11 +84,36 @@ impl Database {
         if self.is_replaced.get() {
             return Err(Error::HomeReplaced);
         }
-        if let Some(file) = self.open_file.get() {
+        if let Some(file) = self.get_file() {
             return Ok(&file.connection);
         }
         let file = open_file(self.home().expect("a database in memory is never closed"), &self.network_id, false)?;
         Ok(&self.open_file.get_or_init(|| file).connection)
+    }
+
+    fn get_file(&self) -> Option<&OpenFile> {
+        self.migrated_file.get().or(self.open_file.get())
+    }
+
+    /// Whether the connection is to the copy in memory of an [`unmigrated`] home.
+    pub fn is_unmigrated(&self) -> bool {
+        self.home.is_some() && self.get_file().is_some_and(|file| file.location.is_none())
+    }
+
+    /// Runs `body` on the migrated file if the disk now has room for that, and otherwise on the copy.
+    fn run_unmigrated<T>(&self, mut retry_time: Instant, body: impl FnOnce() -> Result<T>) -> Result<T> {
+        let start_time = Instant::now();
+        if let Some(home) = self.home().filter(|_| start_time >= retry_time) {
+            let file = open_file(home, &self.network_id, false)?;
+            if file.location.is_some() {
+                self.migrated_file.get_or_init(|| file);
+            }
+            retry_time = compute_retry_time(start_time);
+        }
+        self.retry_time.set(None);
+        let result = body();
+        self.retry_time.set(Some(retry_time));
+        result
     }
 
     #[cfg(test)]
@@ -89,6 +123,14 @@ impl Database {
 
     /// Runs `body` on the connection. If SQLite finds the file damaged, the next opening checks and rebuilds it.
     pub fn run<T>(&self, body: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        self.connect()?;
+        match self.retry_time.get().filter(|_| self.is_unmigrated()) {
+            Some(retry_time) => self.run_unmigrated(retry_time, || self.run_on_connection(body)),
+            None => self.run_on_connection(body),
+        }
+    }
+
+    fn run_on_connection<T>(&self, body: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
         let connection = self.connect()?;
         if connection.is_autocommit() {
             // The journal of a copy that has replaced the home has the same path.
@@ -111,6 +153,9 @@ impl Database {
             if !connection.is_autocommit() {
                 return body();
             }
+            if self.is_unmigrated() {
+                return run_read_transaction(connection, body);
+            }
             if self.home.is_some() && !self.is_watching_keys.get() {
                 watch_keys(connection)?;
                 self.is_watching_keys.set(true);
@@ -125,7 +170,7 @@ impl Database {
                 self.home().map(|home| save_changed_keys(connection, home)).transpose()?;
                 Ok(value)
             };
-            match self.open_file.get().and_then(|file| file.location.as_ref()) {
+            match self.get_file().and_then(|file| file.location.as_ref()) {
                 Some((path, _)) => run_numbered_transaction(connection, path, run_body),
                 None => run_transaction(connection, run_body),
             }
@@ -135,7 +180,7 @@ impl Database {
     /// Fails if the open file was deleted, moved or replaced, or a backup has arrived to replace it. Every later use then
     /// fails too, because what this client writes would be lost.
     pub fn check_path(&self) -> Result<()> {
-        if let (Some(home), Some(OpenFile { location: Some((path, inode)), .. })) = (&self.home, self.open_file.get()) {
+        if let (Some(home), Some(OpenFile { location: Some((path, inode)), .. })) = (&self.home, self.get_file()) {
             let is_missing = match path.metadata() {
                 Ok(metadata) => metadata.ino() != *inode,
                 Err(error) => error.kind() == ErrorKind::NotFound,
@@ -148,6 +193,8 @@ impl Database {
     /// Closes the file until the next use, so that the application can copy or replace the home.
     pub fn close(&mut self) {
         if self.home.is_some() && self.open_file.take().is_some() {
+            self.close_count = self.get_close_count();
+            self.migrated_file.take();
             self.is_watching_keys.set(false);
             self.close_count = self.close_count.wrapping_add(1);
         }
@@ -155,7 +202,7 @@ impl Database {
 
     /// Returns the number of closed connections, modulo 2^16.
     pub fn get_close_count(&self) -> u16 {
-        self.close_count
+        self.close_count.wrapping_add(self.migrated_file.get().is_some().into())
     }
 }
 
@@ -166,6 +213,11 @@ fn open_file(home: &Home, network_id: &NetworkId, is_first_opening: bool) -> Res
     }
     let open_once = || {
         let (path, connection) = open_database(home, is_first_opening.then_some(network_id))?;
+        if read_version(&connection)? < SCHEMA_VERSION {
+            let connection = load_migrated_copy(&connection, home.key().is_some())?;
+            let is_same_network = read_network_id(&connection)? == *network_id;
+            return is_same_network.then_some(OpenFile { connection, location: None }).ok_or(Error::WrongNetwork);
+        }
         let inode = path.metadata().map_err(|error| Error::from_io(&path, error))?.ino();
         migrate_schema(&connection)?;
         let stored_id = read_network_id(&connection)?;

@@ -36,15 +36,15 @@ const RECORD_COPY: &str = "UPDATE outbox SET has_left = TRUE WHERE is_pending;
                            UPDATE device SET needs_linking = TRUE WHERE has_other_devices OR EXISTS (SELECT 1 FROM inboxes);
                            UPDATE device SET late_root_time_ms = 0x7fffffffffffffff;
                            DELETE FROM known_ids";
-/// Only an existing home knows the rotations since a backup. See [`Store::update_channel_holds`].
-const RECORD_BACKUP_TIME: &str =
-    "UPDATE device SET backup_time_ms = verified_time_ms; UPDATE channels SET is_from_backup = TRUE";
+/// The original keeps the device's key, and this home creates another.
+const DELETE_DEVICE_SECRET: &str = "UPDATE device_keys SET secret = NULL, is_announced = TRUE WHERE secret IS NOT NULL";
 /// The gateway and the chats can have later handles than a backup or a damaged database, so both are told these again.
 const OUTDATE_PUSH_STATE: &str =
     "UPDATE push_device SET has_unsent_handles = TRUE; DELETE FROM push_records WHERE origin = 'device'";
 
 /// Returns the path of the working database of `home` and a connection to it. A home without any content gets an empty
-/// database for `network_id`, and otherwise fails with [`Error::HomeReplaced`].
+/// database for `network_id`, and otherwise fails with [`Error::HomeReplaced`]. On a full disk, the database can have an
+/// earlier version.
 pub fn open_database(home: &Home, network_id: Option<&NetworkId>) -> Result<(PathBuf, Connection)> {
     if let (None, Ok(Some(path))) = (home.find_backup(), home.find_database())
         && home.is_verified(&path)
@@ -90,8 +90,9 @@ fn check_database(home: &Home, path: PathBuf) -> Result<PathBuf> {
         return rebuild_database(home, &format!("its version {version} is below {FIRST_WORKING_VERSION}"));
     }
     // A home on a full disk must still open. It is then linked once it reads an update of another device.
+    let key_sql = if version >= SCHEMA_VERSION { DELETE_DEVICE_SECRET } else { "" };
     if home.is_copied(&path)
-        && let Err(error) = connection.execute_batch(RECORD_COPY)
+        && let Err(error) = connection.execute_batch(&format!("{RECORD_COPY}; {key_sql}"))
     {
         tracing::warn!(%error, "cannot record that the home is a copy");
     }
@@ -106,7 +107,10 @@ fn check_database(home: &Home, path: PathBuf) -> Result<PathBuf> {
     let path = home.rename_database(&path)?;
     drop(connection);
     home.prepare_files(&path);
-    migrate_schema(&open_working_file(&path, key)?).map(|()| path)
+    match migrate_schema(&open_working_file(&path, key)?) {
+        Err(Error::Database(cause)) if cause.sqlite_error_code() == Some(ErrorCode::DiskFull) => Ok(path),
+        result => result.map(|()| path),
+    }
 }
 
 /// Returns the home's key, unless the database at `path` is plain.
@@ -147,9 +151,6 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
         let (keys, former) = (keys.transpose()?, open_former_database(home)?);
         store.run_transaction(|| {
             let has_member = keys.as_ref().map(Store::load_member).transpose()?.flatten().is_some();
-            if !has_member && read_version(&backup)? >= FIRST_WORKING_VERSION {
-                store.execute_batch(RECORD_BACKUP_TIME)?;
-            }
             if let Some(keys) = &keys {
                 // A release before 0.4.0 that runs on this home creates an empty database under the backup's name.
                 if !store.merge_identity(keys)? {
@@ -157,7 +158,13 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
                 }
                 store.merge_keys(keys)?;
             }
-            [OUTDATE_PUSH_STATE, RECORD_COPY].into_iter().try_for_each(|sql| store.execute_batch(sql))?;
+            // An existing home knows the rotations since the backup.
+            if has_member {
+                store.merge_watched_epochs(former.as_ref())?;
+            }
+            [OUTDATE_PUSH_STATE, RECORD_COPY, DELETE_DEVICE_SECRET]
+                .into_iter()
+                .try_for_each(|sql| store.execute_batch(sql))?;
             // The merge has saved cursors, and no commit of a staging file has a number.
             reset_commit_numbers(store.database.connect()?)?;
             let Some(former) = &former else { return Ok(()) };

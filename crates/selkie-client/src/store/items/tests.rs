@@ -93,8 +93,41 @@ fn copy_of_a_deleted_text_leaves_the_database_and_is_still_sent() {
 }
 
 #[test]
+fn copy_of_a_deleted_text_survives_a_restart_in_a_form_that_only_the_other_device_reads() {
+    let network = selkie_protocol::testing::TestNetwork::new(5).network;
+    for (is_packed, text) in
+        [(false, TEXT.to_vec()), (true, TEXT.to_vec()), (true, vec![7; selkie_protocol::MAX_PAYLOAD_BYTES])]
+    {
+        let (mut store, (laptop, _)) = (create_linked_store(), create_store_with_channel());
+        laptop.save_member(&store.load_registered_member().unwrap()).unwrap();
+        laptop.import_contacts(&store.export_contacts(&network, TIME).unwrap(), TIME).unwrap();
+        send_library_items(&store, TIME);
+        store.enqueue_message(UID, &store.find_writable_chat("bob").unwrap(), &text, TIME).unwrap();
+        store.accept_message(UID, TIME.epoch(), true).unwrap();
+        if is_packed {
+            store.enqueue_silent_message(TIME).unwrap();
+        }
+        assert!(store.delete_message("bob", UID).unwrap());
+        store.item_state = Default::default();
+        for item in send_library_items(&store, TIME).into_iter().filter(|item| item.kind == COPY_KIND) {
+            assert!(!item.content.windows(TEXT.len()).any(|part| part == &text[..TEXT.len()]));
+            for device in [&store, &laptop] {
+                let channel_id = device.find_device_channel().unwrap().unwrap().id;
+                let received = ReceivedItem { channel_id, epoch: TIME.epoch(), time: TIME, item: item.clone() };
+                device.apply_item(&received, TIME).unwrap();
+            }
+            let is_readable = |device: &Store| device.decrypt_sealed_copy(&item.content).unwrap().is_some();
+            assert_eq!([&store, &laptop].map(is_readable), [false, true]);
+        }
+        let list_texts =
+            |device: &Store| device.query_rows("SELECT payload FROM received", [], |row| row.get::<_, Vec<u8>>(0));
+        assert!([&store, &laptop].map(|device| list_texts(device).unwrap()) == [vec![], vec![text]]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: the copy ends with the process")]
-fn known_issue_copy_of_a_deleted_text_survives_a_restart() {
+fn known_issue_copy_of_a_deleted_text_for_a_device_without_a_key_survives_a_restart() {
     let mut store = create_store_with_copy(false);
     assert!(store.delete_message("bob", UID).unwrap());
     store.item_state = Default::default();

@@ -128,3 +128,46 @@ fn stored_credential_stays_with_its_network() {
     let identity = store.load_member().unwrap().unwrap().identity;
     assert_eq!(store.reserve_credential(&identity, Some("next")).unwrap().as_deref(), Some("sent"));
 }
+
+#[test]
+fn home_of_an_earlier_release_is_read_and_backed_up_on_a_full_disk_and_migrated_once_it_has_room() {
+    use crate::store::database::connection::{IS_DISK_FULL, copy_database, export_database, open_in_memory};
+    for key in [None, Some(crate::HomeKey::from([1; 32]))] {
+        let [home, new_home, backups] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let open_store =
+            |home: &tempfile::TempDir| Store::open_with_key(home.path(), &NETWORK_ID, key.as_ref()).unwrap();
+        drop(open_store(&home));
+        let (path, source) = (crate::find_database(home.path()).unwrap().unwrap(), open_in_memory().unwrap());
+        source.execute_batch(include_str!("../database/migrations/v1.sql")).unwrap();
+        source.execute("INSERT INTO device (network_id, file_id) VALUES (?, '')", [NETWORK_ID.0]).unwrap();
+        source.execute_batch(&MIGRATIONS[..6].concat()).unwrap();
+        let sql =
+            "INSERT INTO channels (name, secret, joined_local_ms, first_epoch) VALUES ('room', zeroblob(32), 0, 0);
+                   PRAGMA user_version = 7";
+        source.execute_batch(sql).unwrap();
+        std::fs::write(&path, "").unwrap();
+        match &key {
+            Some(key) => export_database(&source, &path, key).unwrap(),
+            None => copy_database(&source, &path).unwrap(),
+        }
+
+        IS_DISK_FULL.set(true);
+        let (store, backup_path) = (open_store(&home), backups.path().join("backup"));
+        let join_channel = || store.add_channel("later", &crate::Invite::from_bytes([1; 32]), Timestamp(0));
+        assert!(store.list_archived_channels().unwrap().is_empty() && store.find_channel("room").is_ok());
+        assert!(join_channel().unwrap_err().to_string().contains("disk is full"));
+        assert_eq!(store.count_channels().unwrap(), 1);
+        store.write_backup(&backup_path).unwrap();
+        IS_DISK_FULL.set(false);
+
+        let backup = std::fs::read(&backup_path).unwrap();
+        assert_eq!(backup.starts_with(b"SQLite"), key.is_none());
+        std::fs::write(new_home.path().join(crate::home::BACKUP_FILE), backup).unwrap();
+        assert!(open_store(&new_home).find_channel("room").is_ok());
+        while store.database.is_unmigrated() {
+            assert_eq!(store.count_channels().unwrap(), 1);
+        }
+        join_channel().unwrap();
+        assert_eq!(open_store(&home).count_channels().unwrap(), 2);
+    }
+}

@@ -4,7 +4,7 @@
 
 -- The secrets that have lost to a greater one of the same epoch, 32 bytes each. They still name the channel.
 ALTER TABLE channels ADD COLUMN losing_secrets BLOB NOT NULL DEFAULT x'';
--- The archive_count of each left channel that was ever archived, under a hash of each of its secrets.
+-- The archive_count of each left channel, under a hash of each of its secrets.
 CREATE TABLE left_channels (digest BLOB PRIMARY KEY, archive_count INTEGER NOT NULL) STRICT;
 -- The erased texts and items of accepted messages, under their channel's first secret, while a late rotation can need them.
 CREATE TABLE sealed_payloads (
@@ -77,6 +77,14 @@ ALTER TABLE contacts ADD COLUMN push_address_end_epoch INTEGER;
 ALTER TABLE inboxes ADD COLUMN publication_epoch INTEGER;
 -- The network time at which this home changes its inbox, unless another device has sent its inboxes by then.
 ALTER TABLE device ADD COLUMN inbox_change_time_ms INTEGER;
+-- The public keys of the member's devices. Only this device's has its secret.
+CREATE TABLE device_keys (
+    sequence INTEGER PRIMARY KEY,
+    public_key BLOB NOT NULL UNIQUE,
+    secret BLOB,
+    -- Whether its device has sent it to the others.
+    is_announced INTEGER NOT NULL
+) STRICT;
 
 -- Push.
 
@@ -121,9 +129,9 @@ ALTER TABLE channels ADD COLUMN hold_end_epoch INTEGER;
 CREATE INDEX held_channels ON channels (secret) WHERE has_hold;
 -- Whether a notice of a rotation has arrived under the latest secret.
 ALTER TABLE channels ADD COLUMN has_notice INTEGER NOT NULL DEFAULT 0;
--- After a restore into an empty home and until the next connection: the backup's verified time, and its channels.
-ALTER TABLE device ADD COLUMN backup_time_ms INTEGER;
-ALTER TABLE channels ADD COLUMN is_from_backup INTEGER NOT NULL DEFAULT 0;
+-- The channel is held if an epoch from this one on expires unread. NULL stands for that of the next connection.
+ALTER TABLE channels ADD COLUMN watched_epoch INTEGER;
+UPDATE channels SET watched_epoch = (SELECT verified_time_ms / 60000 FROM device) WHERE kind IN ('channel', 'archived');
 -- For the notice of a rotation, the secret under which it leaves.
 ALTER TABLE outbox ADD COLUMN former_secret BLOB;
 

@@ -53,7 +53,7 @@ fn closed_store_keeps_its_rotation_in_the_database_and_the_key_file() {
 }
 
 #[test]
-fn restore_keeps_later_channels_and_gives_no_name_back_to_a_left_one() {
+fn restore_keeps_later_channels_and_brings_no_left_one_back() {
     let (home, mut store) = create_home();
     let backup = write_backup(&store);
     store.remove_channel("friends").unwrap();
@@ -62,8 +62,27 @@ fn restore_keeps_later_channels_and_gives_no_name_back_to_a_left_one() {
     store.run_transaction(|| store.archive_channel("archived")).unwrap();
     restore_backup(&home, &mut store, &backup);
     let get_byte = |name| store.find_channel(name).unwrap().invite.expose_secret()[0];
-    assert_eq!(["friends", "friends-2", "archived"].map(get_byte), [3, 2, 4]);
+    assert_eq!(["friends", "archived"].map(get_byte), [3, 4]);
     assert_eq!(store.list_archived_channels().unwrap(), ["archived"]);
+    assert_eq!((store.count_channels().unwrap(), store.count_pending().unwrap()), (1, 0));
+    assert!(!read_files(home.path()).windows(32).any(|window| window == [2; 32] || window == [1; 32]));
+
+    // A new join outdates the leave.
+    store.add_channel("again", &Invite::from_bytes([2; 32]), TIME).unwrap();
+    restore_backup(&home, &mut store, &backup);
+    assert_eq!((store.count_channels().unwrap(), store.count_pending().unwrap()), (2, 1));
+}
+
+#[test]
+fn restore_gives_no_name_to_a_channel_that_only_the_backup_has() {
+    let ((home, mut store), other_home) = (create_home(), tempdir().unwrap());
+    copy_files(home.path(), other_home.path());
+    let other_store = open_store(&other_home).unwrap();
+    other_store.add_channel("later", &Invite::from_bytes([4; 32]), TIME).unwrap();
+    store.add_channel("later", &Invite::from_bytes([3; 32]), TIME).unwrap();
+    restore_backup(&home, &mut store, &write_backup(&other_store));
+    let get_byte = |name| store.find_channel(name).unwrap().invite.expose_secret()[0];
+    assert_eq!(["later", "later-2"].map(get_byte), [3, 4]);
 }
 
 #[test]
