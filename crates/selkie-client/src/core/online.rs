@@ -115,9 +115,12 @@ impl Online {
         receive_state: &mut ReceiveState,
     ) -> Result<()> {
         // Another process can have moved the cursors while this one was offline.
-        if !std::mem::replace(&mut self.has_advanced, true) && receive_state.has_unsaved_reads() {
-            *receive_state = ReceiveState::default();
-            receive_state.is_stale = true;
+        if !std::mem::replace(&mut self.has_advanced, true) {
+            if receive_state.has_unsaved_reads() {
+                *receive_state = ReceiveState::default();
+                receive_state.is_stale = true;
+            }
+            receive_state.device_wait.require_live_read();
         }
         if let Some(view) = self.requests.connections.get_view() {
             receive_state.record_verified_time(view.checkpoint.time);
@@ -189,7 +192,10 @@ impl Online {
 
     /// Returns whether the [`DeviceWait`](super::catch_up::DeviceWait) is active.
     fn update_device_wait(&self, context: &mut Context, receive_state: &mut ReceiveState) -> bool {
-        let ReceiveState { device_wait, channels, .. } = receive_state;
+        let ReceiveState { device_wait, channels, is_stale, .. } = receive_state;
+        if !*is_stale && self.requests.connections.is_admitted() {
+            device_wait.schedule_live_read();
+        }
         device_wait.update(context, channels, &self.subscriber, self.requests.connections.is_admitted());
         device_wait.is_active()
     }

@@ -2,8 +2,9 @@
 //! devices before it shows or sends a message.
 //!
 //! The devices' channel is read in the same requests as the other channels, because a read of its own would single out its tags.
+//! That includes the epochs that are not frozen, because nothing marks the end of a subscription's replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rangemap::RangeSet;
@@ -19,8 +20,22 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// It bounds the delay that a slow link or a lying store can cause.
 const MAX_WAIT: Duration = Duration::from_secs(15);
 
+/// The read of the epochs that were not frozen when the device came online.
+#[derive(Default)]
+enum LiveRead {
+    /// The channels are not loaded, or the device is not admitted.
+    Waiting,
+    /// The next round has to start it.
+    Due,
+    /// These epochs of the devices' channel lack an answer.
+    Running(BTreeSet<Epoch>),
+    #[default]
+    Ended,
+}
+
 #[derive(Default)]
 pub struct DeviceWait {
+    live_read: LiveRead,
     /// The devices' channel, if the member may have another device.
     pub channel_id: Option<ChannelId>,
     /// The epochs of that channel that a store or a fanout has delivered.
@@ -39,6 +54,29 @@ impl DeviceWait {
         self.start_time.is_some()
     }
 
+    /// Call it when the device comes online.
+    pub fn require_live_read(&mut self) {
+        self.live_read = LiveRead::Waiting;
+    }
+
+    /// Call it while the device is admitted and its channels are loaded.
+    pub fn schedule_live_read(&mut self) {
+        if matches!(self.live_read, LiveRead::Waiting) {
+            self.live_read = if self.channel_id.is_some() { LiveRead::Due } else { LiveRead::Ended };
+        }
+    }
+
+    pub fn is_live_read_due(&self) -> bool {
+        matches!(self.live_read, LiveRead::Due)
+    }
+
+    /// Notes that a round reads the subscribed epochs up to `current_epoch`.
+    pub fn start_live_read(&mut self, subscriber: &Subscriber, current_epoch: Epoch) {
+        let covered =
+            subscriber.list_covered().filter(|&(epoch, id)| epoch <= current_epoch && Some(id) == self.channel_id);
+        self.live_read = LiveRead::Running(covered.map(|(epoch, _)| epoch).collect());
+    }
+
     pub fn record_progress(&mut self, now: Timestamp) {
         self.progress_time = now;
     }
@@ -46,10 +84,13 @@ impl DeviceWait {
     pub fn record_answer(&mut self, channel_id: ChannelId, epoch: Epoch) {
         if self.channel_id == Some(channel_id) {
             self.answered_epochs.insert(epoch.0..epoch.next().0);
+            if let LiveRead::Running(epochs) = &mut self.live_read {
+                epochs.remove(&epoch);
+            }
         }
     }
 
-    /// Starts the wait if a frozen epoch of the devices' channel has no answer, and ends it if none is left or it has timed out.
+    /// Starts the wait if a frozen epoch or the live read of the devices' channel has no answer, and ends it if none is left or it has timed out.
     pub fn update(
         &mut self,
         context: &mut Context,
@@ -60,6 +101,10 @@ impl DeviceWait {
         let Some(channel) = self.channel_id.and_then(|id| channels.get(&id)) else {
             self.start_time = None;
             return;
+        };
+        let awaits_live_read = match &self.live_read {
+            LiveRead::Running(epochs) => !epochs.is_empty(),
+            live_read => matches!(live_read, LiveRead::Due),
         };
         let time = context.get_network_time();
         let (epochs, is_subscribed) =
@@ -74,7 +119,8 @@ impl DeviceWait {
         let list_unanswered = || gaps.iter().flat_map(|gap| self.answered_epochs.gaps(gap));
         let is_covered = |epoch| is_subscribed && subscriber.covers(Epoch(epoch), channel);
         self.is_answered = list_unanswered().flatten().all(is_covered);
-        if self.is_answered || list_unanswered().all(|gap| self.timed_out_epochs.gaps(&gap).flatten().all(is_covered)) {
+        let has_timed_out = || list_unanswered().all(|gap| self.timed_out_epochs.gaps(&gap).flatten().all(is_covered));
+        if !awaits_live_read && (self.is_answered || has_timed_out()) {
             self.start_time = None;
             return;
         }
@@ -85,7 +131,7 @@ impl DeviceWait {
             && (context.is_timed_out(self.progress_time + PROGRESS_TIMEOUT) || context.is_due(start_time + MAX_WAIT))
         {
             self.timed_out_epochs.extend(gaps);
-            self.start_time = None;
+            (self.start_time, self.live_read) = (None, LiveRead::Ended);
         }
     }
 }

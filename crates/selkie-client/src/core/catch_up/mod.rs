@@ -113,7 +113,9 @@ impl CatchUp {
                 if is_new_request {
                     self.blocked.clear();
                 }
+                let is_live_read_due = receive_state.device_wait.is_live_read_due();
                 let may_start = is_new_request
+                    || is_live_read_due
                     || (receive_state.has_new_gaps && (!self.has_finished_round || context.try_failover()));
                 receive_state.has_new_gaps &= !may_start;
                 if may_start || self.retry_time.is_some_and(|time| context.is_due(time)) {
@@ -121,8 +123,14 @@ impl CatchUp {
                     if is_requested {
                         self.request_progress = RequestProgress::Failed;
                     }
-                    if is_requested && !self.blocked.lacks_answers {
+                    let serves_request = is_requested && !self.blocked.lacks_answers;
+                    if serves_request || is_live_read_due {
                         round.add_live_epochs(context, receive_state, subscriber);
+                    }
+                    if is_live_read_due {
+                        receive_state.device_wait.start_live_read(subscriber, context.get_network_time().epoch());
+                    }
+                    if serves_request {
                         let open_epochs = epochs.end.through(context.get_network_time().epoch());
                         for epoch in open_epochs.filter(|&epoch| view.directory.is_uncertain(epoch)) {
                             receive_state.report_uncertain(epoch);

@@ -91,6 +91,24 @@ fn returning_device_sends_nothing_to_a_removed_contact_while_a_store_is_silent()
 }
 
 #[test]
+fn returning_device_follows_a_rotation_of_the_open_epoch_while_any_relay_is_silent() {
+    for relay_index in 0..9 {
+        let mut world = World::connect(9, 1);
+        let mut laptop_home = world.import_into_new_home();
+        let new_invite = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+        world.run_for(2 * SECOND);
+        world.swap_home(&mut laptop_home);
+        world.proving_time = Duration::ZERO;
+        world.relays.paused.extend(world.relays.test.list_relay_ids().nth(relay_index));
+        world.send("confidential");
+        world.run_for(2 * EPOCH_DURATION);
+        let counts =
+            [&world.invite, &new_invite].map(|invite| crate::rotation::list_readable(&world, invite).len().min(1));
+        assert_eq!(counts, [0, 1], "relay_index = {relay_index}");
+    }
+}
+
+#[test]
 fn accepted_text_of_a_returning_device_is_in_an_open_inbox() {
     let mut phones = create_linked_contacts();
     // Alice moves first, so that the laptop reads Bob's announcement only after the devices' channel.
