@@ -26,6 +26,8 @@ use crate::{NetworkView, ReaderKey};
 const HEDGE_MARGIN: Duration = Duration::from_millis(300);
 /// A request that brings no new message for this long is cancelled.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// A second hop with this many unanswered requests is worse than one that is a store. One may be the fault of its store.
+const MAX_UNANSWERED_REQUESTS: usize = 2;
 
 pub struct TagRead {
     key: ReaderKey,
@@ -36,6 +38,8 @@ pub struct TagRead {
     /// Counts the stores' answers.
     gap: Gap,
     second_hop_ids: Vec<RelayId>,
+    /// The second hop of each request, until a store's reply has come through that hop.
+    unanswered_hop_ids: Vec<RelayId>,
     pages: Vec<Page>,
     hedge_time: Timestamp,
 }
@@ -45,6 +49,7 @@ struct Page {
     store: Arc<RelayInfo>,
     /// `None` until it is requested.
     request_id: Option<RequestId>,
+    second_hop_id: Option<RelayId>,
     cursor: Bytes,
     deadline: Timestamp,
 }
@@ -58,9 +63,9 @@ impl TagRead {
         known_ids: impl IntoIterator<Item = MessageId>,
     ) -> Self {
         let (tag, known_ids) = (key.derive_tag(epoch), known_ids.into_iter().collect());
-        let (asked_ids, second_hop_ids, pages, hedge_time) = Default::default();
+        let (asked_ids, second_hop_ids, unanswered_hop_ids, pages, hedge_time) = Default::default();
         let gap = Gap::new(channel_id, epoch, tag.prefix(), Quorum::Intersecting);
-        Self { key, epoch, tag, known_ids, asked_ids, gap, second_hop_ids, pages, hedge_time }
+        Self { key, epoch, tag, known_ids, asked_ids, gap, second_hop_ids, unanswered_hop_ids, pages, hedge_time }
     }
 
     pub fn list_request_ids(&self) -> impl Iterator<Item = RequestId> {
@@ -97,7 +102,7 @@ impl TagRead {
             self.asked_ids.push(store.id);
             let deadline = context.now + READ_TIMEOUT;
             context.wake_at(deadline);
-            self.pages.push(Page { store, request_id: None, cursor: Bytes::new(), deadline });
+            self.pages.push(Page { store, request_id: None, second_hop_id: None, cursor: Bytes::new(), deadline });
         }
     }
 
@@ -119,6 +124,9 @@ impl TagRead {
         reply: Reply,
     ) -> Option<CertifiedMessage> {
         let index = self.pages.iter().position(|page| page.request_id == Some(reply.request_id))?;
+        if reply.forwarder.is_none() {
+            self.unanswered_hop_ids.retain(|&relay_id| Some(relay_id) != self.pages[index].second_hop_id);
+        }
         match reply.body {
             Ok(reply::Body::Delivery(message)) if !reply.is_last => {
                 if let Ok(message) = verify_message(&context.environment, requests.view().directory(), message) {
@@ -183,7 +191,11 @@ impl TagRead {
         let Page { store, cursor, .. } = &self.pages[index];
         let proxy = choose_read_proxy(context.now, requests, store.id)?;
         let stores = view.directory.get_roster(self.epoch)?.get_stores(self.tag.prefix());
-        let rank = |relay_id| (stores.contains(relay_id), self.second_hop_ids.contains(&relay_id));
+        let rank = |relay_id| {
+            let unanswered_count = self.unanswered_hop_ids.iter().filter(|&&other_id| other_id == relay_id).count();
+            let has_failed = unanswered_count >= MAX_UNANSWERED_REQUESTS;
+            (has_failed, stores.contains(relay_id), self.second_hop_ids.contains(&relay_id))
+        };
         let second_hop_id = draw_second_hop(context, requests, proxy.relay.id, store, rank)?;
         let round_trips = [second_hop_id, store.id].map(|relay_id| {
             view.directory.get_relay(relay_id).map(|relay| view.get_round_trip(&relay.region)).unwrap_or_default()
@@ -201,7 +213,8 @@ impl TagRead {
         let route = Route { connection_id: proxy.connection_id, target: store.clone() };
         let request_id =
             requests.send_request(context, &route, RequestKind::Read, &request, Schedule::Via(second_hop_id));
-        self.pages[index].request_id = Some(request_id);
+        (self.pages[index].request_id, self.pages[index].second_hop_id) = (Some(request_id), Some(second_hop_id));
+        self.unanswered_hop_ids.push(second_hop_id);
         self.second_hop_ids.push(second_hop_id);
         Some(())
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selkie_client::{CatchUpResult, Invite};
-use selkie_protocol::{Epoch, RelayId, wire};
+use selkie_protocol::{Epoch, RejectionCode, RelayId, wire};
 
 use crate::frames::Input;
 use crate::world::World;
@@ -121,6 +121,25 @@ fn silent_store_delays_the_request_by_one_wave() {
         world.relays.paused.insert(stores.get_member(store_index).unwrap().id);
         wait_until_caught_up(&mut world, 2 * SECOND);
         assert_eq!(world.take_texts(), ["not pushed"], "store {store_index}");
+    }
+}
+
+#[test]
+fn only_second_hop_outside_the_stores_blocks_no_request() {
+    let find_only_hop = |seed| {
+        let mut world = World::connect(9, seed);
+        wait_until_caught_up(&mut world, SECOND);
+        let hop_ids = BTreeSet::from_iter(world.list_channel_reads().map(|read| read.sender));
+        (hop_ids.len() == 1).then(|| (seed, world, *hop_ids.first().unwrap()))
+    };
+    let (seed, ..) = (0..100).find_map(find_only_hop).unwrap();
+    for code in [None, Some(RejectionCode::NotReady), Some(RejectionCode::Overloaded)] {
+        let (_, mut world, second_hop_id) = find_only_hop(seed).unwrap();
+        let message = world.certify_text(&world.invite.clone(), world.time.epoch(), "not pushed");
+        world.relays.store_message(message, false);
+        world.relays.withholding_hop = Some((second_hop_id, code));
+        assert_eq!(wait_until_caught_up(&mut world, 10 * SECOND), CatchUpResult::Confirmed, "code = {code:?}");
+        assert_eq!(world.take_texts(), ["not pushed"], "code = {code:?}");
     }
 }
 

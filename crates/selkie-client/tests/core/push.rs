@@ -208,6 +208,22 @@ fn no_single_relay_hides_the_text_of_a_push() {
 }
 
 #[test]
+fn no_second_hop_hides_the_text_of_a_push() {
+    for seed in 0..4 {
+        let (mut world, mut wakes) = (create_sleeper(9, seed), Vec::new());
+        for relay_id in Vec::from_iter(world.relays.test.list_relay_ids()) {
+            for code in [None, Some(RejectionCode::NotReady)] {
+                wakes.push(publish_text(&mut world, "text"));
+                world.relays.withholding_hop = Some((relay_id, code));
+                let start_time = world.time;
+                assert_eq!(receive_push(&mut world, &wakes), ["text"], "seed {seed}, {relay_id}, {code:?}");
+                assert!(world.time < start_time + Duration::from_secs(5), "seed {seed}, {relay_id}, {code:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn hint_for_a_text_that_no_store_has_is_read_for_until_its_epoch_is_frozen() {
     let mut world = create_sleeper(9, 11);
     let message = world.certify_text(&world.invite.clone(), world.time.epoch(), "never sent");

@@ -34,6 +34,8 @@ pub enum BatchState {
     Paused,
     /// It has listed a missing message, which this open request of another batch may be delivering.
     Deferred(RequestId),
+    /// It has a refusal that its second hop can have written, and is repeated if too few other stores answer.
+    Refused,
 }
 
 /// The unfinished batches of a round. Those of one state are in the order in which they are to leave it.
@@ -116,6 +118,8 @@ pub struct Batch {
     pub refusal_count: u32,
     /// Of its requests so far.
     pub second_hop_ids: Vec<RelayId>,
+    /// Whether too few stores have answered without it, so that any relay is better than one of `second_hop_ids`.
+    pub needs_other_hop: bool,
     /// Whether the current page has a message that the phone had already.
     pub has_duplicate: bool,
     /// The size of the current page's messages.
@@ -174,6 +178,10 @@ impl Batch {
         self.list_gap_indices().any(|index| !gaps[index].is_closed)
     }
 
+    pub fn lacks_answers(&self, gaps: &[Gap]) -> bool {
+        self.list_gap_indices().any(|index| gaps[index].lacks_answers())
+    }
+
     /// Pads `entries` with random prefixes of the same store and epochs, to a number with three significant bits.
     pub fn with_padding(context: &mut Context, view: &NetworkView, store: &Arc<RelayInfo>, entries: &[Entry]) -> Self {
         let padded_count = entries.len().next_multiple_of((entries.len().next_power_of_two() / 8).max(4));
@@ -204,6 +212,7 @@ impl Batch {
             request_time: now,
             refusal_count: 0,
             second_hop_ids: Vec::new(),
+            needs_other_hop: false,
             has_duplicate: false,
             page_bytes: 0,
         }

@@ -194,6 +194,7 @@ impl Round {
                 requests.is_timed_out(context, [request_id], batch.progress_time + READ_TIMEOUT)
             }
             BatchState::Paused => !batch.is_needed(&self.gaps),
+            BatchState::Refused => !batch.lacks_answers(&self.gaps),
             BatchState::Unrouted => {
                 !batch.is_needed(&self.gaps) || context.is_timed_out(batch.progress_time + READ_TIMEOUT)
             }
@@ -311,23 +312,24 @@ impl Round {
         batch.list_gap_indices().any(|index| usize::from(counts[index]) >= MAX_GAP_DOWNLOADS)
     }
 
-    /// Once no other store is left to ask, a silent second hop would make the round fail, and only after [`READ_TIMEOUT`].
+    /// Once no other store is left to ask, a second hop that is silent or refuses would make the round fail.
     fn replace_silent_hops(&mut self, context: &mut Context, requests: &mut Requests, view: &NetworkView) {
         if self.has_further_reads() {
             return;
         }
         let deadline =
             self.wave_deadline + (2 * view.get_longest_round_trip()).max(self.min_request_duration.unwrap_or_default());
-        let is_silent = |batch: &Batch| {
-            batch.get_request_id().is_some()
+        let has_failed = |batch: &Batch| {
+            let is_silent = batch.get_request_id().is_some()
                 && (1..MAX_SECOND_HOPS).contains(&batch.second_hop_ids.len())
-                && batch.progress_time <= batch.request_time
-                && batch.list_gap_indices().any(|index| self.gaps[index].lacks_answers())
+                && batch.progress_time <= batch.request_time;
+            (is_silent || batch.state == BatchState::Refused)
+                && batch.lacks_answers(&self.gaps)
                 && requests.is_timed_out(context, batch.get_request_id(), deadline)
         };
-        for batch in self.batches.take_all(is_silent) {
-            requests.cancel_request(context, batch.get_request_id().expect("the batch is open"));
-            self.batches.push(BatchState::Queued, batch);
+        for batch in self.batches.take_all(has_failed) {
+            batch.get_request_id().inspect(|&request_id| requests.cancel_request(context, request_id));
+            self.batches.push(BatchState::Queued, Batch { needs_other_hop: true, ..batch });
         }
     }
 
@@ -384,6 +386,14 @@ impl Round {
                 .handle_refusal(rejection.code == RejectionCode::QuotaExceeded && batch.get_inbox_entry().is_some());
             self.resume_time = context.now + context.draw_duration(OVERLOAD_DELAY);
             self.batches.push(BatchState::Queued, batch);
+        } else if reply.forwarder.is_some()
+            // That code makes the phone avoid the second hop.
+            && rejection.code != RejectionCode::Unreachable
+            && !batch.second_hop_ids.is_empty()
+            && !batch.needs_other_hop
+            && batch.get_inbox_entry().is_none()
+        {
+            self.batches.push(BatchState::Refused, batch);
         }
     }
 
@@ -444,7 +454,11 @@ impl Round {
         if batch.entries.iter().all(|entry| entry.epoch.0 < context.get_network_time().first_unfrozen_epoch()) {
             return Some(Schedule::Immediate);
         }
-        let rank = |relay_id| (self.planner.open_epoch_stores.contains(&relay_id), failed_ids.contains(&relay_id));
+        // In a small roster, only one relay is neither the proxy nor a store.
+        let rank = |relay_id| {
+            let has_failed = failed_ids.contains(&relay_id);
+            (has_failed && batch.needs_other_hop, self.planner.open_epoch_stores.contains(&relay_id), has_failed)
+        };
         draw_second_hop(context, requests, proxy_id, &batch.store, rank).map(Schedule::Via)
     }
 
