@@ -37,6 +37,8 @@ pub(super) struct Assignment<'a> {
     pub roster: &'a Roster,
     /// The relays that have said that they have lost shards of the part's epoch.
     pub suspect_ids: &'a BTreeSet<RelayId>,
+    /// Whether a store that does not answer is replaced, although it is usable.
+    pub replaces_silent_stores: bool,
     pub name: &'a PartName,
     pub placement: &'a Placement,
 }
@@ -133,7 +135,8 @@ impl Assignment<'_> {
             let Slot { store_id, holder_id } = planned.slots[index];
             let is_replaceable = match holder_id {
                 Some(holder_id) => holder_id != store_id && planned.count_held_shards(holder_id) > 1,
-                None => !self.is_usable(store_id) || survey.has_answered(store_id),
+                None if self.availability.is_legacy(store_id) => false,
+                None => self.replaces_silent_stores || !self.is_usable(store_id) || survey.has_answered(store_id),
             };
             let successor_ids = self.list_successors(&planned.slots[index]).into_iter().filter(|&id| {
                 is_replaceable && can_store(id) && (holder_id.is_none() || planned.count_held_shards(id) == 0)

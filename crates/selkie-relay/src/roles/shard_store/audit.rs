@@ -24,6 +24,8 @@ use super::survey::Survey;
 const MAX_OFFERS_PER_MESSAGE: usize = 1024;
 /// A part with too few stores counts as abandoned unless more than one relay in this many has not answered.
 const MAX_SILENT_DIVISOR: usize = 5;
+/// They take 43 minutes. A relay with a failed disk or without spare traffic stays reachable, but answers no search.
+const MAX_SILENT_AUDITS: u32 = 9;
 
 /// Why an audit runs.
 pub(super) struct Request {
@@ -154,6 +156,9 @@ impl Audit {
             availability,
             roster: &self.current_roster,
             suspect_ids: &self.request.suspect_ids,
+            // The sender of an offer has already waited.
+            replaces_silent_stores: self.request.failure_count >= MAX_SILENT_AUDITS
+                || !self.placements.contains_key(name),
             name,
             placement,
         }

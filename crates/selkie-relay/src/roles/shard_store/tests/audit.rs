@@ -139,6 +139,25 @@ fn shards_of_two_stores_that_never_return_are_taken_over_after_five_minutes() {
 }
 
 #[test]
+fn shard_of_one_store_that_is_stopped_or_answers_no_search_is_taken_over_within_about_an_hour() {
+    for is_stopped in [true, false] {
+        let (mut cluster, part, store_ids) = start_with_part(6, usize::from(!is_stopped));
+        if is_stopped {
+            run_first_audit(&mut cluster, &part);
+            cluster.kill_relay(store_ids[5]);
+        } else {
+            let silent_id = store_ids[5];
+            cluster.filter = Box::new(move |from, _, body| from != silent_id || !matches!(body, Body::BulkFragment(_)));
+        }
+        cluster.run_for(1800 * SECOND);
+        assert_eq!(count_all_shards(&cluster, &store_ids[..5]), 5, "is_stopped = {is_stopped}");
+        cluster.run_for(1860 * SECOND);
+        assert_eq!(list_holders(&cluster, &store_ids[..5], &part, &store_ids).len(), 6, "is_stopped = {is_stopped}");
+        assert_eq!(count_degraded_relays(&cluster, &store_ids[..5]), 0);
+    }
+}
+
+#[test]
 fn wiped_successor_gets_its_shard_again() {
     let (mut cluster, part, store_ids) = start_with_part(11, 0);
     run_first_audit(&mut cluster, &part);
