@@ -1,6 +1,7 @@
 //! Files, which the phone uploads and then fetches from its own message.
 
 mod outcomes;
+mod successors;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

@@ -2,10 +2,12 @@
 //!
 //! A late read stays open, and the first shards to arrive win.
 //!
+//! If too few of the stores that the part names are left, the reads go to their successors, one after another for each.
+//!
 //! A store that got reads for two epochs from one proxy could link those epochs. Within ten minutes it therefore gets only one
 //! epoch directly. If too few other stores are left, the read takes a second hop, after a random delay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -24,6 +26,8 @@ use crate::timing::compute_backoff;
 /// They double with each failure of the store.
 const READ_TIMEOUTS: Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(48);
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(32);
+/// From this many failures on, a relay is no longer relied on for its shard.
+const MAX_PROMPT_FAILURES: u32 = 2;
 /// How long a store is asked directly for no other epoch.
 const SEPARATION_PERIOD: Duration = Duration::from_secs(600);
 const SECOND_HOP_DELAYS: Range<Duration> = Duration::ZERO..Duration::from_secs(1);
@@ -91,6 +95,8 @@ enum StoreState {
 
 struct StoreRead {
     store_id: RelayId,
+    /// The store to which the part assigns the shard. It differs from `store_id` at a successor.
+    named_id: RelayId,
     state: StoreState,
     failure_count: u32,
 }
@@ -100,6 +106,8 @@ pub struct Fetch {
     part: Part,
     /// In random order, weighted by the stores' bandwidths.
     reads: Vec<StoreRead>,
+    /// For each named store that has needed them, its successors without a read, in reverse order.
+    successor_ids: BTreeMap<RelayId, Vec<RelayId>>,
     shards: BTreeMap<usize, Bytes>,
     /// From when its reads may take a second hop.
     second_hop_time: Timestamp,
@@ -115,6 +123,7 @@ impl Fetch {
         let mut reads = Vec::from_iter(location.list_stores().map(|store_id| {
             StoreRead {
                 store_id,
+                named_id: store_id,
                 state: directory
                     .get_relay(store_id)
                     .map_or(StoreState::Lacking, |_| StoreState::Waiting { retry_time: context.now }),
@@ -125,21 +134,71 @@ impl Fetch {
             directory.get_relay(read.store_id).map(|store| draw_bandwidth_key(store, &mut context.rng))
         });
         let second_hop_time = context.now + context.draw_duration(SECOND_HOP_DELAYS);
-        Self { part_index, part: *part, reads, shards: BTreeMap::new(), second_hop_time }
+        Self {
+            part_index,
+            part: *part,
+            reads,
+            successor_ids: BTreeMap::new(),
+            shards: BTreeMap::new(),
+            second_hop_time,
+        }
     }
 
     pub fn has_store(&self, relay_id: RelayId) -> bool {
-        self.reads.iter().any(|read| read.store_id == relay_id)
+        self.reads.iter().any(|read| read.store_id == relay_id && !(read.is_successor() && read.is_lacking()))
     }
 
     pub fn is_complete(&self) -> bool {
         self.shards.len() >= self.part.layout.data_shard_count()
     }
 
-    /// Whether too few stores are left.
+    /// Whether too few stores and successors are left.
+    ///
+    /// A successor that has not answered counts for one shard, or else any absent relay would keep a loss from being reported.
     pub fn is_lost(&self) -> bool {
-        self.reads.iter().filter(|read| !matches!(read.state, StoreState::Lacking)).count()
-            < self.part.layout.data_shard_count()
+        let (mut named_ids, mut pending_reads) = (BTreeSet::new(), Vec::new());
+        for read in &self.reads {
+            let has_successors = self.successor_ids.get(&read.named_id).is_none_or(|ids| !ids.is_empty());
+            if has_successors || read.is_delivered() || !(read.is_successor() || read.is_lacking()) {
+                named_ids.insert(read.named_id);
+            } else if !read.is_lacking() {
+                pending_reads.push(read);
+            }
+        }
+        pending_reads.retain(|read| !named_ids.contains(&read.named_id));
+        let count_distinct =
+            |get_id: fn(&&StoreRead) -> RelayId| BTreeSet::from_iter(pending_reads.iter().map(get_id)).len();
+        let pending_count = count_distinct(|read| read.store_id).min(count_distinct(|read| read.named_id));
+        named_ids.len() + pending_count < self.part.layout.data_shard_count()
+    }
+
+    /// If too few named stores can be relied on, gives each shard without a reliable read one at its next successor.
+    fn add_successor_reads(&mut self, context: &mut Context, directory: &Directory, link: &Link) {
+        let is_reliable = |read: &StoreRead| {
+            let is_failing =
+                read.failure_count >= MAX_PROMPT_FAILURES || link.connections().is_unreachable(read.store_id);
+            read.is_delivered() || !(read.is_lacking() || is_failing)
+        };
+        let named_reads = self.reads.iter().filter(|read| !read.is_successor());
+        if named_reads.clone().filter(|read| is_reliable(read)).count() >= self.part.layout.data_shard_count() {
+            return;
+        }
+        let (store_ids, name) = (Vec::from_iter(named_reads.map(|read| read.store_id)), &self.part.name);
+        let roster = directory.get_roster(context.get_network_time().epoch()).or(directory.get_roster(self.part.epoch));
+        for &named_id in &store_ids {
+            while !self.reads.iter().any(|read| read.named_id == named_id && is_reliable(read)) {
+                let successor_ids = self.successor_ids.entry(named_id).or_insert_with(|| {
+                    // This can have made the part lost.
+                    context.wake_at(context.now);
+                    roster.iter().flat_map(|roster| roster.list_successors(name, named_id, &store_ids)).rev().collect()
+                });
+                let Some(store_id) = successor_ids.pop() else { break };
+                let state = StoreState::Waiting { retry_time: context.now };
+                self.reads.push(StoreRead { store_id, named_id, state, failure_count: 0 });
+                // The link's proxy can be that successor.
+                context.wake_at(context.now);
+            }
+        }
     }
 
     /// Returns the ciphertext once [`Self::is_complete`].
@@ -155,12 +214,20 @@ impl Fetch {
         (links, link_index): (&mut Links, usize),
         shared: &mut ReadState,
     ) {
+        self.add_successor_reads(context, directory, &links[link_index]);
         let open_count = self.reads.iter().filter(|read| matches!(read.state, StoreState::Open(_))).count();
         let missing_count = self.part.layout.data_shard_count().saturating_sub(self.shards.len() + open_count);
         let (now, part, store_ids) =
             (context.now, self.part, Vec::from_iter(self.reads.iter().map(|read| read.store_id)));
+        let is_served = |read: &&StoreRead| matches!(read.state, StoreState::Open(_) | StoreState::Delivered);
+        let served_ids = BTreeSet::from_iter(self.reads.iter().filter(is_served).map(|read| read.named_id));
+        // A search that has missed once goes on for all shards together, so that it takes few round trips.
+        let has_missed = self.reads.iter().any(|read| read.is_successor() && read.is_lacking());
+        let read_count = if has_missed { self.part.layout.shard_count() - served_ids.len() } else { missing_count };
         let mut due = Vec::from_iter(self.reads.iter_mut().filter(|read| {
-            missing_count > 0 && matches!(read.state, StoreState::Waiting { retry_time } if context.is_due(retry_time))
+            missing_count > 0
+                && !served_ids.contains(&read.named_id)
+                && matches!(read.state, StoreState::Waiting { retry_time } if context.is_due(retry_time))
         }));
         let needs_second_hop = |link: &Link, shared: &ReadState, store_id| {
             link.is_strict && shared.needs_second_hop(now, store_id, part.epoch)
@@ -173,7 +240,7 @@ impl Fetch {
             let health = (link.connections().is_unreachable(store_id), failure_count, has_failed, is_marked);
             (health, needs_second_hop(link, shared, store_id))
         });
-        for read in due.into_iter().take(missing_count) {
+        for read in due.into_iter().take(read_count) {
             let Some(store) = directory.get_relay(read.store_id) else {
                 read.state = StoreState::Lacking;
                 context.wake_at(now);
@@ -197,7 +264,15 @@ impl Fetch {
             }
             let (kind, shard_bytes) = (RequestKind::ShardRead, part.layout.shard_bytes());
             let timeout = compute_backoff(read.failure_count, READ_TIMEOUTS);
-            let request = ShardRequest { kind, content: &part.create_read(), store, second_hop, shard_bytes, timeout };
+            let name = if read.is_successor() { part.name.derive_alias(read.named_id) } else { part.name };
+            let request = ShardRequest {
+                kind,
+                content: &Part { name, ..part }.create_read(),
+                store,
+                second_hop,
+                shard_bytes,
+                timeout,
+            };
             read.state = StoreState::Open(links[link_index].send_request(context, request));
         }
     }
@@ -217,7 +292,7 @@ impl Fetch {
         shared.reply_time = context.now;
         read.state = match reply.outcome {
             ShardOutcome::Answered(reply::Body::Shard(shard))
-                if self.part.verify_shard(read.store_id, &shard).is_ok() =>
+                if self.part.verify_shard(read.named_id, &shard).is_ok() =>
             {
                 shared.record_shard(shard.data.len(), reply.latency);
                 self.shards.insert(shard.index as usize, shard.data);
@@ -239,6 +314,18 @@ impl Fetch {
 }
 
 impl StoreRead {
+    fn is_successor(&self) -> bool {
+        self.store_id != self.named_id
+    }
+
+    fn is_delivered(&self) -> bool {
+        matches!(self.state, StoreState::Delivered)
+    }
+
+    fn is_lacking(&self) -> bool {
+        matches!(self.state, StoreState::Lacking)
+    }
+
     fn get_request(&self) -> Option<RequestId> {
         match self.state {
             StoreState::Open(request_id) | StoreState::Late(request_id) => Some(request_id),
