@@ -30,6 +30,9 @@ pub const MAX_LOST_SHARDS: usize = 3;
 /// The block size of the erasure code.
 const SHARD_UNIT_BYTES: usize = 64;
 const SHARD_RETENTION: Duration = Duration::from_secs(3 * 86_400);
+/// Among fewer than ten relays a quorum takes up to 2.1 MB, which is 131 s at 128 kbit/s. An id can leave as little as 30 s
+/// before the freeze.
+const LATE_WRITE_PERIOD: Duration = Duration::from_secs(120);
 /// All uploads together take at most this share of a proxy's bandwidth. More would queue ahead of its texts.
 const MAX_UPLOAD_SHARE: f64 = 0.4;
 /// One takes at most 10 Mbit/s, because a proxy can have less than it declares. A member's ids allow 2.2 on average.
@@ -256,6 +259,12 @@ impl Part {
                 Err(crate::certificate::reject_certificate(format!("the receipt of relay {} is invalid", store.id)))
             }
         }
+    }
+
+    /// The time from which stores take no further shard from the sender.
+    pub fn get_write_end_time(&self) -> Timestamp {
+        let is_small_roster = self.layout.shard_count < MAX_SHARD_COUNT;
+        self.epoch.freeze_time() + if is_small_roster { LATE_WRITE_PERIOD } else { Duration::ZERO }
     }
 
     /// The time from which stores delete the shards.

@@ -1,4 +1,4 @@
-//! One attempt to store a part: its shards, from the encoding until each has a receipt or the epoch freezes.
+//! One attempt to store a part: its shards, from the encoding until each has a receipt or the stores take no more.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -93,6 +93,16 @@ impl OpenPart {
             WriteState::Refused => false,
         });
         possible.count() < self.part.layout.receipt_quorum()
+    }
+
+    /// Returns the network time at which the attempt ends.
+    pub fn get_end_time(&self) -> Timestamp {
+        // A store of 0.4.0 takes no shard after the freeze.
+        let has_missed_epoch = self.refusal.as_ref().is_some_and(|refusal| refusal.code == RejectionCode::BadEpoch);
+        match self.certificate.is_none() || has_missed_epoch {
+            true => self.part.epoch.freeze_time(),
+            false => self.part.get_write_end_time(),
+        }
     }
 
     /// Whether no shard is left to send or to wait for.

@@ -319,9 +319,7 @@ impl Uploads {
             // One more than a quorum, because the transfer proxy is no store.
             let has_other_stores =
                 relays.filter(|relay| is_working(relay.id)).nth(part.part.layout.receipt_quorum()).is_some();
-            part.is_settled()
-                || part.has_failed(has_other_stores)
-                || context.is_network_time_due(part.part.epoch.freeze_time())
+            part.is_settled() || part.has_failed(has_other_stores) || context.is_network_time_due(part.get_end_time())
         };
         for part in Vec::from_iter(self.parts.extract_if(.., has_ended)).into_iter().filter(|part| !part.has_quorum()) {
             // Parts that were under way together show one failure.

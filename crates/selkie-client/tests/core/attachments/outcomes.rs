@@ -76,23 +76,25 @@ fn small_file_passes_the_refused_photos_of_another_chat() {
     world.receive_file(&photos[0], 130);
 }
 
-/// With five relays each shard is the whole part, so a quorum takes 2.1 MB.
-fn upload_at_160_kbit_s_to_five_relays() -> UploadState {
+/// With five relays each shard is the whole part, so a quorum takes 2.1 MB. The file is sent `lead_s` before an epoch ends.
+fn upload_to_five_relays(bytes_per_ms: u64, lead_s: u64, duration_s: u64) -> (UploadState, usize) {
     let mut world = World::connect(5, 6);
-    world.link = Link::with_rate(20);
+    world.link = Link::with_rate(bytes_per_ms);
     world.use_coarse_timers();
+    world.run_until(world.time.epoch().next().end_time() - Duration::from_secs(lead_s));
     let file = world.send_file(PART_BYTES);
-    world.run_for(Duration::from_secs(300));
-    world.core.get_upload(file.id).unwrap().state
+    world.run_for(Duration::from_secs(duration_s));
+    (world.core.get_upload(file.id).unwrap().state, world.relays.part_requests.len())
 }
 
 #[test]
 fn upload_whose_parts_miss_their_epochs_is_not_left_pending() {
-    assert_ne!(upload_at_160_kbit_s_to_five_relays(), UploadState::Pending);
+    assert!(matches!(upload_to_five_relays(6, 5, 400).0, UploadState::Deferred { .. }));
 }
 
 #[test]
-#[should_panic(expected = "known issue: the part")]
-fn known_issue_slow_uplink_stores_no_full_part_in_a_small_roster() {
-    assert_eq!(upload_at_160_kbit_s_to_five_relays(), UploadState::Stored, "known issue: the part misses each freeze");
+fn uplink_of_128_kbit_s_stores_a_full_part_in_a_small_roster_with_one_id() {
+    for lead_s in [5, 55] {
+        assert_eq!(upload_to_five_relays(16, lead_s, 180), (UploadState::Stored, 1), "lead_s = {lead_s}");
+    }
 }

@@ -4,6 +4,7 @@
 //! first 16 bytes of the name, and the location in 8 little-endian bytes. The entries are sorted.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 
 use bytes::Bytes;
 use prost::Message;
@@ -36,9 +37,13 @@ fn decode_record(record: &Bytes) -> Option<(PartName, wire::Shard)> {
 
 pub(super) fn reject_disk_error(error: StorageError) -> Rejection {
     tracing::warn!(%error, "cannot access shards");
-    match error {
-        StorageError::BudgetExceeded { .. } => Rejection::new(RejectionCode::StorageFull, "the store's disk is full"),
-        _ => Rejection::new(RejectionCode::DiskFailure, "the store cannot access its shards"),
+    let is_full = match error {
+        StorageError::Io { source, .. } => matches!(source.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded),
+        error => matches!(error, StorageError::BudgetExceeded { .. }),
+    };
+    match is_full {
+        true => Rejection::new(RejectionCode::StorageFull, "the store's disk is full"),
+        false => Rejection::new(RejectionCode::DiskFailure, "the store cannot access its shards"),
     }
 }
 

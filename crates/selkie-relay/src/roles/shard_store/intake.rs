@@ -18,13 +18,15 @@ use crate::common::context::Context;
 /// Bounds the memory of an epoch's index. Full shards reach it at 900 Mbit/s.
 pub(super) const MAX_EPOCH_SHARDS: usize = 65_536;
 
-/// A shard of an unfrozen epoch, whose path and certificate are unchecked.
+/// A shard that has come in time, whose path and certificate are unchecked.
 pub(super) struct PendingWrite {
     part: Part,
     shard: wire::Shard,
     nullifier: Nullifier,
     certificate: wire::Certificate,
     roster: Arc<Roster>,
+    /// Whether the epoch has frozen, so that its manifest may lack the shard.
+    is_late: bool,
 }
 
 impl PendingWrite {
@@ -34,7 +36,10 @@ impl PendingWrite {
         if !context.is_clock_checked {
             return Err(Rejection::new(RejectionCode::NotReady, "the store has no network time yet"));
         }
-        part.epoch.check_within(&(context.now.first_unfrozen_epoch()..=context.now.epoch().next()))?;
+        let is_late = (part.epoch.freeze_time()..part.get_write_end_time()).contains(&context.now);
+        if !is_late {
+            part.epoch.check_within(&(context.now.first_unfrozen_epoch()..=context.now.epoch().next()))?;
+        }
         let roster = chain.get_roster(part.epoch)?.clone();
         if !roster.contains(context.id) {
             let detail = format!("the relay is not in the roster of epoch {}", part.epoch);
@@ -46,7 +51,7 @@ impl PendingWrite {
         }
         let (shard, certificate) =
             (require_field("shard", write.shard)?, require_field("certificate", write.certificate)?);
-        Ok(Self { part, shard, nullifier: Nullifier::from_bytes(&write.nullifier)?, certificate, roster })
+        Ok(Self { part, shard, nullifier: Nullifier::from_bytes(&write.nullifier)?, certificate, roster, is_late })
     }
 }
 
@@ -60,7 +65,7 @@ pub(super) fn write_shards(
     writes: Vec<PendingWrite>,
 ) -> (Vec<Result<Part, Rejection>>, u64) {
     let mut batches = BTreeMap::<Epoch, BTreeMap<PartName, wire::Shard>>::new();
-    let add_shard = |PendingWrite { part, shard, nullifier, certificate, roster }| {
+    let add_shard = |PendingWrite { part, shard, nullifier, certificate, roster, is_late }| {
         part.verify_shard(own_id, &shard)?;
         certificate.verify(&part.create_ballot(nullifier), &roster, checker)?;
         let index = archive.open_index(storage, part.epoch).map_err(reject_disk_error)?;
@@ -73,6 +78,8 @@ pub(super) fn write_shards(
             }
             quota.take_room(part.layout)?;
             batch.insert(part.name, shard);
+            // The next check adds the shard to the manifest.
+            archive.suspect_epochs.extend(is_late.then_some(part.epoch));
         }
         Ok(part)
     };

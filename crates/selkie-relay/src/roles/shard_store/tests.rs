@@ -171,6 +171,13 @@ fn failed_sync_gives_no_receipt_and_the_retry_does() {
 }
 
 #[test]
+fn full_file_system_is_refused_as_storage_full() {
+    let mut cluster = start_cluster(Vec::new());
+    cluster.disks[&cluster.list_relays()[0]].set_fault(Some(DiskFault::Full));
+    assert_eq!(store_part(&mut cluster, PART_UNIT_BYTES), Err(RejectionCode::StorageFull));
+}
+
+#[test]
 fn damaged_index_is_rebuilt_and_only_the_damaged_shard_is_missing() {
     let mut cluster = start_cluster(Vec::new());
     let (store_id, parts) =

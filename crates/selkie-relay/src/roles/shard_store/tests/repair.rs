@@ -199,3 +199,25 @@ fn part_stays_decodable_when_four_of_the_eight_stores_with_a_receipt_never_retur
     }
     assert!(shard_count >= parts[0].layout.data_shard_count(), "the part has {shard_count} shards");
 }
+
+#[test]
+fn small_roster_takes_shards_for_two_minutes_after_the_freeze_and_rebuilds_them() {
+    let (mut cluster, layout) = (
+        Cluster::start_with(ClusterPlan { relay_count: 5, ..ClusterPlan::default() }),
+        PartLayout::new(5, PART_UNIT_BYTES).unwrap(),
+    );
+    let (store_ids, nullifier) = (cluster.list_relays(), Nullifier::from_bytes(&[1; 32]).unwrap());
+    // Its epoch has a manifest before the late shards come.
+    let epoch = upload_part(&mut cluster, PART_UNIT_BYTES, &store_ids, 0).epoch;
+    let (part, shards) = Part::build(epoch, layout, &store_ids, encode_shards(layout, vec![7; PART_UNIT_BYTES]));
+    let certificate = cluster.network.certify_ballot(part.create_ballot(nullifier));
+    let writes = Vec::from_iter(shards.into_iter().map(|it| part.create_write(it, nullifier, certificate.clone())));
+    cluster.run_until(epoch.freeze_time() + 115 * SECOND);
+    (0..4).for_each(|index| write_shard(&mut cluster, store_ids[index], &writes[index]).unwrap());
+    cluster.run_until(epoch.freeze_time() + 120 * SECOND);
+    assert_eq!(write_shard(&mut cluster, store_ids[4], &writes[4]), Err(RejectionCode::BadEpoch));
+    cluster.run_for(15 * SECOND);
+    cluster.replace_disk(store_ids[0], MemoryDisk::new());
+    cluster.run_for(15 * SECOND);
+    assert!(has_shards(&mut cluster, store_ids[0], &[part]));
+}
