@@ -46,6 +46,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [The work that a lost provider causes](recovery-work.md)
 - [The shards of attachments](shards.md)
 - [Which relays carry shards](transfer-proxies.md)
+- [The speed of files](file-speed.md)
 
 ## The registry
 

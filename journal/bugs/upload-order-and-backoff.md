@@ -4,7 +4,7 @@
 
 **Cause:** Files were ranked by parts, and one backoff covered all. A part that missed its freeze counted as no failure.
 
-**Fix:** Files are ranked by bytes, and one with a smaller part than any that has failed skips the backoff. A missed freeze backs off and shows `Deferred`. That photo is still not stored: four whole copies must cross the link in 90 s, and released stores refuse later shards.
+**Fix:** Files are ranked by bytes, and one with a smaller part than any that has failed skips the backoff. A missed freeze backs off and shows `Deferred`. [Late writes](slow-uplink-in-small-roster.md) then stored that photo.
 
 **Cost:** Each smaller size takes one further id during a backoff.
 
