@@ -41,6 +41,15 @@ pub async fn poll_until<T>(mut poll: impl AsyncFnMut() -> Option<T>) -> T {
     .await
 }
 
+/// Returns the content of an identity `code` without its last field, the importer's secret, which is new in each export.
+pub fn strip_device_secret(code: &str) -> Vec<u8> {
+    const FIELD_HEADER: [u8; 2] = [9 << 3 | 2, 32];
+    const CHECKSUM_BYTES: usize = 5;
+    let digits = code.trim().rsplit_once('-').unwrap().1.to_ascii_uppercase();
+    let bytes = data_encoding::BASE32_NOPAD.decode(digits.as_bytes()).unwrap();
+    bytes[..bytes.len() - CHECKSUM_BYTES - 32].strip_suffix(&FIELD_HEADER).expect("the secret is not last").to_vec()
+}
+
 /// A `selkie` process. Dropping it kills the process.
 pub struct Process {
     child: Child,

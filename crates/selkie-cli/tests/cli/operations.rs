@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rustix::process::Signal;
 use selkie_devnet::PortReservations;
 
-use crate::harness::{Process, Workspace, get_stdout, poll_until, reserve_machine};
+use crate::harness::{Process, Workspace, get_stdout, poll_until, reserve_machine, strip_device_secret};
 
 const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 pub const REPLICAS: &str = "--replicas a/entry.toml b/entry.toml c/entry.toml d/entry.toml e/entry.toml";
@@ -243,7 +243,7 @@ async fn a_withdrawn_stake_registers_a_new_identity_after_the_unbonding_period()
     poll_until(async || (workspace.run_json("withdraw").await["membership"] == "refunded").then_some(())).await;
 
     assert_eq!(workspace.run_json("refund").await["membership"], "active");
-    assert_ne!(workspace.run("identity export").await, old_identity);
+    assert_ne!(strip_device_secret(&workspace.run("identity export").await), strip_device_secret(&old_identity));
     workspace.run("send chat hello").await;
     assert_eq!(workspace.run("listen chat --count 1").await, "hello");
 

@@ -14,7 +14,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::sync::SemaphorePermit;
 
-use crate::harness::{Process, Workspace, finish, get_stdout, poll_until, reserve_machine};
+use crate::harness::{Process, Workspace, finish, get_stdout, poll_until, reserve_machine, strip_device_secret};
 
 /// A devnet on which `alice` and `bob` share the channel `chat`.
 struct Fixture {
@@ -81,6 +81,15 @@ impl Fixture {
     fn copy_database(&self, home: &str) {
         fs::create_dir(self.workspace.join(home)).unwrap();
         fs::copy(self.workspace.find_database("alice"), self.workspace.join(home).join("client.sqlite")).unwrap();
+    }
+
+    /// Expects that `code` has the content of `expected_code`, and that a new home imports it.
+    async fn check_identity_code(&self, code: &str, expected_code: &str) {
+        assert_eq!(strip_device_secret(code), strip_device_secret(expected_code));
+        let arguments = "--home importer identity import --network net/network.toml".split(' ');
+        let output = self.workspace.run_with_input(arguments, code.as_bytes()).await;
+        assert!(output.status.success(), "{output:?}");
+        fs::remove_dir_all(self.workspace.join("importer")).unwrap();
     }
 
     async fn stop(self) {
@@ -176,7 +185,9 @@ async fn identity_is_exported_from_a_read_only_home_without_a_new_file() {
         let path = selkie_client::find_database(&workspace.join(home)).unwrap();
         let path = path.unwrap_or_else(|| workspace.join(home).join("client.sqlite"));
         fs::set_permissions(path, fs::Permissions::from_mode(0o400)).unwrap();
-        assert_eq!(workspace.run(&format!("--home {home} identity export")).await, expected_code);
+        fixture
+            .check_identity_code(&workspace.run(&format!("--home {home} identity export")).await, &expected_code)
+            .await;
         assert_eq!(count_files(), file_count);
     }
     fixture.stop().await;
@@ -369,7 +380,7 @@ async fn identity_is_exported_from_a_home_whose_opening_needs_space() {
     // The next command has to import this file.
     fs::copy(fixture.workspace.find_database("alice"), fixture.workspace.join("alice/client.sqlite")).unwrap();
     let output = finish(fixture.build_script("trap '' XFSZ; ulimit -f 0;", "identity export").output()).await.unwrap();
-    assert_eq!(get_stdout(&output).trim(), expected_code);
+    fixture.check_identity_code(&get_stdout(&output), &expected_code).await;
     fixture.stop().await;
 }
 
