@@ -34,10 +34,7 @@ impl Deployment {
         let others: String = other_names.iter().flat_map(|name| [" --relays ", name, "/entry.toml"]).collect();
         deployment.workspace.run(&format!("{create} {REPLICAS}{others}")).await;
         deployment.start_relays(&names);
-        wait_for_relays(&deployment.workspace, names.len(), |relay| relay["state"] == "ready").await;
-        // A relay is ready with its peers' checkpoint, while its own replica can still be without any state.
-        let has_snapshot = |name| deployment.workspace.join(name).join("data/registry-state-0.seg").exists();
-        poll_until(async || REPLICA_NAMES.into_iter().all(has_snapshot).then_some(())).await;
+        deployment.wait_until_initialized(names.len()).await;
         deployment.stop_relays(&names).await;
         deployment
     }
@@ -102,6 +99,14 @@ impl Deployment {
         let status = wait_for_relays(&self.workspace, relay_count, has_answered).await;
         let mut replicas = status["relays"].as_array().unwrap().iter().filter(|relay| is_named(relay));
         assert!(!replicas.any(|relay| relay["replica"] == "running" || relay["replica"] == "leader"), "{status}");
+    }
+
+    /// Waits until the `relay_count` relays of a new network are ready, and each replica's disk can serve as a backup.
+    async fn wait_until_initialized(&self, relay_count: usize) {
+        wait_for_relays(&self.workspace, relay_count, |relay| relay["state"] == "ready").await;
+        // A relay is ready with its peers' checkpoint, while its own replica can still be without any state.
+        let has_snapshot = |name| self.workspace.join(name).join("data/registry-state-0.seg").exists();
+        poll_until(async || REPLICA_NAMES.into_iter().all(has_snapshot).then_some(())).await;
     }
 
     async fn wait_until_listening(&self, name: &str) {
@@ -237,7 +242,7 @@ async fn late_installation_keeps_what_the_restored_registry_has_committed() {
     deployment.start_relays(&[&REPLICA_NAMES[..], &late_names].concat());
     let issuer = "issuer run --network net/network.toml --key net/issuer.pem --data ledger --open";
     let _issuer = deployment.workspace.spawn(&format!("{issuer} --listen {issuer_address}"));
-    wait_for_relays(&deployment.workspace, 8, |relay| relay["state"] == "ready").await;
+    deployment.wait_until_initialized(8).await;
     deployment.stop_relays(&REPLICA_NAMES).await;
     let entries = "d/entry.toml e/entry.toml f/entry.toml g/entry.toml h/entry.toml";
     deployment.workspace.run(&format!("{RESTORE} --backup d/data --chain f/data --replicas {entries}")).await;
@@ -269,7 +274,7 @@ async fn replica_that_a_conflict_has_stopped_becomes_a_successor_after_the_resto
         selkie_relay::create_first_start_file(&deployment.workspace.join(name).join("relay.key")).unwrap();
     }
     deployment.start_relays(&REPLICA_NAMES);
-    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    deployment.wait_until_initialized(5).await;
     deployment.start_relays(&["f"]);
     let is_stopped = |relay: &Value| relay["conflict_height"].is_u64() && relay["replica"] == "recovering";
     wait_for_relays(&deployment.workspace, 5, |relay| is_stopped(relay) && relay["state"] == "not_ready").await;
@@ -293,7 +298,7 @@ async fn stale_chain_is_refused_although_no_relay_answers() {
     let create = "network create --dir net --name test --issuer-url http://issuer.invalid --test-key";
     deployment.workspace.run(&format!("{create} {REPLICAS}")).await;
     deployment.start_relays(&REPLICA_NAMES);
-    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    deployment.wait_until_initialized(5).await;
     deployment.stop_relays(&["d"]).await;
     deployment.workspace.run("roster admit f/entry.toml --network net/network.toml --key net/operator.key").await;
     wait_for_relays(&deployment.workspace, 6, |_| true).await;
@@ -421,7 +426,7 @@ async fn known_limit_revoked_replicas_that_are_cut_off_answer_registrations() {
     deployment.start_relays(&replicas);
     let issuer = "issuer run --network net/network.toml --key net/issuer.pem --data ledger --open";
     let _issuer = deployment.workspace.spawn(&format!("{issuer} --listen {issuer_address}"));
-    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    deployment.wait_until_initialized(5).await;
     deployment.stop_relays(&replicas).await;
     let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
     let restore = format!("{RESTORE} --backup d/data --chain d/data --replicas {entries}");
@@ -639,7 +644,7 @@ async fn replica_with_another_first_checkpoint_rejoins_without_its_registry_file
         selkie_relay::create_first_start_file(&directory.join("relay.key")).unwrap();
     }
     deployment.start_relays(&REPLICA_NAMES);
-    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    deployment.wait_until_initialized(5).await;
     for is_forked in [true, false] {
         deployment.stop_relays(&["e"]).await;
         for entry in list_registry_files(&deployment.workspace, "e/data") {
@@ -669,7 +674,7 @@ async fn metric_and_check_show_a_registry_that_has_lost_its_majority() {
     let is_leader = async |workspace: &Workspace, name: &str| {
         fetch_path(workspace, name, "/metrics").await.contains("\nselkie_registry_leader 1")
     };
-    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    deployment.wait_until_initialized(5).await;
     let mut names = REPLICA_NAMES;
     let has_leader_first = async {
         while !is_leader(&deployment.workspace, names[0]).await {
