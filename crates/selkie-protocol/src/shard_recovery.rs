@@ -127,4 +127,12 @@ mod tests {
         assert_eq!(recover(build_part(10, |_| {}), 2, 1000), None);
         assert_eq!(recover(build_part(10, |_| {}), 4, 1000), Some(RecoveryError::TooManyCombinations));
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: the stores are not found")]
+    fn known_issue_four_adjacent_stores_are_not_found_among_fifty_relays() {
+        let (part, shards) = build_part(10, |_| {});
+        let result = part.recover_shards(&shards.into_iter().skip(4).collect(), &list_ids(50));
+        assert!(result.is_ok(), "known issue: the stores are not found");
+    }
 }

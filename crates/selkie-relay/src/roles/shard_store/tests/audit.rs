@@ -264,3 +264,15 @@ fn part_that_one_relay_has_made_up_is_not_copied() {
     assert!(messages.borrow().iter().any(|(_, body)| matches!(body, shard_repair_message::Body::Offers(_))));
     assert_eq!(count_all_shards(&cluster, &relay_ids), 1);
 }
+
+/// The part has five intact shards, so `network status --check` should refuse a wipe.
+#[test]
+#[should_panic(expected = "known issue: no store reports")]
+fn known_issue_unread_damage_before_the_first_audit_is_not_reported() {
+    let (mut cluster, part, store_ids) = start_with_part(10, 2);
+    store_ids[..3].iter().for_each(|id| cluster.disks[id].write_at(&get_log_name(&part), 2000, &[0; 512]).unwrap());
+    cluster.run_for(30 * SECOND);
+    let has_loss = |&id: &RelayId| cluster.get_relay(id).get_shard_status().lost_end_epoch > part.epoch;
+    let is_reported = count_degraded_relays(&cluster, &store_ids) > 0 || store_ids[..3].iter().all(has_loss);
+    assert!(is_reported, "known issue: no store reports the missed or damaged shards");
+}
