@@ -55,6 +55,7 @@ too much. A lower target gains little, and two busy relays alone delay an acknow
 ## Departures
 
 A handover would move some 250 GB, and readers would have to find successors. A departed relay stays in the directory anyway, so it serves its shards until they expire.
+That lost files whose stores died, so [successors exist now](bugs/missed-and-orphaned-shards.md).
 
 No relay knows all stores of a part, so `--check` assumes that any three relays which have lost shards share one with the next. Telling each store the others would not help: with
 1% of 1,000 disks failing daily, 0.2% of a relay's millions of parts have lost three. A large network therefore removes a relay before a wipe, and restarts with `--keep-disk`.

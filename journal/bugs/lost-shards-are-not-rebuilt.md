@@ -22,8 +22,6 @@ Until then, `lost_end_epoch` and the repair backlog show the loss.
 **Cost.** A repair downloads up to five times the lost shards. A keeper learns how many shards its three neighbors have in each epoch. A repairing store learns other stores and the ciphertext of its lost parts,
 and those stores learn of it; each could get that before by reading the name. Relays of 0.4.0 ignore the messages, so they neither keep manifests nor supply shards.
 
-**Still open.** Readers ask only the stores that a part names, and the name binds each shard to its store. So nobody takes over the shard of a relay that never returns, and a leaver still
-has to serve its shards until they expire. A successor would need readers that ask it, and the names, which only the absent relay can decrypt. No code was tried for that. A store also does not get a shard that it missed during the upload,
-or lost before the manifest was written, up to 100 s later.
+That left out the shards of a relay that never returns, and those that a store has missed. [Audits](missed-and-orphaned-shards.md) cover them.
 
-**Tests.** `shard_store/tests/repair.rs`. `known_issue_shards_of_relays_that_never_return_are_not_rebuilt` shows the open part.
+**Tests.** `shard_store/tests/repair.rs`.
