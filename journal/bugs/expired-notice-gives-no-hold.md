@@ -1,6 +1,6 @@
 # A device that had missed a rotation's notice wrote to the removed member
 
-**Found by** a model-run test of [the holds](late-sender-writes-to-removed-member.md), with an absence of eight days and with an identity code of that age. Its lead about outdated codes was confirmed by a test.
+**Found by** a model-run test of [the holds](late-sender-writes-to-removed-member.md), with an absence of eight days and with an identity code of that age. The case of outdated codes comes from its reading of the code.
 
 **Cause.** Only a restored backup was held for notices that had expired. And a phone read its channels before writing only at its start, so the first of two rotation codes released the held
 texts before the second notice was read.

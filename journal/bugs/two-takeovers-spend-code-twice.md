@@ -16,7 +16,7 @@ and is refused until then. A partner whose ledger is still empty after its first
 | Deriving the voucher from the issuer's key | A rotation between the two takeovers would give B a fresh one, and a leaked former key could claim the refund. The key seeds only the first generation. |
 | **A spent voucher** | Chosen. It works with replicas of 0.4.0, and a restore replays registrations. |
 
-**Cost.** A takeover needs the registry, took 0.3 s on a local network, and leaves one withdrawn member. If the partner's ledger is lost, `--allow-outdated-ledger` skips the spent generations.
+**Cost.** A takeover needs the registry, and leaves one withdrawn member. If the partner's ledger is lost, `--allow-outdated-ledger` skips the spent generations.
 A takeover by release 0.4.0 records nothing.
 
 **Tests.** `issuer_that_was_down_during_a_takeover_may_take_over_only_after_a_merge` and the four after it in `issuer::tests::partners`, and `registry_lets_only_one_of_two_issuers_take_over`.
