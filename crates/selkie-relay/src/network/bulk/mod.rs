@@ -118,6 +118,10 @@ fn create_bucket(bytes_per_second: f64) -> TokenBucket {
     TokenBucket::new(Rate { per_second: bytes_per_second, burst: bytes_per_second * BURST_DURATION.as_secs_f64() })
 }
 
+pub(crate) fn create_backlog_rejection() -> Rejection {
+    Rejection::new(RejectionCode::Overloaded, "the relay's downlink has a backlog of shards")
+}
+
 /// With the headers of TLS, TCP and IP.
 fn estimate_link_bytes(frame_bytes: usize) -> f64 {
     (frame_bytes + frame_bytes / 16 + 40) as f64
@@ -201,9 +205,15 @@ impl Bulk {
     /// Refuses a read of `connection` as [`Self::check_room`] does, and a new download that a larger relay would carry sooner.
     pub fn check_read(&self, uptime: Duration, connection: u64) -> Result<(), Rejection> {
         if self.reads.has_backlog(uptime, connection) && self.is_small_relay() {
-            return Err(Rejection::new(RejectionCode::Overloaded, "the relay's downlink has a backlog of shards"));
+            return Err(create_backlog_rejection());
         }
         self.check_room(Destination::Phone(connection))
+    }
+
+    /// Returns the target and the stream id of each queued read that a larger relay would carry sooner.
+    pub fn list_starved_reads(&self, uptime: Duration) -> Vec<(RelayId, u64)> {
+        let keys = Vec::from_iter(self.reads.list_starved_streams(uptime));
+        if !keys.is_empty() && self.is_small_relay() { keys } else { Vec::new() }
     }
 
     /// Whether relays with at least twice its bandwidth have [`MIN_LARGER_SHARE`] of the total. Among equal relays, a

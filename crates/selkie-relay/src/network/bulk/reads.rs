@@ -19,12 +19,16 @@ const FIRST_READ_COUNT: usize = 5;
 const TURN_CYCLE_LENGTH: u64 = 4;
 /// The reads have a backlog while such first reads wait this long.
 const MAX_FIRST_READ_DELAY: Duration = Duration::from_secs(1);
+/// A queue is starved once no read has left it for this long, as when uploads have filled the downlink.
+const STARVATION_PERIOD: Duration = Duration::from_secs(1);
 
 struct ReadQueue {
     reads: VecDeque<(RelayId, wire::StreamOpen)>,
     /// When it was created, and its reads that have left since.
     start_time: Duration,
     sent_count: usize,
+    /// Of its creation, or when the last read left.
+    progress_time: Duration,
 }
 
 pub(super) struct Reads {
@@ -53,7 +57,7 @@ impl Reads {
     }
 
     pub fn push_read(&mut self, uptime: Duration, connection: u64, target: RelayId, open: wire::StreamOpen) {
-        let queue = ReadQueue { reads: VecDeque::new(), start_time: uptime, sent_count: 0 };
+        let queue = ReadQueue { reads: VecDeque::new(), start_time: uptime, sent_count: 0, progress_time: uptime };
         self.queues.entry(connection).or_insert(queue).reads.push_back((target, open));
     }
 
@@ -74,6 +78,12 @@ impl Reads {
     /// Returns the target and the stream id of each read.
     pub fn list_streams(&self) -> impl Iterator<Item = (RelayId, u64)> {
         self.queues.values().flat_map(|queue| &queue.reads).map(|(target, open)| (*target, open.stream_id))
+    }
+
+    /// Returns those of the starved queues.
+    pub fn list_starved_streams(&self, uptime: Duration) -> impl Iterator<Item = (RelayId, u64)> {
+        let queues = self.queues.values().filter(move |queue| uptime > queue.progress_time + STARVATION_PERIOD);
+        queues.flat_map(|queue| &queue.reads).map(|(target, open)| (*target, open.stream_id))
     }
 
     pub fn cancel_read(&mut self, target: RelayId, stream_id: u64) {
@@ -108,7 +118,7 @@ impl Reads {
         };
         let queue = self.queues.get_mut(&connection)?;
         let read = queue.reads.pop_front();
-        queue.sent_count += 1;
+        (queue.sent_count, queue.progress_time) = (queue.sent_count + 1, uptime);
         if queue.reads.is_empty() {
             self.queues.remove(&connection);
         }

@@ -1,5 +1,6 @@
 //! One relay's queues on a link with a bottleneck, in ticks of 10 ms.
 
+use selkie_protocol::CapacitySection;
 use selkie_protocol::testing::TestNetwork;
 
 use super::*;
@@ -193,4 +194,21 @@ fn requests_count_as_waiting_only_while_their_link_works() {
     bulk.queue_read(Duration::ZERO, 0, peers[1], wire::StreamOpen { stream_id: 2, ..Default::default() });
     assert_eq!(bulk.list_waiting_requests(TICK), [(peers[0], 1), (peers[1], 2)].into());
     assert_eq!(bulk.list_waiting_requests(STALL_DURATION), [(peers[1], 2)].into());
+}
+
+#[test]
+fn only_a_small_relay_refuses_and_sheds_the_reads_that_uploads_hold_up() {
+    for (bandwidth_kbit_s, is_small) in [(8000, true), (100_000, false)] {
+        let capacity = wire::Capacity { bandwidth_kbit_s, ..wire::Capacity::DEFAULT };
+        let test =
+            TestNetwork::with_edit(9, |file| file.relays[0].capacity = Some(CapacitySection::from_wire(capacity)));
+        let ids = Vec::from_iter(test.list_relay_ids());
+        let mut bulk = Bulk::new(ids[0], test.network.genesis.clone());
+        assert_eq!(bulk.check_read(Duration::ZERO, 1), Ok(()));
+        bulk.queue_read(Duration::ZERO, 1, ids[1], wire::StreamOpen { stream_id: 7, ..Default::default() });
+        bulk.record_upload(Duration::ZERO, 2 * capacity.compute_byte_rate() as usize);
+        assert!(bulk.list_starved_reads(100 * TICK).is_empty());
+        assert_eq!(bulk.check_read(110 * TICK, 2).is_err(), is_small);
+        assert_eq!(bulk.list_starved_reads(110 * TICK), Vec::from_iter(is_small.then_some((ids[1], 7))));
+    }
 }
