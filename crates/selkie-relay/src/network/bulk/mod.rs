@@ -8,7 +8,6 @@ mod link;
 mod reads;
 #[cfg(test)]
 mod tests;
-mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, RangeInclusive};
@@ -23,7 +22,6 @@ use selkie_transport::FrameLimits;
 
 use self::link::{Link, TARGET_DELAY};
 use self::reads::Reads;
-use self::throttle::Throttle;
 use super::load_reporter::OwnLimits;
 
 /// The share of its bandwidth up to which a relay sends shards.
@@ -48,8 +46,6 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(60);
 /// The relay is congested while the last acknowledgements of this many peers are late, for at most this long.
 const MIN_LATE_PEERS: usize = 3;
 const CONGESTION_PERIOD: Duration = Duration::from_secs(1);
-/// A congested proxy divides the upload rates by at least this.
-const CONGESTION_DIVISOR: f64 = 4.0;
 /// One acknowledgement with less delay shows that the relay's own link has no queue, whatever has delayed the others.
 const MAX_PROMPT_DELAY: Duration = Duration::from_millis(15);
 /// Frames leave in the order of their queue times, each plus its length at this many bytes per second. A photo's shard thus
@@ -116,7 +112,6 @@ pub(crate) struct Bulk {
     lacks_spare_bytes: bool,
     reassembler: Reassembler<RelayId>,
     reads: Reads,
-    throttle: Throttle,
 }
 
 fn create_bucket(bytes_per_second: f64) -> TokenBucket {
@@ -149,7 +144,6 @@ impl Bulk {
             lacks_spare_bytes: false,
             reassembler: Reassembler::new(FrameLimits::PEER.max_inbound_frame_bytes),
             reads: Reads::new(),
-            throttle: Throttle::default(),
         };
         bulk.handle_timeout(Duration::ZERO, &directory, OwnLimits::default());
         bulk
@@ -210,7 +204,7 @@ impl Bulk {
 
     /// Refuses a read of `connection` as [`Self::check_room`] does, and a new download that a larger relay would carry sooner.
     pub fn check_read(&self, uptime: Duration, connection: u64) -> Result<(), Rejection> {
-        if self.reads.has_backlog(uptime, connection) && self.is_small_relay(uptime) {
+        if self.reads.has_backlog(uptime, connection) && self.is_small_relay() {
             return Err(create_backlog_rejection());
         }
         self.check_room(Destination::Phone(connection))
@@ -219,16 +213,15 @@ impl Bulk {
     /// Returns the target and the stream id of each queued read that a larger relay would carry sooner.
     pub fn list_starved_reads(&self, uptime: Duration) -> Vec<(RelayId, u64)> {
         let keys = Vec::from_iter(self.reads.list_starved_streams(uptime));
-        if !keys.is_empty() && self.is_small_relay(uptime) { keys } else { Vec::new() }
+        if !keys.is_empty() && self.is_small_relay() { keys } else { Vec::new() }
     }
 
-    /// Whether relays with at least twice its throttled bandwidth have [`MIN_LARGER_SHARE`] of the total. Among equal relays, a
+    /// Whether relays with at least twice its bandwidth have [`MIN_LARGER_SHARE`] of the total. Among equal relays, a
     /// refusal would only cost the phone another connection and another proof.
-    fn is_small_relay(&self, uptime: Duration) -> bool {
+    fn is_small_relay(&self) -> bool {
         let relays = self.directory.relays().filter(|relay| relay.is_staying());
         let (bandwidths, own_bandwidth) =
             (Vec::from_iter(relays.map(|relay| self.get_bandwidth(relay.id))), self.get_bandwidth(self.own_id));
-        let own_bandwidth = own_bandwidth / self.throttle.get_divisor(uptime);
         let larger_total: f64 = bandwidths.iter().filter(|&&bandwidth| bandwidth >= 2.0 * own_bandwidth).sum();
         larger_total >= MIN_LARGER_SHARE * bandwidths.iter().sum::<f64>()
     }
@@ -290,17 +283,14 @@ impl Bulk {
     /// Takes what the budget and the links allow now. Also returns the delay after which more may follow without an event.
     pub fn take_outputs(&mut self, uptime: Duration) -> (Vec<Output>, Option<Duration>) {
         self.is_metering = !self.queues.is_empty() || (self.is_metering && !self.budget.is_full(uptime));
-        let divisor = self.throttle.get_divisor(uptime);
-        let reads = std::iter::from_fn(|| self.reads.take_read(uptime, divisor));
+        let reads = std::iter::from_fn(|| self.reads.take_read(uptime));
         let mut outputs = Vec::from_iter(reads.map(|(target, open)| Output::Read(target, open)));
         let mut balance = self.budget.get_balance(uptime);
         while balance >= 0.0
             && let Some(destination) = self.find_next_destination(uptime)
         {
             let (output, byte_count) = self.take_output(uptime, destination);
-            balance -= divisor * estimate_link_bytes(byte_count);
-            // The caller charges the frame itself.
-            self.budget.charge(uptime, (divisor - 1.0) * estimate_link_bytes(byte_count));
+            balance -= estimate_link_bytes(byte_count);
             outputs.push(output);
         }
         let get_delay = |destination: &Destination| match destination {
@@ -363,7 +353,6 @@ impl Bulk {
             let is_kept = |other, time| delay > MAX_PROMPT_DELAY && other != peer && uptime < time + CONGESTION_PERIOD;
             self.late_times.retain(|&other, time| is_kept(other, *time));
             self.late_times.extend((delay > TARGET_DELAY).then_some((peer, uptime)));
-            self.throttle.record_sample(uptime, self.is_congested(uptime));
         }
     }
 
@@ -384,11 +373,6 @@ impl Bulk {
     /// Whether frames queue on the relay's own link, in either direction. That may be slower than declared.
     pub fn is_congested(&self, uptime: Duration) -> bool {
         self.late_times.values().filter(|&&time| uptime < time + CONGESTION_PERIOD).count() >= MIN_LATE_PEERS
-    }
-
-    /// Returns the number by which the relay divides its phones' upload rates.
-    pub fn get_upload_divisor(&self, uptime: Duration) -> f64 {
-        self.throttle.get_divisor(uptime).max(if self.is_congested(uptime) { CONGESTION_DIVISOR } else { 1.0 })
     }
 
     /// Returns the frame that `fragment` completes, if any.

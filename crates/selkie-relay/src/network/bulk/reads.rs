@@ -104,8 +104,8 @@ impl Reads {
         }
     }
 
-    /// Returns a read that may leave now, and its target. Connections take turns. The rate is divided by `divisor`.
-    pub fn take_read(&mut self, uptime: Duration, divisor: f64) -> Option<(RelayId, wire::StreamOpen)> {
+    /// Returns a read that may leave now, and its target. Connections take turns.
+    pub fn take_read(&mut self, uptime: Duration) -> Option<(RelayId, wire::StreamOpen)> {
         self.get_delay(uptime).filter(Duration::is_zero)?;
         self.turn += 1;
         let connection = match self.find_first_new_queue() {
@@ -122,7 +122,7 @@ impl Reads {
         if queue.reads.is_empty() {
             self.queues.remove(&connection);
         }
-        self.budget.charge(uptime, divisor * self.reply_bytes);
+        self.budget.charge(uptime, self.reply_bytes);
         read
     }
 

@@ -163,9 +163,7 @@ fn reads_of_one_part_pass_those_of_long_downloads_in_three_turns_of_four() {
         (0..count).for_each(|_| bulk.queue_read(Duration::ZERO, connection, peers[0], open.clone()));
     };
     let take_reads = |bulk: &mut Bulk, times_s: std::ops::Range<u64>| {
-        Vec::from_iter(
-            times_s.map(|time_s| bulk.reads.take_read(Duration::from_secs(time_s), 1.0).unwrap().1.stream_id),
-        )
+        Vec::from_iter(times_s.map(|time_s| bulk.reads.take_read(Duration::from_secs(time_s)).unwrap().1.stream_id))
     };
     (0..8).for_each(|connection| queue_reads(&mut bulk, connection, 30));
     take_reads(&mut bulk, 0..80);
@@ -213,14 +211,4 @@ fn only_a_small_relay_refuses_and_sheds_the_reads_that_uploads_hold_up() {
         assert_eq!(bulk.check_read(110 * TICK, 2).is_err(), is_small);
         assert_eq!(bulk.list_starved_reads(110 * TICK), Vec::from_iter(is_small.then_some((ids[1], 7))));
     }
-}
-
-#[test]
-fn standing_congestion_lowers_the_rate_until_it_has_ended_and_a_short_one_does_not() {
-    let mut throttle = Throttle::default();
-    (0..100).for_each(|index| throttle.record_sample(index * TICK, index % 10 != 0));
-    assert_eq!(throttle.get_divisor(100 * TICK), 1.0);
-    (100..500).for_each(|index| throttle.record_sample(index * TICK, true));
-    assert!((55.0..=64.0).contains(&throttle.get_divisor(500 * TICK)));
-    assert_eq!(throttle.get_divisor(2400 * TICK), 1.0);
 }

@@ -9,6 +9,8 @@ use super::ConnectionId;
 
 /// A connection counts for this long after each shard.
 const ACTIVE_PERIOD: Duration = Duration::from_secs(1);
+/// A congested proxy divides the rate by this.
+const CONGESTION_DIVISOR: u32 = 4;
 /// Bounds the work for each shard.
 const MAX_UPLOADERS: usize = 256;
 
@@ -18,10 +20,16 @@ pub(super) struct Uploaders(BTreeMap<ConnectionId, (Duration, u32)>);
 
 impl Uploaders {
     /// Notes a shard from `id`, and returns its rate if the phone may not know that.
-    pub fn record_shard(&mut self, uptime: Duration, id: ConnectionId, proxy: &RelayInfo, divisor: f64) -> Option<u32> {
+    pub fn record_shard(
+        &mut self,
+        uptime: Duration,
+        id: ConnectionId,
+        proxy: &RelayInfo,
+        is_congested: bool,
+    ) -> Option<u32> {
         let previous_rate = self.0.remove(&id).map(|(_, rate)| rate);
         self.0.retain(|_, (end_time, _)| uptime < *end_time);
-        let rate = (f64::from(proxy.compute_upload_rate(self.0.len() + 1)) / divisor) as u32;
+        let rate = proxy.compute_upload_rate(self.0.len() + 1) / if is_congested { CONGESTION_DIVISOR } else { 1 };
         if self.0.len() < MAX_UPLOADERS {
             self.0.insert(id, (uptime + ACTIVE_PERIOD, rate));
         }
@@ -42,12 +50,7 @@ mod tests {
         let proxy = RelayInfo { capacity, ..RelayInfo::clone(&TestNetwork::new(5).roster().relays()[0]) };
         let mut uploaders = Uploaders::default();
         let rates = [(0, 1), (100, 1), (200, 2), (300, 1), (400, 2), (1350, 2), (1450, 2)].map(|(time_ms, id)| {
-            uploaders.record_shard(
-                Duration::from_millis(time_ms),
-                ConnectionId(id),
-                &proxy,
-                if time_ms > 1400 { 4.0 } else { 1.0 },
-            )
+            uploaders.record_shard(Duration::from_millis(time_ms), ConnectionId(id), &proxy, time_ms > 1400)
         });
         assert_eq!(rates, [Some(1_250_000), None, Some(800_000), Some(800_000), None, Some(1_250_000), Some(312_500)]);
     }
