@@ -31,8 +31,8 @@ const NOTIFYING_STORE_COUNT: usize = 2;
 const MAX_FRAME_PREFIXES: usize = 16_384;
 
 struct Batch {
-    /// Sorted, which hides from the store which of them belong to one phone.
-    prefixes: BTreeSet<TagPrefix>,
+    /// In order of arrival, with repetitions. A subscription adds each of its prefixes to seven batches.
+    prefixes: Vec<TagPrefix>,
     send_time: Timestamp,
 }
 
@@ -64,15 +64,17 @@ fn plan_send_time(now: Timestamp, epoch: Epoch, fanout: RelayId, store: RelayId)
 impl Registrar {
     pub fn queue_prefix(&mut self, context: &Context, epoch: Epoch, store: RelayId, prefix: TagPrefix) {
         let now = context.now;
-        let mut send_time = plan_send_time(now, epoch, context.id, store);
-        if send_time <= now {
-            let min_interval = MIN_ROUND_INTERVAL.min(INTERVAL_PER_STORE * context.peers.count_reachable() as u32);
-            let interval = if self.round_time < now { min_interval } else { Duration::ZERO };
-            self.round_time = (self.round_time + interval).clamp(now, now + min_interval);
-            send_time = self.round_time;
-        }
-        let batch = self.batches.entry((epoch, store)).or_insert(Batch { prefixes: BTreeSet::new(), send_time });
-        batch.prefixes.insert(prefix);
+        let batch = self.batches.entry((epoch, store)).or_insert_with(|| {
+            let mut send_time = plan_send_time(now, epoch, context.id, store);
+            if send_time <= now {
+                let min_interval = MIN_ROUND_INTERVAL.min(INTERVAL_PER_STORE * context.peers.count_reachable() as u32);
+                let interval = if self.round_time < now { min_interval } else { Duration::ZERO };
+                self.round_time = (self.round_time + interval).clamp(now, now + min_interval);
+                send_time = self.round_time;
+            }
+            Batch { prefixes: Vec::new(), send_time }
+        });
+        batch.prefixes.push(prefix);
         if batch.prefixes.len() >= MAX_FRAME_PREFIXES {
             batch.send_time = now;
         }
@@ -124,6 +126,9 @@ impl Registrar {
         }
         for ((epoch, store), mut batch) in self.batches.extract_if(.., |_, batch| now >= batch.send_time) {
             let surplus = epochs.get_subscriptions(epoch).map(|state| state.take_surplus(store)).unwrap_or_default();
+            // The order hides from the store which prefixes belong to one phone.
+            batch.prefixes.sort_unstable();
+            batch.prefixes.dedup();
             batch.prefixes.retain(|prefix| !surplus.contains(prefix));
             for frame in Vec::from_iter(surplus).chunks(MAX_FRAME_PREFIXES) {
                 let [released_prefixes, released_inbox_prefixes] = [false, true].map(|is_inbox| {
