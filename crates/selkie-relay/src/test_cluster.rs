@@ -16,7 +16,7 @@ use selkie_rln::Nullifier;
 use selkie_storage::{MemoryDisk, Storage};
 
 use crate::common::pacer::WRITE_SLOT;
-use crate::harness::{FirstByteVerifier, Harness, Model, Node, Packet, Route, create_setup};
+use crate::harness::{FirstByteVerifier, Harness, Model, Node, Packet, Route, Work, create_setup};
 use crate::{Action, Event, Lane, Relay, Services, TIMER_RESOLUTION, scan_stored_messages};
 
 /// The relays start 20 s before this epoch, so they are intact for it.
@@ -68,6 +68,8 @@ pub struct Cluster {
     pub disk_budget_bytes: u64,
     /// The tasks of these lanes take the given time.
     pub task_durations: BTreeMap<Lane, Duration>,
+    /// The CPU time of each flush. Frequent flushes then make a relay busy.
+    pub flush_duration: Duration,
     /// How far relays' wall clocks are ahead.
     pub clock_skews: BTreeMap<RelayId, Duration>,
     pub filter: FrameFilter,
@@ -81,6 +83,7 @@ pub struct Cluster {
     /// Relays that keep their links but exchange no frames with the others until the partition heals.
     partitioned: BTreeSet<RelayId>,
     sequence: u64,
+    is_flushing: bool,
 }
 
 impl Model for Cluster {
@@ -113,6 +116,14 @@ impl Model for Cluster {
         let Action::Send(to, wire::PeerFrame { body: Some(body) }) = &mut action else { return Some(action) };
         assert!(body.encoded_len() <= 1 << 20, "a frame exceeds the link's limit");
         (*to != from && (self.filter)(from, *to, body)).then_some(action)
+    }
+
+    fn start_work(&mut self, work: Work<'_>) {
+        self.is_flushing = matches!(work, Work::Flush);
+    }
+
+    fn finish_work(&mut self, _relay: usize) -> Duration {
+        self.flush_duration * u32::from(self.is_flushing)
     }
 
     fn get_task_duration(&mut self, lane: Lane) -> Duration {
@@ -180,6 +191,7 @@ impl Cluster {
             lease_end_epoch: plan.lease_end_epoch,
             disk_budget_bytes: u64::MAX,
             task_durations: BTreeMap::new(),
+            flush_duration: Duration::ZERO,
             clock_skews: BTreeMap::new(),
             filter: Box::new(|_, _, _| true),
             extra_latency: Duration::ZERO,
@@ -188,6 +200,7 @@ impl Cluster {
             harness,
             partitioned: BTreeSet::new(),
             sequence: 0,
+            is_flushing: false,
         };
         for relay_id in cluster.list_relays() {
             cluster.start_relay(relay_id);

@@ -14,6 +14,9 @@ use super::timers::Timer;
 
 /// An item waits for its attestation, or an attestation for its item, for a round trip to the attester plus this.
 const MATCH_TIMEOUT: Duration = Duration::from_millis(200);
+/// The same for a proof on a busy relay. Its attester is most likely busy too, and three more verifications of each late
+/// proof would slow the whole cell further. `journal/saturation.md` has the measurements.
+const BUSY_PROOF_TIMEOUT: Duration = Duration::from_millis(600);
 /// The attester controls its round trip, so a longer one counts as this.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// The items and attestations of one attester that can start to wait within that time.
@@ -71,7 +74,9 @@ impl<T> Attestations<T> {
 
     /// Returns the deadline of a statement that starts to wait now.
     fn start_timeout(&self, context: &mut Context, attester_id: RelayId) -> Duration {
-        let deadline = context.uptime + context.peers.get_round_trip(attester_id).min(MAX_ROUND_TRIP) + MATCH_TIMEOUT;
+        let is_proof = matches!(self.timer, Timer::Validator);
+        let timeout = if is_proof && context.is_busy { BUSY_PROOF_TIMEOUT } else { MATCH_TIMEOUT };
+        let deadline = context.uptime + context.peers.get_round_trip(attester_id).min(MAX_ROUND_TRIP) + timeout;
         context.set_timer(self.timer, deadline);
         deadline
     }

@@ -238,3 +238,52 @@ fn one_attester_that_delays_its_attestations_closes_no_window() {
     }
     assert_eq!(cluster.get_relay(validators[0]).get_counters().accepted_messages, 800);
 }
+
+/// Publishes 400 messages among busy relays, one in each tick. From the 81st on, the frames for which `is_delayed` holds
+/// wait for `tick_count` ticks. Returns the numbers of accepted messages and of verified proofs.
+fn publish_with_delays(tick_count: usize, mut is_delayed: impl FnMut(RelayId, &Body) -> bool + 'static) -> (u64, u64) {
+    let mut cluster = Cluster::start();
+    cluster.flush_duration = Duration::from_millis(6);
+    let make_tag = |id: u16| Tag::from_bytes(&[&TAG[..14], &id.to_le_bytes()].concat()).unwrap();
+    let messages = (0..).map(|id| make_tagged_message(&cluster, EPOCH, id, make_tag(id), b"text"));
+    let validators = list_validators(&cluster, &make_message(&cluster, EPOCH, 0, b"text"));
+    let messages =
+        Vec::from_iter(messages.filter(|message| list_validators(&cluster, message) == validators).take(400));
+    let held = Rc::new(std::cell::RefCell::new(Vec::new()));
+    let mut delayed = std::collections::VecDeque::from(vec![Vec::new(); tick_count]);
+    let mut run_ticks = |cluster: &mut Cluster, messages: &[Message]| {
+        for step in messages.chunks(1).chain(std::iter::repeat_n(&[][..], if messages.is_empty() { 120 } else { 0 })) {
+            publish_within(cluster, &Vec::from_iter(step.iter().map(|message| (message, 0))), Duration::ZERO);
+            cluster.run_for(TICK_INTERVAL);
+            delayed.push_back(held.take());
+            delayed.pop_front().into_iter().flatten().for_each(|(from, to, body)| cluster.send_frame(from, to, body));
+        }
+    };
+    run_ticks(&mut cluster, &messages[..80]);
+    let sink = held.clone();
+    cluster.filter = Box::new(move |from, to, body| {
+        let is_held = is_delayed(from, body);
+        sink.borrow_mut().extend(is_held.then(|| (from, to, body.clone())));
+        !is_held
+    });
+    run_ticks(&mut cluster, &messages[80..]);
+    run_ticks(&mut cluster, &[]);
+    (cluster.get_relay(validators[0]).get_counters().accepted_messages, cluster.count_verified_proofs())
+}
+
+/// The votes are late too, as in a saturated cell. Otherwise hedges would replace the waiting voters.
+#[test]
+fn busy_validators_wait_for_a_late_attestation() {
+    let (accepted_count, verified_count) = publish_with_delays(12, |_, body| is_attestation(body) || is_vote(body));
+    assert!(verified_count < 3 * accepted_count, "{verified_count} verifications for {accepted_count} messages");
+}
+
+#[test]
+fn one_attester_that_delays_its_attestations_to_busy_validators_fails_no_message() {
+    let mut liar = None;
+    let (accepted_count, _) = publish_with_delays(21, move |from, body| {
+        liar = liar.or(is_attestation(body).then_some(from));
+        liar == Some(from) && matches!(body, Body::Validation(_))
+    });
+    assert_eq!(accepted_count, 400);
+}
