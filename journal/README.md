@@ -120,6 +120,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 
 - [Baseline](baseline.md)
 - [CPU cost per message](cost.md)
+- [What a saturated relay spends its time on](saturation.md)
 - [What the fixes of 0.3.0 cost on the message path](cost-of-the-fixes.md)
 - [The peak on separate machines](scale.md)
 - [Where the time goes at full size](where-the-time-goes.md)
