@@ -564,6 +564,7 @@ impl Relay {
             repairs_shards: true,
             is_undialable: self.status.is_undialable,
             mean_wait_ms: self.get_heartbeat().mean_wait_ms,
+            load_percent: self.read_pacer.get_load_percent(),
             ..wire::Heartbeat::default()
         };
     }

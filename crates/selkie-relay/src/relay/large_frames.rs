@@ -58,6 +58,7 @@ impl Relay {
     /// Sends what the links' windows allow, and reports what has to wait.
     pub(super) fn flush_large_frames(&mut self) {
         for (peer, body) in self.context.flow.take_frames(self.context.uptime, self.context.peers.are_links_slow()) {
+            self.context.peers.get_writable().record_large_bytes(self.context.uptime, body.encoded_len());
             self.context.send(peer, body);
         }
         if !self.context.flow.get_notice_time().is_some_and(|time| self.context.is_due(time)) {

@@ -155,6 +155,50 @@ fn delay_that_stalls_explain_makes_no_link_slow() {
     }
 }
 
+/// Delays a frame on each link of a relay by `delay_ms`, and returns whether its links count as slow.
+fn delay_frames(network: &mut Network, delay_ms: u64) -> bool {
+    for relay_id in [1, 2].map(RelayId) {
+        network.relays[0].record_frame(relay_id, network.uptime);
+        network.relays[0].record_delayed_frame(relay_id, Duration::from_millis(delay_ms), network.uptime);
+    }
+    network.relays[0].are_links_slow()
+}
+
+#[test]
+fn fast_uplink_is_slow_only_during_long_delays() {
+    for (byte_count, delay_ms, expected) in
+        [(900_000, 300, [true; 2]), (1 << 20, 300, [false; 2]), (1 << 20, 700, [true, false])]
+    {
+        let mut network = Network::start(3);
+        network.relays[0].record_large_bytes(network.uptime, byte_count);
+        let is_slow = delay_frames(&mut network, delay_ms);
+        network.run_for(SLOW_PONG_MEMORY + 2 * SECOND);
+        assert_eq!([is_slow, network.relays[0].are_links_slow()], expected, "{byte_count} bytes, {delay_ms} ms");
+    }
+}
+
+#[test]
+fn links_stop_being_slow_once_the_uplink_has_proved_fast() {
+    let mut network = Network::start(3);
+    assert!(delay_frames(&mut network, 300));
+    network.relays[0].record_large_bytes(network.uptime, 1 << 20);
+    network.run_for(SLOW_PONG_MEMORY + 2 * SECOND);
+    assert!(!delay_frames(&mut network, 300));
+}
+
+#[test]
+fn saturated_validator_counts_as_more_distant() {
+    let mut network = Network::start(4);
+    for (relay, load_percent) in [(1, 90), (2, 120), (3, u32::MAX)] {
+        network.relays[relay].own_heartbeat.load_percent = load_percent;
+    }
+    network.run_for(SECOND);
+    let peers = &network.relays[0];
+    let added_ms =
+        [1, 2, 3].map(RelayId).map(|id| (peers.get_validator_distance(id) - peers.get_distance(id)).as_millis());
+    assert_eq!(added_ms, [0, 120, 240]);
+}
+
 #[test]
 fn large_frames_for_failed_peers_do_not_delay_their_detection() {
     let mut network = Network { traffic: Some((0, 10)), ..Network::start(20) };

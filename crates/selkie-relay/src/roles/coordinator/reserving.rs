@@ -14,7 +14,7 @@ use selkie_protocol::{
     COORDINATOR_SEATS, Grant, Group, Rejection, RejectionCode, RelayId, Reservation, ReservationDigest, Roster, wire,
 };
 
-use super::window::Windows;
+use super::window::{VotePath, Windows};
 use crate::common::context::Context;
 use crate::common::stream::Responder;
 use crate::network::peers::Duty;
@@ -190,7 +190,11 @@ impl ReservationRounds {
         let cell = roster.get_validators(batch[0].0.key.locator());
         let mut unasked_ids = Vec::from_iter(cell.ids().filter(|&relay_id| context.peers.is_reachable(relay_id)));
         unasked_ids.sort_by_key(|&relay_id| {
-            (relay_id != context.id, context.marked_ids.contains(&relay_id), context.peers.get_distance(relay_id))
+            (
+                relay_id != context.id,
+                context.marked_ids.contains(&relay_id),
+                context.peers.get_validator_distance(relay_id),
+            )
         });
         // An id is in eight frames, so it is short. The signatures show an answer to another round.
         let mut request_ids = std::iter::repeat_with(|| u64::from(context.rng.next_u32()));
@@ -216,10 +220,9 @@ impl ReservationRounds {
             && let Some(request_time) = round.request_times.remove(&validator)
         {
             // An answer without a grant has waited for no fsync.
-            let (round_trip, max_stall) =
-                (context.peers.get_round_trip(validator), context.peers.get_max_stall(validator));
+            let path = VotePath::new(context, validator);
             for _ in round.reservations.iter().filter(|_| !answer.signature.is_empty()) {
-                windows.record_vote(validator, context.uptime - request_time, round_trip, max_stall);
+                windows.record_vote(validator, context.uptime - request_time, path);
             }
             round.handle_answer(context, windows, validator, &answer);
         }

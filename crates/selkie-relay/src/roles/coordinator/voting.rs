@@ -59,7 +59,8 @@ fn list_voters(context: &Context, roster: &Roster, group: Group) -> impl Iterato
         .map(|relay| relay.id)
         .filter(|&id| id != context.id);
     let able = (0..).zip(others).filter(|&(_, id)| peers.get_heartbeat(id).is_some_and(|state| state.is_voting));
-    let mut voters: Vec<_> = able.map(|(step, id)| (peers.get_distance(id) + SEAT_DISTANCE * step, id)).collect();
+    let mut voters: Vec<_> =
+        able.map(|(step, id)| (peers.get_validator_distance(id) + SEAT_DISTANCE * step, id)).collect();
     voters.sort_unstable_by_key(|&(distance, id)| (context.is_demoted(id, Duty::Voter), distance, id));
     voters.into_iter().map(|(_, id)| id)
 }
