@@ -313,6 +313,7 @@ impl Driver {
         let is_undialable = matches!(self.dial_back.dialability(), Dialability::Undialable(_));
         self.relay.set_undialable(is_undialable);
         self.shared.metrics.undialable.set(is_undialable.into());
+        self.shared.public_tier.set_load_percent(self.relay.get_heartbeat().load_percent);
         let is_dialable = *self.dial_back.dialability() == Dialability::Dialable;
         let (heartbeat, is_ready) = (self.relay.get_heartbeat(), self.relay.is_ready() && is_dialable);
         if is_ready != self.status.is_ready {

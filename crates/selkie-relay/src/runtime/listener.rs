@@ -179,7 +179,8 @@ pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
         tier.wait_for_core().await;
         let Arrival { stream, source, score } = tier.cpu_gate.wait_for_turn(UNMETERED_COST).await;
         turns.charge(shared.get_uptime(), 1.0);
-        let slot = Slot { id: shared.socket_groups.allocate_id(), tier: tier.clone(), source };
+        let slot =
+            Slot { id: shared.socket_groups.allocate_id(), tier: tier.clone(), source, deposit: tier.take_deposit() };
         let (eviction_sender, eviction) = oneshot::channel();
         if tier.slots.lock().push(score, (slot.id, eviction_sender)).is_some() {
             shared.metrics.shed_connections.inc();

@@ -107,6 +107,7 @@ impl UnauthenticatedSession<'_> {
                     if answer.is_admission {
                         self.shared.usage.lock().refund_connection(self.slot.source, self.download_count);
                         self.shared.member_credits.lock().record_admission(self.slot.source);
+                        self.slot.refund_deposit();
                         return Some(());
                     }
                     pending_admit.take_if(|(request_id, _)| *request_id == answer.request_id);

@@ -1,5 +1,7 @@
 //! The resources that a connection shares with others until it is authenticated.
 
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
@@ -10,6 +12,11 @@ use super::{gate::Gate, score_queue::ScoreQueue, usage::Source};
 
 /// CPU seconds that one tier's connections may use before they are authenticated.
 const CPU_BUDGET: Rate = Rate { per_second: 0.2, burst: 0.03 };
+/// CPU seconds that a saturated relay takes from the budget at each turn, and returns at the admission. Bots then get about a
+/// sixth of their turns, and members all of theirs.
+const MAX_DEPOSIT: f64 = 0.005;
+/// The relay's loads across which the deposit rises from 0.
+const DEPOSIT_LOAD_PERCENTS: Range<f64> = 70.0..100.0;
 /// Accepted sockets of one tier that wait for their handshake. A phone redials only once it has left this queue.
 pub(super) const MAX_WAITING_SOCKETS: usize = 128;
 /// Connections of one tier that have had their turn and are not authenticated yet.
@@ -29,6 +36,8 @@ pub(super) struct Tier {
     pub(super) slots: Mutex<ScoreQueue<(u64, oneshot::Sender<()>)>>,
     /// Each [`BacklogEntry`] holds a reference.
     core_backlog: Arc<()>,
+    /// The relay's load, if the tier takes deposits.
+    load_percent: AtomicU32,
 }
 
 /// Counts a connection as waiting for the core until it is dropped.
@@ -37,7 +46,20 @@ pub(super) type BacklogEntry = Arc<()>;
 impl Tier {
     pub(super) fn new() -> Arc<Self> {
         let slots = Mutex::new(ScoreQueue::new(MAX_UNAUTHENTICATED_CONNECTIONS));
-        Arc::new(Self { cpu_gate: Gate::new(CPU_BUDGET, MAX_WAITING_SOCKETS), slots, core_backlog: Arc::default() })
+        let (core_backlog, load_percent) = Default::default();
+        Arc::new(Self { cpu_gate: Gate::new(CPU_BUDGET, MAX_WAITING_SOCKETS), slots, core_backlog, load_percent })
+    }
+
+    pub(super) fn set_load_percent(&self, load_percent: u32) {
+        self.load_percent.store(load_percent, Ordering::Relaxed);
+    }
+
+    /// Charges and returns the deposit of a connection that has just had its turn.
+    pub(super) fn take_deposit(&self) -> f64 {
+        let (Range { start, end }, load_percent) = (DEPOSIT_LOAD_PERCENTS, self.load_percent.load(Ordering::Relaxed));
+        let deposit = MAX_DEPOSIT * ((f64::from(load_percent) - start) / (end - start)).clamp(0.0, 1.0);
+        self.cpu_gate.charge(deposit);
+        deposit
     }
 
     pub(super) fn enter_backlog(&self) -> BacklogEntry {
@@ -63,6 +85,14 @@ pub(super) struct Slot {
     pub(super) id: u64,
     pub(super) tier: Arc<Tier>,
     pub(super) source: Source,
+    /// The result of [`Tier::take_deposit`].
+    pub(super) deposit: f64,
+}
+
+impl Slot {
+    pub(super) fn refund_deposit(&self) {
+        self.tier.cpu_gate.charge(-self.deposit);
+    }
 }
 
 impl Drop for Slot {
@@ -73,3 +103,40 @@ impl Drop for Slot {
 
 /// Resolves when a newer connection takes the slot.
 pub(super) type Eviction = oneshot::Receiver<()>;
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::runtime::usage::UsageTable;
+
+    /// Returns the turns in the tenth second of connections that cost 1 ms each, and end after 500 ms.
+    async fn count_turns(load_percent: u32, are_admitted: bool) -> u32 {
+        let (tier, start_time, mut turn_count) = (Tier::new(), Instant::now(), 0);
+        let source = UsageTable::new().derive_source([192, 0, 2, 1].into());
+        tier.set_load_percent(load_percent);
+        while start_time.elapsed() < Duration::from_secs(10) {
+            if tier.cpu_gate.get_refill_delay().is_some() {
+                sleep(Duration::from_millis(1)).await;
+                continue;
+            }
+            tier.cpu_gate.charge(0.001);
+            let slot = Slot { id: 0, tier: tier.clone(), source, deposit: tier.take_deposit() };
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(500)).await;
+                are_admitted.then(|| slot.refund_deposit())
+            });
+            turn_count += u32::from(start_time.elapsed() >= Duration::from_secs(9));
+        }
+        turn_count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn saturated_relay_takes_cpu_time_from_bots_and_none_from_members() {
+        for (load_percent, are_admitted, expected_count) in [(60, false, 200), (100, false, 33), (100, true, 200)] {
+            let count = count_turns(load_percent, are_admitted).await;
+            assert!(count.abs_diff(expected_count) <= expected_count / 10, "{count} turns, expected {expected_count}");
+        }
+    }
+}
