@@ -29,6 +29,9 @@ const MAX_UNAUTHENTICATED_INPUTS: usize = 32;
 /// A burst spends at most this long on data frames. One frame can cost a thousand times as much as another, and
 /// control frames, new connections and the replica's heartbeats all wait for the end of the burst.
 const MAX_DATA_DURATION: Duration = Duration::from_millis(10);
+/// A backlog gets as much time as all other work has taken since the last burst, up to this multiple of a burst's limits.
+/// Phones and sockets could otherwise leave a fifth of the time to the messages that are under way.
+const MAX_BACKLOG_FACTOR: f64 = 5.0;
 
 /// Links read far ahead of the driver, because a control frame can overtake only what has left the socket.
 const MAX_QUEUED_DATA_BYTES: usize = 48 << 20;
@@ -160,6 +163,8 @@ pub(super) struct Receivers {
     /// The current burst.
     taken: Inputs,
     data_backlog: DataBacklog,
+    /// When the last burst ended, if it has left a backlog.
+    backlog_time: Option<Instant>,
 }
 
 /// The data frames that did not fit into their burst. Relays take turns, so that one's backlog delays no other.
@@ -213,7 +218,10 @@ pub(super) fn create_input_queues() -> (Arc<InputQueues>, Receivers) {
         permits: [MAX_CONTROL_INPUTS, MAX_MEMBER_INPUTS, MAX_UNAUTHENTICATED_INPUTS].map(Semaphore::new),
         data_memory: Semaphore::new(MAX_QUEUED_DATA_BYTES),
     });
-    (queues.clone(), Receivers { queues, taken: Inputs::default(), data_backlog: DataBacklog::new() })
+    (
+        queues.clone(),
+        Receivers { queues, taken: Inputs::default(), data_backlog: DataBacklog::new(), backlog_time: None },
+    )
 }
 
 impl Receivers {
@@ -226,7 +234,7 @@ impl Receivers {
 
     /// Returns the next burst, by priority. The caller must exhaust it.
     pub(super) fn take_burst(&mut self) -> impl Iterator<Item = Input> {
-        let Self { queues, taken, data_backlog } = self;
+        let Self { queues, taken, data_backlog, backlog_time } = self;
         queues.driver.take_new_inputs();
         std::mem::swap(taken, &mut queues.inputs.lock());
         let Inputs { local, limited, data } = taken;
@@ -235,11 +243,16 @@ impl Receivers {
             data_backlog.take_frames(data);
         }
         // The time counts from the first data frame, so that other inputs cannot starve those.
-        let (mut deadline, mut frame_count, mut taken_bytes) = (None, 0, 0);
+        let (mut limits, mut frame_count, mut taken_bytes) = (None, 0, 0);
         let pop_data_frame = move || {
             let now = Instant::now();
-            if frame_count < MAX_DATA_BURST
-                && now < *deadline.get_or_insert(now + MAX_DATA_DURATION)
+            let (max_frame_count, deadline) = *limits.get_or_insert_with(|| {
+                let other_duration = now - backlog_time.unwrap_or(now);
+                let factor = other_duration.div_duration_f64(MAX_DATA_DURATION).clamp(1.0, MAX_BACKLOG_FACTOR);
+                ((MAX_DATA_BURST as f64 * factor) as usize, now + MAX_DATA_DURATION.mul_f64(factor))
+            });
+            if frame_count < max_frame_count
+                && now < deadline
                 && let Some((_, charged_bytes, input)) = data.pop_front().or_else(|| data_backlog.pop_frame(now))
             {
                 (frame_count, taken_bytes) = (frame_count + 1, taken_bytes + charged_bytes);
@@ -247,6 +260,7 @@ impl Receivers {
             }
             data_backlog.charge_last_frame(now);
             data_backlog.take_frames(data);
+            *backlog_time = (!data_backlog.is_empty()).then_some(now);
             queues.data_memory.add_permits(std::mem::take(&mut taken_bytes));
             None
         };
@@ -310,6 +324,20 @@ mod tests {
             tokio::time::advance(MAX_DATA_DURATION / 2).await;
         }
         assert_eq!((frame_count, receivers.has_backlog()), (2, true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_gets_as_much_time_as_the_other_work_of_a_round() {
+        let (input_queues, mut receivers) = create_input_queues();
+        assert!((0..200).all(|_| try_send_frame(&input_queues, Body::Write(Write::default()), 500)));
+        for (other_ms, expected_ms) in [(40, 10), (40, 40), (3, 10), (500, 50)] {
+            tokio::time::advance(Duration::from_millis(other_ms)).await;
+            let start_time = Instant::now();
+            for _ in receivers.take_burst() {
+                tokio::time::advance(Duration::from_millis(1)).await;
+            }
+            assert_eq!(start_time.elapsed().as_millis(), expected_ms, "after {other_ms} ms of other work");
+        }
     }
 
     #[tokio::test(start_paused = true)]
