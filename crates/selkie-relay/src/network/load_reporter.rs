@@ -18,6 +18,9 @@ const SLOW_PEER_MEMORY: Duration = Duration::from_secs(3);
 /// The loss of one relay in this many, and of at least [`MIN_MANY_LOSSES`], counts as an overload of the network.
 const MANY_LOSSES_DIVISOR: usize = 20;
 const MIN_MANY_LOSSES: usize = 2;
+/// From this load on, the relay's own queues make its peers seem slow. If over a fifth of the relays say so, nobody is marked:
+/// a mark would idle one relay, and move its phones to the others when they can least afford it.
+const SATURATED_LOAD_PERCENT: u32 = 90;
 /// Samples in a row with a full queue of proofs that make the relay overloaded.
 const MIN_BACKLOG_SAMPLES: u32 = 3;
 /// Large messages are refused below this pressure, so only a disk that is too small for its texts reaches it.
@@ -70,8 +73,9 @@ impl LoadReporter {
         self.next_sample_time = uptime + SAMPLE_INTERVAL;
         self.backlog_sample_count = if has_proof_backlog { self.backlog_sample_count.saturating_add(1) } else { 0 };
         let mut slow_relay_ids = self.sample_peers(uptime, own_entry.id, roster, peers);
-        let has_many_slow_peers =
-            slow_relay_ids.len() > count_markable_relays(roster) || self.has_lost_many_peers(uptime, roster);
+        let has_many_slow_peers = slow_relay_ids.len() > count_markable_relays(roster)
+            || self.has_lost_many_peers(uptime, roster)
+            || peers.get_load_percent(own_entry.id) >= SATURATED_LOAD_PERCENT;
         slow_relay_ids.retain(|_| !has_many_slow_peers);
         let own_limit = self.own_limits.capacity.map(|capacity| own_entry.clamp_own_limit(capacity));
         let report = wire::LoadReport {
@@ -117,5 +121,34 @@ impl LoadReporter {
         };
         let relay_ids = roster.relays().iter().map(|relay| relay.id).filter(|&relay_id| relay_id != own_id);
         relay_ids.filter(is_named).map(|relay_id| relay_id.0).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::ChaCha12Rng;
+    use selkie_protocol::testing::TestNetwork;
+    use selkie_registry::LoadReports;
+
+    use super::*;
+
+    #[test]
+    fn overloaded_relay_is_marked_unless_over_a_fifth_of_the_network_is_saturated() {
+        let test = TestNetwork::new(20);
+        for (busy_count, load_percent, expected_count) in [(20, 80, 1), (4, 120, 1), (5, 120, 0)] {
+            let (roster, mut reports) = (test.roster(), LoadReports::default());
+            for (index, relay) in roster.relays().iter().enumerate() {
+                let mut peers = Peers::new(relay.id, ChaCha12Rng::seed_from_u64(0));
+                peers.own_heartbeat.load_percent = if index < busy_count { load_percent } else { 0 };
+                let mut reporter = LoadReporter::default();
+                reporter.own_limits.is_exceeded = index == 0;
+                if let Some(report) = reporter.poll_report(Duration::ZERO, (relay, roster), &peers, false) {
+                    reports.record_report(Duration::ZERO, roster, relay.id, report);
+                }
+            }
+            let marked_ids = reports.update_marks(Duration::ZERO, roster);
+            assert_eq!(marked_ids.len(), expected_count, "{busy_count} relays at {load_percent}%");
+        }
     }
 }
