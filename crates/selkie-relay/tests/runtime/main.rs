@@ -120,7 +120,10 @@ async fn newcomer_behind_a_bots_address_and_relays_get_in_while_every_slot_is_ta
     }
     finish_in_time(async {
         while fetch_path(cluster.configs[0].metrics_address, "/metrics").await.contains("shed_connections_total 0") {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            // On a busy machine, the first sockets arrive too slowly to fill the queue.
+            for _ in 0..100 {
+                held_sockets.push(cluster.connect_socket(PHONE_ADDRESS).await);
+            }
         }
     })
     .await;
