@@ -195,7 +195,13 @@ impl Work {
             log_error(self.scrub_next_epoch(step));
         }
         if let Some(epoch) = self.find_due_epoch(step) {
-            match check_epoch(step, epoch) {
+            let entry_count = step.manifests.get_summary(step.own_id, epoch).map(|summary| summary.entry_count);
+            let result = check_epoch(step, epoch);
+            // Small rosters take shards after the freeze, and so after the first audit.
+            if entry_count.is_some_and(|count| count < step.manifests.count_entries(step.own_id, epoch)) {
+                self.auditor.schedule_audit(epoch);
+            }
+            match result {
                 Ok(lost_paths) if !lost_paths.is_empty() => {
                     if self.rebuild.is_none() && !step.quota.is_rebuild_deferred() {
                         tracing::warn!(%epoch, shard_count = lost_paths.len(), "the store will rebuild lost shards");

@@ -158,6 +158,21 @@ fn shard_of_one_store_that_is_stopped_or_answers_no_search_is_taken_over_within_
 }
 
 #[test]
+fn store_gets_its_shard_of_a_part_that_was_uploaded_after_the_first_audit() {
+    let (mut cluster, Part { epoch, layout, .. }, store_ids) = start_with_part(7, 0);
+    let (part, shards) = Part::build(epoch, layout, &store_ids, encode_shards(layout, vec![7; PART_UNIT_BYTES]));
+    let nullifier = Nullifier::from_bytes(&[1; 32]).unwrap();
+    let certificate = cluster.network.certify_ballot(part.create_ballot(nullifier));
+    run_first_audit(&mut cluster, &part);
+    for (&store_id, shard) in store_ids[..5].iter().zip(shards) {
+        write_shard(&mut cluster, store_id, &part.create_write(shard, nullifier, certificate.clone())).unwrap();
+    }
+    cluster.run_for(30 * SECOND);
+    assert_eq!(list_holders(&cluster, &store_ids, &part, &store_ids), store_ids);
+    assert_eq!(count_degraded_relays(&cluster, &store_ids), 0);
+}
+
+#[test]
 fn wiped_successor_gets_its_shard_again() {
     let (mut cluster, part, store_ids) = start_with_part(11, 0);
     run_first_audit(&mut cluster, &part);
