@@ -103,32 +103,23 @@ fn measure_tor_classes(seed: u64, load_divisor: u32) -> ([u32; 2], u128) {
     (max_percents, compute_p99(&network.take_latencies()[10..].concat()))
 }
 
-fn check_tor_classes(load_divisor: u32) {
+fn check_tor_classes(load_divisor: u32, max_overstated_percent: u32) {
     let results: Vec<_> = (1..5).into_par_iter().map(|seed| measure_tor_classes(seed, load_divisor)).collect();
     println!("{results:?}");
     assert!(results.iter().all(|&([percent, _], p99)| percent < 80 && p99 <= 700), "{results:?}");
-    // An overstated link misses the goal of 80%, which is a known issue.
-    assert!(results.iter().all(|&([_, overstated_percent], _)| overstated_percent < 85), "{results:?}");
+    assert!(results.iter().all(|&([_, percent], _)| percent < max_overstated_percent), "{results:?}");
 }
 
 #[test]
 fn relays_as_unequal_as_tors_stay_within_their_links_and_meet_the_latency_goal() {
-    check_tor_classes(9);
+    check_tor_classes(9, 80);
 }
 
 #[test]
 #[ignore = "takes over ten minutes of CPU time"]
 fn relays_as_unequal_as_tors_carry_their_whole_load() {
-    check_tor_classes(1);
-}
-
-#[test]
-#[should_panic(expected = "known issue: an overstated link")]
-fn known_issue_overstated_link_is_nearly_full_without_a_mark() {
-    for seed in (1..5).rev() {
-        let ([_, percent], _) = measure_tor_classes(seed, 9);
-        assert!(percent < 80, "known issue: an overstated link is {percent}% full with seed {seed}");
-    }
+    // An overstated link can miss the goal of 80%, which is a known issue.
+    check_tor_classes(1, 85);
 }
 
 /// Equal seats would put the two small disks, which hold few of these messages, together into up to six groups of twenty.

@@ -73,15 +73,17 @@ impl LoadReporter {
         self.next_sample_time = uptime + SAMPLE_INTERVAL;
         self.backlog_sample_count = if has_proof_backlog { self.backlog_sample_count.saturating_add(1) } else { 0 };
         let mut slow_relay_ids = self.sample_peers(uptime, own_entry.id, roster, peers);
+        let is_saturated = peers.get_load_percent(own_entry.id) >= SATURATED_LOAD_PERCENT;
         let has_many_slow_peers = slow_relay_ids.len() > count_markable_relays(roster)
             || self.has_lost_many_peers(uptime, roster)
-            || peers.get_load_percent(own_entry.id) >= SATURATED_LOAD_PERCENT;
+            || is_saturated;
         slow_relay_ids.retain(|_| !has_many_slow_peers);
         let own_limit = self.own_limits.capacity.map(|capacity| own_entry.clamp_own_limit(capacity));
         let report = wire::LoadReport {
             slow_relay_ids,
             has_many_slow_peers,
             is_overloaded: self.own_limits.is_exceeded
+                || (peers.is_own_link_full() && !is_saturated)
                 || self.backlog_sample_count >= MIN_BACKLOG_SAMPLES
                 || peers.own_heartbeat.disk_pressure >= OVERLOAD_PRESSURE,
             own_limit: own_limit.filter(|&limit| limit != own_entry.get_own_limit()),

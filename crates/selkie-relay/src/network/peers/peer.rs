@@ -257,6 +257,11 @@ impl Peer {
         self.pong_delays[0].max(self.pong_delays[1])
     }
 
+    /// The shorter one.
+    pub fn get_repeated_pong_delay(&self) -> Duration {
+        self.pong_delays[0].min(self.pong_delays[1])
+    }
+
     pub fn has_slow_pong(&self) -> bool {
         self.get_pong_delay() > SLOW_PONG_DELAY
     }

@@ -187,6 +187,22 @@ fn links_stop_being_slow_once_the_uplink_has_proved_fast() {
 }
 
 #[test]
+fn own_link_is_full_once_most_pongs_are_late_twice_in_a_row() {
+    for (late_count, delays_ms, expected) in [(5, [150, 150], true), (4, [150, 150], false), (8, [0, 3000], false)] {
+        let mut network = Network::start(9);
+        let (peers, mut uptime) = (&mut network.relays[0], network.uptime);
+        for (delay_ms, id) in delays_ms.into_iter().flat_map(|delay_ms| (1..=late_count).map(move |id| (delay_ms, id)))
+        {
+            peers.start_ping(RelayId(id), uptime);
+            let (_, sequence) = peers.take_due_pings().pop().unwrap();
+            uptime += ROUND_TRIP + Duration::from_millis(delay_ms);
+            peers.handle_pong(RelayId(id), wire::Heartbeat { sequence, ..Default::default() }, uptime);
+        }
+        assert_eq!(peers.is_own_link_full(), expected, "{late_count} peers, delays_ms = {delays_ms:?}");
+    }
+}
+
+#[test]
 fn saturated_validator_counts_as_more_distant() {
     let mut network = Network::start(4);
     for (relay, load_percent) in [(1, 90), (2, 120), (3, u32::MAX)] {
