@@ -138,6 +138,7 @@ fn enqueue_socket(shared: &Shared, stream: std::net::TcpStream, address: IpAddr)
     let tier = assign_tier(shared, address, source);
     let score = shared.usage.lock().record_connection(source);
     shared.metrics.accepted_connections.inc();
+    tier.record_socket();
     let enqueue = |tier: &Tier, arrival: Arrival| tier.cpu_gate.enqueue(arrival.score, arrival);
     let mut shed = Some(Arrival { stream, source, score });
     let is_public = std::ptr::eq(tier, &*shared.public_tier);

@@ -12,11 +12,14 @@ use super::{gate::Gate, score_queue::ScoreQueue, usage::Source};
 
 /// CPU seconds that one tier's connections may use before they are authenticated.
 const CPU_BUDGET: Rate = Rate { per_second: 0.2, burst: 0.03 };
-/// CPU seconds that a saturated relay takes from the budget at each turn, and returns at the admission. Bots then get about a
-/// sixth of their turns, and members all of theirs.
+/// CPU seconds that a saturated relay takes from the budget at each turn, and returns at the admission. Bots then get
+/// as little as a sixth of their turns.
 const MAX_DEPOSIT: f64 = 0.005;
 /// The relay's loads across which the deposit rises from 0.
 const DEPOSIT_LOAD_PERCENTS: Range<f64> = 70.0..100.0;
+/// A deposit never leaves fewer turns than one for this many sockets. Half of the turns are drawn at random, so one dial in
+/// ten still wins, on which a phone's redials rely.
+const MAX_SOCKETS_PER_TURN: u32 = 5;
 /// Accepted sockets of one tier that wait for their handshake. A phone redials only once it has left this queue.
 pub(super) const MAX_WAITING_SOCKETS: usize = 128;
 /// Connections of one tier that have had their turn and are not authenticated yet.
@@ -38,6 +41,8 @@ pub(super) struct Tier {
     core_backlog: Arc<()>,
     /// The relay's load, if the tier takes deposits.
     load_percent: AtomicU32,
+    /// The recent sockets beyond [`MAX_SOCKETS_PER_TURN`] for each turn.
+    unserved_count: Mutex<u32>,
 }
 
 /// Counts a connection as waiting for the core until it is dropped.
@@ -46,8 +51,19 @@ pub(super) type BacklogEntry = Arc<()>;
 impl Tier {
     pub(super) fn new() -> Arc<Self> {
         let slots = Mutex::new(ScoreQueue::new(MAX_UNAUTHENTICATED_CONNECTIONS));
-        let (core_backlog, load_percent) = Default::default();
-        Arc::new(Self { cpu_gate: Gate::new(CPU_BUDGET, MAX_WAITING_SOCKETS), slots, core_backlog, load_percent })
+        let (core_backlog, load_percent, unserved_count) = Default::default();
+        Arc::new(Self {
+            cpu_gate: Gate::new(CPU_BUDGET, MAX_WAITING_SOCKETS),
+            slots,
+            core_backlog,
+            load_percent,
+            unserved_count,
+        })
+    }
+
+    pub(super) fn record_socket(&self) {
+        let mut unserved_count = self.unserved_count.lock();
+        *unserved_count = (*unserved_count + 1).min(MAX_WAITING_SOCKETS as u32);
     }
 
     pub(super) fn set_load_percent(&self, load_percent: u32) {
@@ -56,6 +72,11 @@ impl Tier {
 
     /// Charges and returns the deposit of a connection that has just had its turn.
     pub(super) fn take_deposit(&self) -> f64 {
+        let mut unserved_count = self.unserved_count.lock();
+        *unserved_count = unserved_count.saturating_sub(MAX_SOCKETS_PER_TURN);
+        if *unserved_count > 0 {
+            return 0.0;
+        }
         let (Range { start, end }, load_percent) = (DEPOSIT_LOAD_PERCENTS, self.load_percent.load(Ordering::Relaxed));
         let deposit = MAX_DEPOSIT * ((f64::from(load_percent) - start) / (end - start)).clamp(0.0, 1.0);
         self.cpu_gate.charge(deposit);
@@ -112,13 +133,16 @@ mod tests {
     use crate::runtime::usage::UsageTable;
 
     /// Returns the turns in the tenth second of connections that cost 1 ms each, and end after 500 ms.
-    async fn count_turns(load_percent: u32, are_admitted: bool) -> u32 {
+    async fn count_turns(load_percent: u32, socket_interval_ms: u128, are_admitted: bool) -> u32 {
         let (tier, start_time, mut turn_count) = (Tier::new(), Instant::now(), 0);
         let source = UsageTable::new().derive_source([192, 0, 2, 1].into());
         tier.set_load_percent(load_percent);
         while start_time.elapsed() < Duration::from_secs(10) {
             if tier.cpu_gate.get_refill_delay().is_some() {
                 sleep(Duration::from_millis(1)).await;
+                if start_time.elapsed().as_millis().is_multiple_of(socket_interval_ms) {
+                    tier.record_socket();
+                }
                 continue;
             }
             tier.cpu_gate.charge(0.001);
@@ -133,9 +157,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn saturated_relay_takes_cpu_time_from_bots_and_none_from_members() {
-        for (load_percent, are_admitted, expected_count) in [(60, false, 200), (100, false, 33), (100, true, 200)] {
-            let count = count_turns(load_percent, are_admitted).await;
+    async fn saturated_relay_takes_turns_from_bots_but_leaves_one_for_five_sockets() {
+        for (load_percent, socket_interval_ms, are_admitted, expected_count) in [
+            (60, 10, false, 200),
+            (100, 10, false, 33),
+            (100, 10, true, 200),
+            (100, 2, false, 100),
+            (100, 1, false, 200),
+        ] {
+            let count = count_turns(load_percent, socket_interval_ms, are_admitted).await;
             assert!(count.abs_diff(expected_count) <= expected_count / 10, "{count} turns, expected {expected_count}");
         }
     }
