@@ -120,6 +120,9 @@ fn identity_code_that_is_older_than_the_retention_holds_its_channels() {
         let id = world.send("confidential");
         world.run_for(4 * TURN_DURATION);
         assert_eq!(world.list_accepted(&[id]).len(), usize::from(age == 24 * HOUR), "age = {age:?}");
+        if age > 24 * HOUR {
+            assert!(list_readable(&world, &world.invite).is_empty(), "age = {age:?}");
+        }
     }
 }
 
