@@ -85,6 +85,7 @@ describes the code of its time, and [the docs](../docs) describe today's. [`bugs
 - [Who may set the network time](network-time.md)
 - [What phones cost a proxy](proxy-capacity.md)
 - [Congestion control](overload.md)
+- [Goodput under overload](goodput.md)
 - [Sharing a relay among unauthenticated connections](flood-protection.md)
 
 ## The phone
