@@ -15,6 +15,8 @@ use super::placements::{PLACEMENT_KIND, remove_placements};
 
 const LOG_KIND: &str = "shards-v1";
 const INDEX_KIND: &str = "shard-index-v1";
+/// Its only record is the number of bytes that rebuilt shards have added to the log, in 8 little-endian bytes.
+const REBUILT_KIND: &str = "shard-rebuilt-v1";
 const KEY_BYTES: usize = 16;
 const ENTRY_BYTES: usize = KEY_BYTES + size_of::<u64>();
 /// Three epochs can be unfrozen. The others are those whose index could not be written yet.
@@ -28,6 +30,10 @@ fn get_log_segment(epoch: Epoch) -> SegmentId {
 
 fn get_index_segment(epoch: Epoch) -> SegmentId {
     SegmentId { kind: INDEX_KIND, number: epoch.0 }
+}
+
+fn get_rebuilt_segment(epoch: Epoch) -> SegmentId {
+    SegmentId { kind: REBUILT_KIND, number: epoch.0 }
 }
 
 fn decode_record(record: &Bytes) -> Option<(PartName, wire::Shard)> {
@@ -94,14 +100,25 @@ pub(super) struct Archive {
     pub suspect_epochs: BTreeSet<Epoch>,
     /// Those of them in which a read has failed.
     damaged_epochs: BTreeSet<Epoch>,
+    /// The bytes that rebuilt shards have added to each log.
+    rebuilt_lengths: BTreeMap<Epoch, u64>,
+    /// The epochs whose `rebuilt_lengths` have changed since [`Self::write_rebuilt_lengths`].
+    unsaved_epochs: BTreeSet<Epoch>,
 }
 
 impl Archive {
-    /// Reads no file.
+    /// Reads only the rebuilt lengths. The shards of an unreadable one count as uploads.
     pub fn load(storage: &Storage) -> Result<Self, StorageError> {
         let numbers = [storage.list(LOG_KIND)?, storage.list(INDEX_KIND)?, storage.list(PLACEMENT_KIND)?].concat();
+        let rebuilt_epochs = Vec::from_iter(storage.list(REBUILT_KIND)?.into_iter().map(Epoch));
+        let read_length = |&epoch: &Epoch| {
+            let record = storage.read(get_rebuilt_segment(epoch), Location::FIRST).ok()?;
+            Some((epoch, u64::from_le_bytes(*record.first_chunk()?)))
+        };
         Ok(Self {
-            epochs: numbers.into_iter().map(Epoch).collect(),
+            rebuilt_lengths: rebuilt_epochs.iter().filter_map(read_length).collect(),
+            unsaved_epochs: BTreeSet::new(),
+            epochs: numbers.into_iter().map(Epoch).chain(rebuilt_epochs).collect(),
             open_indexes: BTreeMap::new(),
             suspect_epochs: BTreeSet::new(),
             damaged_epochs: BTreeSet::new(),
@@ -125,11 +142,18 @@ impl Archive {
         storage.get_length(get_log_segment(epoch))
     }
 
-    /// The length of each epoch's files, oldest first.
-    pub fn list_lengths(&self, storage: &Storage) -> Vec<(Epoch, u64)> {
+    /// Returns the bytes that uploads take in each epoch's files, oldest first, and the total bytes of rebuilt shards.
+    pub fn list_lengths(&self, storage: &Storage) -> (Vec<(Epoch, u64)>, u64) {
         let get_length =
             |epoch| storage.get_length(get_log_segment(epoch)) + storage.get_length(get_index_segment(epoch));
-        self.epochs.iter().map(|&epoch| (epoch, get_length(epoch))).collect()
+        let (mut uploaded_lengths, mut rebuilt_bytes) = (Vec::new(), 0);
+        for &epoch in &self.epochs {
+            let length = get_length(epoch);
+            let rebuilt_length = self.rebuilt_lengths.get(&epoch).map_or(0, |&it| it.min(length));
+            uploaded_lengths.push((epoch, length - rebuilt_length));
+            rebuilt_bytes += rebuilt_length;
+        }
+        (uploaded_lengths, rebuilt_bytes)
     }
 
     /// Returns the index of `epoch` in memory, for which it may scan the log.
@@ -166,6 +190,34 @@ impl Archive {
         }
         let entries = shards.keys().map(|name| take_prefix(&name.0)).zip(result?);
         self.open_indexes.entry(epoch).or_default().locations.extend(entries);
+        Ok(())
+    }
+
+    /// As [`Self::append_shards`], but `shards` do not count as uploads.
+    pub fn append_rebuilt_shards(
+        &mut self,
+        storage: &Storage,
+        epoch: Epoch,
+        shards: &BTreeMap<PartName, wire::Shard>,
+    ) -> Result<(), StorageError> {
+        let previous_length = self.get_log_length(storage, epoch);
+        self.append_shards(storage, epoch, shards)?;
+        if !shards.is_empty() {
+            let added_bytes = self.get_log_length(storage, epoch).saturating_sub(previous_length);
+            *self.rebuilt_lengths.entry(epoch).or_default() += added_bytes;
+            self.unsaved_epochs.insert(epoch);
+        }
+        Ok(())
+    }
+
+    /// Makes the changed rebuilt lengths durable. After a crash before this call, their new shards count as uploads.
+    pub fn write_rebuilt_lengths(&mut self, storage: &Storage) -> Result<(), StorageError> {
+        while let Some(&epoch) = self.unsaved_epochs.first() {
+            if let Some(length) = self.rebuilt_lengths.get(&epoch) {
+                storage.replace(get_rebuilt_segment(epoch), [length.to_le_bytes()])?;
+            }
+            self.unsaved_epochs.remove(&epoch);
+        }
         Ok(())
     }
 
@@ -279,6 +331,8 @@ impl Archive {
         self.damaged_epochs.retain(|&epoch| epoch >= end_epoch);
         while let Some(epoch) = self.get_first_epoch().filter(|&epoch| epoch < end_epoch) {
             remove_placements(storage, epoch)?;
+            storage.remove(get_rebuilt_segment(epoch))?;
+            self.rebuilt_lengths.remove(&epoch);
             storage.remove(get_index_segment(epoch))?;
             storage.remove(get_log_segment(epoch))?;
             self.open_indexes.remove(&epoch);

@@ -16,7 +16,7 @@ use selkie_storage::StorageError;
 use super::archive::IndexKey;
 use super::assignment::{Assignment, Source};
 use super::availability::Availability;
-use super::download::{Download, MAX_OPEN_DOWNLOADS, count_data_shards};
+use super::download::{Download, MAX_OPEN_DOWNLOADS, count_data_shards, identify_part};
 use super::placements::{Placement, Placements, Slot, read_placements, write_placements};
 use super::step::Step;
 use super::survey::Survey;
@@ -95,6 +95,12 @@ fn list_unplaced_names<'a>(
     let (key, entries) = (step.derive_key(epoch), step.manifests.read_entries(step.storage, step.own_id, epoch)?);
     let names = entries.into_iter().filter_map(|entry| Some(key.decrypt_entry(entry)?.0));
     Ok(names.filter(|name| keys.remove(&take_prefix(&name.0))).collect())
+}
+
+/// Whether the relay's shard under `name` belongs to another named store, so that `name` is an alias.
+fn is_stored_alias(step: &mut Step, epoch: Epoch, name: PartName) -> bool {
+    let shard = step.archive.read_shard(step.storage, epoch, &name).ok().flatten();
+    shard.is_some_and(|shard| identify_part(epoch, name, step.own_id, &shard).is_none())
 }
 
 impl Audit {
@@ -225,7 +231,7 @@ impl Audit {
     /// Evaluates the answers for a part with a placement.
     fn assess_part(
         &mut self,
-        step: &Step,
+        step: &mut Step,
         availability: &Availability,
         survey: &Survey,
         (name, placement): (PartName, Placement),
@@ -235,6 +241,10 @@ impl Audit {
         let source_count = BTreeSet::from_iter(sources.iter().map(|source| source.slot.store_id)).len();
         let needed_count = count_data_shards(placement.slots.len()).saturating_sub(source_count);
         let is_own = self.placements.contains_key(&name) || sources.iter().any(|it| it.relay_id == step.own_id);
+        // An alias whose placement was lost looks like a part with few shards. Only those are worth the read.
+        if is_own && 2 * source_count <= placement.slots.len() && is_stored_alias(step, self.request.epoch, name) {
+            return self.set_placement(name, Placement::default());
+        }
         if is_own {
             self.set_placement(name, placement.clone());
         }
@@ -302,7 +312,7 @@ impl Audit {
                     new_shards
                         .extend(shards.remove(&slot.store_id).map(|it| (slot.get_stored_name(&name, step.own_id), it)));
                 }
-                step.archive.append_shards(step.storage, part.epoch, &new_shards)?;
+                step.archive.append_rebuilt_shards(step.storage, part.epoch, &new_shards)?;
                 self.outcome.has_stored_shards |= !new_shards.is_empty();
                 (job.placement, true)
             }

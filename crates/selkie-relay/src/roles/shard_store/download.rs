@@ -1,6 +1,7 @@
 //! Reads enough shards of one part from other relays to decode it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,11 +12,30 @@ use selkie_protocol::{
 use selkie_storage::StorageError;
 
 use super::assignment::Source;
-use super::step::Step;
+use super::step::{Conditions, Step};
 
 /// The parts whose shards are being read.
 pub(super) const MAX_OPEN_DOWNLOADS: usize = 4;
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// A sender drops a frame after 60 s in its bulk queue, so a longer timeout gains nothing.
+const READ_TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(30)..=Duration::from_secs(70);
+/// The planned delay up to which a sender's bulk queue takes a frame.
+const MAX_SENDER_QUEUE_DELAY: Duration = Duration::from_secs(20);
+/// The shares of the receiver's and of the sender's bandwidth at which a shard's payload arrives. They are two thirds of
+/// the bulk queue's limits, which leaves a margin for headers and other frames.
+const RECEIVER_BANDWIDTH_SHARE: f64 = 1.0 / 12.0;
+const SENDER_BANDWIDTH_SHARE: f64 = 0.53;
+
+/// Returns the timeout of a read from `peer_id`, which covers the paced transfer of the largest shard.
+fn compute_read_timeout(conditions: &Conditions, own_id: RelayId, peer_id: RelayId) -> Duration {
+    let get_byte_rate = |relay_id| {
+        let relay = conditions.directory.get_relay(relay_id);
+        relay.map_or(wire::Capacity::DEFAULT, |it| it.get_own_limit()).compute_byte_rate()
+    };
+    let byte_rate =
+        f64::min(RECEIVER_BANDWIDTH_SHARE * get_byte_rate(own_id), SENDER_BANDWIDTH_SHARE * get_byte_rate(peer_id));
+    let timeout = MAX_SENDER_QUEUE_DELAY + Duration::from_secs_f64(MAX_PART_BYTES as f64 / byte_rate);
+    timeout.clamp(*READ_TIMEOUTS.start(), *READ_TIMEOUTS.end())
+}
 
 pub(super) fn serve_read(step: &mut Step, peer_id: RelayId, read: wire::ShardRead) -> Result<(), StorageError> {
     if let Ok(name) = PartName::from_bytes(&read.name) {
@@ -31,7 +51,7 @@ pub(super) fn count_data_shards(shard_count: usize) -> usize {
 }
 
 /// Returns the part for which `shard` of `store_id` is valid. No log records a layout, but the name covers it.
-fn identify_part(epoch: Epoch, name: PartName, store_id: RelayId, shard: &wire::Shard) -> Option<Part> {
+pub(super) fn identify_part(epoch: Epoch, name: PartName, store_id: RelayId, shard: &wire::Shard) -> Option<Part> {
     let layouts = (MIN_RELAY_COUNT..=MAX_SHARD_COUNT).rev().flat_map(|shard_count| {
         let sizes = (PART_UNIT_BYTES..=MAX_PART_BYTES).step_by(PART_UNIT_BYTES);
         sizes.filter_map(move |part_bytes| PartLayout::new(shard_count, part_bytes).ok())
@@ -116,7 +136,8 @@ impl Download {
             } else if conditions.is_reachable(source.relay_id) {
                 let read = wire::ShardRead { epoch: self.epoch.0, name: Bytes::copy_from_slice(&name.0) };
                 step.outputs.push((source.relay_id, Body::Read(read)));
-                self.open_reads.push((source, conditions.uptime + READ_TIMEOUT));
+                let timeout = compute_read_timeout(conditions, step.own_id, source.relay_id);
+                self.open_reads.push((source, conditions.uptime + timeout));
             }
         }
         !self.open_reads.is_empty()

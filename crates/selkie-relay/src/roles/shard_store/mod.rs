@@ -98,9 +98,10 @@ impl ShardDisk {
     ) {
         let expired = self.archive.remove_epochs_before(storage, first_epoch);
         let indexed = self.archive.write_indexes_before(storage, now.first_unfrozen_epoch());
-        let measured =
-            Quota::measure(storage, now, retention, &self.archive.list_lengths(storage), has_message_backlog);
-        if let Err(error) = measured.map(|quota| self.quota = quota).and(expired).and(indexed) {
+        let saved = self.archive.write_rebuilt_lengths(storage);
+        let (lengths, rebuilt_bytes) = self.archive.list_lengths(storage);
+        let measured = Quota::measure(storage, now, retention, &lengths, rebuilt_bytes, has_message_backlog);
+        if let Err(error) = measured.map(|quota| self.quota = quota).and(expired).and(indexed).and(saved) {
             tracing::warn!(%error, "cannot maintain the shards");
         }
     }

@@ -31,18 +31,19 @@ pub(super) struct Quota {
 }
 
 impl Quota {
-    /// `lengths` has the bytes that each epoch's shards take, oldest first.
+    /// `lengths` has the bytes that each epoch's uploads take, oldest first. `rebuilt_bytes` do not raise the level.
     pub fn measure(
         storage: &Storage,
         now: Timestamp,
         retention: Duration,
         lengths: &[(Epoch, u64)],
+        rebuilt_bytes: u64,
         has_message_backlog: bool,
     ) -> Result<Self, StorageError> {
         let capacity_bytes = storage.measure_capacity()?;
         Ok(Self {
             backlog_limit_bytes: has_message_backlog.then_some(UNCONTESTED_SHARE * capacity_bytes as f64),
-            ..Self::compute(capacity_bytes, storage.get_used_bytes(), now, retention, lengths)
+            ..Self::compute(capacity_bytes, storage.get_used_bytes(), now, retention, lengths, rebuilt_bytes)
         })
     }
 
@@ -52,8 +53,9 @@ impl Quota {
         now: Timestamp,
         retention: Duration,
         lengths: &[(Epoch, u64)],
+        rebuilt_bytes: u64,
     ) -> Self {
-        let stored_bytes = lengths.iter().map(|(_, length)| length).sum();
+        let stored_bytes = rebuilt_bytes + lengths.iter().map(|(_, length)| length).sum::<u64>();
         let other_bytes = used_bytes.saturating_sub(stored_bytes) as f64;
         let spare_bytes = (MAX_TOTAL_SHARE * capacity_bytes as f64 - other_bytes).max(0.0);
         let drain_rate = (1.0 - BURST_SHARE) * spare_bytes / (retention + 2 * EPOCH_DURATION).as_secs_f64();
@@ -131,7 +133,7 @@ mod tests {
             let message_bytes = ((message_share + growth).min(0.875) * CAPACITY_BYTES as f64) as u64;
             let used_bytes = message_bytes + lengths.iter().map(|(_, length)| length).sum::<u64>();
             let mut quota =
-                Quota::compute(CAPACITY_BYTES, used_bytes, epoch.start_time(), retention, lengths.make_contiguous());
+                Quota::compute(CAPACITY_BYTES, used_bytes, epoch.start_time(), retention, lengths.make_contiguous(), 0);
             let previous_bytes = quota.stored_bytes;
             for index in (0..200).map(|index| index % 2) {
                 counts[index] += u64::from(quota.take_room(layouts[index]).is_ok());

@@ -74,7 +74,7 @@ impl Rebuild {
                 && let Some(shard) = decode_shard(&download, &part, &path, step.own_id)
             {
                 step.quota.charge_rebuilt_shard(part.layout);
-                step.archive.append_shards(step.storage, self.epoch, &BTreeMap::from([(part.name, shard)]))?;
+                step.archive.append_rebuilt_shards(step.storage, self.epoch, &BTreeMap::from([(part.name, shard)]))?;
             }
         }
         Ok(false)

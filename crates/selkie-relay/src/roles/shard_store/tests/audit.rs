@@ -280,6 +280,80 @@ fn part_that_one_relay_has_made_up_is_not_copied() {
     assert_eq!(count_all_shards(&cluster, &relay_ids), 1);
 }
 
+#[test]
+fn copies_for_two_absent_stores_raise_no_pressure_even_after_a_restart() {
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 6, ..ClusterPlan::default() });
+    let store_ids = cluster.list_relays();
+    cluster.disk_budget_bytes = 100_000_000;
+    store_ids.iter().for_each(|&store_id| restart_relay(&mut cluster, store_id));
+    let parts = [0; 3].map(|_| upload_part(&mut cluster, MAX_PART_BYTES, &store_ids, 0));
+    run_first_audit(&mut cluster, &parts[2]);
+    let (running_ids, stopped_ids) = store_ids.split_at(4);
+    let get_max_pressure = |cluster: &Cluster| {
+        running_ids.iter().map(|&id| cluster.get_relay(id).get_shard_status().pressure).fold(0.0, f64::max)
+    };
+    let initial_pressure = get_max_pressure(&cluster);
+    stopped_ids.iter().for_each(|&store_id| cluster.kill_relay(store_id));
+    cluster.run_for(360 * SECOND);
+    assert_eq!(count_all_shards(&cluster, running_ids), 18);
+    for restart_count in 0..2 {
+        let pressure = get_max_pressure(&cluster);
+        assert!((0.1..=initial_pressure).contains(&pressure), "{pressure} at restart_count = {restart_count}");
+        let stored_bytes = running_ids.iter().map(|&id| cluster.get_relay(id).get_shard_status().stored_bytes);
+        assert!(stored_bytes.sum::<u64>() > 18 * MAX_PART_BYTES as u64);
+        running_ids.iter().for_each(|&store_id| restart_relay(&mut cluster, store_id));
+        cluster.run_for(15 * SECOND);
+    }
+}
+
+#[test]
+fn store_of_800_kbit_s_gets_the_full_shard_that_it_has_missed() {
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 6, ..ClusterPlan::default() });
+    let store_ids = cluster.list_relays();
+    let part = upload_part(&mut cluster, MAX_PART_BYTES, &store_ids, 1);
+    let slow_key = cluster.directory.get_relay(store_ids[5]).unwrap().public_key.as_bytes().to_vec();
+    cluster.directory = cluster.network.edit_directory(|directory| {
+        let entry = directory.relays.iter_mut().find(|entry| entry.public_key[..] == slow_key[..]).unwrap();
+        entry.capacity = Some(wire::Capacity { bandwidth_kbit_s: 800, ..wire::Capacity::DEFAULT });
+    });
+    cluster.chain_height += 2;
+    store_ids.iter().for_each(|&store_id| cluster.publish_directory(store_id));
+    run_first_audit(&mut cluster, &part);
+    assert_eq!(count_stored_shards(&cluster, store_ids[5]), 0, "the transfer is not paced");
+    cluster.run_for(150 * SECOND);
+    assert_eq!(list_holders(&cluster, &store_ids, &part, &store_ids), store_ids);
+    assert_eq!(count_degraded_relays(&cluster, &store_ids), 0);
+}
+
+#[test]
+fn successor_that_has_lost_its_placements_does_not_audit_its_alias_as_a_part() {
+    let (mut cluster, part, store_ids) = start_with_part(6, 0);
+    run_first_audit(&mut cluster, &part);
+    let relay_ids = &store_ids[..5];
+    cluster.kill_relay(store_ids[5]);
+    remove_relay(&mut cluster, store_ids[5], relay_ids);
+    cluster.run_for(90 * SECOND);
+    let successor_id = list_holders(&cluster, relay_ids, &part, &store_ids)[5];
+    cluster.kill_relay(successor_id);
+    let segment = selkie_storage::SegmentId { kind: "shard-placement-v1", number: part.epoch.0 };
+    cluster.disks[&successor_id].write_at(&segment.to_string(), 60, &[0xaa; 8]).unwrap();
+    cluster.start_relay(successor_id);
+    cluster.run_for(60 * SECOND);
+    assert_eq!((count_all_shards(&cluster, relay_ids), count_degraded_relays(&cluster, relay_ids)), (6, 0));
+}
+
+/// Every store has its shard, so `network status --check` should pass.
+#[test]
+#[should_panic(expected = "known issue: a broken link")]
+fn known_issue_complete_part_is_degraded_while_a_link_between_its_stores_is_broken() {
+    let (mut cluster, part, store_ids) = start_with_part(10, 0);
+    cluster.disconnect_link(store_ids[8], store_ids[9]);
+    run_first_audit(&mut cluster, &part);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(count_all_shards(&cluster, &store_ids), 10);
+    assert_eq!(count_degraded_relays(&cluster, &store_ids), 0, "known issue: a broken link degrades a complete part");
+}
+
 /// The part has five intact shards, so `network status --check` should refuse a wipe.
 #[test]
 #[should_panic(expected = "known issue: no store reports")]
