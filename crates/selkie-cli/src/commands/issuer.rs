@@ -142,15 +142,15 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
         }
         issuer.complete_takeover(async |requests| register_takeover(&client, requests).await).await
     };
-    let requests = tokio::select! {
+    let registered = tokio::select! {
         result = prepare_issuer => result?,
         () = &mut shutdown => return Ok(()),
     };
     let free_leaf = async {
-        if let Some(requests) = requests
-            && let Err(error) = client.call_registry(&requests.withdrawal).await
-        {
-            tracing::warn!(%error, "the takeover's registration still counts as a member");
+        for requests in registered {
+            if let Err(error) = client.call_registry(&requests.withdrawal).await {
+                tracing::warn!(%error, "the takeover's registration still counts as a member");
+            }
         }
         std::future::pending().await
     };
@@ -172,7 +172,10 @@ async fn register_takeover(client: &RegistryClient, requests: &TakeoverRequests)
         Err(Rejection::new(RejectionCode::NotReady, "no signed checkpoint has the takeover yet").into())
     };
     match client.query_network(register).await {
-        Err(Error::Refused(rejection)) if rejection.code == RejectionCode::VoucherSpent => Ok(false),
+        // `CommitmentUsed` means that the partner has repeated this attempt, and withdrawn it after its own takeover.
+        Err(Error::Refused(Rejection {
+            code: RejectionCode::VoucherSpent | RejectionCode::CommitmentUsed, ..
+        })) => Ok(false),
         result => result.map(|()| true).context("the registry has not recorded --take-over"),
     }
 }

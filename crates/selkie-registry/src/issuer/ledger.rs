@@ -1,6 +1,6 @@
 //! The issuer's durable record of which credentials and refunds it has redeemed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::OpenError;
-use super::takeover::Generation;
+use super::takeover::{Generation, TakeoverAttempt};
 use crate::codec;
 
 const SEGMENT: SegmentId = SegmentId { kind: "issuer", number: 0 };
@@ -20,8 +20,8 @@ const PAIRING_SEGMENT: SegmentId = SegmentId { kind: "issuer-pairing-v1", number
 const TAKEOVER_SEGMENT: SegmentId = SegmentId { kind: "issuer-takeover-v1", number: 0 };
 /// Its one record is a [`Generation`].
 const GENERATION_SEGMENT: SegmentId = SegmentId { kind: "issuer-generation-v1", number: 0 };
-/// Its one record distinguishes this issuer's pending takeover from the partner's.
-const NONCE_SEGMENT: SegmentId = SegmentId { kind: "issuer-nonce-v1", number: 0 };
+/// Its one record is a set of [`TakeoverAttempt`].
+const ATTEMPTS_SEGMENT: SegmentId = SegmentId { kind: "issuer-attempts-v1", number: 0 };
 
 /// A truncated hash, from which neither a credential nor an owner key can be recovered.
 type Digest = [u8; 16];
@@ -56,6 +56,18 @@ impl From<Generation> for Record {
 impl From<Record> for Generation {
     fn from(record: Record) -> Self {
         Self { seed: record.claim, takeover_count: u128::from_le_bytes(record.blinded_message) }
+    }
+}
+
+impl From<TakeoverAttempt> for Record {
+    fn from(attempt: TakeoverAttempt) -> Self {
+        Self { claim: attempt.nonce, blinded_message: attempt.takeover_count.to_le_bytes() }
+    }
+}
+
+impl From<Record> for TakeoverAttempt {
+    fn from(record: Record) -> Self {
+        Self { nonce: record.claim, takeover_count: u128::from_le_bytes(record.blinded_message) }
     }
 }
 
@@ -225,7 +237,7 @@ impl ClaimLedger {
         let write_copy = |copy: &Storage| copy.replace(TAKEOVER_SEGMENT, [[]]).map(drop);
         self.list_copies().into_iter().try_for_each(write_copy).map_err(io::Error::other)?;
         self.write_pairing(Pairing::Single)?;
-        self.list_copies().into_iter().try_for_each(|copy| copy.remove(NONCE_SEGMENT)).map_err(io::Error::other)
+        self.list_copies().into_iter().try_for_each(|copy| copy.remove(ATTEMPTS_SEGMENT)).map_err(io::Error::other)
     }
 
     /// Records what an answer of the partner has shown, which outdates an own takeover. Blocks.
@@ -256,10 +268,23 @@ impl ClaimLedger {
         self.write_value(GENERATION_SEGMENT, &generation)
     }
 
-    /// Returns a random value that stays the same until [`Self::record_takeover`]. Blocks.
-    pub fn load_takeover_nonce(&self) -> io::Result<Digest> {
-        let nonce = self.read_max_value(NONCE_SEGMENT)?.unwrap_or_else(rand::random);
-        self.write_value(NONCE_SEGMENT, &nonce).map(|()| nonce)
+    /// Returns the attempts that are stored until [`Self::record_takeover`]. Blocks.
+    pub fn read_attempts(&self) -> io::Result<BTreeSet<TakeoverAttempt>> {
+        Ok(self.read_max_value(ATTEMPTS_SEGMENT)?.unwrap_or_default())
+    }
+
+    /// Blocks.
+    pub fn write_attempts(&self, attempts: &BTreeSet<TakeoverAttempt>) -> io::Result<()> {
+        self.write_value(ATTEMPTS_SEGMENT, attempts)
+    }
+
+    /// Adds `new_attempts`, and drops the attempts of generations before the stored one. Blocks.
+    pub fn add_attempts(&self, new_attempts: impl IntoIterator<Item = TakeoverAttempt>) -> io::Result<()> {
+        let takeover_count = self.read_generation()?.map_or(0, |generation| generation.takeover_count);
+        let stored_attempts = self.read_attempts()?;
+        let attempts = stored_attempts.iter().copied().chain(new_attempts);
+        let attempts = attempts.filter(|attempt| attempt.takeover_count >= takeover_count).collect();
+        if stored_attempts == attempts { Ok(()) } else { self.write_attempts(&attempts) }
     }
 
     fn read_max_value<T: DeserializeOwned + Ord>(&self, segment: SegmentId) -> io::Result<Option<T>> {

@@ -21,7 +21,7 @@ use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use super::ledger::{ClaimLedger, PAGE_COUNT, Pairing, Record, compute_fingerprint};
-use super::takeover::Generation;
+use super::takeover::{Generation, TakeoverAttempt};
 use crate::{codec, run_blocking};
 
 /// Where an issuer answers its partner.
@@ -34,6 +34,8 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 const GUARD_PAGE_INDEX: u8 = u8::MAX;
 /// The page with this index has the stored [`Generation`], if there is one.
 const GENERATION_PAGE_INDEX: u8 = u8::MAX - 1;
+/// The page with this index has each stored [`TakeoverAttempt`].
+const ATTEMPTS_PAGE_INDEX: u8 = u8::MAX - 2;
 
 /// The truncated hashes of the blinded messages for which a request can be using the hook.
 pub type GuardedMessages = Mutex<HashSet<u128>>;
@@ -154,6 +156,7 @@ impl Partner {
         };
         // It is read first, so the pages have every claim of the generations before it.
         let generation = fetch_page(GENERATION_PAGE_INDEX, 0).await?.pop().map(Generation::from);
+        let attempts = fetch_page(ATTEMPTS_PAGE_INDEX, 0).await?;
         let mut records = Vec::new();
         for page_index in 0..PAGE_COUNT {
             let ledger = self.ledger.clone();
@@ -164,6 +167,7 @@ impl Partner {
         let save_merge = move || {
             ledger.merge_records(&records)?;
             ledger.write_generation(ledger.read_generation()?.max(generation).unwrap_or(first_generation))?;
+            ledger.add_attempts(attempts.into_iter().map(TakeoverAttempt::from))?;
             ledger.record_contact(Pairing::Paired)
         };
         run_blocking(save_merge).await?;
@@ -223,6 +227,9 @@ impl Partner {
             Action::GetPage { page_index: GENERATION_PAGE_INDEX, .. } => {
                 response.records.extend(run_blocking(move || ledger.read_generation()).await?.map(Record::from))
             }
+            Action::GetPage { page_index: ATTEMPTS_PAGE_INDEX, .. } => response
+                .records
+                .extend(run_blocking(move || ledger.read_attempts()).await?.into_iter().map(Record::from)),
             Action::GetPage { page_index, fingerprint } => {
                 let list_records =
                     move || Some(ledger.list_page(page_index)).filter(|page| compute_fingerprint(page) != fingerprint);

@@ -33,6 +33,17 @@ impl Generation {
     }
 }
 
+/// A registration that the registry may have recorded, but after which no issuer has served.
+///
+/// A start serves only after an attempt that it has created itself. So a generation that a stored attempt has spent can be
+/// skipped, by this issuer or by a partner that has merged its ledger.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TakeoverAttempt {
+    /// That of the [`Generation`] whose voucher it uses.
+    pub takeover_count: u128,
+    pub nonce: [u8; 16],
+}
+
 /// The requests that record one takeover.
 #[derive(Clone)]
 pub struct TakeoverRequests {
@@ -45,28 +56,45 @@ pub struct TakeoverRequests {
 }
 
 impl Issuer {
-    /// Completes [`Topology::TakeOver`](super::Topology::TakeOver), and returns the requests unless no takeover was pending.
+    /// Completes [`Topology::TakeOver`](super::Topology::TakeOver) if it is pending, and returns the requests of each
+    /// registration that has succeeded.
     ///
     /// `register` sends the registration, and returns whether a signed checkpoint has the commitment, or false for
-    /// `VoucherSpent`. Blocks.
+    /// `VoucherSpent` and `CommitmentUsed`. Blocks.
     pub async fn complete_takeover<E: From<OpenError>>(
         &mut self,
         register: impl AsyncFn(&TakeoverRequests) -> Result<bool, E>,
-    ) -> Result<Option<TakeoverRequests>, E> {
-        let Some(allows_outdated_ledger) = self.pending_takeover else { return Ok(None) };
+    ) -> Result<Vec<TakeoverRequests>, E> {
+        let mut registered = Vec::new();
+        let Some(allows_outdated_ledger) = self.pending_takeover else { return Ok(registered) };
         let first_generation = Generation::derive_first(&self.keys.list_keys()[0].secret_key);
         let mut generation = self.ledger.read_generation().map_err(to_ledger_error)?.unwrap_or(first_generation);
-        // A start that follows a crash repeats the same registration.
-        let nonce = self.ledger.load_takeover_nonce().map_err(to_ledger_error)?;
+        let stored_attempts = self.ledger.read_attempts().map_err(to_ledger_error)?;
+        // They are sorted by `takeover_count`.
+        let mut remaining_attempts = stored_attempts.iter().peekable();
         loop {
-            let requests = self.build_takeover_requests(&generation, &nonce)?;
+            let takeover_count = generation.takeover_count;
+            if let Some(attempt) = remaining_attempts.next_if(|attempt| attempt.takeover_count <= takeover_count) {
+                let requests = self.build_takeover_requests(&generation, &attempt.nonce)?;
+                if attempt.takeover_count == takeover_count && register(&requests).await? {
+                    registered.push(requests);
+                    generation.takeover_count += 1;
+                }
+                continue;
+            }
+            let attempt = TakeoverAttempt { takeover_count, nonce: rand::random() };
+            let requests = self.build_takeover_requests(&generation, &attempt.nonce)?;
+            self.ledger.add_attempts([attempt]).map_err(to_ledger_error)?;
             let is_registered = register(&requests).await?;
             generation.takeover_count += 1;
             if is_registered {
                 self.ledger.record_takeover(generation).map_err(to_ledger_error)?;
                 self.pending_takeover = None;
-                return Ok(Some(requests));
-            } else if !allows_outdated_ledger {
+                registered.push(requests);
+                return Ok(registered);
+            }
+            self.ledger.write_attempts(&stored_attempts).map_err(to_ledger_error)?;
+            if !allows_outdated_ledger {
                 return Err(OpenError::OutdatedLedger.into());
             }
         }

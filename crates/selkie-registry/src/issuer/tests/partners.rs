@@ -23,11 +23,12 @@ fn create_registry() -> Registry {
     registry.apply_unattested_order(order).map(|()| registry).unwrap()
 }
 
-/// Returns false for `VoucherSpent`.
+/// Returns false for `VoucherSpent` and `CommitmentUsed`.
 fn apply_request(network: &Network, request: &wire::RegistryRequest) -> bool {
     let request = verify_request(network, &RequestKeys::new(network, &network.keys), request).unwrap();
     let result = REGISTRY.with_borrow_mut(|registry| registry.apply_request(&request));
-    result.inspect_err(|rejection| assert_eq!(rejection.code, wire::RejectionCode::VoucherSpent)).is_ok()
+    let expected_codes = [wire::RejectionCode::VoucherSpent, wire::RejectionCode::CommitmentUsed];
+    result.inspect_err(|rejection| assert!(expected_codes.contains(&rejection.code), "{rejection:?}")).is_ok()
 }
 
 /// One issuer's address and disks, which outlast its process.
@@ -75,11 +76,23 @@ impl Host {
     async fn restart(&mut self, topology: Topology) -> Result<(), OpenError> {
         let mut issuer = self.open(topology).await?;
         let register = async |requests: &TakeoverRequests| Ok(apply_request(&self.network, &requests.registration));
-        if let Some(requests) = issuer.complete_takeover::<OpenError>(register).await? {
+        for requests in issuer.complete_takeover::<OpenError>(register).await? {
             assert!(apply_request(&self.network, &requests.withdrawal));
         }
         self.task = Some(tokio::spawn(issuer.serve(self.clone_listener(), std::future::pending())));
         Ok(())
+    }
+
+    /// Starts a takeover that stops at registration number `request_count`, and returns that registration unapplied.
+    async fn interrupt_takeover(&mut self, request_count: usize) -> wire::RegistryRequest {
+        let (mut issuer, sent) = (self.open(Topology::TakeOver).await.unwrap(), std::cell::RefCell::new(Vec::new()));
+        let register = async |requests: &TakeoverRequests| {
+            sent.borrow_mut().push(requests.registration.clone());
+            let is_answered = sent.borrow().len() < request_count;
+            is_answered.then(|| apply_request(&self.network, &requests.registration)).ok_or(OpenError::WrongKey)
+        };
+        assert!(matches!(issuer.complete_takeover(register).await, Err(OpenError::WrongKey)));
+        sent.into_inner().pop().unwrap()
     }
 
     /// Starts an issuer whose check of an empty ledger waits for a result from the returned sender.
@@ -339,6 +352,69 @@ async fn takeover_whose_answer_was_lost_serves_nothing_and_can_be_repeated() {
     assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
     first.restart(Topology::TakeOver).await.unwrap();
     assert_eq!(first.request_voucher(1, &generate_code()).await, 200);
+}
+
+/// Returns two stopped issuers, and the unapplied registration of the second one's interrupted takeover.
+async fn create_interrupted_pair() -> (Host, Host, wire::RegistryRequest) {
+    let (mut first, mut second) = (Host::new(), Host::new());
+    pair_hosts(&mut first, &mut second).await;
+    first.stop().await;
+    let registration = second.interrupt_takeover(1).await;
+    (first, second, registration)
+}
+
+/// Merges the ledgers, and checks that `first` may then take over, and `second` may not follow it.
+async fn assert_takeover_after_merge(first: &mut Host, second: &mut Host) {
+    pair_hosts(first, second).await;
+    second.stop().await;
+    first.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(first.request_voucher(1, &generate_code()).await, 200);
+    assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+    assert_eq!(REGISTRY.with_borrow(Registry::get_member_count), 0);
+}
+
+#[tokio::test]
+async fn interrupted_takeover_does_not_block_the_partner_after_a_merge() {
+    for is_applied in [true, false] {
+        REGISTRY.set(create_registry());
+        let (mut first, mut second, registration) = create_interrupted_pair().await;
+        assert!(!is_applied || apply_request(&first.network, &registration));
+        assert_takeover_after_merge(&mut first, &mut second).await;
+    }
+}
+
+#[tokio::test]
+async fn interrupted_takeovers_of_both_issuers_block_neither_after_a_merge() {
+    for applied_index in 0..2 {
+        REGISTRY.set(create_registry());
+        let (mut first, mut second, registration) = create_interrupted_pair().await;
+        let registrations = [registration, first.interrupt_takeover(1).await];
+        assert!(apply_request(&first.network, &registrations[applied_index]));
+        assert_takeover_after_merge(&mut first, &mut second).await;
+    }
+}
+
+#[tokio::test]
+async fn takeover_that_is_interrupted_twice_does_not_block_the_partner_after_a_merge() {
+    let (mut first, mut second, _) = create_interrupted_pair().await;
+    let registration = second.interrupt_takeover(2).await;
+    assert!(apply_request(&first.network, &registration));
+    assert_takeover_after_merge(&mut first, &mut second).await;
+}
+
+#[tokio::test]
+async fn interrupted_takeover_is_refused_after_a_forced_takeover_of_the_partner() {
+    let ((mut first, mut second, registration), code) = (create_interrupted_pair().await, generate_code());
+    assert!(apply_request(&first.network, &registration));
+    first.restart(Topology::ForceTakeOver).await.unwrap();
+    assert_eq!(first.request_voucher(1, &code).await, 200);
+    first.stop().await;
+    for _ in 0..2 {
+        assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+    }
+    pair_hosts(&mut first, &mut second).await;
+    second.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(second.request_voucher(2, &code).await, 409);
 }
 
 #[tokio::test]
