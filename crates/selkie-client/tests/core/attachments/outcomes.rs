@@ -98,3 +98,29 @@ fn uplink_of_128_kbit_s_stores_a_full_part_in_a_small_roster_with_one_id() {
         assert_eq!(upload_to_five_relays(16, lead_s, 180), (UploadState::Stored, 1), "lead_s = {lead_s}");
     }
 }
+
+/// Returns whether an intact file is saved within 30 s behind `stalled_count` downloads whose stores do not answer.
+fn is_saved_behind_stalled_downloads(stalled_count: usize) -> bool {
+    let mut world = World::connect(40, 5);
+    let file = world.send_file(PART_BYTES);
+    let attachment = world.receive_file(&file, 5);
+    let store_ids = attachment.list_parts().next().unwrap().1;
+    let is_unused = |id: &RelayId| !store_ids.contains(id) && world.relays.proxies.values().all(|proxy| proxy != id);
+    let unused_ids = Vec::from_iter(world.relays.test.list_relay_ids().filter(is_unused).take(10));
+    world.relays.paused.extend(&unused_ids[..6]);
+    let forged = forge_attachment(world.time.epoch(), &unused_ids);
+    for index in 0..stalled_count {
+        world.core.start_download(world.time, &forged, &file.directory.path().join(index.to_string())).unwrap();
+    }
+    let id = world.start_download(&file, &attachment);
+    world.run_for(Duration::from_secs(30));
+    matches!(world.core.get_download(id).unwrap().state, DownloadState::Saved { .. })
+}
+
+/// `selkie listen` runs 64 downloads, and replaces one that has no part after 30 s.
+#[test]
+#[should_panic(expected = "known issue: stalled downloads")]
+fn known_issue_stalled_downloads_starve_an_intact_file() {
+    assert!(is_saved_behind_stalled_downloads(1));
+    assert!(is_saved_behind_stalled_downloads(63), "known issue: stalled downloads use all read requests");
+}
