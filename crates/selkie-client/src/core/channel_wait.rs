@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use selkie_protocol::{Epoch, Timestamp};
 
+use super::ConnectionId;
 use super::catch_up::get_readable_epochs;
+use super::connections::Connections;
 use super::context::Context;
 use super::receive_state::ReceiveState;
 use crate::Result;
@@ -26,6 +28,12 @@ pub struct ChannelWait {
     rotation_counts: BTreeMap<ChannelId, usize>,
     /// The time of the last pass in which the phone was admitted, and whether a later one has found it disconnected.
     last_admission: Option<(Timestamp, bool)>,
+    /// When the last frame has arrived from any proxy.
+    last_frame_time: Option<Timestamp>,
+    /// Whether the subscriptions had lapsed at the last [`Self::record_lapse`].
+    has_lapsed: bool,
+    /// Whether [`Self::start`] has yet to handle an absence.
+    was_absent: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -55,6 +63,27 @@ impl ChannelWait {
         self.state = State::Unknown;
     }
 
+    /// Call it before `connections` handles a frame of `connection_id`. A dead connection counts as admitted until its probe times
+    /// out, so a silence that only a new connection ends is an absence too.
+    /// Returns whether this frame ends one.
+    pub fn record_frame(&mut self, context: &Context, connections: &Connections, connection_id: ConnectionId) -> bool {
+        let is_late = self.last_frame_time.replace(context.now).is_some_and(|time| context.now > time + MIN_ABSENCE);
+        let list_admitted = || connections.list_proxies().filter(|proxy| proxy.is_admitted());
+        // An idle phone also dials while its connections are intact and silent.
+        let was_absent = is_late
+            && list_admitted().all(|proxy| proxy.connection_id != connection_id)
+            && (!context.is_idle()
+                || !connections.is_admitted()
+                || list_admitted().any(|proxy| proxy.get_silence_start().is_some()));
+        self.was_absent |= was_absent;
+        was_absent
+    }
+
+    /// Takes [`Subscriber::has_lapsed`](super::subscriber::Subscriber::has_lapsed), which shows that the process was suspended.
+    pub fn record_lapse(&mut self, has_lapsed: bool) {
+        self.was_absent |= !std::mem::replace(&mut self.has_lapsed, has_lapsed) && has_lapsed;
+    }
+
     /// Starts the wait if a joined channel has an unread frozen epoch, and the phone was absent or has not examined its latest
     /// secret. Returns whether it did, which then needs a new round of the catch-up.
     pub fn start(&mut self, context: &Context, receive_state: &ReceiveState, is_admitted: bool) -> bool {
@@ -62,9 +91,10 @@ impl ChannelWait {
             self.last_admission = self.last_admission.map(|(time, _)| (time, true));
             return false;
         }
-        if let Some((time, true)) = self.last_admission.replace((context.now, false))
-            && context.now > time + MIN_ABSENCE
-        {
+        if let Some((time, true)) = self.last_admission.replace((context.now, false)) {
+            self.was_absent |= context.now > time + MIN_ABSENCE;
+        }
+        if std::mem::take(&mut self.was_absent) {
             (self.state, self.rotation_counts) = (State::Unknown, BTreeMap::new());
         }
         if receive_state.is_stale || !matches!(self.state, State::Unknown) {

@@ -85,6 +85,9 @@ impl Online {
                 self.requests.connections.handle_connected(context, connection_id, exporter)?
             }
             Event::Frame(connection_id, frame) => {
+                if self.channel_wait.record_frame(context, &self.requests.connections, connection_id) {
+                    self.subscriber.cancel_frozen_epochs(context, &mut self.requests);
+                }
                 self.requests.handle_frame(context, Some(roots), connection_id, frame)?
             }
             Event::Disconnected(connection_id) => self.requests.connections.fail_proxy(context, connection_id),
@@ -138,6 +141,7 @@ impl Online {
             self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
             self.sender.awaits_other_devices |= self.update_device_wait(context, receive_state);
+            self.channel_wait.record_lapse(self.subscriber.has_lapsed(context.get_network_time()));
             if self.channel_wait.start(context, receive_state, self.requests.connections.is_admitted()) {
                 (self.catch_up.has_finished_round, receive_state.has_new_gaps) = (false, true);
             }

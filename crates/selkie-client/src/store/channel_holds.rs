@@ -4,8 +4,11 @@
 //! once, and until the user confirms it or a text has waited for [`MAX_HOLD_EPOCHS`]. An epoch that has expired unread can have
 //! had a notice, so it starts a hold too.
 
+use rusqlite::Connection;
 use selkie_protocol::{Epoch, Network, Timestamp, hash_parts, take_prefix};
 
+use super::channel_changes::ChannelRecord;
+use super::channels::decode_epochs;
 use super::expiry::get_oldest_retained_epoch;
 use super::{Channel, ChannelId, ReceivedItem, Store};
 use crate::send_options::Terms;
@@ -59,6 +62,21 @@ impl Store {
     pub(super) fn reset_hold(&self, channel_id: ChannelId) -> Result<()> {
         self.execute("UPDATE channels SET has_notice = FALSE WHERE id = ?", [channel_id.0])?;
         self.set_hold(channel_id, false)
+    }
+
+    /// Merges another device's `record`. A rotation whose first epoch has expired ends no hold, because the notice of its
+    /// successor can have expired too.
+    pub(super) fn merge_device_record(&self, record: &ChannelRecord) -> Result<bool> {
+        let sql = "SELECT id FROM channels WHERE has_hold";
+        let held_ids = self.query_rows(sql, [], |row| row.get(0).map(ChannelId))?;
+        let has_changed = self.merge_channel_record(record)?;
+        for channel_id in held_ids {
+            let Some(channel) = self.query_channels("id = ? AND NOT has_hold", [channel_id.0])?.pop() else { continue };
+            if channel.get_latest_invite().first_epoch().is_some_and(|epoch| epoch < self.oldest_retained_epoch.get()) {
+                self.set_hold(channel_id, true)?;
+            }
+        }
+        Ok(has_changed)
     }
 
     /// Sends the held messages of the channel `name` under its present secret.
@@ -124,6 +142,7 @@ impl Store {
         // The watched epoch moves only when it expires, so a channel is examined about once per retention.
         const IS_DUE: &str = "kind IN ('channel', 'archived') AND ifnull(watched_epoch, 0) NOT BETWEEN ?1 AND ?2 + 60";
         let (Epoch(epoch), oldest_epoch) = (verified_time.epoch(), get_oldest_retained_epoch(network, verified_time));
+        self.oldest_retained_epoch.set(oldest_epoch);
         let sql = format!("SELECT EXISTS (SELECT 1 FROM channels WHERE has_hold OR {IS_DUE})");
         if !self.query_value::<bool>(&sql, (oldest_epoch.0, epoch))? {
             return Ok(false);
@@ -163,6 +182,19 @@ impl Store {
                    WHERE is_pending AND is_waiting != ?1 AND channel_secret = (SELECT secret FROM channels WHERE id = ?2)";
         self.execute(sql, (has_hold, channel_id.0)).map(drop)
     }
+}
+
+/// Moves the `watched_epoch` of each archived channel of a database before version 8 back to where its reading has stopped.
+pub(super) fn rewind_archived_channels(connection: &Connection) -> Result<()> {
+    let mut select =
+        connection.prepare("SELECT id, first_epoch, complete_epochs FROM channels WHERE kind = 'archived'")?;
+    let rows = select.query_map([], |row| <(i64, u64, Vec<u8>)>::try_from(row))?;
+    for (id, first_epoch, complete_epochs) in rows.collect::<rusqlite::Result<Vec<_>>>()? {
+        let end_epoch = decode_epochs(&complete_epochs).last().map_or(first_epoch, |epochs| epochs.end);
+        connection
+            .execute("UPDATE channels SET watched_epoch = min(watched_epoch, ?) WHERE id = ?", (end_epoch, id))?;
+    }
+    Ok(())
 }
 
 fn derive_notice_chat(former: &Invite) -> Invite {

@@ -44,7 +44,7 @@ use std::cell::Cell;
 use std::path::Path;
 
 use rusqlite::{OptionalExtension, Params, Row, Statement};
-use selkie_protocol::NetworkId;
+use selkie_protocol::{Epoch, NetworkId};
 
 pub(crate) use cache::CacheKey;
 pub(crate) use channel_export::ExportedChannel;
@@ -80,12 +80,20 @@ pub struct Store {
     network_id: NetworkId,
     /// Whether this value has written a backup.
     has_backup: Cell<bool>,
+    /// As of the last [`Self::update_channel_holds`], which precedes each read from the network.
+    oldest_retained_epoch: Cell<Epoch>,
     item_state: items::ItemState,
 }
 
 impl Store {
     fn new(database: Database, network_id: &NetworkId) -> Self {
-        Self { database, network_id: *network_id, has_backup: Cell::new(false), item_state: Default::default() }
+        Self {
+            database,
+            network_id: *network_id,
+            has_backup: Cell::new(false),
+            oldest_retained_epoch: Cell::new(Epoch(0)),
+            item_state: Default::default(),
+        }
     }
 
     /// Opens the database of the directory `home`, and creates both if they are missing. It first imports a backup

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_client::{Invite, SendState, Store};
+use selkie_client::{ActivityMode, ClientCore, Event, Invite, SendState, Store};
 use selkie_protocol::EPOCH_DURATION;
 
 use crate::contacts::Phones;
@@ -270,4 +270,129 @@ fn notice_without_quota_counts_as_an_unsent_change() {
         assert_eq!(call_client(&world, |client| client.has_unsent_changes()).unwrap(), is_unsent);
         world.run_for(EPOCH_DURATION);
     }
+}
+
+#[test]
+fn process_that_resumes_with_dead_connections_reads_its_channel_first() {
+    check_resumed_process(false);
+}
+
+#[test]
+fn idle_process_whose_subscriptions_outlast_a_suspension_reads_its_channel_first() {
+    check_resumed_process(true);
+}
+
+fn check_resumed_process(is_idle: bool) {
+    for reports_wake in [false, true] {
+        let mut phones = Phones::new();
+        let old = phones.world.invite.clone().with_start_time(phones.world.time);
+        for name in ["alice", "bob"] {
+            let world = phones.open(name);
+            world.core.join_channel(world.time, CHANNEL, &old).unwrap();
+        }
+        let world = &mut phones.world;
+        if is_idle {
+            world.core.set_activity_mode(world.time, ActivityMode::Background);
+        }
+        world.run_for(EPOCH_DURATION);
+        let store = Store::open_in_memory(&world.environment.network.id).unwrap();
+        let unused_core = ClientCore::new(store, world.environment.clone(), [0; 32], world.time).unwrap();
+        let suspended_core = std::mem::replace(&mut world.core, unused_core);
+
+        let world = phones.open("alice");
+        world.run_for(TURN_DURATION);
+        let notice_epoch = world.time.epoch();
+        let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+        world.run_for(3 * EPOCH_DURATION);
+
+        let world = phones.open("bob");
+        world.core = suspended_core;
+        // The notice arrives later than the proof and the reservation.
+        (world.proving_time, world.relays.unanswered_read) = (Duration::ZERO, Some(notice_epoch));
+        if reports_wake {
+            world.core.handle_event(world.time, Event::Woken);
+        }
+        world.send("confidential");
+        world.run_for(EPOCH_DURATION);
+        assert_eq!(
+            (count_readable(world, &[old, new]), list_held(world)),
+            ([0, 0], vec![CHANNEL.to_owned()]),
+            "is_idle = {is_idle}, reports_wake = {reports_wake}"
+        );
+    }
+}
+
+#[test]
+fn restore_of_an_old_backup_over_a_damaged_database_holds_its_channels() {
+    let mut world = World::connect(9, 1);
+    let (backup, mut home) = (world.copy_home(), tempfile::tempdir().unwrap());
+    world.skip_offline_time(200 * HOUR, &[]);
+    world.swap_home(&mut home);
+    std::fs::write(selkie_client::find_database(home.path()).unwrap().unwrap(), [0; 8192]).unwrap();
+    std::fs::copy(backup.path().join(BACKUP_FILE), home.path().join(BACKUP_FILE)).unwrap();
+    world.swap_home(&mut home);
+    let id = world.send("confidential");
+    world.run_for(3 * TURN_DURATION);
+    assert_eq!((world.list_accepted(&[id]).len(), list_held(&world)), (0, vec![CHANNEL.to_owned()]));
+}
+
+#[test]
+fn restore_does_not_count_an_archived_channel_as_read() {
+    let mut world = World::connect(9, 1);
+    call_client(&world, |client| client.archive_channel(CHANNEL)).unwrap();
+    let (backup, mut home) = (world.copy_home(), tempfile::tempdir().unwrap());
+    world.skip_offline_time(200 * HOUR, &[]);
+    // Release 0.4.0 advances the verified time without starting a hold.
+    world.execute_sql(&format!("UPDATE device SET verified_time_ms = {}", (world.time - HOUR).0));
+    world.swap_home(&mut home);
+    std::fs::copy(backup.path().join(BACKUP_FILE), home.path().join(BACKUP_FILE)).unwrap();
+    world.swap_home(&mut home);
+    world.core.join_channel(world.time, CHANNEL, &world.invite.clone()).unwrap();
+    let id = world.send("confidential");
+    world.run_for(3 * TURN_DURATION);
+    assert_eq!((world.list_accepted(&[id]).len(), list_held(&world)), (0, vec![CHANNEL.to_owned()]));
+}
+
+#[test]
+fn device_record_of_an_expired_rotation_ends_no_hold() {
+    for (age, is_held) in [(200 * HOUR, true), (Duration::ZERO, false)] {
+        let (mut phones, invites) = rotate_without_bob();
+        phones.run(&["bob"]);
+        phones.add_device("bob", "laptop");
+        phones.run(&["laptop", "bob"]);
+        let world = phones.open("bob");
+        world.core.apply_rotation(world.time, CHANNEL, &invites[1]).unwrap();
+        world.run_for(2 * EPOCH_DURATION);
+        if is_held {
+            world.skip_offline_time(age, &[]);
+        }
+        // The laptop requests all records, and Bob's phone answers.
+        phones.open("laptop").send("confidential");
+        for name in ["laptop", "bob", "laptop"] {
+            phones.open(name).run_for(2 * EPOCH_DURATION);
+        }
+        let world = &mut phones.world;
+        assert_eq!(count_readable(world, &invites), [0, usize::from(!is_held)], "age = {age:?}");
+        world.core.release_channel(world.time, CHANNEL).unwrap();
+        world.run_for(TURN_DURATION);
+        assert_eq!(count_readable(world, &invites), [0, 1], "age = {age:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an outdated code has released the hold")]
+fn known_issue_outdated_code_that_is_older_than_the_retention_releases_a_hold() {
+    let (mut phones, invites) = rotate_without_bob();
+    let world = phones.open("alice");
+    world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.run_for(3 * EPOCH_DURATION);
+    let world = phones.open("bob");
+    world.skip_offline_time(200 * HOUR, &[]);
+    world.send("confidential");
+    world.core.resume(world.time);
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
+    world.core.apply_rotation(world.time, CHANNEL, &invites[1]).unwrap();
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!(count_readable(world, &invites), [0, 0], "known issue: an outdated code has released the hold");
 }

@@ -119,6 +119,26 @@ fn text_that_another_process_deletes_at_once_reaches_each_other_device() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the restored device lacks the text")]
+fn known_issue_restored_device_misses_a_text_that_another_process_deletes_at_once() {
+    let mut phones = Phones::new();
+    phones.connect("alice", "bob");
+    phones.add_device("alice", "laptop");
+    phones.run(&["laptop", "alice"]);
+    let backup = phones.open("laptop").copy_home();
+    let id = phones.send("alice", "bob", "deleted text");
+    while phones.world.list_accepted(&[id]).is_empty() {
+        phones.world.run_for(Duration::from_millis(1));
+    }
+    assert!(crate::rotation::call_client(&phones.world, |client| client.delete_message("bob", id)).unwrap());
+    phones.run(&["bob", "alice"]);
+    let file_name = crate::world::BACKUP_FILE;
+    std::fs::copy(backup.path().join(file_name), phones.homes["laptop"].path().join(file_name)).unwrap();
+    phones.run(&["laptop", "alice"]);
+    assert_eq!(phones.receive("laptop"), ["bob> deleted text"], "known issue: the restored device lacks the text");
+}
+
+#[test]
 fn home_without_any_chat_gets_the_contact_of_its_copy() {
     let mut phones = Phones::new();
     let copy = phones.open("alice").copy_home();

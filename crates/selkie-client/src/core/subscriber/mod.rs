@@ -49,6 +49,11 @@ impl Subscriber {
             && started.all(|other| other.has_fanout() || other.awaits_own_proxy())
     }
 
+    /// Whether an epoch has frozen before the phone has planned its subscriptions.
+    pub fn has_lapsed(&self, network_time: Timestamp) -> bool {
+        self.next_plan.is_some_and(|(epoch, _)| epoch < network_time.first_unfrozen_epoch())
+    }
+
     /// Whether a subscription is still responsible for `channel` in `epoch`.
     pub fn covers(&self, epoch: Epoch, channel: &Channel) -> bool {
         let mut subscriptions = self.subscriptions.iter().filter(|other| other.epoch == epoch);
@@ -64,6 +69,14 @@ impl Subscriber {
     pub fn reset(&mut self, context: &mut Context, requests: &mut Requests, receive_state: &mut ReceiveState) {
         self.plan_again(context, requests, |_| true);
         receive_state.has_new_gaps = true;
+    }
+
+    /// Leaves the frozen epochs to the catch-up, which skips those that a subscription covers.
+    pub fn cancel_frozen_epochs(&mut self, context: &mut Context, requests: &mut Requests) {
+        let unfrozen_epoch = context.get_network_time().first_unfrozen_epoch();
+        if self.list_covered().any(|(epoch, _)| epoch < unfrozen_epoch) {
+            self.plan_again(context, requests, |subscription| subscription.epoch < unfrozen_epoch);
+        }
     }
 
     /// Makes the next pass subscribe to the new channels. It cancels only the subscriptions that have a channel that was

@@ -277,7 +277,7 @@ impl Store {
         }
         let mut has_changed = has_new_contact || !update.inboxes.is_empty();
         for record in &update.channels {
-            has_changed |= self.merge_channel_record(record)?;
+            has_changed |= self.merge_device_record(record)?;
         }
         Ok(has_changed)
     }

@@ -134,12 +134,12 @@ impl Store {
         }
     }
 
-    /// Makes the notices count as read for as long as the `former` database was online.
+    /// Makes the notices of the joined channels count as read for as long as the `former` database was online.
     pub(super) fn merge_watched_epochs(&self, former: Option<&Connection>) -> Result<()> {
         let sql = "SELECT verified_time_ms / 60000 FROM device";
         let read_epochs = |former| read_intact_rows(former, sql, |row| row.get::<_, Option<u64>>(0));
         let epoch = former.map(read_epochs).transpose()?.and_then(|mut epochs| epochs.pop()).flatten();
-        let sql = "UPDATE channels SET watched_epoch = max(ifnull(watched_epoch, 0), ?) WHERE kind IN ('channel', 'archived')";
+        let sql = "UPDATE channels SET watched_epoch = max(ifnull(watched_epoch, 0), ?1) WHERE kind = 'channel' AND ?1 IS NOT NULL";
         self.execute(sql, [epoch]).map(drop)
     }
 

@@ -8,6 +8,7 @@ use rusqlite::backup::Backup;
 use selkie_protocol::NetworkId;
 
 use super::connection::{open_in_memory, run_transaction};
+use crate::store::channel_holds::rewind_archived_channels;
 use crate::store::message_keys::fill_message_keys;
 use crate::{Error, Result};
 
@@ -71,6 +72,7 @@ pub fn migrate_schema(connection: &Connection) -> Result<()> {
         MIGRATIONS[version as usize - 1..].iter().try_for_each(|sql| connection.execute_batch(sql))?;
         if version < 8 {
             fill_message_keys(connection)?;
+            rewind_archived_channels(connection)?;
         }
         Ok(connection.pragma_update(None, "user_version", SCHEMA_VERSION)?)
     })

@@ -122,6 +122,22 @@ fn cached_state_moves_into_the_device_and_its_channels() {
 }
 
 #[test]
+fn archived_channel_is_unwatched_from_the_end_of_its_last_complete_epoch() {
+    let (_directory, store) = migrate_database(7, "active", |database| {
+        database.execute_batch("UPDATE device SET verified_time_ms = 20000 * 60000").unwrap();
+        let sql =
+            "INSERT INTO channels (name, secret, joined_local_ms, first_epoch, kind, archive_count, complete_epochs)
+                   VALUES (?1, ?2, 0, 5, ?3, ?3 = 'archived', ?4)";
+        let epochs = [5_u64, 9, 20, 30].map(u64::to_le_bytes).concat();
+        database.execute(sql, ("joined", [1_u8; 32], "channel", &epochs)).unwrap();
+        database.execute(sql, ("archived", [2_u8; 32], "archived", &epochs)).unwrap();
+        database.execute(sql, ("unread", [3_u8; 32], "archived", [0_u8; 0])).unwrap();
+    });
+    let find_epoch = |name| store.find_unwatched_epoch(&store.find_channel(name).unwrap()).unwrap().unwrap().0;
+    assert_eq!(["joined", "archived", "unread"].map(find_epoch), [20000, 30, 5]);
+}
+
+#[test]
 fn stored_credential_stays_with_its_network() {
     let sql = "UPDATE member SET credential = 'sent', has_unknown_credential = FALSE";
     let (_directory, store) = migrate_database(6, "unregistered", |database| database.execute_batch(sql).unwrap());
