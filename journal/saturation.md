@@ -78,3 +78,7 @@ fuller cells make up for it. The ratio of 1.33 between [400 and 1,000 relays](ha
 
 Of the work that phones cause, registrations grow most, because a subscription reaches more stores. At five times these phones that is an estimated 0.02 cores, a tenth of the measured growth. The model has no long absences, whose reads
 also reach more stores, and no suspended phones. The real sample of 100 relays had four relays on each machine instead of three, and a tenth of its phones had missed the start. A repetition with equal machines must separate those causes.
+
+### Question for many machines
+
+Does a relay's CPU time grow between 20 and 80 relays when both networks run at once, on the same relay machines, with all their phones? If so, which work grows? The 110,000 phones need over 200 cores.
