@@ -34,7 +34,7 @@ pub struct Arguments {
     /// Exit after this many messages
     #[arg(long, value_name = "N")]
     count: Option<u64>,
-    /// Exit after this long, or after up to 15 s of catching up; with status 4 if --count was not reached or the output is blocked, and else with 5 if the network has not answered
+    /// Exit after this long, or after up to 15 s of catching up (twice if the connection is lost) and 30 s of sending queued messages; with status 4 if --count was not reached or the output is blocked, and else with 5 if the network has not answered
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
     /// Save received files here, replacing none. Each is printed once it is saved, so later texts can pass it

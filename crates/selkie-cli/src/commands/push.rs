@@ -28,7 +28,7 @@ pub enum Command {
     Handle {
         /// The push's payload in Base64 [default: its bytes on standard input]
         payload: Option<String>,
-        /// Never load the proving key, as in a notification extension. That works for a day after the last `push enable`
+        /// Never load the proving key, as in a notification extension. That works for a day after `push enable`, or after the home has last stayed online
         #[arg(long)]
         no_proof: bool,
     },
