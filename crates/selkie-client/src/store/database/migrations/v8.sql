@@ -57,6 +57,8 @@ ALTER TABLE device ADD COLUMN key_digest BLOB;
 ALTER TABLE channels ADD COLUMN cursor_commit_number INTEGER NOT NULL DEFAULT 0;
 -- Whether the text was deleted on request, so that a restored backup loses it too.
 ALTER TABLE pruned_digests ADD COLUMN is_deleted INTEGER NOT NULL DEFAULT 0;
+-- The messages, items and uploads that were pending when a backup was written.
+CREATE TABLE backed_up_messages (uid BLOB PRIMARY KEY) STRICT;
 
 -- Contacts.
 
@@ -107,6 +109,12 @@ ALTER TABLE push_device ADD COLUMN unshown_epoch INTEGER;
 ALTER TABLE push_handles ADD COLUMN is_unadvertised INTEGER NOT NULL DEFAULT 0;
 -- Whether the application waits for the text's follow-ups, which then take any free id.
 ALTER TABLE push_wakes ADD COLUMN is_flushed INTEGER NOT NULL DEFAULT 0;
+-- The network time of the text's acceptance.
+ALTER TABLE push_wakes ADD COLUMN acceptance_time_ms INTEGER NOT NULL DEFAULT 0;
+-- The push address in the first code that this device has shown for an invite, which is empty if that has none. NULL once the
+-- contact has been sent this device's record.
+ALTER TABLE contacts ADD COLUMN code_push_address BLOB;
+CREATE INDEX shown_codes ON contacts (id) WHERE code_push_address IS NOT NULL;
 -- Whether the proof precedes a revocation, so that a restore can have voided its root.
 ALTER TABLE admissions ADD COLUMN is_outdated INTEGER NOT NULL DEFAULT 0;
 -- The directory's revocation time when the admissions and the cached bucket were last compared with it.
@@ -120,6 +128,8 @@ CREATE INDEX own_received ON received (epoch, uid) WHERE is_own;
 CREATE INDEX dated_outbox ON outbox (first_epoch) WHERE is_pending AND first_epoch IS NOT NULL;
 -- The admission slot that this device tries first. NULL until its first proof or export.
 ALTER TABLE device ADD COLUMN admission_slot INTEGER;
+-- The inode number of the home directory that has used admission_slot.
+ALTER TABLE device ADD COLUMN admission_home_id INTEGER;
 
 -- Held channels.
 
