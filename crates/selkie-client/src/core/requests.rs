@@ -357,7 +357,8 @@ impl Requests {
             proxy.unsealed_refusal_count = if opened.is_ok() {
                 0
             } else {
-                proxy.unsealed_refusal_count + u32::from(!matches!(kind, RequestKind::Read | RequestKind::Pass))
+                proxy.unsealed_refusal_count
+                    + u32::from(!matches!(kind, RequestKind::Read | RequestKind::ShardRead | RequestKind::Pass))
             };
         }
         let forwarder = self.connections.find_proxy_mut(connection_id).filter(|_| opened.is_err()).map(|proxy| {

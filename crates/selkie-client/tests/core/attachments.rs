@@ -1,6 +1,7 @@
 //! Files, which the phone uploads and then fetches from its own message.
 
 mod outcomes;
+mod reader_proxies;
 mod successors;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -678,9 +679,11 @@ fn sender_cannot_choose_the_proxy_of_a_reader() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the sender")]
-fn known_issue_sender_chooses_the_proxy_of_a_reader_in_a_small_roster() {
-    assert!(count_chosen_proxies(19) <= 3, "known issue: the sender has chosen the proxy");
+fn sender_cannot_choose_the_proxy_of_a_reader_in_a_small_roster() {
+    for relay_count in [19, 11] {
+        let chosen_count = count_chosen_proxies(relay_count);
+        assert!(chosen_count <= 3, "{chosen_count} of 8 files have chosen the proxy among {relay_count} relays");
+    }
 }
 
 /// Sends a file, and checks that the proxy of its last shard has no role in its message. Returns how long after that shard the

@@ -128,6 +128,8 @@ pub struct Relays {
     pub shard_reads: Vec<Seen<wire::ShardRead>>,
     /// These refuse every shard for lack of room.
     pub full_shard_stores: BTreeSet<RelayId>,
+    /// These take no shard after its epoch's freeze, like release 0.4.0.
+    pub legacy_shard_stores: BTreeSet<RelayId>,
     /// All stores refuse a longer shard write, as under pressure.
     pub max_shard_write_bytes: usize,
     /// These change a byte of each shard that they serve.
@@ -197,6 +199,7 @@ impl Relays {
             shard_writes: Vec::new(),
             shard_reads: Vec::new(),
             full_shard_stores: BTreeSet::new(),
+            legacy_shard_stores: BTreeSet::new(),
             max_shard_write_bytes: usize::MAX,
             corrupting_stores: BTreeSet::new(),
             reservations: Vec::new(),
@@ -423,6 +426,11 @@ impl Relays {
                     || prost::Message::encoded_len(&seen.content) > self.max_shard_write_bytes
                 {
                     let refusal = Rejection::new(RejectionCode::StorageFull, "scripted");
+                    self.send_reply(open.stream_id, reply::Body::Refusal(refusal.into()));
+                } else if self.legacy_shard_stores.contains(&seen.target)
+                    && seen.time >= Epoch(seen.content.part.as_ref().unwrap().epoch).freeze_time()
+                {
+                    let refusal = Rejection::new(RejectionCode::BadEpoch, "scripted");
                     self.send_reply(open.stream_id, reply::Body::Refusal(refusal.into()));
                 } else {
                     self.reseal_request(open, &seen.content);

@@ -1,11 +1,11 @@
-//! Takes files from their descriptor to their directory. The file with the fewest missing parts goes first.
+//! Takes files from their descriptor to their directory. The file with the fewest missing parts goes first, and stalled ones last.
 //!
 //! A file gets its name only once every part's hash has been computed in this process, and those give the descriptor's.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
-use selkie_protocol::{EPOCH_DURATION, MIN_SEPARATING_ROSTER, RelayId, RequestKind, hash_bytes};
+use selkie_protocol::{EPOCH_DURATION, RelayId, RequestKind, hash_bytes};
 
 use super::fetch::{Fetch, ReadState};
 use super::links::{Conflict, Links, ShardReply};
@@ -21,7 +21,7 @@ use crate::{Error, NetworkView, Result};
 /// The parts that all downloads together fetch at once, apart from one for each. A part takes up to 512 KiB.
 /// With fewer, the delays before second hops limit a large download.
 const MAX_FETCHES: usize = 24;
-/// A proxy avoids the stores of other parts only while they leave this share of the roster's weight. The sender names those
+/// Apart from the rule for the carried part, a proxy avoids stores only while they leave this share of the roster's weight. The sender names those
 /// stores, and could otherwise leave only a relay of its own, which would see the reader's address.
 const MIN_PROXY_SHARE: f64 = 0.25;
 
@@ -62,11 +62,8 @@ impl ActiveDownload {
     ) {
         let epoch = context.get_network_time().epoch();
         let directory = connections.view.directory();
-        // In a small roster, one part can leave less.
-        let is_small = directory.get_roster(epoch).is_some_and(|roster| roster.relays().len() < MIN_SEPARATING_ROSTER);
-        let can_avoid = |store_ids: &BTreeSet<RelayId>| {
-            is_small || compute_remaining_share(directory, epoch, store_ids) >= MIN_PROXY_SHARE
-        };
+        let can_avoid =
+            |store_ids: &BTreeSet<RelayId>| compute_remaining_share(directory, epoch, store_ids) >= MIN_PROXY_SHARE;
         let avoids_all_stores = LazyCell::new(|| can_avoid(&self.store_ids));
         let find_conflict = |relay_id| Conflict {
             stores_part: self.fetches[index].has_store(relay_id),
@@ -190,8 +187,13 @@ impl Downloads {
         if self.downloads.is_empty() {
             return Ok(());
         }
-        self.downloads.sort_by_key(|download| {
-            (download.unstarted_indices.len() + download.fetches.len(), download.stored.attachment.byte_count)
+        self.downloads.sort_by_cached_key(|download| {
+            let stall_level = download.fetches.iter().map(Fetch::get_stall_level).max().unwrap_or(0);
+            (
+                stall_level,
+                download.unstarted_indices.len() + download.fetches.len(),
+                download.stored.attachment.byte_count,
+            )
         });
         context.is_network_time_due(context.get_network_time().epoch().end_time());
         self.read_state.restart_after_idle_period(context.now, links);

@@ -62,6 +62,10 @@ impl ReadState {
         links.has_room(RequestKind::ShardRead, self.window_bytes)
     }
 
+    fn has_failed(&self, now: Timestamp, store_id: RelayId) -> bool {
+        self.failure_times.get(&store_id).is_some_and(|&time| now < time + RETRY_DELAYS.end)
+    }
+
     pub fn restart_after_idle_period(&mut self, now: Timestamp, links: &Links) {
         if now >= self.reply_time + IDLE_PERIOD && links.count_open_bytes(RequestKind::ShardRead) == 0 {
             (self.window_bytes, self.min_latency) = (INITIAL_WINDOW_BYTES, Duration::MAX);
@@ -108,6 +112,8 @@ pub struct Fetch {
     reads: Vec<StoreRead>,
     /// For each named store that has needed them, its successors without a read, in reverse order.
     successor_ids: BTreeMap<RelayId, Vec<RelayId>>,
+    /// A proxy that has a due read as a successor, which must take another link.
+    excluded_proxy_id: Option<RelayId>,
     shards: BTreeMap<usize, Bytes>,
     /// From when its reads may take a second hop.
     second_hop_time: Timestamp,
@@ -139,13 +145,24 @@ impl Fetch {
             part: *part,
             reads,
             successor_ids: BTreeMap::new(),
+            excluded_proxy_id: None,
             shards: BTreeMap::new(),
             second_hop_time,
         }
     }
 
+    /// Includes at most one successor. The sender chooses the part's name, and so could make them all relays but its own.
     pub fn has_store(&self, relay_id: RelayId) -> bool {
-        self.reads.iter().any(|read| read.store_id == relay_id && !(read.is_successor() && read.is_lacking()))
+        self.excluded_proxy_id == Some(relay_id) || self.reads.iter().any(|read| read.named_id == relay_id)
+    }
+
+    /// Returns 0 while enough relays can be relied on for a shard, and otherwise a number that grows with their failures.
+    pub fn get_stall_level(&self) -> u32 {
+        let reads = self.reads.iter().filter(|read| !read.is_lacking());
+        let mut counts = Vec::from_iter(reads.map(|read| if read.is_delivered() { 0 } else { read.failure_count }));
+        counts.sort_unstable();
+        let count = counts.get(self.part.layout.data_shard_count() - 1);
+        count.map_or(0, |count| count.saturating_sub(MAX_PROMPT_FAILURES - 1))
     }
 
     pub fn is_complete(&self) -> bool {
@@ -195,8 +212,6 @@ impl Fetch {
                 let Some(store_id) = successor_ids.pop() else { break };
                 let state = StoreState::Waiting { retry_time: context.now };
                 self.reads.push(StoreRead { store_id, named_id, state, failure_count: 0 });
-                // The link's proxy can be that successor.
-                context.wake_at(context.now);
             }
         }
     }
@@ -233,12 +248,18 @@ impl Fetch {
             link.is_strict && shared.needs_second_hop(now, store_id, part.epoch)
         };
         let link = &links[link_index];
+        let is_due = |relay_id: &RelayId| due.iter().any(|read| read.store_id == *relay_id);
+        let excluded_proxy_id = (self.excluded_proxy_id.filter(is_due))
+            .or(Some(link.proxy_id).filter(|&proxy_id| link.excludes_store(proxy_id)).filter(is_due));
+        if std::mem::replace(&mut self.excluded_proxy_id, excluded_proxy_id) != excluded_proxy_id {
+            context.wake_at(now);
+        }
         due.retain(|read| !link.excludes_store(read.store_id));
         due.sort_by_key(|&&mut StoreRead { store_id, failure_count, .. }| {
-            let has_failed = shared.failure_times.get(&store_id).is_some_and(|&time| now < time + RETRY_DELAYS.end);
-            let is_marked = links.marked_ids.contains(&store_id);
+            let (has_failed, is_marked) = (shared.has_failed(now, store_id), links.marked_ids.contains(&store_id));
             let health = (link.connections().is_unreachable(store_id), failure_count, has_failed, is_marked);
-            (health, needs_second_hop(link, shared, store_id))
+            // In a small roster the proxy can be a store. A read shows it the part's name beside the phone's address.
+            (health, store_id == link.proxy_id, needs_second_hop(link, shared, store_id))
         });
         for read in due.into_iter().take(read_count) {
             let Some(store) = directory.get_relay(read.store_id) else {
@@ -248,7 +269,10 @@ impl Fetch {
             };
             let link = &links[link_index];
             let needs_second_hop = needs_second_hop(link, shared, store.id);
-            if !shared.has_room(links) || (needs_second_hop && !context.is_due(self.second_hop_time)) {
+            let is_speculative = read.failure_count > 0 || read.is_successor() || shared.has_failed(now, store.id);
+            let has_room =
+                if is_speculative { links.has_speculative_room(shared.window_bytes) } else { shared.has_room(links) };
+            if !has_room || (needs_second_hop && !context.is_due(self.second_hop_time)) {
                 continue;
             }
             let rank_hop = |relay_id| {
@@ -272,6 +296,7 @@ impl Fetch {
                 second_hop,
                 shard_bytes,
                 timeout,
+                is_speculative,
             };
             read.state = StoreState::Open(links[link_index].send_request(context, request));
         }

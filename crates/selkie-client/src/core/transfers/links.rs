@@ -35,6 +35,10 @@ const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::f
 const PROBE_DELAY: Duration = Duration::from_secs(2);
 /// A proxy is replaced after this many requests in a row without a store's answer.
 const MAX_UNANSWERED_REQUESTS: u32 = 10;
+/// Failed reads replace at most this many of an epoch's proxies. A file's sender can cause them, and each draw can take its relay.
+const MAX_READ_REPLACEMENTS: u32 = 2;
+/// The other open reads are left to the stores that are expected to answer.
+const MAX_SPECULATIVE_READS: usize = MAX_OPEN_SHARD_REQUESTS / 2;
 /// A late read stays open for this multiple of its timeout, beside the read that replaces it.
 const READ_TIMEOUT_FACTOR: u32 = 3;
 /// Signs of progress postpone a request's failure by at most this long, because a proxy can forge them.
@@ -89,10 +93,13 @@ pub struct ShardRequest<'a, T> {
     pub shard_bytes: usize,
     /// It counts only while the phone's link is not busy, and the time that the relays' pacing takes is added.
     pub timeout: Duration,
+    /// Whether it is a read that will probably bring no shard, because its store has failed or is a successor.
+    pub is_speculative: bool,
 }
 
 struct OpenRequest {
     kind: RequestKind,
+    is_speculative: bool,
     shard_bytes: usize,
     sent_time: Timestamp,
     paced_duration: Duration,
@@ -131,6 +138,8 @@ pub struct Link {
     /// Of the last event, or of the request that has ended an idle period.
     activity_time: Timestamp,
     unanswered_count: u32,
+    /// Whether a read that its store has not answered adds to `unanswered_count`.
+    counts_failed_reads: bool,
     resume_time: Timestamp,
     /// The end of its [`BUSY_PERIOD`].
     busy_end_time: Timestamp,
@@ -146,6 +155,8 @@ pub struct Links {
     avoided_until: BTreeMap<RelayId, Timestamp>,
     /// The links that have failed since a store last answered.
     failure_count: u32,
+    /// The latest epoch with a link that has reached [`MAX_UNANSWERED_REQUESTS`], and the number of such links.
+    replacements: (Epoch, u32),
     redial_time: Timestamp,
     /// While set, no link takes a request.
     pub(super) is_paused: bool,
@@ -164,7 +175,7 @@ impl Link {
     }
 
     pub fn send_request(&mut self, context: &mut Context, request: ShardRequest<impl prost::Message>) -> RequestId {
-        let ShardRequest { kind, content, store, second_hop, shard_bytes, timeout } = request;
+        let ShardRequest { kind, content, store, second_hop, shard_bytes, timeout, is_speculative } = request;
         if self.open.is_empty() {
             self.activity_time = context.now;
         }
@@ -181,8 +192,16 @@ impl Link {
         };
         let (sent_time, timeout) = (context.now, timeout + paced_duration);
         let late_time = is_read.then_some(sent_time + timeout);
-        let mut request =
-            OpenRequest { kind, shard_bytes, sent_time, paced_duration, timeout, late_time, deadline: sent_time };
+        let mut request = OpenRequest {
+            kind,
+            is_speculative,
+            shard_bytes,
+            sent_time,
+            paced_duration,
+            timeout,
+            late_time,
+            deadline: sent_time,
+        };
         request.extend_deadline(sent_time);
         self.open.insert(request_id, request);
         request_id
@@ -212,22 +231,34 @@ impl Link {
         Some(ShardReply { request_id, outcome, latency })
     }
 
+    fn count_unanswered_request(&mut self, kind: RequestKind) {
+        self.unanswered_count += u32::from(kind != RequestKind::ShardRead || self.counts_failed_reads);
+    }
+
     fn take_replies(&mut self, context: &mut Context, replies: &mut Vec<ShardReply>) {
         while let Some(reply) = self.requests.poll_reply() {
             self.requests.cancel_request(context, reply.request_id);
-            self.unanswered_count = if reply.forwarder.is_none() { 0 } else { self.unanswered_count + 1 };
+            if reply.forwarder.is_none() {
+                self.unanswered_count = 0;
+            }
             let outcome = match reply.body {
                 Ok(body) => ShardOutcome::Answered(body),
                 Err(Rejection { code: RejectionCode::Overloaded | RejectionCode::QuotaExceeded, .. })
                     if reply.forwarder.is_some() =>
                 {
+                    self.unanswered_count += 1;
                     self.resume_time = context.get_retry_time(self.unanswered_count + 1, OVERLOAD_DELAYS);
                     if reply.kind == RequestKind::ShardRead {
                         self.busy_end_time = context.now + BUSY_PERIOD;
                     }
                     ShardOutcome::Interrupted
                 }
-                Err(rejection) => ShardOutcome::Failed(rejection),
+                Err(rejection) => {
+                    if reply.forwarder.is_some() {
+                        self.count_unanswered_request(reply.kind);
+                    }
+                    ShardOutcome::Failed(rejection)
+                }
             };
             replies.extend(self.end_request(context.now, reply.request_id, outcome));
         }
@@ -240,10 +271,11 @@ impl Link {
             // The stores are not to blame while the proxy is silent.
             return !context.is_due(self.activity_time + 3 * PROBE_DELAY);
         }
-        while let Some((&request_id, _)) = self.open.iter().find(|(_, request)| context.is_timed_out(request.deadline))
+        while let Some((&request_id, &OpenRequest { kind, .. })) =
+            self.open.iter().find(|(_, request)| context.is_timed_out(request.deadline))
         {
             self.requests.cancel_request(context, request_id);
-            self.unanswered_count += 1;
+            self.count_unanswered_request(kind);
             let rejection = Rejection::new(RejectionCode::Unreachable, "the store has not answered in time");
             replies.extend(self.end_request(context.now, request_id, ShardOutcome::Failed(rejection)));
         }
@@ -272,8 +304,18 @@ impl IndexMut<usize> for Links {
 
 impl Links {
     pub fn new(secret: IdentitySecret) -> Self {
-        let (links, replies, avoided_until, redial_time, marked_ids) = Default::default();
-        Self { secret, links, replies, avoided_until, failure_count: 0, redial_time, is_paused: false, marked_ids }
+        let (links, replies, avoided_until, replacements, redial_time, marked_ids) = Default::default();
+        Self {
+            secret,
+            links,
+            replies,
+            avoided_until,
+            failure_count: 0,
+            replacements,
+            redial_time,
+            is_paused: false,
+            marked_ids,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -292,15 +334,25 @@ impl Links {
         self.links.iter().flat_map(|link| link.open.values()).filter(move |request| request.kind == kind)
     }
 
-    /// Counts the shards of the open requests of `kind`. Late reads are left out, so that others can replace them.
+    /// Counts the shards of the open requests of `kind`. Late and speculative reads are left out, so that others can pass them.
     pub fn count_open_bytes(&self, kind: RequestKind) -> usize {
-        let is_expected = |request: &&OpenRequest| kind != RequestKind::ShardRead || request.late_time.is_some();
+        let is_expected = |request: &&OpenRequest| {
+            kind != RequestKind::ShardRead || request.late_time.is_some() && !request.is_speculative
+        };
         self.list_requests(kind).filter(is_expected).map(|request| request.shard_bytes).sum()
     }
 
     /// Whether the open requests of `kind` are for fewer than `window_bytes`, and leave room for another.
     pub fn has_room(&self, kind: RequestKind, window_bytes: usize) -> bool {
         self.list_requests(kind).count() < MAX_OPEN_SHARD_REQUESTS && self.count_open_bytes(kind) < window_bytes
+    }
+
+    /// As [`Self::has_room`] for a speculative read, for which the other speculative reads count too.
+    pub fn has_speculative_room(&self, window_bytes: usize) -> bool {
+        let reads = || self.list_requests(RequestKind::ShardRead).filter(|request| request.is_speculative);
+        let open_bytes: usize = reads().filter(|it| it.late_time.is_some()).map(|it| it.shard_bytes).sum();
+        reads().count() < MAX_SPECULATIVE_READS
+            && self.has_room(RequestKind::ShardRead, window_bytes.saturating_sub(open_bytes))
     }
 
     /// Ends a request whose reply is no longer needed, so that the relays drop its shard.
@@ -385,6 +437,7 @@ impl Links {
             open: BTreeMap::new(),
             activity_time: now,
             unanswered_count: 0,
+            counts_failed_reads: self.replacements < (epoch, MAX_READ_REPLACEMENTS),
             resume_time: now,
             busy_end_time: now,
             is_needed: true,
@@ -444,6 +497,10 @@ impl Links {
                 || !link.check_timeouts(context, &mut self.replies)
             {
                 self.avoided_until.insert(link.proxy_id, context.now + AVOIDANCE_PERIOD);
+                if link.unanswered_count >= MAX_UNANSWERED_REQUESTS {
+                    let earlier_count = if self.replacements.0 == epoch { self.replacements.1 } else { 0 };
+                    self.replacements = self.replacements.max((epoch, earlier_count + 1));
+                }
                 self.failure_count += 1;
                 self.redial_time = context.get_retry_time(self.failure_count, REDIAL_DELAYS);
                 self.close_link(context, index);

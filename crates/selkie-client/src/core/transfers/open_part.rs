@@ -97,9 +97,7 @@ impl OpenPart {
 
     /// Returns the network time at which the attempt ends.
     pub fn get_end_time(&self) -> Timestamp {
-        // A store of 0.4.0 takes no shard after the freeze.
-        let has_missed_epoch = self.refusal.as_ref().is_some_and(|refusal| refusal.code == RejectionCode::BadEpoch);
-        match self.certificate.is_none() || has_missed_epoch {
+        match self.certificate.is_none() {
             true => self.part.epoch.freeze_time(),
             false => self.part.get_write_end_time(),
         }
@@ -142,6 +140,7 @@ impl OpenPart {
             second_hop: None,
             shard_bytes: self.part.layout.shard_bytes(),
             timeout: compute_backoff(write.failure_count, WRITE_TIMEOUTS),
+            is_speculative: false,
         };
         write.state = WriteState::Open(link.send_request(context, request));
     }
@@ -184,7 +183,11 @@ impl OpenPart {
     fn record_failure(&mut self, context: &mut Context, index: usize, rejection: Rejection) {
         let write = &mut self.writes[index];
         write.failure_count += 1;
-        write.state = match rejection.code == RejectionCode::StorageFull
+        // A store of 0.4.0 takes no shard after the freeze.
+        let has_missed_epoch =
+            rejection.code == RejectionCode::BadEpoch && context.get_network_time() >= self.part.epoch.freeze_time();
+        write.state = match has_missed_epoch
+            || rejection.code == RejectionCode::StorageFull
             || rejection.code.retry_class() == RetryClass::Never
         {
             true => WriteState::Refused,

@@ -119,8 +119,21 @@ fn is_saved_behind_stalled_downloads(stalled_count: usize) -> bool {
 
 /// `selkie listen` runs 64 downloads, and replaces one that has no part after 30 s.
 #[test]
-#[should_panic(expected = "known issue: stalled downloads")]
-fn known_issue_stalled_downloads_starve_an_intact_file() {
+fn stalled_downloads_do_not_starve_an_intact_file() {
     assert!(is_saved_behind_stalled_downloads(1));
-    assert!(is_saved_behind_stalled_downloads(63), "known issue: stalled downloads use all read requests");
+    assert!(is_saved_behind_stalled_downloads(63), "stalled downloads use all read requests");
+}
+
+#[test]
+fn store_that_takes_no_late_shard_does_not_end_an_upload_that_the_others_can_complete() {
+    for index in 0..7 {
+        let mut world = World::connect(7, 6);
+        world.link = Link::with_rate(16);
+        world.use_coarse_timers();
+        world.relays.legacy_shard_stores = world.relays.test.list_relay_ids().skip(index).take(1).collect();
+        world.run_until(world.time.epoch().next().end_time() - Duration::from_secs(5));
+        let file = world.send_file(PART_BYTES);
+        world.wait_until(140, |world| world.count_uploaded_bytes(&file) > 0);
+        assert_eq!(world.relays.part_requests.len(), 1, "index = {index}");
+    }
 }
