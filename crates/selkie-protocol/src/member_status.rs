@@ -5,7 +5,7 @@ use std::sync::Arc;
 use prost::Message;
 
 use crate::wire::{self, MemberState};
-use crate::{Directory, Hash, Network, NetworkId, Rejection, hash_parts, to_array};
+use crate::{Directory, Hash, Network, NetworkId, Rejection, ReplicaSet, hash_parts, to_array};
 
 /// What a [`wire::MemberCertificate`] attests about its owner key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +34,16 @@ impl StatusStatement {
         directory: &Directory,
         encoded: &[u8],
     ) -> Result<[u8; 32], Rejection> {
+        self.verify_certificate_chain(network, directory, encoded).map(|(owner_key, _)| owner_key)
+    }
+
+    /// Like [`Self::verify_certificate`], and also returns the certificate's replica sets by version.
+    pub fn verify_certificate_chain(
+        &self,
+        network: &Network,
+        directory: &Directory,
+        encoded: &[u8],
+    ) -> Result<([u8; 32], Vec<ReplicaSet>), Rejection> {
         let certificate = wire::MemberCertificate::decode(encoded)?;
         let owner_key = to_array("owner_key", &certificate.owner_key)?;
         let first = network.genesis.replicas();
@@ -43,7 +53,7 @@ impl StatusStatement {
         network.check_unrevoked(replicas, directory)?;
         let digest = self.compute_digest(&network.id, &owner_key);
         replicas.verify_quorum("member certificate", &digest, &certificate.signatures)?;
-        Ok(owner_key)
+        Ok((owner_key, sets))
     }
 }
 

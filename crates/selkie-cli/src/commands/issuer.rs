@@ -3,13 +3,15 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use selkie_client::{Environment, Error, Session};
 use selkie_protocol::wire::registry_response::Body;
 use selkie_protocol::{Network, Rejection, RejectionCode, read_text_file};
 use selkie_registry::issuer::{
-    InvitationKey, Issuer, IssuerOptions, LedgerStorage, Policy, TakeoverRequests, Topology, Url, repair_ledger,
+    InvitationKey, Issuer, IssuerOptions, LedgerStorage, Policy, ReplicaTracker, TakeoverRequests, Topology, Url,
+    repair_ledger,
 };
 use selkie_rln::UpperTree;
 use selkie_storage::{Storage, StorageError};
@@ -20,6 +22,9 @@ use tokio::net::TcpListener;
 use crate::commands::roster::RegistryClient;
 use crate::output::Output;
 use crate::shutdown::watch_signals;
+
+/// How long the keys of replaced replicas can still certify a refund.
+const DIRECTORY_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -129,7 +134,9 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
         .with_context(|| format!("cannot bind --listen {}", arguments.listen))?;
     let (shutdown, address) = (watch_signals()?, listener.local_addr()?);
     output.print_result(format_args!("The issuer listens on http://{address}"), json!({ "address": address }))?;
-    let (mut shutdown, client) = (std::pin::pin!(shutdown), RegistryClient::new(Environment::new(network)));
+    let environment = Environment::new(network);
+    tokio::spawn(follow_replicas(environment.clone(), issuer.get_replica_tracker()));
+    let (mut shutdown, client) = (std::pin::pin!(shutdown), RegistryClient::new(environment));
     let needs_check = issuer.relies_on_empty_ledger() && !arguments.allow_empty_ledger;
     if needs_check && needs_merge {
         let check =
@@ -157,6 +164,23 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
     tokio::select! {
         result = issuer.serve(listener, shutdown) => Ok(result?),
         never = free_leaf => never,
+    }
+}
+
+/// Gives `tracker` the directory of another random relay in each interval.
+async fn follow_replicas(environment: Environment, tracker: ReplicaTracker) {
+    let mut failure_count = 0;
+    loop {
+        let follow_directory = async {
+            let directory = Session::connect_any(&environment).await?.get_view().directory;
+            anyhow::Ok(tracker.follow_directory(&directory).await?)
+        };
+        let result = follow_directory.await;
+        failure_count = if result.is_ok() { 0 } else { failure_count + 1 };
+        if let (Err(error), 5) = (result, failure_count) {
+            tracing::warn!(%error, "the issuer cannot follow the registry's replicas, so replaced ones can certify refunds");
+        }
+        tokio::time::sleep(DIRECTORY_INTERVAL).await;
     }
 }
 

@@ -10,7 +10,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::OpenError;
-use super::takeover::{Generation, TakeoverAttempt};
+use super::replicas::ReplicaSetId;
+use super::takeover::{Generation, TakeoverAttempt, to_ledger_error};
 use crate::codec;
 
 const SEGMENT: SegmentId = SegmentId { kind: "issuer", number: 0 };
@@ -22,6 +23,8 @@ const TAKEOVER_SEGMENT: SegmentId = SegmentId { kind: "issuer-takeover-v1", numb
 const GENERATION_SEGMENT: SegmentId = SegmentId { kind: "issuer-generation-v1", number: 0 };
 /// Its one record is a set of [`TakeoverAttempt`].
 const ATTEMPTS_SEGMENT: SegmentId = SegmentId { kind: "issuer-attempts-v1", number: 0 };
+/// Its one record is a [`ReplicaSetId`].
+const REPLICAS_SEGMENT: SegmentId = SegmentId { kind: "issuer-replicas-v1", number: 0 };
 
 /// A truncated hash, from which neither a credential nor an owner key can be recovered.
 type Digest = [u8; 16];
@@ -32,6 +35,8 @@ pub const PAGE_COUNT: u8 = 16;
 const NO_MESSAGE: Digest = [0; 16];
 /// Stands for the message in a stored record that cancels the earlier ones of its claim, for which nothing was signed.
 const RELEASED: Digest = [0xff; 16];
+/// Starts the claim of a record that holds a [`Generation`]. Its first byte selects page 0, which a merge reads first.
+const GENERATION_PREFIX: [u8; 12] = *b"\0generation1";
 
 /// A spent claim.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -43,6 +48,18 @@ pub struct Record {
 impl Record {
     pub fn new(claim: &Hash, blinded_message: &[u8]) -> Self {
         Self { claim: take_prefix(claim), blinded_message: take_prefix(&hash_bytes(blinded_message)) }
+    }
+
+    /// Returns a record that release 0.4.0 merges like a spent claim, so that its ledger has `generation` after an upgrade.
+    pub fn encode_generation(generation: Generation) -> Self {
+        let claim = [&GENERATION_PREFIX[..], &generation.takeover_count.to_le_bytes()[..4]].concat();
+        Self { claim: std::array::from_fn(|index| claim[index]), blinded_message: generation.seed }
+    }
+
+    /// Reverses [`Self::encode_generation`].
+    pub fn decode_generation(&self) -> Option<Generation> {
+        let takeover_count = u32::from_le_bytes(self.claim.strip_prefix(&GENERATION_PREFIX)?.try_into().ok()?);
+        Some(Generation { takeover_count: takeover_count.into(), seed: self.blinded_message })
     }
 }
 
@@ -121,7 +138,7 @@ impl ClaimLedger {
         let data_claims = read_claims(&storage.data, "--data")?;
         let mirror_claims = read_claims(&storage.mirror, "--mirror")?;
         // The mirror is written first, so it has the later record of a claim whose first write has failed.
-        let claims: Claims =
+        let mut claims: Claims =
             data_claims.iter().chain(&mirror_claims).map(|(claim, message)| (*claim, *message)).collect();
         for (copy, held, name) in [(&storage.data, data_claims, "--data"), (&storage.mirror, mirror_claims, "--mirror")]
         {
@@ -133,7 +150,16 @@ impl ClaimLedger {
                 write_claims(copy, &claims).map_err(|cause| OpenError::from_storage(name, cause))?;
             }
         }
-        Ok(Self { state: Mutex::new(LedgerState { claims, provisional_claims: HashSet::new() }), storage })
+        let generations = list_records(&claims).filter_map(|record| record.decode_generation());
+        let merged_generation = generations.filter(|generation| generation.seed != NO_MESSAGE).max();
+        claims.retain(|claim, _| !claim.starts_with(&GENERATION_PREFIX));
+        let ledger = Self { state: Mutex::new(LedgerState { claims, provisional_claims: HashSet::new() }), storage };
+        if let Some(generation) = merged_generation
+            && ledger.read_generation().map_err(to_ledger_error)? < merged_generation
+        {
+            ledger.write_generation(generation).map_err(to_ledger_error)?;
+        }
+        Ok(ledger)
     }
 
     /// Returns whether no claim is spent. Blocks.
@@ -285,6 +311,16 @@ impl ClaimLedger {
         let attempts = stored_attempts.iter().copied().chain(new_attempts);
         let attempts = attempts.filter(|attempt| attempt.takeover_count >= takeover_count).collect();
         if stored_attempts == attempts { Ok(()) } else { self.write_attempts(&attempts) }
+    }
+
+    /// Blocks.
+    pub fn read_replica_set(&self) -> io::Result<Option<ReplicaSetId>> {
+        self.read_max_value(REPLICAS_SEGMENT)
+    }
+
+    /// Blocks.
+    pub fn write_replica_set(&self, id: ReplicaSetId) -> io::Result<()> {
+        self.write_value(REPLICAS_SEGMENT, &id)
     }
 
     fn read_max_value<T: DeserializeOwned + Ord>(&self, segment: SegmentId) -> io::Result<Option<T>> {

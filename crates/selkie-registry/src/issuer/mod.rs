@@ -4,6 +4,7 @@ mod invitation;
 mod keys;
 mod ledger;
 mod partner;
+mod replicas;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ use keys::SigningKeys;
 use ledger::{ClaimLedger, Pairing, Record};
 pub use ledger::{LedgerStorage, repair_ledger};
 use partner::{GuardedMessages, PARTNER_PATH, Partner, SpendError};
+pub use replicas::ReplicaTracker;
 pub use reqwest::Url;
 pub use takeover::TakeoverRequests;
 use takeover::to_ledger_error;
@@ -148,6 +150,7 @@ pub struct Issuer {
     keys: SigningKeys,
     check: Check,
     ledger: Arc<ClaimLedger>,
+    replica_tracker: ReplicaTracker,
     partner: Option<Partner>,
     /// Until the registry has recorded the takeover, whether it may proceed with an outdated ledger.
     pending_takeover: Option<bool>,
@@ -223,6 +226,7 @@ impl Issuer {
             network,
             keys,
             check,
+            replica_tracker: ReplicaTracker::open(ledger.clone()).map_err(to_ledger_error)?,
             ledger,
             partner,
             pending_takeover,
@@ -235,6 +239,11 @@ impl Issuer {
     /// Returns whether this issuer checks credentials against a ledger without any claim.
     pub fn relies_on_empty_ledger(&self) -> bool {
         !matches!(self.check, Check::Open) && self.ledger.is_empty()
+    }
+
+    /// Returns the handle through which this issuer learns which replicas can no longer certify a refund.
+    pub fn get_replica_tracker(&self) -> ReplicaTracker {
+        self.replica_tracker.clone()
     }
 
     /// Serves HTTP on `listener` until `shutdown` completes.
@@ -402,9 +411,15 @@ impl Issuer {
     }
 
     fn verify_refund(&self, request: &RefundRequest) -> Result<Hash, Failure> {
-        let owner_key =
-            StatusStatement::REFUNDED.verify_certificate(&self.network, &self.network.genesis, &request.certificate);
-        let owner_key = OwnerPublicKey::from_bytes(&owner_key.map_err(Failure::forbid)?).map_err(Failure::forbid)?;
+        let (owner_key, replica_sets) = StatusStatement::REFUNDED
+            .verify_certificate_chain(&self.network, &self.network.genesis, &request.certificate)
+            .map_err(Failure::forbid)?;
+        if !self.replica_tracker.is_continued_by(&replica_sets) {
+            return Err(Failure::forbid(
+                "the replicas that signed the certificate have been replaced; repeat the refund",
+            ));
+        }
+        let owner_key = OwnerPublicKey::from_bytes(&owner_key).map_err(Failure::forbid)?;
         let statement = Statement::Refund { blinded_message: &request.blinded_message };
         owner_key.verify_statement(&self.network.id.0, statement, &request.signature).map_err(Failure::forbid)?;
         Ok(hash_parts("selkie refund claim v1", &[owner_key.as_bytes()]))

@@ -150,19 +150,11 @@ impl Partner {
         if Some(run_id) == *self.merged_run_id.lock() {
             return Ok(());
         }
-        let fetch_page = async |page_index, fingerprint| {
-            let response = self.send_request(Action::GetPage { page_index, fingerprint }, PAGE_TIMEOUT).await?;
-            (response.run_id == run_id).then_some(response.records).ok_or(io::Error::other("the partner has restarted"))
-        };
         // It is read first, so the pages have every claim of the generations before it.
-        let generation = fetch_page(GENERATION_PAGE_INDEX, 0).await?.pop().map(Generation::from);
-        let attempts = fetch_page(ATTEMPTS_PAGE_INDEX, 0).await?;
-        let mut records = Vec::new();
-        for page_index in 0..PAGE_COUNT {
-            let ledger = self.ledger.clone();
-            let fingerprint = run_blocking(move || compute_fingerprint(&ledger.list_page(page_index))).await;
-            records.extend(fetch_page(page_index, fingerprint).await?);
-        }
+        let generation = self.fetch_page(run_id, GENERATION_PAGE_INDEX, 0).await?.pop().map(Generation::from);
+        let attempts = self.fetch_page(run_id, ATTEMPTS_PAGE_INDEX, 0).await?;
+        let mut records = self.fetch_pages(run_id).await?;
+        records.retain(|record| record.decode_generation().is_none());
         let (ledger, first_generation) = (self.ledger.clone(), self.first_generation);
         let save_merge = move || {
             ledger.merge_records(&records)?;
@@ -175,6 +167,30 @@ impl Partner {
         _ = self.first_merge.set(());
         tracing::info!("this issuer has its partner's ledger, and can take over");
         Ok(())
+    }
+
+    async fn fetch_page(&self, run_id: u128, page_index: u8, fingerprint: u128) -> io::Result<Vec<Record>> {
+        let response = self.send_request(Action::GetPage { page_index, fingerprint }, PAGE_TIMEOUT).await?;
+        (response.run_id == run_id).then_some(response.records).ok_or(io::Error::other("the partner has restarted"))
+    }
+
+    /// Returns the records of the pages in which the ledger of the partner's run `run_id` differs.
+    async fn fetch_pages(&self, run_id: u128) -> io::Result<Vec<Record>> {
+        let mut records = Vec::new();
+        for page_index in 0..PAGE_COUNT {
+            let ledger = self.ledger.clone();
+            let fingerprint = run_blocking(move || compute_fingerprint(&ledger.list_page(page_index))).await;
+            records.extend(self.fetch_page(run_id, page_index, fingerprint).await?);
+        }
+        Ok(records)
+    }
+
+    /// Merges as release 0.4.0 does, which copies only the pages.
+    #[cfg(test)]
+    pub async fn merge_pages(&self) -> io::Result<()> {
+        let run_id = self.send_request(Action::GetRunId, REQUEST_TIMEOUT).await?.run_id;
+        self.ledger.merge_records(&self.fetch_pages(run_id).await?)?;
+        self.ledger.write_pairing(Pairing::Paired)
     }
 
     /// Returns whether a request for the message with `message_hash` can be using the hook at the partner.
@@ -231,9 +247,16 @@ impl Partner {
                 .records
                 .extend(run_blocking(move || ledger.read_attempts()).await?.into_iter().map(Record::from)),
             Action::GetPage { page_index, fingerprint } => {
-                let list_records =
-                    move || Some(ledger.list_page(page_index)).filter(|page| compute_fingerprint(page) != fingerprint);
-                response.records = run_blocking(list_records).await.unwrap_or_default();
+                let first_generation = self.first_generation;
+                let list_records = move || {
+                    let generation = (page_index == 0).then(|| ledger.read_generation()).transpose()?;
+                    let page =
+                        Some(ledger.list_page(page_index)).filter(|page| compute_fingerprint(page) != fingerprint);
+                    let generation =
+                        generation.map(|stored| Record::encode_generation(stored.unwrap_or(first_generation)));
+                    io::Result::Ok(page.into_iter().flatten().chain(generation).collect())
+                };
+                response.records = run_blocking(list_records).await?;
             }
             Action::Spend(record) if is_merged => response.is_spent = self.spend_locally(record).await?,
             Action::GetRunId | Action::Spend(_) => {}

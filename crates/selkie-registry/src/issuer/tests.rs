@@ -15,7 +15,8 @@ use tokio::net::TcpListener;
 
 use super::{InvitationKey, Issuer, IssuerOptions, LedgerStorage, OpenError, Policy, repair_ledger};
 use crate::testing::{
-    ISSUER_KEY, NEXT_ISSUER_KEY, load_disk, make_handover, make_network, rotate_issuer_key, save_disk,
+    ISSUER_KEY, NEXT_ISSUER_KEY, encode_public_key, load_disk, make_handover, make_network, rotate_issuer_key,
+    save_disk,
 };
 
 thread_local! {
@@ -335,6 +336,54 @@ async fn replicas_from_before_a_restore_cannot_certify_a_refund() {
     let client = start_issuer_of(Arc::new(network), Policy::Invitations, [&Arc::default(), &Arc::default()]).await;
     let certificate = keys.certify_status(StatusStatement::REFUNDED, owner_key.get_public_key().as_bytes(), 5);
     assert_eq!(get_status(client.request_refund(&owner_key, &certificate, &make_key(2)).await), 403);
+}
+
+#[tokio::test]
+async fn replaced_replicas_certify_no_refund_once_the_issuer_has_seen_their_successors() {
+    let (test, owner_key, disks) = (make_network(10), make_key(1), [&Arc::default(), &Arc::default()]);
+    let hand_over = |version, signer_indices: std::ops::Range<usize>, next_indices: std::ops::Range<usize>| {
+        let public_keys = Vec::from_iter(test.relay_keys[next_indices].iter().map(encode_public_key));
+        let sign_as = |(signer_index, signer)| wire::ReplicaSignature {
+            signer_index,
+            signature: selkie_protocol::sign_handover(signer, &test.network.id, version, &public_keys),
+        };
+        let signatures = (0..).zip(&test.relay_keys[signer_indices]).map(sign_as).collect();
+        wire::ReplicaHandover { public_keys, signatures, restore_time_ms: 0 }
+    };
+    let (replacement, fork) = (hand_over(1, 0..5, 5..10), vec![make_handover(&test, 1), make_handover(&test, 2)]);
+    let open_issuer =
+        || Issuer::open(test.network.clone(), ISSUER_KEY.clone(), open_copies(disks), Policy::Invitations).unwrap();
+    for handovers in [vec![replacement.clone()], Vec::new(), fork.clone()] {
+        let directory = test.edit_directory(|directory| directory.handovers = handovers);
+        open_issuer().get_replica_tracker().follow_directory(&directory).await.unwrap();
+    }
+
+    let client = start_issuer_of(test.network.clone(), Policy::Invitations, disks).await;
+    let restore =
+        wire::Directory::decode(test.make_restored_directory(selkie_protocol::Timestamp(1)).encoded().clone());
+    let public_key = owner_key.get_public_key();
+    let digest = StatusStatement::REFUNDED.compute_digest(&test.network.id, public_key.as_bytes());
+    for (handovers, first_signer_index, status) in [
+        (Vec::new(), 0, 403),
+        (fork, 0, 403),
+        (vec![replacement.clone()], 5, 200),
+        (vec![replacement, hand_over(2, 5..10, 1..6)], 1, 200),
+        (restore.unwrap().handovers, 0, 200),
+    ] {
+        let sign_as = |(signer_index, signer): (_, &selkie_protocol::RelayKeys)| wire::ReplicaSignature {
+            signer_index,
+            signature: signer.sign_digest(&digest),
+        };
+        let signatures = (0..5).zip(&test.relay_keys[first_signer_index..]).map(sign_as).collect();
+        let certificate = wire::MemberCertificate {
+            owner_key: public_key.as_bytes().to_vec().into(),
+            handovers,
+            signatures,
+            roots: Vec::new(),
+        };
+        let result = client.request_refund(&owner_key, &certificate.encode_to_vec(), &make_key(2)).await;
+        assert_eq!(get_status(result), status, "{} handovers", certificate.handovers.len());
+    }
 }
 
 #[tokio::test]

@@ -7,6 +7,8 @@ use selkie_voucher::IssuerSecretKey;
 use tokio::task::JoinHandle;
 
 use super::*;
+use crate::issuer::ledger::ClaimLedger;
+use crate::issuer::partner::Partner;
 use crate::issuer::{TakeoverRequests, Topology};
 use crate::state::Registry;
 use crate::testing::START_EPOCH;
@@ -460,4 +462,49 @@ async fn credential_is_not_reported_as_unspent_while_the_partner_asks_the_hook()
     };
     assert_eq!(tokio::join!(first.request_voucher(1, "paid"), repeat_request).0, 200);
     assert_eq!(second.request_voucher(1, "paid").await, 200);
+}
+
+/// Merges the ledger of `source` into that of the stopped `host` as release 0.4.0 does, which copies only the pages.
+async fn merge_as_earlier_release(host: &Host, source: &Host) {
+    let ledger = Arc::new(ClaimLedger::open(open_copies(host.disks.each_ref())).unwrap());
+    let (url, client) = (format!("http://{}", source.address), selkie_voucher::configure_http_client().build());
+    Partner::new(&url.parse().unwrap(), client.unwrap(), &host.key, ledger).merge_pages().await.unwrap();
+}
+
+#[tokio::test]
+async fn issuer_that_has_merged_before_its_upgrade_may_take_over_and_then_excludes_the_partner() {
+    let (mut first, mut second, code) = take_over_without_partner().await;
+    first.restart(start_unreachable_partner().await).await.unwrap();
+    merge_as_earlier_release(&second, &first).await;
+    first.stop().await;
+    second.restart(Topology::TakeOver).await.unwrap();
+    assert_eq!(second.request_voucher(2, &code).await, 409);
+    assert!(matches!(first.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+}
+
+#[tokio::test]
+async fn issuer_that_has_merged_before_its_upgrade_and_a_key_rotation_cannot_follow_a_takeover() {
+    let (mut first, mut second, mut third) = (Host::new(), Host::new(), Host::new());
+    first.restart(third.to_partner()).await.unwrap();
+    third.restart(first.to_partner()).await.unwrap();
+    first.wait_for_health(200).await;
+    third.stop().await;
+    merge_as_earlier_release(&second, &first).await;
+    first.stop().await;
+    let test = make_network(5);
+    let network = Arc::new(test.network.replace_keys(Some(&rotate_issuer_key(&test, false))).unwrap());
+    for host in [&mut first, &mut second] {
+        (host.network, host.key) = (network.clone(), NEXT_ISSUER_KEY.clone());
+    }
+    let mut issuer = first.open(Topology::TakeOver).await.unwrap();
+    let owner_keys = std::cell::RefCell::new(std::collections::BTreeSet::new());
+    // A registry accepts each owner key once.
+    let register = async |requests: &TakeoverRequests| {
+        let Some(wire::registry_request::Body::Register(request)) = &requests.registration.body else { unreachable!() };
+        Ok::<_, OpenError>(owner_keys.borrow_mut().insert(request.voucher.clone().unwrap().owner_key))
+    };
+    issuer.complete_takeover(&register).await.unwrap();
+    let mut issuer = second.open(Topology::TakeOver).await.unwrap();
+    assert!(issuer.relies_on_empty_ledger());
+    assert!(matches!(issuer.complete_takeover(&register).await, Err(OpenError::OutdatedLedger)));
 }
