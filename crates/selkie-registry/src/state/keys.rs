@@ -6,9 +6,12 @@ use std::time::Duration;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::{Directory, Epoch, KeyList, Rejection, VERSION_5};
 
-use super::roster::{DirectoryEditor, UNSCHEDULED_EPOCH, to_conflict};
+use super::roster::{DirectoryEditor, MAX_DIRECTORY_BYTES, UNSCHEDULED_EPOCH, to_conflict};
 use crate::Request;
 use crate::request::reject_routine_delegate;
+
+/// The rest is for the root key, because the entries of a thief stay for the retention after their removal.
+const MAX_ROUTINE_DIRECTORY_BYTES: usize = MAX_DIRECTORY_BYTES / 8 * 7;
 
 impl DirectoryEditor<'_> {
     /// Replaces the key list at once.
@@ -48,6 +51,17 @@ impl DirectoryEditor<'_> {
             Some(known) if known.public_key.has_signed(&entry.hash_keys(), relay_signature) => Ok(()),
             _ => Err(reject_routine_delegate("an entry without the signature that `selkie relay rotate-key` writes")),
         }
+    }
+
+    /// Refuses a routine delegate's command whose directory `next` grows into the root key's reserve. Stored logs can have
+    /// such commands, so only a preview checks it.
+    pub fn check_routine_size(&self, request: &Request, next: &Directory) -> Result<(), Rejection> {
+        if matches!(request, Request::Command { controls_registry: false, .. })
+            && next.encoded().len() > MAX_ROUTINE_DIRECTORY_BYTES.max(self.directory.encoded().len())
+        {
+            return Err(reject_routine_delegate(&format!("a directory of over {MAX_ROUTINE_DIRECTORY_BYTES} bytes")));
+        }
+        Ok(())
     }
 
     /// Refuses `next` if it changes a replica or standby. A stolen delegate could otherwise stop its own revocation.

@@ -102,10 +102,12 @@ impl Registry {
             Ok(Plan::Change(Change::Register { .. })) if !self.publishes_registrations() => Preview::Refused(
                 Rejection::new(RejectionCode::NotReady, "the registry has no version 2 checkpoint yet"),
             ),
-            Ok(Plan::Change(_)) => self
-                .edit_directory()
-                .check_routine_rotation(request)
-                .map_or_else(Preview::Refused, |()| Preview::Effective),
+            Ok(Plan::Change(Change::Command { directory, .. })) => {
+                let editor = self.edit_directory();
+                (editor.check_routine_rotation(request).and_then(|()| editor.check_routine_size(request, &directory)))
+                    .map_or_else(Preview::Refused, |()| Preview::Effective)
+            }
+            Ok(Plan::Change(_)) => Preview::Effective,
             Err(rejection) => Preview::Refused(rejection),
         }
     }

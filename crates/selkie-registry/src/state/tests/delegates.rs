@@ -9,7 +9,10 @@ use selkie_protocol::{Epoch, Hash, RejectionCode, RelayKeys, VERSION_5, wire};
 
 use super::roster::make_layout;
 use super::{Fixture, Outcome};
-use crate::testing::{add_delegate, encode_public_key, make_key_change, make_new_relay};
+use crate::state::Preview;
+use crate::state::roster::{MAX_DIRECTORY_BYTES, decode_directory};
+use crate::testing::{add_delegate, encode_public_key, make_key_change, make_new_relay, rotate_relay_keys};
+use crate::{RequestKeys, sign_command, verify_request};
 
 const LEASE: Duration = Duration::from_secs(3600);
 
@@ -115,4 +118,35 @@ fn every_epoch_has_a_roster_and_no_leased_one_changes_under_random_commands_and_
             assert!(hashes.starts_with(&leased_hashes), "seed = {seed}");
         }
     }
+}
+
+/// Applies the command if a leader would propose it.
+fn submit_command(fixture: &mut Fixture, keys: &RelayKeys, action: Action) -> bool {
+    let request = sign_command(&fixture.network, keys, fixture.registry.get_command_sequence() + 1, action);
+    let request_keys = RequestKeys::new(&fixture.network, fixture.registry.get_directory().keys());
+    let request = verify_request(&fixture.network, &request_keys, &request).unwrap();
+    matches!(fixture.registry.preview_request(&request), Preview::Effective)
+        && fixture.registry.apply_request(&request).is_ok()
+}
+
+#[test]
+fn routine_delegate_cannot_fill_the_directory() {
+    let (mut fixture, delegate) = start_with_delegate(9);
+    let root = fixture.keys.operator_keys.clone();
+    let make_large_entry = |seed| {
+        let (name, address) = ("n".repeat(255), "h".repeat(250) + ":7400");
+        wire::RelayEntry { name, address, ..make_new_relay(seed).1 }
+    };
+    // These stand for earlier declarations of the delegate.
+    let mut directory = decode_directory(fixture.registry.get_directory());
+    let domains = wire::FormerDomains { address: make_large_entry(1).address, ..Default::default() };
+    let make_domains = |end_epoch| wire::FormerDomains { end_epoch, ..domains.clone() };
+    directory.relays[8].former_domains = (1..MAX_DIRECTORY_BYTES as u64 / 320).map(make_domains).collect();
+    fixture.registry.directory = fixture.registry.edit_directory().edit_directory(|edited| *edited = directory);
+    let is_admitted = |seed: &u8| submit_command(&mut fixture, &delegate, Action::AdmitRelay(make_large_entry(*seed)));
+    assert!((1..200).contains(&(1..200).take_while(is_admitted).count()));
+
+    let rotated_entry = rotate_relay_keys(&fixture.keys.relay_keys[7]).1;
+    assert!(submit_command(&mut fixture, &root, Action::AdmitRelay(make_large_entry(200))));
+    assert!(submit_command(&mut fixture, &root, Action::RotateRelayKey(rotated_entry)));
 }
