@@ -75,14 +75,15 @@ impl Roster {
         shortfalls
     }
 
-    /// Returns the most of `relay_ids` that are members of one domain of `kind`, if those exceed its limit of seats nowhere.
+    /// Returns the most of `relay_ids` that are members of one domain of `kind`, if that domain exceeds its limit of seats nowhere.
     pub fn count_largest_limited_domain(&self, kind: DomainKind, relay_ids: &[RelayId]) -> Option<usize> {
         let mut domains = BTreeMap::<u32, BTreeSet<RelayId>>::new();
         for (relay_id, member) in relay_ids.iter().filter_map(|&id| Some((id, self.get_domains(id)?))) {
             domains.entry(member.get_domain(kind)).or_default().insert(relay_id);
         }
-        let largest = domains.into_values().max_by_key(BTreeSet::len)?;
-        let is_within_limit = |group: Group| group.ids().filter(|id| largest.contains(id)).count() <= kind.max_seats();
+        let (domain, largest) = domains.into_iter().max_by_key(|(_, members)| members.len())?;
+        let is_member = |&id: &RelayId| self.get_domains(id).is_some_and(|member| member.get_domain(kind) == domain);
+        let is_within_limit = |group: Group| group.ids().filter(is_member).count() <= kind.max_seats();
         self.list_store_groups().chain(self.list_cells()).all(is_within_limit).then_some(largest.len())
     }
 

@@ -393,6 +393,22 @@ mod tests {
     }
 
     #[test]
+    fn two_of_seven_relays_are_a_partition_if_their_provider_exceeds_its_seats_with_running_ones() {
+        for (provider_size, expected_count) in [(2, 2), (7, 0)] {
+            let network = TestNetwork::with_edit(7, |file| {
+                file.relays[7 - provider_size..].iter_mut().for_each(|relay| relay.provider = "acme".into());
+            });
+            let (mut confirmations, now) = (Confirmations::default(), Instant::now());
+            confirmations.track_relays(&network.directory, now, Epoch(0));
+            for keys in &network.relay_keys[..5] {
+                confirmations.record_height(keys.relay_id(), 9, now + SUSPENSION_TIMEOUT);
+            }
+            let absences = list_absences(&confirmations, &network.directory, now + SUSPENSION_TIMEOUT);
+            assert_eq!(absences.silent_ids.len(), expected_count, "provider_size {provider_size}");
+        }
+    }
+
+    #[test]
     fn return_needs_a_current_chain_and_ten_minutes_without_silence_which_double_with_each_suspension() {
         let count_minutes = |earlier_count: u64, height: u64, silent_minutes: Range<u32>| {
             let directory = TestNetwork::new(20).edit_directory(|directory| {
