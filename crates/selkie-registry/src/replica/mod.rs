@@ -194,9 +194,10 @@ impl Replica {
         self.node.get().is_some_and(|node| node.recovery.is_clock_confirmed.load(Ordering::Relaxed))
     }
 
-    /// Returns whether the relay is one of the replicas, and an error or a conflict has stopped this one.
+    /// Returns whether the relay is one of the replicas, and an error, a hung disk or a conflict has stopped this one.
     pub fn has_failed(&self) -> bool {
-        self.host.has_failed.load(Ordering::Relaxed) && self.host.directory.borrow().replicas().contains(self.host.id)
+        (self.host.has_failed.load(Ordering::Relaxed) || self.node.get().is_some_and(|node| node.is_hung()))
+            && self.host.directory.borrow().replicas().contains(self.host.id)
     }
 
     /// Returns the time since the last backup or else since the replica's start, or `None` if the relay is not a replica.

@@ -25,6 +25,8 @@ use crate::state::Registry;
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A replica that has stalled this recently is no better than a stalled leader. It writes at least once in an epoch.
 const STALL_MEMORY: Duration = Duration::from_secs(120);
+/// After a stall of this duration, the replica counts as stopped until Raft handles a message again.
+const HANG_TIMEOUT: Duration = Duration::from_secs(60);
 /// A leader sends an append at least once in each round trip.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a checkpoint or a step of a replacement may be due. It exceeds an election and a commit at round trips of 2 s.
@@ -53,6 +55,8 @@ pub struct Progress {
     /// The last deposed leader, and since when.
     deposition: Option<(RelayId, Instant)>,
     last_stall_time: Option<Instant>,
+    /// For how long the running Raft has handled no message.
+    stall_duration: Duration,
     /// The appends that have arrived from the leader of their time.
     append_count: u64,
 }
@@ -97,6 +101,11 @@ impl Node {
             .complaint
             .filter(|&(_, end_time)| Instant::now() < end_time)
             .map(|(leader_id, _)| leader_id)
+    }
+
+    /// Returns whether a write blocks Raft without failing, which no storage error reports.
+    pub fn is_hung(&self) -> bool {
+        self.progress.lock().stall_duration >= HANG_TIMEOUT
     }
 
     /// Returns whether `relay_id` may neither lead nor campaign now.
@@ -144,7 +153,10 @@ impl Node {
     async fn monitor_raft(&self, raft: &Raft) -> Infallible {
         loop {
             let mut probe = std::pin::pin!(raft.is_initialized());
+            let start_time = Instant::now();
+            self.progress.lock().stall_duration = Duration::ZERO;
             while timeout(STALL_TIMEOUT, &mut probe).await.is_err() {
+                self.progress.lock().stall_duration = start_time.elapsed();
                 self.progress.lock().last_stall_time = Some(Instant::now());
                 if self.is_leader() {
                     self.progress.lock().complaint = Some((self.host.id, Instant::now() + STALL_TIMEOUT));

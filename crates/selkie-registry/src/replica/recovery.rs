@@ -176,7 +176,7 @@ impl Node {
     /// Returns whether Raft runs, with a log that has reached what the recovery found on honest peers.
     pub fn has_recovered(&self) -> bool {
         let floor = self.recovery.floor.lock().confirmed;
-        self.raft.borrow().is_some() && self.log.read_log().get_last_log_id() >= floor
+        !self.is_hung() && self.raft.borrow().is_some() && self.log.read_log().get_last_log_id() >= floor
     }
 
     /// Returns how many peers must hold a snapshot or entry before this replica adopts it.

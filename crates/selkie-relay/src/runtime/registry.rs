@@ -13,6 +13,9 @@ use tokio::runtime::{Builder, Runtime};
 use super::{Input, RunError, Shared};
 use crate::{Config, list_stored_checkpoints};
 
+/// A `backup_directory` on a lost network mount never ends a write. Every write is safe against a crash.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Returns the network file for the replica, unless it would fork the chain. The replica reports its own storage errors.
 pub(super) fn check_network_file(
     config: &Config,
@@ -69,9 +72,10 @@ impl RegistryHost {
         Ok(Self { runtime, handle: RegistryHandle { replica, start_time_ms } })
     }
 
-    /// Blocks until the replica and its disk writes have ended.
+    /// Blocks until the replica and its disk writes have ended, or those have taken [`WRITE_TIMEOUT`].
     pub(super) fn stop_replica(self) {
         self.runtime.block_on(self.handle.replica.shutdown());
+        self.runtime.shutdown_timeout(WRITE_TIMEOUT);
     }
 }
 
@@ -98,5 +102,33 @@ impl RegistryHandle {
 
     pub(super) fn set_network_time(&self, time: Timestamp, uptime: Duration) {
         self.start_time_ms.store((time - uptime).0, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+    use selkie_storage::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn replica_stops_while_a_write_hangs() {
+        let (test, runtime) = (TestNetwork::new(6), Builder::new_multi_thread().enable_time().build().unwrap());
+        let config = ReplicaConfig {
+            network: test.network.clone(),
+            keys: Arc::new(test.relay_keys[5].clone()),
+            storage: Storage::new(Arc::new(MemoryDisk::new())).unwrap(),
+            open_backup: None,
+            clock: Arc::new(|| Timestamp(0)),
+            bulk_load_file: None,
+            is_first_start: false,
+        };
+        let replica = runtime.block_on(async { Arc::new(Replica::start(config, Arc::new(|_, _| {}))) });
+        let (sender, receiver) = flume::bounded(0);
+        runtime.spawn_blocking(move || (0..2).try_for_each(|_| sender.send_timeout((), 12 * WRITE_TIMEOUT)));
+        receiver.recv().unwrap();
+        RegistryHost { runtime, handle: RegistryHandle { replica, start_time_ms: Arc::default() } }.stop_replica();
+        assert!(receiver.recv().is_ok(), "stop_replica has waited for the write");
     }
 }

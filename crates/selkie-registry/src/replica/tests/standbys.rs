@@ -58,6 +58,25 @@ async fn replica_whose_disk_fails_gets_an_hour_and_so_does_a_standby_that_cannot
 }
 
 #[tokio::test(start_paused = true)]
+async fn replica_whose_disk_hangs_is_recovering_and_is_replaced_after_an_hour() {
+    let cluster = start_with_standbys(&[6]).await;
+    let has_phase = async |phase| {
+        let (status, relay_id) = (cluster.get_status(0).await, cluster.get_keys(5).relay_id().0);
+        status.replicas.iter().any(|replica| replica.relay_id == relay_id && replica.phase() == phase)
+    };
+    let stall = cluster.get_node(5).log.write_gate.clone().lock_owned().await;
+    pass_minutes(3).await;
+    assert!(has_phase(wire::ReplicaPhase::Recovering).await);
+    drop(stall);
+    pass_minutes(1).await;
+    assert!(has_phase(wire::ReplicaPhase::Running).await);
+
+    let _stall = cluster.get_node(5).log.write_gate.clone().lock_owned().await;
+    pass_minutes(66).await;
+    assert_eq!(list_roles(&cluster), [vec![0, 1, 2, 3, 4, 6], vec![]]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancellation_takes_the_standby_off_the_list() {
     let cluster = start_with_standbys(&[6]).await;
     cluster.kill_relay(5);
