@@ -46,7 +46,7 @@ pub async fn publish_keys(arguments: &Arguments, discards_published: bool) -> Re
     let client = create_client(&network)?;
     let request = wire::RegistryRequest { body: Some(registry_request::Body::ChangeKeys(network.keys.to_change())) };
     let publish = async {
-        let directory = client.fetch_directory().await?;
+        let directory = client.fetch_current_directory().await?;
         check_last_restore(&network, &directory)?;
         ensure!(
             !network.keys.roots().conflicts_with(directory.keys().roots()),

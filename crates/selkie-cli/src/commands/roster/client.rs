@@ -28,6 +28,17 @@ impl RegistryClient {
         self.query_network(async |session| Ok(session.get_view().directory)).await
     }
 
+    /// Like [`Self::fetch_directory`], but not from a relay that lags behind the registry.
+    pub async fn fetch_current_directory(&self) -> Result<Arc<Directory>> {
+        loop {
+            let height = self.fetch_current_status().await?.height;
+            match self.query_network(async |session| Ok(session.get_view())).await? {
+                view if view.checkpoint.height >= height => return Ok(view.directory),
+                _ => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
     /// Waits for a signed checkpoint whose directory makes `select` succeed.
     pub async fn wait_for_directory<T>(&self, select: impl Fn(&Directory) -> Option<T>) -> Result<T> {
         loop {
