@@ -189,7 +189,8 @@ impl FrozenEpoch {
         let mut coverages = header.as_ref().map(list_coverages).unwrap_or_default();
         if header.is_none() {
             storage.remove(Marker::MERGED.get_segment(self.epoch))?;
-            if history == LogHistory::Lost && !self.has_lost_log && self.roster.contains(self.store_id) {
+            let has_seat = self.roster.list_store_groups_of(self.store_id).next().is_some();
+            if history == LogHistory::Lost && !self.has_lost_log && has_seat {
                 // Otherwise only the index would record that the epoch's files were deleted.
                 Marker::DAMAGED.set_epoch(storage, self.epoch)?;
             }

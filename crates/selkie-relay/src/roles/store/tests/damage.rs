@@ -39,6 +39,22 @@ fn deleted_log_is_repaired_within_an_epoch_although_the_scrub_takes_longer() {
 }
 
 #[test]
+fn relay_without_store_seats_finds_no_damage_after_a_restart() {
+    let edit_file = |file: &mut selkie_protocol::NetworkFile| {
+        let capacity = wire::Capacity { disk_mb: 50, ..wire::Capacity::DEFAULT };
+        file.relays[7].capacity = Some(selkie_protocol::CapacitySection::from_wire(capacity));
+    };
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 8, edit_file, ..ClusterPlan::default() });
+    let relay_id = cluster.network.relay_keys[7].relay_id();
+    assert!(cluster.network.roster().list_store_groups_of(relay_id).next().is_none());
+    cluster.run_past_freeze(Epoch(EPOCH.0 + 3));
+    cluster.kill_relay(relay_id);
+    cluster.start_relay(relay_id);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.open_storage(relay_id).list("damaged").unwrap(), [0u64; 0]);
+}
+
+#[test]
 fn truncated_log_is_repaired() {
     assert_repaired(0, 60 * SECOND, |disk, name, _| disk.truncate(name, 0).unwrap());
     assert_repaired(0, 60 * SECOND, |disk, name, length| disk.truncate(name, length as u64 - 512).unwrap());
