@@ -3,7 +3,7 @@
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing::warn;
 
-use super::tier::MAX_UNAUTHENTICATED_SOCKETS;
+use super::tier::{MAX_UNAUTHENTICATED_CONNECTIONS, MAX_UNAUTHENTICATED_SOCKETS, MAX_WAITING_SOCKETS};
 use crate::Config;
 
 /// 1,100 phones hold up to 3,300 connections. The rest is for the phones of failed relays.
@@ -33,6 +33,18 @@ pub(super) fn reserve_connections(config: &Config) -> usize {
     connection_count
 }
 
+/// Returns how many unauthenticated connections each tier may hold. Call it after [`reserve_connections`].
+pub(super) fn get_slot_count() -> usize {
+    derive_slot_count(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX))
+}
+
+/// Under a low limit, a flooded tier leaves as many files to the links and segments as it holds.
+fn derive_slot_count(max_file_count: u64) -> usize {
+    const MIN_SLOT_COUNT: u64 = 32;
+    let spare_count = (max_file_count / 2).saturating_sub(MAX_WAITING_SOCKETS as u64);
+    (spare_count / 2).clamp(MIN_SLOT_COUNT, MAX_UNAUTHENTICATED_CONNECTIONS as u64) as usize
+}
+
 fn derive_limit(core_count: f64, memory_bytes: u64, max_file_count: u64) -> usize {
     let by_cores = (core_count.min(MAX_USEFUL_CORES) * CONNECTIONS_PER_CORE) as u64;
     // Under a low limit, members keep half of the files.
@@ -55,6 +67,16 @@ fn read_memory_bytes() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn members_and_a_flooded_tier_leave_files_for_links_and_segments() {
+        for max_file_count in [1024, 4096, 8192, 20_000] {
+            let member_count = derive_limit(4.0, u64::MAX, max_file_count);
+            let socket_count = member_count + MAX_WAITING_SOCKETS + derive_slot_count(max_file_count);
+            assert!(socket_count + 192 <= max_file_count as usize, "max_file_count {max_file_count}");
+        }
+        assert_eq!(derive_slot_count(RESERVED_FILE_COUNT), MAX_UNAUTHENTICATED_CONNECTIONS);
+    }
 
     #[test]
     fn scarcest_resource_sets_the_limit() {

@@ -228,7 +228,7 @@ mod tests {
 
     #[tokio::test]
     async fn handshakes_pause_while_the_backlog_of_the_core_is_full() {
-        let tier = Tier::new();
+        let tier = Tier::new(MAX_UNAUTHENTICATED_CONNECTIONS);
         let mut entries: Vec<_> = (0..MAX_CORE_BACKLOG).map(|_| tier.enter_backlog()).collect();
         assert!(tier.wait_for_core().now_or_never().is_none());
         entries.pop();

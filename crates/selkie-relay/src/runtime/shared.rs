@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 
 use super::Environment;
 use super::connection_limit::MAX_USEFUL_CORES;
+use super::connection_limit::get_slot_count;
 use super::dial_back::Dialability;
 use super::gate::Gate;
 use super::input_queue::InputQueues;
@@ -110,9 +111,9 @@ impl Shared {
             usage: Mutex::new(UsageTable::new()),
             member_credits: Mutex::default(),
             passes: Mutex::default(),
-            public_tier: Tier::new(),
-            member_tier: Tier::new(),
-            relay_tier: Tier::new(),
+            public_tier: Tier::new(get_slot_count()),
+            member_tier: Tier::new(get_slot_count()),
+            relay_tier: Tier::new(get_slot_count()),
             download_gate: Gate::new(Rate { per_second, burst: 2.0 * per_second }, MAX_WAITING_DOWNLOADS),
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES),
             waiting_probes: Mutex::new(ScoreQueue::new(MAX_WAITING_PROBES)),

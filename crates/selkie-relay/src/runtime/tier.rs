@@ -49,8 +49,9 @@ pub(super) struct Tier {
 pub(super) type BacklogEntry = Arc<()>;
 
 impl Tier {
-    pub(super) fn new() -> Arc<Self> {
-        let slots = Mutex::new(ScoreQueue::new(MAX_UNAUTHENTICATED_CONNECTIONS));
+    /// `slot_count` is at most [`MAX_UNAUTHENTICATED_CONNECTIONS`].
+    pub(super) fn new(slot_count: usize) -> Arc<Self> {
+        let slots = Mutex::new(ScoreQueue::new(slot_count));
         let (core_backlog, load_percent, unserved_count) = Default::default();
         Arc::new(Self {
             cpu_gate: Gate::new(CPU_BUDGET, MAX_WAITING_SOCKETS),
@@ -134,7 +135,7 @@ mod tests {
 
     /// Returns the turns in the tenth second of connections that cost 1 ms each, and end after 500 ms.
     async fn count_turns(load_percent: u32, socket_interval_ms: u128, are_admitted: bool) -> u32 {
-        let (tier, start_time, mut turn_count) = (Tier::new(), Instant::now(), 0);
+        let (tier, start_time, mut turn_count) = (Tier::new(MAX_UNAUTHENTICATED_CONNECTIONS), Instant::now(), 0);
         let source = UsageTable::new().derive_source([192, 0, 2, 1].into());
         tier.set_load_percent(load_percent);
         while start_time.elapsed() < Duration::from_secs(10) {
