@@ -233,6 +233,12 @@ impl<'a> Group<'a> {
         self.size() - self.vote_quorum().saturating_sub(UNRELIABLE_SIGNER_COUNT).max(1)
     }
 
+    /// Peers in any state that suffice after a clean stop. They share three with those of any other start: one may lie, one
+    /// may have lost its disk, and the third reports that start.
+    pub fn get_resume_quorum(&self) -> usize {
+        self.size().div_ceil(2) + 1
+    }
+
     /// Whether any `store_count` members include one of every write quorum.
     pub fn intersects_write_quorums(&self, store_count: usize) -> bool {
         store_count + WRITE_QUORUM > self.size()

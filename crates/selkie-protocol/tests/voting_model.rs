@@ -1,5 +1,7 @@
 //! An exhaustive model of one nullifier's group: one liar, two signals, and two restarts that may lose a disk.
 //!
+//! With clean stops, both restartable validators begin after one, and a restart can also bring back the disk of that stop.
+//!
 //! It mirrors `selkie-relay`'s validator and takes its quorum sizes from the real placement code. Votes stay in flight
 //! forever. The liar is implicit: it signs any vote, and answers every merge as a recovered peer that has seen nothing.
 
@@ -10,6 +12,8 @@ use stateright::{Checker, Model, Property};
 /// Validators 0 and 1 can restart. The others are interchangeable, so each state keeps them sorted.
 const RESTARTABLE_COUNT: usize = 2;
 const MAX_RESTARTS: u8 = 2;
+/// The claim of each restartable validator in the initial state, or at its clean stop.
+const FIRST_CLAIM: Claim = Claim { number: 1, boot_nonce: 0 };
 const SIGNALS: [u8; 2] = [0b01, 0b10];
 
 /// A rule to remove, to show that the model needs it.
@@ -20,6 +24,16 @@ enum Weakening {
     CountUnrecoveredPeers,
     CountOutdatedVotes,
     KeepClaimedNumber,
+    SmallerResumeQuorum,
+    ResumeAfterRenumbering,
+}
+
+/// The disk with which a validator restarts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Disk {
+    Current,
+    Empty,
+    CopyOfCleanStop,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,6 +60,8 @@ struct Validator {
     signals: u8,
     claims: [Claim; RESTARTABLE_COUNT],
     is_recovering: bool,
+    /// Whether this start has found the record of the clean stop. It stays set if that ends the recovery.
+    follows_clean_stop: bool,
     /// Whether this start has voted. A second vote would name the same incarnations or newer ones, and adds nothing.
     has_voted: bool,
     votes: Vec<Vote>,
@@ -62,7 +78,7 @@ struct State {
 #[derive(Clone, Debug, PartialEq)]
 enum Step {
     Vote { validator: usize, signal: u8 },
-    Restart { validator: usize, loses_disk: bool },
+    Restart { validator: usize, disk: Disk },
     Merge { requester: usize, peer: usize },
     FinishRecovery { validator: usize },
 }
@@ -72,6 +88,8 @@ struct VotingModel {
     vote_quorum: usize,
     merge_quorum: usize,
     unrecovered_merge_quorum: usize,
+    /// `None` without clean stops.
+    resume_quorum: Option<usize>,
     weakening: Weakening,
 }
 
@@ -86,23 +104,36 @@ impl State {
 }
 
 impl VotingModel {
-    fn new(group_size: usize, weakening: Weakening) -> Self {
+    fn new(group_size: usize, has_clean_stops: bool, weakening: Weakening) -> Self {
         let network = TestNetwork::new(group_size);
         let group = network.roster().list_cells().next().unwrap();
         let merge_quorum = group.merge_quorum() - usize::from(weakening == Weakening::SmallerMergeQuorum);
         let unrecovered_merge_quorum = group.get_unrecovered_merge_quorum();
-        Self { group_size, vote_quorum: group.vote_quorum(), merge_quorum, unrecovered_merge_quorum, weakening }
+        let resume_quorum = has_clean_stops
+            .then(|| group.get_resume_quorum() - usize::from(weakening == Weakening::SmallerResumeQuorum));
+        let vote_quorum = group.vote_quorum();
+        Self { group_size, vote_quorum, merge_quorum, unrecovered_merge_quorum, resume_quorum, weakening }
     }
 
-    fn can_finish_recovery(&self, state: &State, validator: usize) -> bool {
-        let answers: Vec<Answer> = (state.honest.iter().enumerate())
+    fn list_answers(state: &State, validator: usize) -> Vec<Answer> {
+        (state.honest.iter().enumerate())
             .filter_map(|(index, peer)| {
                 peer.answers[validator].filter(|answer| answer.peer_number == state.get_number(validator, index))
             })
-            .collect();
+            .collect()
+    }
+
+    fn has_merged(&self, state: &State, validator: usize) -> bool {
+        let answers = Self::list_answers(state, validator);
         let counts = |answer: &&Answer| answer.is_recovered || self.weakening == Weakening::CountUnrecoveredPeers;
         answers.iter().filter(counts).count() + 1 >= self.merge_quorum
             || answers.len() + 1 >= self.unrecovered_merge_quorum
+    }
+
+    fn can_finish_recovery(&self, state: &State, validator: usize) -> bool {
+        let has_resume_quorum = |quorum| Self::list_answers(state, validator).len() + 1 >= quorum;
+        self.has_merged(state, validator)
+            || state.honest[validator].follows_clean_stop && self.resume_quorum.is_some_and(has_resume_quorum)
     }
 
     fn merge(&self, state: &mut State, requester: usize, peer: usize) {
@@ -112,11 +143,13 @@ impl VotingModel {
             *known = claim;
         } else if *known != claim && self.weakening != Weakening::KeepClaimedNumber {
             state.honest[requester].claims[requester].number = known.number + 1;
+            state.honest[requester].follows_clean_stop &= self.weakening == Weakening::ResumeAfterRenumbering;
             return state.forget_answers(requester);
         }
-        let Validator { signals, claims, is_recovering, .. } = state.honest[peer];
+        let Validator { signals, claims, is_recovering, follows_clean_stop, .. } = state.honest[peer];
+        let is_recovered = !is_recovering && !follows_clean_stop;
         state.honest[peer].answers[requester] =
-            Some(Answer { peer_number: state.get_number(peer, peer), is_recovered: !is_recovering });
+            Some(Answer { peer_number: state.get_number(peer, peer), is_recovered });
         let (other, requester) = (1 - requester, &mut state.honest[requester]);
         requester.signals |= signals;
         if claims[other].number > requester.claims[other].number {
@@ -152,9 +185,15 @@ impl Model for VotingModel {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let validator =
-            Validator { claims: [Claim { number: 1, boot_nonce: 0 }; RESTARTABLE_COUNT], ..Validator::default() };
-        vec![State { honest: vec![validator; self.group_size - 1], restart_count: 0 }]
+        let validator = Validator { claims: [FIRST_CLAIM; RESTARTABLE_COUNT], ..Validator::default() };
+        let mut honest = vec![validator; self.group_size - 1];
+        if self.resume_quorum.is_some() {
+            for (index, validator) in honest[..RESTARTABLE_COUNT].iter_mut().enumerate() {
+                validator.claims[index].number += 1;
+                (validator.is_recovering, validator.follows_clean_stop) = (true, true);
+            }
+        }
+        vec![State { honest, restart_count: 0 }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -171,7 +210,8 @@ impl Model for VotingModel {
             }
             // By symmetry, validator 0 restarts first.
             if index < RESTARTABLE_COUNT && index <= state.restart_count.into() && state.restart_count < MAX_RESTARTS {
-                steps.extend([false, true].map(|loses_disk| Step::Restart { validator: index, loses_disk }));
+                let disk = if self.resume_quorum.is_some() { Disk::CopyOfCleanStop } else { Disk::Current };
+                steps.extend([disk, Disk::Empty].map(|disk| Step::Restart { validator: index, disk }));
             }
         }
     }
@@ -184,19 +224,25 @@ impl Model for VotingModel {
                 (validator.signals, validator.has_voted) = (signal, true);
                 validator.votes.push(Vote { signal, incarnations: validator.claims.map(|claim| claim.number) });
             }
-            Step::Restart { validator: index, loses_disk } => {
+            Step::Restart { validator: index, disk } => {
                 state.restart_count += 1;
                 state.forget_answers(index);
                 let validator = &mut state.honest[index];
-                if loses_disk {
-                    (validator.signals, validator.claims) = Default::default();
+                match disk {
+                    Disk::Current => {}
+                    Disk::Empty => (validator.signals, validator.claims) = Default::default(),
+                    Disk::CopyOfCleanStop => {
+                        (validator.signals, validator.claims) = (0, [FIRST_CLAIM; RESTARTABLE_COUNT])
+                    }
                 }
+                validator.follows_clean_stop = disk == Disk::CopyOfCleanStop;
                 validator.claims[index] =
                     Claim { number: validator.claims[index].number + 1, boot_nonce: state.restart_count };
                 (validator.is_recovering, validator.has_voted) = (true, false);
             }
             Step::Merge { requester, peer } => self.merge(&mut state, requester, peer),
             Step::FinishRecovery { validator } => {
+                state.honest[validator].follows_clean_stop &= !self.has_merged(&state, validator);
                 state.honest[validator].is_recovering = false;
                 state.forget_answers(validator);
             }
@@ -220,8 +266,13 @@ impl Model for VotingModel {
 }
 
 fn check_model(group_size: usize, weakening: Weakening) -> impl Checker<VotingModel> {
+    run_checker(VotingModel::new(group_size, false, weakening))
+}
+
+fn run_checker(model: VotingModel) -> impl Checker<VotingModel> {
+    let VotingModel { group_size, weakening, .. } = model;
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let checker = VotingModel::new(group_size, weakening).checker().threads(thread_count).spawn_dfs().join();
+    let checker = model.checker().threads(thread_count).spawn_dfs().join();
     println!("group of {group_size}, {weakening:?}: {} states", checker.unique_state_count());
     checker
 }
@@ -244,4 +295,17 @@ fn each_weakened_rule_gives_two_certificates() {
     for weakening in [SmallerMergeQuorum, CountUnrecoveredPeers, CountOutdatedVotes, KeepClaimedNumber] {
         check_model(VALIDATOR_GROUP_SIZE, weakening).assert_any_discovery("one certificate");
     }
+}
+
+/// Among five or seven validators, a clean stop saves no peer.
+#[test]
+#[ignore = "takes many minutes and several gigabytes"]
+fn copies_of_clean_stops_give_no_second_certificate() {
+    run_checker(VotingModel::new(6, true, Weakening::None)).assert_properties();
+    run_checker(VotingModel::new(6, true, Weakening::ResumeAfterRenumbering)).assert_any_discovery("one certificate");
+}
+
+#[test]
+fn smaller_quorum_after_a_clean_stop_gives_two_certificates() {
+    run_checker(VotingModel::new(6, true, Weakening::SmallerResumeQuorum)).assert_any_discovery("one certificate");
 }

@@ -37,7 +37,7 @@ use crate::roles::shared::forwarding::Priority;
 use crate::roles::shared::status::{ShardStatus, Status};
 use crate::roles::store::Store;
 use crate::roles::validator::{Validator, ValidatorEvent};
-use crate::{Action, ClientAction, Counters, Event, Now};
+use crate::{Action, ClientAction, Counters, Event, Lane, Now, Task};
 
 /// What a relay is made from.
 pub struct RelaySetup {
@@ -256,6 +256,16 @@ impl Relay {
     /// Whether a phone is connected. After [`Event::Stopping`], the driver waits briefly for the last to leave.
     pub fn has_phones(&self) -> bool {
         self.proxy.has_phones()
+    }
+
+    /// Ends the relay, and returns its remaining tasks with their lanes. The next start votes sooner if they have run.
+    pub fn stop(mut self) -> Vec<(Lane, Task)> {
+        self.validator.stop(&mut self.context, &self.chain);
+        let select_task = |action| match action {
+            Action::Spawn(lane, task) => Some((lane, task)),
+            _ => None,
+        };
+        self.context.actions.into_iter().filter_map(select_task).collect()
     }
 
     #[cfg(any(test, feature = "testing"))]

@@ -270,6 +270,15 @@ impl Cluster {
         }
     }
 
+    /// Ends the relay as SIGTERM does.
+    pub fn stop_relay(&mut self, relay_id: RelayId) {
+        let services = Services { storage: self.open_storage(relay_id), verifier: Box::new(FirstByteVerifier(1)) };
+        for (_, task) in self.harness.stop_relay(self.get_index(relay_id)).unwrap().stop() {
+            task(&services);
+        }
+        self.kill_relay(relay_id);
+    }
+
     /// Restarts the relay on `disk`.
     pub fn replace_disk(&mut self, relay_id: RelayId, disk: MemoryDisk) {
         self.kill_relay(relay_id);

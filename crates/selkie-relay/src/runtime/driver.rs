@@ -111,6 +111,7 @@ impl Driver {
             self.outputs.hand_over(&self.shared.socket_groups);
             run_ready_tasks().await;
             if stop_time.is_some_and(|time| now.uptime >= time || !self.relay.has_phones()) {
+                self.relay.stop().into_iter().for_each(|(lane, task)| self.lanes.submit_task(lane, task));
                 return Ok(());
             }
             // Beside socket threads, this one saturates only when it works all the time.

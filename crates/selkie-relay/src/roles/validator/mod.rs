@@ -1,5 +1,6 @@
 //! The validator: makes sure that a proof is valid, durably records its share, and votes for the first signal of each nullifier.
 
+mod clean_stop;
 mod early_vote;
 mod epoch_records;
 mod floor;
@@ -157,13 +158,13 @@ impl Validator {
             && chain.get_roster(epoch).is_ok_and(|roster| {
                 let mut cells = roster.list_cells_of(context.id).peekable();
                 roster.contains(context.id)
-                    && (cells.peek().is_none() || cells.any(|cell| self.recovery.may_vote(epoch, cell)))
+                    && (cells.peek().is_none() || cells.any(|cell| self.recovery.may_vote(chain, epoch, cell)))
             })
     }
 
     /// Refuses a vote on `nullifier` for reasons that lie with this validator.
     fn check_ready(&self, chain: &Chain, epoch: Epoch, nullifier: &Nullifier) -> Result<(), Rejection> {
-        if !self.recovery.may_vote(epoch, chain.get_roster(epoch)?.get_validators(nullifier)) {
+        if !self.recovery.may_vote(chain, epoch, chain.get_roster(epoch)?.get_validators(nullifier)) {
             return Err(reject_not_ready("the validator is recovering its records"));
         }
         if !chain.is_caught_up() {
@@ -216,7 +217,7 @@ impl Validator {
             Completion::Loaded(stored) => {
                 self.is_loading = false;
                 if let Some(stored) = log_failure(stored) {
-                    self.start(context, stored);
+                    self.start(context, chain, stored);
                     context.trigger_timer(Timer::Validator);
                 }
             }
@@ -274,7 +275,7 @@ impl Validator {
         }
     }
 
-    fn start(&mut self, context: &Context, mut stored: StoredState) {
+    fn start(&mut self, context: &mut Context, chain: &Chain, mut stored: StoredState) {
         self.recovery.start(context);
         self.repair.is_needed = stored.has_unfinished_repair;
         self.forwarding.resume(std::mem::take(&mut stored.backlog_ids));
@@ -282,7 +283,11 @@ impl Validator {
         for (epoch, record) in stored.undecided.drain(..) {
             self.forwarding.track_record(context, epoch, record);
         }
+        let clean_stop = stored.clean_stop.take();
         self.open_records = Some(OpenRecords::new(stored));
+        if let Some(clean_stop) = clean_stop {
+            self.resume_after_stop(context, chain, clean_stop);
+        }
     }
 
     fn handle_verified(&mut self, context: &mut Context, chain: &Chain, request: VerifiedRequest) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, RelayId, Timestamp, wire};
 use selkie_storage::{Storage, StorageError};
 
+use super::clean_stop::CleanStop;
 use super::early_vote::EarlyVote;
 use super::epoch_records::EpochRecords;
 use super::floor::load_floor;
@@ -40,6 +41,7 @@ pub struct StoredState {
     pub backlog_ids: Vec<BacklogId>,
     pub idle_peer_ids: BTreeSet<RelayId>,
     pub has_unfinished_repair: bool,
+    pub clean_stop: Option<CleanStop>,
 }
 
 impl StoredState {
@@ -81,6 +83,7 @@ impl StoredState {
             backlog_ids,
             idle_peer_ids: load_idle_ids(storage),
             has_unfinished_repair: Repair::is_unfinished(storage)?,
+            clean_stop: CleanStop::take(storage),
         })
     }
 }

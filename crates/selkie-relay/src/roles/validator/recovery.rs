@@ -1,11 +1,14 @@
 //! When a validator may vote after a start. It cannot tell an old disk from a current one, so it abstains in the
 //! epochs that were open at its start until it has merged its peers' records and reservations.
+//!
+//! After a clean stop it has all that it has signed up to then, so fewer peers suffice: enough to show that no start between
+//! that stop and this one has voted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Group, GroupId, RelayId, Reservation, Roster, wire};
+use selkie_protocol::{Epoch, Group, GroupId, RelayId, Reservation, Roster, VERSION_5, wire};
 
 use super::incarnations::{ClaimOutcome, Incarnations};
 use super::records::{MAX_PAGE_RECORDS, Record, compute_single_source_limit};
@@ -19,6 +22,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An earlier start may have voted by a clock that was this far ahead.
 const CLOCK_MARGIN: Duration = Duration::from_secs(5);
+/// Under protocol version 5, a clean stop also covers the epochs that open within this time. In return, each start needs
+/// more informed peers in those that open within this time after it.
+const RESTART_WINDOW: Duration = Duration::from_secs(25);
 /// Bounds the records and reservations that one peer can make this validator hold for one epoch. That is twice a cell's
 /// at ten times the peak.
 const MAX_MERGE_PAGES: usize = 512;
@@ -62,13 +68,31 @@ fn select_page<T>(items: &[T], cursor: u64, max_count: usize, is_shared: impl Fn
     (page, cursor.saturating_add(scanned_count as u64), scanned_count == unread.len())
 }
 
+/// Whether a clean stop can cover `epoch` before it opens. Earlier releases would vote in it with too few informed peers.
+fn has_restart_window(chain: &Chain, epoch: Epoch, group: Group<'_>) -> bool {
+    group.get_resume_quorum() < group.get_unrecovered_merge_quorum()
+        && chain.get_directory().versions().get_version(epoch) >= VERSION_5
+}
+
+/// Why a validator needs no further merge in a cell.
+#[derive(Clone, Copy, PartialEq)]
+enum Basis {
+    Merge,
+    /// Its peers do not count it as recovered, because it can have forgotten an incarnation that a later start has recorded.
+    CleanStop,
+}
+
 pub struct Recovery {
     pub incarnations: Incarnations,
     /// The last epoch in which an earlier start can have voted. `None` until the clock is checked.
     last_merge_epoch: Option<Epoch>,
+    /// The last epoch that the clean stop of an earlier start can cover.
+    last_window_epoch: Epoch,
     merges: BTreeMap<(Epoch, RelayId), Merge>,
     /// Epochs up to `last_merge_epoch` and ids of the cells whose records are complete.
-    recovered: BTreeSet<(Epoch, GroupId)>,
+    recovered: BTreeMap<(Epoch, GroupId), Basis>,
+    /// The cells that a clean stop covers, with the incarnation number that follows it.
+    resumable_cells: BTreeMap<(Epoch, GroupId), u64>,
     /// The peers that have recorded this incarnation.
     informed_peers: BTreeSet<RelayId>,
     /// How many records each peer has been the first to send, and the most for which its further pages are taken.
@@ -81,8 +105,10 @@ impl Recovery {
         Self {
             incarnations,
             last_merge_epoch: None,
+            last_window_epoch: Epoch(0),
             merges: BTreeMap::new(),
-            recovered: BTreeSet::new(),
+            recovered: BTreeMap::new(),
+            resumable_cells: BTreeMap::new(),
             informed_peers: BTreeSet::new(),
             new_record_counts: BTreeMap::new(),
             max_new_record_count: compute_single_source_limit(capacity_bytes),
@@ -92,6 +118,27 @@ impl Recovery {
     /// Fixes the epochs that need a merge. Call it once, with a checked clock.
     pub fn start(&mut self, context: &Context) {
         self.last_merge_epoch = Some(*(context.now + CLOCK_MARGIN).open_epochs().end());
+        self.last_window_epoch = *(context.now + CLOCK_MARGIN + RESTART_WINDOW).open_epochs().end();
+    }
+
+    /// Lists the cells that a clean stop covers now: those in which no later start votes before it has informed
+    /// [`Group::get_resume_quorum`] peers.
+    pub fn list_resumable_cells(&self, context: &Context, chain: &Chain) -> Vec<(Epoch, GroupId)> {
+        let (open_epochs, mut cells) = (context.now.open_epochs(), Vec::new());
+        for epoch in open_epochs.start().through(*(context.now + RESTART_WINDOW).open_epochs().end()) {
+            let Ok(roster) = chain.get_roster(epoch) else { continue };
+            let is_covered = |&group: &Group<'_>| {
+                (open_epochs.contains(&epoch) || has_restart_window(chain, epoch, group))
+                    && self.may_vote(chain, epoch, group)
+            };
+            cells.extend(roster.list_cells_of(context.id).filter(is_covered).map(|group| (epoch, group.id())));
+        }
+        cells
+    }
+
+    /// Notes that the validator has all that the incarnation before `own_number` had in these cells at its clean stop.
+    pub fn add_resumable_cells(&mut self, own_number: u64, epoch: Epoch, cell_ids: Vec<GroupId>) {
+        self.resumable_cells.extend(cell_ids.into_iter().map(|cell_id| ((epoch, cell_id), own_number)));
     }
 
     /// Whether an earlier start can have voted in `epoch`.
@@ -101,7 +148,7 @@ impl Recovery {
 
     /// Whether the records of `group` need no further merge.
     pub fn is_recovered(&self, epoch: Epoch, group: Group<'_>) -> bool {
-        !self.was_open_at_start(epoch) || self.recovered.contains(&(epoch, group.id()))
+        !self.was_open_at_start(epoch) || self.recovered.contains_key(&(epoch, group.id()))
     }
 
     /// Even in an epoch that needs no merge, enough peers must know this incarnation that the next start's merge quorum
@@ -109,10 +156,14 @@ impl Recovery {
     ///
     /// No merge can tell which ids the phones of a release before 0.4.0 have used: they revealed shares without a reservation,
     /// and no key can be matched with a nullifier. A grant in one of their epochs could get a member with two devices slashed.
-    pub fn may_vote(&self, epoch: Epoch, group: Group<'_>) -> bool {
+    pub fn may_vote(&self, chain: &Chain, epoch: Epoch, group: Group<'_>) -> bool {
+        let is_in_window = epoch <= self.last_window_epoch
+            && !self.was_open_at_start(epoch)
+            && has_restart_window(chain, epoch, group);
+        let min_informed_count = if is_in_window { group.get_resume_quorum() } else { group.vote_quorum() - 1 };
         self.is_recovered(epoch, group)
             && !self.follows_earlier_release(epoch)
-            && group.ids().filter(|relay_id| self.informed_peers.contains(relay_id)).count() + 1 >= group.vote_quorum()
+            && group.ids().filter(|relay_id| self.informed_peers.contains(relay_id)).count() >= min_informed_count
     }
 
     fn follows_earlier_release(&self, epoch: Epoch) -> bool {
@@ -189,7 +240,10 @@ impl Recovery {
         let (reservations, next_reservation_cursor, has_last_reservation) =
             select_page(reservations, cursor, max_count, |reservation| is_shared(reservation.key.locator()));
         let groups = roster.list_cells_of(own_id);
-        let recovered_groups = groups.filter(|&group| self.is_recovered(Epoch(request.epoch), group));
+        let epoch = Epoch(request.epoch);
+        let recovered_groups = groups.filter(|group| {
+            !self.was_open_at_start(epoch) || self.recovered.get(&(epoch, group.id())) == Some(&Basis::Merge)
+        });
         wire::MergePage {
             records: Record::encode_list(records),
             next_cursor,
@@ -197,7 +251,7 @@ impl Recovery {
             next_reservation_cursor,
             is_last: has_last_record && has_last_reservation,
             is_continued: false,
-            follows_earlier_release: self.follows_earlier_release(Epoch(request.epoch)),
+            follows_earlier_release: self.follows_earlier_release(epoch),
             incarnations: self.incarnations.list_claims(),
             recovered_groups: recovered_groups.map(|group| group.id().0).collect(),
             request: Some(request),
@@ -294,9 +348,14 @@ impl Recovery {
                 .filter(|answer| answer.peer_number == self.incarnations.get_number(answer.peer))
                 .collect();
             let recovered_peers = answers.iter().filter(|answer| answer.recovered_groups.contains(&group.id().0));
+            let key = (epoch, group.id());
+            // A peer that knows of a start since the clean stop has made this one take another number.
+            let follows_clean_stop = self.resumable_cells.get(&key) == Some(&self.incarnations.get_number(own_id));
             if recovered_peers.count() >= group.merge_quorum() || answers.len() >= group.get_unrecovered_merge_quorum()
             {
-                self.recovered.insert((epoch, group.id()));
+                self.recovered.entry(key).or_insert(Basis::Merge);
+            } else if follows_clean_stop && answers.len() >= group.get_resume_quorum() {
+                self.recovered.entry(key).or_insert(Basis::CleanStop);
             }
         }
     }

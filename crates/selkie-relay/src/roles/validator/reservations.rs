@@ -150,7 +150,7 @@ impl Reservations {
         Err(Rejection::new(RejectionCode::Overloaded, detail))
     }
 
-    /// Keeps a peer's reservation in memory only, because the next start merges again.
+    /// Keeps a peer's reservation in memory only, because the next start merges again or reads it from a clean stop.
     pub fn insert_merged(&mut self, reservation: Reservation) {
         self.tables.entry(reservation.epoch).or_default().insert_entry(reservation);
     }

@@ -1,6 +1,7 @@
 //! Publishing on whole relays. `selkie-dst` covers the same code under random faults.
 
 mod attestations;
+mod clean_stop;
 mod disks;
 mod entry_store;
 mod forwarding;

@@ -37,7 +37,7 @@ fn build_request(roster: &Roster, message: &Message, coordinator: RelayId) -> wi
 }
 
 /// Reserves all `messages` at once, each through the validator at its index. Returns the number of other digests.
-fn reserve_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Result<usize, RejectionCode>> {
+pub(super) fn reserve_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Result<usize, RejectionCode>> {
     let roster = cluster.network.roster().clone();
     let build_request = |message: &Message, coordinator| build_request(&roster, message, coordinator);
     let count_digests = |body| match body {

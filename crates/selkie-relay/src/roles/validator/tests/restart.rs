@@ -46,7 +46,7 @@ fn restarted_cell_votes_with_one_member_down() {
 
 #[test]
 #[should_panic(expected = "known issue: a restarted cell abstains")]
-fn known_issue_restarted_cell_votes_with_two_members_down() {
+fn known_issue_crashed_cell_votes_with_two_members_down() {
     assert!(publish_after_restart(2).is_ok(), "known issue: a restarted cell abstains");
 }
 
