@@ -13,8 +13,7 @@
 
 **Rejected.** Adding the sender's hold and watched epoch to each record: it would save that call, but changes what devices exchange.
 
-**The sleep is still open.** Its tests pass, but on real processes two of three phones still wrote under the former secret, about 0.5 s after they had resumed. They were stopped and cut off for 165 s, on a
-loaded machine. The cause is untraced, and no test shows it yet. The scripts of the other three cases pass.
+**The fix of the sleep failed** on real processes, and [a rule of evidence](sleep-skips-channel-wait.md) has replaced it. The scripts of the other three cases pass.
 
 **What remains.** The same test found that a restored, moved or rebuilt home lacks its device secret, and so cannot read [the copies of deleted texts](deletion-drops-device-copy.md).
 Keeping the secret would let a copied home read the copies that it encrypts for its original.

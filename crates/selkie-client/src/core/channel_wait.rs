@@ -1,129 +1,198 @@
-//! Makes a phone that returns from an absence read its channels before it writes to them, so that it learns of their rotations.
-//! The same holds for a new secret, whose code can be outdated.
+//! Lets a phone write to a channel only if it has read its channels up to a recent time, and so knows of their rotations.
+//!
+//! That time moves only with evidence, so a sleep, an outage and a restart need no detection. The evidence is an epoch's
+//! completion, the answer to a probe behind a subscription's deliveries, or a round of the catch-up. A frame's arrival is none,
+//! because it can have waited in a buffer. A new secret is read first too, because its code can be outdated.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, Timestamp};
 
-use super::ConnectionId;
-use super::catch_up::get_readable_epochs;
-use super::connections::Connections;
+use super::catch_up::{CatchUp, get_readable_epochs};
 use super::context::Context;
 use super::receive_state::ReceiveState;
+use super::requests::Requests;
+use super::subscriber::Subscriber;
 use crate::Result;
 use crate::store::{Channel, ChannelId, ChannelKind};
 
 /// It bounds the delay that a long absence, a slow link or a lying store can cause.
 const MAX_WAIT: Duration = Duration::from_secs(5);
-/// After a shorter outage, the subscriptions deliver all that the phone has missed.
-const MIN_ABSENCE: Duration = Duration::from_secs(90);
+/// The epochs of a proxy that has not answered its probe by then are read from the stores.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How old [`ChannelWait::read_time`] may be when a share leaves.
+const MAX_READ_AGE: Duration = Duration::from_secs(90);
+/// From this age on, an active phone probes the proxies that constant deliveries have spared their probes.
+const PROBE_READ_AGE: Duration = Duration::from_secs(75);
+/// How often the evidence is examined while no message waits for it. That costs a hash for each channel.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct ChannelWait {
     state: State,
+    /// The network time before which the messages of all joined channels have been read and saved, or waited for in vain.
+    read_time: Option<Timestamp>,
+    /// The network time of the last [`Self::update_read_time`].
+    update_time: Timestamp,
     /// The verified epoch of the last [`Self::update_holds`].
     hold_epoch: Option<Epoch>,
     /// The joined channels that [`Self::start`] has examined, each with its number of rotations.
     rotation_counts: BTreeMap<ChannelId, usize>,
-    /// The time of the last pass in which the phone was admitted, and whether a later one has found it disconnected.
-    last_admission: Option<(Timestamp, bool)>,
-    /// When the last frame has arrived from any proxy.
-    last_frame_time: Option<Timestamp>,
-    /// Whether the subscriptions had lapsed at the last [`Self::record_lapse`].
-    has_lapsed: bool,
-    /// Whether [`Self::start`] has yet to handle an absence.
-    was_absent: bool,
 }
 
+/// The times are network times.
 #[derive(Clone, Copy, Default)]
 enum State {
     /// The channels have yet to be examined.
     #[default]
     Unknown,
+    /// The subscriptions of the epochs before that of `start_time` may have delivered everything, as they do for an idle phone.
+    Probing {
+        start_time: Timestamp,
+    },
     Reading {
         start_time: Timestamp,
+        is_retry: bool,
     },
     Ended,
 }
 
 impl ChannelWait {
     /// Whether no share of a channel's message may leave.
-    pub fn is_active(&self) -> bool {
-        matches!(self.state, State::Reading { .. })
+    pub fn is_active(&self, context: &Context) -> bool {
+        !matches!(self.state, State::Ended) || self.is_older_than(context, MAX_READ_AGE)
+    }
+
+    fn is_older_than(&self, context: &Context, age: Duration) -> bool {
+        self.read_time.is_some_and(|time| context.get_network_time() > time + age)
     }
 
     /// Makes the next [`Self::start`] examine the new and the rotated channels, and the next [`Self::update_holds`] run.
     pub fn handle_channel_change(&mut self) {
         self.hold_epoch = None;
         // A running wait starts again.
-        if self.is_active() {
+        if matches!(self.state, State::Reading { .. }) {
             self.rotation_counts.clear();
         }
         self.state = State::Unknown;
     }
 
-    /// Call it before `connections` handles a frame of `connection_id`. A dead connection counts as admitted until its probe times
-    /// out, so a silence that only a new connection ends is an absence too.
-    /// Returns whether this frame ends one.
-    pub fn record_frame(&mut self, context: &Context, connections: &Connections, connection_id: ConnectionId) -> bool {
-        let is_late = self.last_frame_time.replace(context.now).is_some_and(|time| context.now > time + MIN_ABSENCE);
-        let list_admitted = || connections.list_proxies().filter(|proxy| proxy.is_admitted());
-        // An idle phone also dials while its connections are intact and silent.
-        let was_absent = is_late
-            && list_admitted().all(|proxy| proxy.connection_id != connection_id)
-            && (!context.is_idle()
-                || !connections.is_admitted()
-                || list_admitted().any(|proxy| proxy.get_silence_start().is_some()));
-        self.was_absent |= was_absent;
-        was_absent
-    }
-
-    /// Takes [`Subscriber::has_lapsed`](super::subscriber::Subscriber::has_lapsed), which shows that the process was suspended.
-    pub fn record_lapse(&mut self, has_lapsed: bool) {
-        self.was_absent |= !std::mem::replace(&mut self.has_lapsed, has_lapsed) && has_lapsed;
-    }
-
-    /// Starts the wait if a joined channel has an unread frozen epoch, and the phone was absent or has not examined its latest
-    /// secret. Returns whether it did, which then needs a new round of the catch-up.
-    pub fn start(&mut self, context: &Context, receive_state: &ReceiveState, is_admitted: bool) -> bool {
-        if !is_admitted {
-            self.last_admission = self.last_admission.map(|(time, _)| (time, true));
-            return false;
+    /// Starts the wait if a joined channel has an unread frozen epoch, and the phone has not examined its latest secret.
+    pub fn start(
+        &mut self,
+        context: &Context,
+        receive_state: &mut ReceiveState,
+        catch_up: &mut CatchUp,
+        is_admitted: bool,
+        has_message: bool,
+    ) {
+        if !is_admitted || receive_state.is_stale || !matches!(self.state, State::Unknown) {
+            return;
         }
-        if let Some((time, true)) = self.last_admission.replace((context.now, false)) {
-            self.was_absent |= context.now > time + MIN_ABSENCE;
-        }
-        if std::mem::take(&mut self.was_absent) {
-            (self.state, self.rotation_counts) = (State::Unknown, BTreeMap::new());
-        }
-        if receive_state.is_stale || !matches!(self.state, State::Unknown) {
-            return false;
-        }
-        let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
-        let channels = receive_state.channels.values().filter(|channel| matches!(channel.kind, ChannelKind::Channel));
+        let time = context.get_network_time();
+        let epochs = get_readable_epochs(&context.environment.network, time);
         let count_rotations = |channel: &Channel| channel.rotations.list_invites().len();
-        let has_gap = channels.clone().any(|channel| {
+        let has_gap = list_joined_channels(receive_state).any(|channel| {
             self.rotation_counts.get(&channel.id) != Some(&count_rotations(channel))
                 && !channel.list_unread_gaps(epochs.clone()).is_empty()
         });
-        self.rotation_counts = channels.map(|channel| (channel.id, count_rotations(channel))).collect();
-        self.state = if has_gap { State::Reading { start_time: context.now } } else { State::Ended };
-        has_gap
+        self.rotation_counts =
+            list_joined_channels(receive_state).map(|channel| (channel.id, count_rotations(channel))).collect();
+        self.state = State::Ended;
+        if has_gap {
+            catch_up.request_round(receive_state, has_message);
+            self.state = State::Reading { start_time: time, is_retry: false };
+        }
+        self.read_time.get_or_insert(time);
     }
 
-    /// Ends the wait once all `is_read` and saved, or it has timed out. The timeout runs only while the phone `is_admitted`.
-    pub fn advance(&mut self, context: &mut Context, is_admitted: bool, is_read: bool) {
-        if self.is_active() && !is_admitted {
-            self.state = State::Reading { start_time: context.now };
-            return;
+    /// Call it once the received messages are saved. `has_message` is whether one is queued for a channel.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        receive_state: &mut ReceiveState,
+        subscriber: &mut Subscriber,
+        catch_up: &mut CatchUp,
+        has_message: bool,
+    ) {
+        let (time, was_active) = (context.get_network_time(), self.is_active(context));
+        if was_active || time < self.update_time || time >= self.update_time + UPDATE_INTERVAL {
+            self.update_read_time(context, requests, receive_state, subscriber);
         }
-        // The clock may have been set back.
-        if let State::Reading { start_time } = self.state
-            && (is_read || context.now < start_time || context.is_due(start_time + MAX_WAIT))
-        {
-            self.state = State::Ended;
+        let (is_admitted, read_time) = (requests.connections.is_admitted(), self.read_time.unwrap_or(time));
+        if matches!(self.state, State::Ended) && is_admitted && (has_message || !context.is_idle()) {
+            if self.is_older_than(context, MAX_READ_AGE) {
+                self.state = State::Probing { start_time: time };
+            } else if self.is_older_than(context, PROBE_READ_AGE) {
+                subscriber.probe_ended_epochs(context, requests, read_time.epoch()..time.epoch());
+            }
+        }
+        match self.state {
+            State::Probing { start_time } if read_time.epoch() >= start_time.epoch() => self.state = State::Ended,
+            State::Probing { start_time } => {
+                let epochs = read_time.epoch()..start_time.epoch();
+                // The clock may have been set back.
+                if !subscriber.probe_ended_epochs(context, requests, epochs.clone())
+                    || time < start_time
+                    || context.is_network_time_due(start_time + PROBE_TIMEOUT)
+                {
+                    subscriber.cancel_unflushed_epochs(context, requests, epochs);
+                    self.state = State::Reading { start_time: time, is_retry: false };
+                    catch_up.request_round(receive_state, has_message);
+                    context.wake_at(context.now);
+                }
+            }
+            // The timeout runs only while the phone is admitted.
+            State::Reading { start_time, is_retry } if !is_admitted || time < start_time => {
+                self.state = State::Reading { start_time: time, is_retry: is_retry && is_admitted }
+            }
+            // Connections that had died unnoticed can have used up the round's waves.
+            State::Reading { start_time, is_retry: false }
+                if catch_up.has_finished_round && catch_up.has_unanswered_gaps =>
+            {
+                self.state = State::Reading { start_time, is_retry: true };
+                catch_up.request_round(receive_state, has_message);
+                context.wake_at(context.now);
+            }
+            State::Reading { start_time, .. } => {
+                let is_read = catch_up.has_finished_round && !receive_state.device_wait.is_active();
+                if is_read || context.is_network_time_due(start_time + MAX_WAIT) {
+                    // A process can sleep during the wait, and a dead connection can outlast it.
+                    let is_answered = is_read && !catch_up.has_unanswered_gaps;
+                    let end_time =
+                        if is_answered { start_time } else { start_time.min(get_flush_time(context, requests)) };
+                    (self.state, self.read_time) = (State::Ended, Some(read_time.max(end_time)));
+                    context.wake_at(context.now);
+                }
+            }
+            State::Unknown | State::Ended => {}
+        }
+        if was_active && !self.is_active(context) {
             context.wake_at(context.now);
+        }
+    }
+
+    /// Moves `read_time` through the epochs that are complete or that subscriptions have delivered.
+    fn update_read_time(
+        &mut self,
+        context: &Context,
+        requests: &Requests,
+        receive_state: &ReceiveState,
+        subscriber: &Subscriber,
+    ) {
+        let time = context.get_network_time();
+        let Some(read_time) = self.read_time.as_mut() else { return };
+        let oldest_epoch = get_readable_epochs(&context.environment.network, time).start;
+        (*read_time, self.update_time) = ((*read_time).max(oldest_epoch.start_time()).min(time), time);
+        for epoch in read_time.epoch().through(time.epoch()) {
+            let unread = list_joined_channels(receive_state).filter(|channel| channel.needs_epoch(epoch));
+            let delivery_times = unread.map(|channel| subscriber.get_delivery_time(context, requests, epoch, channel));
+            *read_time = delivery_times.fold(epoch.end_time().min(time), Timestamp::min).max(*read_time);
+            if *read_time < epoch.end_time() {
+                break;
+            }
         }
     }
 
@@ -136,4 +205,14 @@ impl ChannelWait {
         context.revision += u64::from(has_changed);
         Ok(has_changed)
     }
+}
+
+fn list_joined_channels(receive_state: &ReceiveState) -> impl Iterator<Item = &Channel> {
+    receive_state.channels.values().filter(|channel| matches!(channel.kind, ChannelKind::Channel))
+}
+
+/// Returns the network time at which the latest probe has left that an admitted proxy has answered.
+fn get_flush_time(context: &Context, requests: &Requests) -> Timestamp {
+    let proxies = requests.connections.list_proxies().filter(|proxy| proxy.is_admitted());
+    proxies.map(|proxy| context.clock_offset.to_network_time(proxy.flush_time)).max().unwrap_or_default()
 }

@@ -85,9 +85,6 @@ impl Online {
                 self.requests.connections.handle_connected(context, connection_id, exporter)?
             }
             Event::Frame(connection_id, frame) => {
-                if self.channel_wait.record_frame(context, &self.requests.connections, connection_id) {
-                    self.subscriber.cancel_frozen_epochs(context, &mut self.requests);
-                }
                 self.requests.handle_frame(context, Some(roots), connection_id, frame)?
             }
             Event::Disconnected(connection_id) => self.requests.connections.fail_proxy(context, connection_id),
@@ -141,11 +138,10 @@ impl Online {
             self.dispatch_replies(context, roots, receive_state)?;
             self.requests.connections.advance_admissions(context, roots, &self.secret)?;
             self.sender.awaits_other_devices |= self.update_device_wait(context, receive_state);
-            self.channel_wait.record_lapse(self.subscriber.has_lapsed(context.get_network_time()));
-            if self.channel_wait.start(context, receive_state, self.requests.connections.is_admitted()) {
-                (self.catch_up.has_finished_round, receive_state.has_new_gaps) = (false, true);
-            }
-            self.sender.awaits_channels = self.channel_wait.is_active();
+            let (is_admitted, has_message) =
+                (self.requests.connections.is_admitted(), self.sender.has_channel_message());
+            self.channel_wait.start(context, receive_state, &mut self.catch_up, is_admitted, has_message);
+            self.sender.awaits_channels = self.channel_wait.is_active(context);
             if self.requests.connections.get_view().is_some() {
                 self.sender.is_outbox_changed |=
                     self.channel_wait.update_holds(context, receive_state.verified_time())?;
@@ -173,8 +169,11 @@ impl Online {
                 }
                 self.channel_wait.advance(
                     context,
-                    self.requests.connections.is_admitted(),
-                    self.catch_up.has_finished_round && !is_waiting,
+                    &mut self.requests,
+                    receive_state,
+                    &mut self.subscriber,
+                    &mut self.catch_up,
+                    self.sender.has_channel_message(),
                 );
                 // The held shares leave in the next pass, after the sender has followed the saved changes.
                 if std::mem::replace(&mut self.sender.awaits_other_devices, is_waiting) && !is_waiting {

@@ -7,7 +7,7 @@ use selkie_protocol::EPOCH_DURATION;
 
 use crate::contacts::Phones;
 use crate::rotation::{call_client, list_readable};
-use crate::world::{BACKUP_FILE, CHANNEL, World};
+use crate::world::{BACKUP_FILE, CHANNEL, ONE_WAY_DELAY, World};
 
 const TURN_DURATION: Duration = Duration::from_secs(8);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -274,52 +274,112 @@ fn notice_without_quota_counts_as_an_unsent_change() {
 
 #[test]
 fn process_that_resumes_with_dead_connections_reads_its_channel_first() {
-    check_resumed_process(false);
+    check_resumed_processes(false);
 }
 
 #[test]
 fn idle_process_whose_subscriptions_outlast_a_suspension_reads_its_channel_first() {
-    check_resumed_process(true);
+    check_resumed_processes(true);
 }
 
-fn check_resumed_process(is_idle: bool) {
-    for reports_wake in [false, true] {
-        let mut phones = Phones::new();
-        let old = phones.world.invite.clone().with_start_time(phones.world.time);
-        for name in ["alice", "bob"] {
-            let world = phones.open(name);
-            world.core.join_channel(world.time, CHANNEL, &old).unwrap();
-        }
-        let world = &mut phones.world;
-        if is_idle {
-            world.core.set_activity_mode(world.time, ActivityMode::Background);
-        }
-        world.run_for(EPOCH_DURATION);
-        let store = Store::open_in_memory(&world.environment.network.id).unwrap();
-        let unused_core = ClientCore::new(store, world.environment.clone(), [0; 32], world.time).unwrap();
-        let suspended_core = std::mem::replace(&mut world.core, unused_core);
+#[test]
+fn process_whose_connections_outlast_its_sleep_reads_its_channel_first() {
+    // Both have the same channel.
+    let [mut world, mut other_world] = [(); 2].map(|()| World::connect(9, 1));
+    let start_time = world.time.epoch().end_time();
+    other_world.run_until(start_time + TURN_DURATION);
+    other_world.core.rotate_channel(other_world.time, CHANNEL).unwrap();
+    other_world.run_for(TURN_DURATION);
+    let mut envelopes = other_world.relays.publishes.iter().map(|seen| &seen.content.0);
+    let notice = envelopes.find(|envelope| envelope.tag() == world.invite.derive_tag(start_time.epoch())).unwrap();
 
-        let world = phones.open("alice");
-        world.run_for(TURN_DURATION);
-        let notice_epoch = world.time.epoch();
-        let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
-        world.run_for(3 * EPOCH_DURATION);
+    // The phone has yet to send the witness's request, so it will leave the notice's epoch to the catch-up.
+    world.run_until(start_time + TURN_DURATION);
+    world.relays.paused.extend(world.relays.test.list_relay_ids());
+    world.wake_lock_duration = Some(Duration::ZERO);
+    world.relays.store_message(world.relays.test.certify(notice.clone()).to_wire(), true);
+    world.run_until(start_time + 2 * EPOCH_DURATION + TURN_DURATION);
+    world.relays.paused.clear();
+    world.wake_lock_duration = None;
+    // The notice arrives later than the proof and the reservation.
+    (world.proving_time, world.relays.unanswered_read) = (Duration::ZERO, Some(start_time.epoch()));
+    world.send("confidential");
+    world.run_for(2 * TURN_DURATION);
+    assert_eq!((world.relays.publishes.len(), list_held(&world)), (0, vec![CHANNEL.to_owned()]));
+}
 
-        let world = phones.open("bob");
-        world.core = suspended_core;
-        // The notice arrives later than the proof and the reservation.
-        (world.proving_time, world.relays.unanswered_read) = (Duration::ZERO, Some(notice_epoch));
-        if reports_wake {
-            world.core.handle_event(world.time, Event::Woken);
+#[test]
+fn text_of_a_phone_that_has_stayed_online_waits_for_no_read() {
+    for mode in [ActivityMode::Foreground, ActivityMode::Background] {
+        let mut world = World::connect(9, 1);
+        world.use_coarse_timers();
+        world.core.set_activity_mode(world.time, mode);
+        for delay_s in [100, 215, 430] {
+            world.run_for(Duration::from_secs(delay_s));
+            world.core.prepare(world.time);
+            world.run_for(Duration::from_secs(1));
+            let (send_time, read_count) = (world.time, world.relays.reads.len());
+            world.send("text");
+            world.run_for(Duration::from_secs(1));
+            assert_eq!(world.relays.reads.len(), read_count);
+            let delay = world.relays.publishes.last().unwrap().time.duration_since(send_time);
+            assert!((ONE_WAY_DELAY..2 * ONE_WAY_DELAY).contains(&delay), "{mode:?}, {delay_s} s: {delay:?}");
         }
-        world.send("confidential");
-        world.run_for(EPOCH_DURATION);
-        assert_eq!(
-            (count_readable(world, &[old, new]), list_held(world)),
-            ([0, 0], vec![CHANNEL.to_owned()]),
-            "is_idle = {is_idle}, reports_wake = {reports_wake}"
-        );
     }
+}
+
+/// Varies whether the notice's epoch had a subscription, whether it is frozen, and whether the process notices its suspension.
+fn check_resumed_processes(is_idle: bool) {
+    let mut failed_cases = Vec::new();
+    for (suspension_s, rotation_s, resumption_s) in [(5, 15, 185), (40, 50, 185), (40, 50, 160), (5, 170, 185)] {
+        for reports_wake in [false, true] {
+            let times = [suspension_s, rotation_s, resumption_s].map(Duration::from_secs);
+            if !is_resumed_process_held(is_idle, reports_wake, times) {
+                failed_cases.push((times, reports_wake));
+            }
+        }
+    }
+    assert_eq!(failed_cases, []);
+}
+
+/// Bob's process gets no event from `suspension_time` to `resumption_time`. The times count from the start of an epoch.
+fn is_resumed_process_held(
+    is_idle: bool,
+    reports_wake: bool,
+    [suspension_time, rotation_time, resumption_time]: [Duration; 3],
+) -> bool {
+    let mut phones = Phones::new();
+    let old = phones.world.invite.clone().with_start_time(phones.world.time);
+    for name in ["alice", "bob"] {
+        let world = phones.open(name);
+        world.core.join_channel(world.time, CHANNEL, &old).unwrap();
+    }
+    let world = &mut phones.world;
+    if is_idle {
+        world.core.set_activity_mode(world.time, ActivityMode::Background);
+    }
+    let start_time = world.time.epoch().end_time();
+    world.run_until(start_time + suspension_time);
+    let store = Store::open_in_memory(&world.environment.network.id).unwrap();
+    let unused_core = ClientCore::new(store, world.environment.clone(), [0; 32], world.time).unwrap();
+    let suspended_core = std::mem::replace(&mut world.core, unused_core);
+
+    let world = phones.open("alice");
+    world.run_until(start_time + rotation_time);
+    let notice_epoch = world.time.epoch();
+    let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.run_until(start_time + resumption_time);
+
+    let world = phones.open("bob");
+    world.core = suspended_core;
+    // The notice arrives later than the proof and the reservation.
+    (world.proving_time, world.relays.unanswered_read) = (Duration::ZERO, Some(notice_epoch));
+    if reports_wake {
+        world.core.handle_event(world.time, Event::Woken);
+    }
+    world.send("confidential");
+    world.run_for(2 * TURN_DURATION);
+    (count_readable(world, &[old, new]), list_held(world)) == ([0, 0], vec![CHANNEL.to_owned()])
 }
 
 #[test]

@@ -52,6 +52,10 @@ pub struct CatchUp {
     second_report_deadline: Option<Timestamp>,
     /// Whether every gap was asked for since the phone came online.
     pub has_finished_round: bool,
+    /// Whether a round has ended without an answer for some gap since [`Self::request_round`].
+    pub has_unanswered_gaps: bool,
+    /// Whether the next round also reads the epoch that has ended and is not frozen.
+    reads_ended_epoch: bool,
     pub request_progress: RequestProgress,
     /// Whether a lying store can have hidden a message from the rounds that serve the latest request.
     pub lacks_confirmation: bool,
@@ -74,6 +78,13 @@ pub fn get_readable_epochs(network: &Network, network_time: Timestamp) -> Range<
 }
 
 impl CatchUp {
+    /// Clears `has_finished_round` until a new round has ended. That can also read the ended epoch that is not frozen, because
+    /// nothing marks the end of a subscription's replay.
+    pub fn request_round(&mut self, receive_state: &mut ReceiveState, reads_ended_epoch: bool) {
+        (self.has_finished_round, self.has_unanswered_gaps, receive_state.has_new_gaps) = (false, false, true);
+        self.reads_ended_epoch = reads_ended_epoch;
+    }
+
     pub fn advance(
         &mut self,
         context: &mut Context,
@@ -124,8 +135,11 @@ impl CatchUp {
                         self.request_progress = RequestProgress::Failed;
                     }
                     let serves_request = is_requested && !self.blocked.lacks_answers;
+                    let reads_ended_epoch = std::mem::take(&mut self.reads_ended_epoch);
                     if serves_request || is_live_read_due {
                         round.add_live_epochs(context, receive_state, subscriber);
+                    } else if reads_ended_epoch {
+                        round.add_ended_epoch(context, receive_state);
                     }
                     if is_live_read_due {
                         receive_state.device_wait.start_live_read(subscriber, context.get_network_time().epoch());
@@ -157,6 +171,7 @@ impl CatchUp {
             };
             round.record_end(context, receive_state, &view)?;
             self.blocked.add_gaps(context, round.list_blocked_gaps());
+            self.has_unanswered_gaps |= round.has_unanswered_gaps();
             self.lacks_confirmation |= context.is_catch_up_requested && round.lacks_confirmation();
             if self.request_progress == RequestProgress::Serving && round.lacks_answers() {
                 self.request_progress = RequestProgress::Failed;

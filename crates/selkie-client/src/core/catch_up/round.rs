@@ -28,7 +28,7 @@ use crate::core::receive_state::{MAX_IDS_PER_REQUEST, ReceiveState};
 use crate::core::requests::{Reply, Requests, Route, Schedule};
 use crate::core::subscriber::Subscriber;
 use crate::error::reject_unexpected_reply;
-use crate::store::{Channel, ChannelId};
+use crate::store::{Channel, ChannelId, ChannelKind};
 use crate::view::verify_message;
 use crate::{NetworkView, Result};
 
@@ -157,6 +157,17 @@ impl Round {
         for (epoch, channel_id) in keys.into_iter().filter(|&(epoch, _)| epoch <= context.get_network_time().epoch()) {
             let channel = receive_state.channels.get(&channel_id);
             self.gaps.extend(channel.map(|channel| create_gap(channel, epoch, Quorum::Intersecting)));
+        }
+    }
+
+    /// Adds the joined channels' previous epoch unless it is frozen. Call it before the first wave.
+    pub fn add_ended_epoch(&mut self, context: &Context, receive_state: &ReceiveState) {
+        let epoch = context.get_network_time().first_unfrozen_epoch();
+        if epoch < context.get_network_time().epoch() {
+            let channels = receive_state.channels.values();
+            let channels =
+                channels.filter(|channel| matches!(channel.kind, ChannelKind::Channel) && channel.needs_epoch(epoch));
+            self.gaps.extend(channels.map(|channel| create_gap(channel, epoch, Quorum::Intersecting)));
         }
     }
 
@@ -344,6 +355,10 @@ impl Round {
     /// Whether the stores that have not answered for some gap can be the only ones with an accepted message.
     pub fn lacks_answers(&self) -> bool {
         self.gaps.iter().any(Gap::lacks_answers)
+    }
+
+    pub fn has_unanswered_gaps(&self) -> bool {
+        !self.gaps.iter().all(Gap::has_answer)
     }
 
     pub fn lacks_confirmation(&self) -> bool {

@@ -49,15 +49,14 @@ impl Subscriber {
             && started.all(|other| other.has_fanout() || other.awaits_own_proxy())
     }
 
-    /// Whether an epoch has frozen before the phone has planned its subscriptions.
-    pub fn has_lapsed(&self, network_time: Timestamp) -> bool {
-        self.next_plan.is_some_and(|(epoch, _)| epoch < network_time.first_unfrozen_epoch())
-    }
-
     /// Whether a subscription is still responsible for `channel` in `epoch`.
     pub fn covers(&self, epoch: Epoch, channel: &Channel) -> bool {
+        self.find_subscription(epoch, channel).is_some()
+    }
+
+    fn find_subscription(&self, epoch: Epoch, channel: &Channel) -> Option<&Subscription> {
         let mut subscriptions = self.subscriptions.iter().filter(|other| other.epoch == epoch);
-        subscriptions.any(|other| other.channels.contains_key(&channel.derive_tag(epoch)))
+        subscriptions.find(|other| other.channels.contains_key(&channel.derive_tag(epoch)))
     }
 
     /// Returns the epochs and channels for which a subscription is still responsible.
@@ -71,11 +70,39 @@ impl Subscriber {
         receive_state.has_new_gaps = true;
     }
 
-    /// Leaves the frozen epochs to the catch-up, which skips those that a subscription covers.
-    pub fn cancel_frozen_epochs(&mut self, context: &mut Context, requests: &mut Requests) {
-        let unfrozen_epoch = context.get_network_time().first_unfrozen_epoch();
-        if self.list_covered().any(|(epoch, _)| epoch < unfrozen_epoch) {
-            self.plan_again(context, requests, |subscription| subscription.epoch < unfrozen_epoch);
+    /// Returns the network time before which a subscription has delivered the messages of `channel` in `epoch`, or 0.
+    pub fn get_delivery_time(
+        &self,
+        context: &Context,
+        requests: &Requests,
+        epoch: Epoch,
+        channel: &Channel,
+    ) -> Timestamp {
+        let subscription = self.find_subscription(epoch, channel);
+        subscription.and_then(|subscription| subscription.get_delivery_time(context, requests)).unwrap_or_default()
+    }
+
+    /// Probes each proxy that can have undelivered messages of `epochs`, which have ended. Returns whether any of them is
+    /// likely to answer.
+    pub fn probe_ended_epochs(&self, context: &mut Context, requests: &mut Requests, epochs: Range<Epoch>) -> bool {
+        let mut awaits_answer = false;
+        for subscription in self.subscriptions.iter().filter(|other| epochs.contains(&other.epoch)) {
+            if let Some(request_id) = subscription.find_unflushed_request(context, requests) {
+                requests.probe_request_proxy(context, request_id);
+                awaits_answer |= !requests.is_stalled(context.now, request_id);
+            }
+        }
+        awaits_answer
+    }
+
+    /// Cancels the subscriptions whose proxies owe [`Self::probe_ended_epochs`] an answer, because the catch-up skips what a
+    /// subscription covers.
+    pub fn cancel_unflushed_epochs(&mut self, context: &mut Context, requests: &mut Requests, epochs: Range<Epoch>) {
+        let subscriptions = self.subscriptions.iter().filter(|other| epochs.contains(&other.epoch));
+        let request_ids =
+            Vec::from_iter(subscriptions.filter_map(|other| other.find_unflushed_request(context, requests)));
+        if !request_ids.is_empty() {
+            self.plan_again(context, requests, |other| other.list_request_ids().any(|id| request_ids.contains(&id)));
         }
     }
 

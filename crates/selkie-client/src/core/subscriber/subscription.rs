@@ -57,6 +57,8 @@ const ENDED_EPOCH_SPREAD: Duration = Duration::from_secs(6);
 const LOSS_REPORT_DELAY: Duration = Duration::from_secs(1);
 /// How many fanouts that lack stores are replaced although every proxy lacks them too. In a partition none reaches them.
 const MAX_DEGRADED_FANOUTS: usize = 4;
+/// A fanout's replay has no end marker, and counts as delivered this long after the request.
+const REPLAY_DURATION: Duration = Duration::from_secs(2);
 const ROLES: [Role; 2] = [Role::Fanout, Role::Witness];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,6 +107,8 @@ struct Request {
     was_marked: bool,
     /// The network time before which the relay should not get the request.
     release_time: Timestamp,
+    /// When the open or last attempt has left the phone.
+    send_time: Timestamp,
     retry_time: Timestamp,
     failure_count: u32,
     completion: Option<wire::EpochComplete>,
@@ -188,6 +192,22 @@ impl Subscription {
 
     pub fn get_fanout_request(&self) -> Option<(RequestId, Epoch)> {
         Some((self.fanout.id?, self.epoch))
+    }
+
+    /// Returns the network time before which the fanout's messages have arrived. Its proxy has sent them ahead of a probe's answer.
+    pub fn get_delivery_time(&self, context: &Context, requests: &Requests) -> Option<Timestamp> {
+        if self.fanout.completion.is_some() {
+            return Some(self.epoch.end_time());
+        }
+        let flush_time = requests.find_request_proxy(self.fanout.id?)?.flush_time;
+        (self.has_fanout() && flush_time >= self.fanout.send_time + REPLAY_DURATION)
+            .then(|| context.clock_offset.to_network_time(flush_time))
+    }
+
+    /// Returns the fanout's open request if its proxy has answered no probe from after the epoch's end.
+    pub fn find_unflushed_request(&self, context: &Context, requests: &Requests) -> Option<RequestId> {
+        let flush_time = requests.find_request_proxy(self.fanout.id?)?.flush_time;
+        self.fanout.id.filter(|_| context.clock_offset.to_network_time(flush_time) < self.epoch.end_time())
     }
 
     pub fn list_request_ids(&self) -> impl Iterator<Item = RequestId> + use<> {
@@ -421,6 +441,7 @@ impl Subscription {
         plaintext.inbox_signature = InboxSignature::encode_list(&signature);
         let (request, schedule) = (self.get_request(role), release_time.map_or(Schedule::Immediate, Schedule::Held));
         request.id = Some(requests.send_request(context, &route, RequestKind::Subscribe, &plaintext, schedule));
+        request.send_time = context.now;
         (request.target, request.was_marked) = (Some(route.target.id), requests.connections.is_marked(route.target.id));
         Some(())
     }
