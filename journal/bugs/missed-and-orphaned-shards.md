@@ -28,8 +28,7 @@ A missing shard costs five reads, and up to nine more if its store is unknown. A
 
 - A reader of 0.4.0 seals its reads to the named stores, so no other relay can answer for a dead one. `--check` therefore still counts departed relays for three days.
 - Relays of 0.4.0 supply no shards. Audits wait while they are over a fifth of the roster.
-- Among 45 relays or more, four adjacent shards that are all missing at a part's first audit cannot be traced to their stores. The part stays degraded, and `--check` fails until one returns or it expires.
-  A sender can cause that on purpose. `known_issue_four_adjacent_stores_are_not_found_among_fifty_relays` shows it.
+- In a large roster, [four adjacent shards](four-adjacent-shards.md) that are all missing at a part's first audit cannot always be traced to their stores.
 - A reader counts an unreachable successor as one shard, so it can report a loss while one that holds two is away.
 
 **Tests.** `shard_store/tests/audit.rs`, `shard_recovery.rs`, and the client's `attachments/successors.rs`.

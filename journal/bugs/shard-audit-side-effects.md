@@ -11,12 +11,10 @@
 **Limits.** A successor keeps its copy until the part expires, even if the named store returns. A sender drops a frame after 60 s,
 so among five or six relays a full shard still cannot reach one with much less than 1 Mbit/s.
 
-**Open.** Two stores without a link to each other both report a complete part as degraded, because an audit uses only the relay's own answers.
-Accepting another holder's report needs a rule that one liar cannot use to hide a missing shard.
+The same test found that [a broken link failed the check](broken-link-fails-check.md).
 
 **Tests** are in `shard_store/tests/audit.rs`:
 
 - `copies_for_two_absent_stores_raise_no_pressure_even_after_a_restart`
 - `store_of_800_kbit_s_gets_the_full_shard_that_it_has_missed`
 - `successor_that_has_lost_its_placements_does_not_audit_its_alias_as_a_part`
-- `known_issue_complete_part_is_degraded_while_a_link_between_its_stores_is_broken`

@@ -24,7 +24,7 @@ pub const MAX_SHARD_COUNT: usize = 10;
 /// Shard writes that are open at once on a connection, and likewise shard reads.
 pub const MAX_OPEN_SHARD_REQUESTS: usize = 32;
 /// The stores of a part that may fail to sign a receipt.
-const MAX_MISSING_RECEIPTS: usize = 2;
+pub(crate) const MAX_MISSING_RECEIPTS: usize = 2;
 /// The shards with a receipt that an accepted part can lose.
 pub const MAX_LOST_SHARDS: usize = 3;
 /// The block size of the erasure code.

@@ -546,6 +546,8 @@ impl Relay {
             *backlog = if is_custodian { *backlog } else { 0 }.max(self.validator.has_unforwarded_shares().into());
         }
         self.proxy.set_status(self.status.clone());
+        self.shard_store.lost_end_epoch = self.status.store.lost_end_epoch;
+        self.shard_store.needs_verification = self.proxy.answer_verification_requests(&mut self.context, &self.chain);
     }
 
     fn detect_failures(&mut self) {

@@ -17,7 +17,10 @@ use selkie_storage::{MemoryDisk, Storage};
 
 use crate::common::pacer::WRITE_SLOT;
 use crate::harness::{FirstByteVerifier, Harness, Model, Node, Packet, Route, Work, create_setup};
-use crate::{Action, Event, Lane, Relay, Services, TIMER_RESOLUTION, scan_stored_messages};
+use crate::{
+    Action, ClientAction, ClientEvent, ConnectionId, Event, Lane, Relay, Services, TIMER_RESOLUTION,
+    scan_stored_messages,
+};
 
 /// The relays start 20 s before this epoch, so they are intact for it.
 pub const EPOCH: Epoch = Epoch(1000);
@@ -79,6 +82,8 @@ pub struct Cluster {
     pub downlinks: BTreeMap<RelayId, Downlink>,
     /// What the relays have sent to the tester, with the sender and the time.
     pub received: Vec<(RelayId, Timestamp, Body)>,
+    /// The answer that [`Self::fetch_statistics`] waits for.
+    statistics: Option<wire::Statistics>,
     harness: Harness<()>,
     /// Relays that keep their links but exchange no frames with the others until the partition heals.
     partitioned: BTreeSet<RelayId>,
@@ -113,6 +118,12 @@ impl Model for Cluster {
 
     fn intercept_action(&mut self, relay: usize, mut action: Action) -> Option<Action> {
         let from = self.harness.get_relay_id(relay);
+        if let Action::Client(ClientAction::Send(_, frame)) = action {
+            if let Some(wire::proxy_frame::Body::Statistics(statistics)) = frame.body {
+                self.statistics = Some(statistics);
+            }
+            return None;
+        }
         let Action::Send(to, wire::PeerFrame { body: Some(body) }) = &mut action else { return Some(action) };
         assert!(body.encoded_len() <= 1 << 20, "a frame exceeds the link's limit");
         (*to != from && (self.filter)(from, *to, body)).then_some(action)
@@ -197,6 +208,7 @@ impl Cluster {
             extra_latency: Duration::ZERO,
             downlinks: BTreeMap::new(),
             received: Vec::new(),
+            statistics: None,
             harness,
             partitioned: BTreeSet::new(),
             sequence: 0,
@@ -438,6 +450,23 @@ impl Cluster {
 
     pub fn is_storing(&self, relay_id: RelayId) -> bool {
         self.get_relay(relay_id).get_heartbeat().is_storing
+    }
+
+    /// Asks as an operator's program does.
+    pub fn fetch_statistics(&mut self, relay_id: RelayId, verifies_shards: bool) -> wire::Statistics {
+        let (index, id) = (self.get_index(relay_id), ConnectionId(self.allocate_number()));
+        let body = Some(wire::client_frame::Body::GetStatistics(wire::GetStatistics { verifies_shards }));
+        self.harness.push_event(index, Event::Client(ClientEvent::Connected(id)));
+        self.harness
+            .push_event(index, Event::Client(ClientEvent::Frame(id, wire::ClientFrame { request_id: 1, body })));
+        for _ in 0..30 {
+            self.run_for(Duration::from_millis(100));
+            if let Some(statistics) = self.statistics.take() {
+                self.harness.push_event(index, Event::Client(ClientEvent::Disconnected(id)));
+                return statistics;
+            }
+        }
+        panic!("relay {relay_id} has sent no statistics after 3 s");
     }
 
     pub fn get_relay(&self, relay_id: RelayId) -> &Relay {

@@ -96,7 +96,13 @@ impl Session {
     /// Returns the unsigned statistics of `relay`. Unlike a view, they need no network time there.
     pub async fn fetch_relay_statistics(environment: &Environment, relay: &RelayInfo) -> Result<wire::Statistics> {
         let (link, _reader) = Self::open_link(environment, relay, Downloads::default()).await?;
-        Self::request_statistics(&link).await
+        Self::request_statistics(&link, false).await
+    }
+
+    /// As [`Self::fetch_relay_statistics`], once `relay` has read back its shards that await an audit.
+    pub async fn verify_relay_shards(environment: &Environment, relay: &RelayInfo) -> Result<wire::Statistics> {
+        let (link, _reader) = Self::open_link(environment, relay, Downloads::default()).await?;
+        Self::request_statistics(&link, true).await
     }
 
     /// Connects to a relay of the network file.
@@ -194,11 +200,11 @@ impl Session {
 
     /// Fetches what the proxy says about itself. Nothing in it is verified.
     pub async fn fetch_statistics(&self) -> Result<wire::Statistics> {
-        Self::request_statistics(&self.link).await
+        Self::request_statistics(&self.link, false).await
     }
 
-    async fn request_statistics(link: &Arc<Link>) -> Result<wire::Statistics> {
-        let request = client_frame::Body::GetStatistics(wire::GetStatistics {});
+    async fn request_statistics(link: &Arc<Link>, verifies_shards: bool) -> Result<wire::Statistics> {
+        let request = client_frame::Body::GetStatistics(wire::GetStatistics { verifies_shards });
         match link.apply_timeout(link.start_request(request)?.receive_body()).await? {
             proxy_frame::Body::Statistics(statistics) => Ok(statistics),
             _ => Err(reject_unexpected_reply().into()),

@@ -19,6 +19,9 @@ use crate::output::describe_epoch;
 
 /// One relay in this many may be missing. The registry would take more for a partition.
 const MAX_MISSING_DIVISOR: usize = 5;
+/// Each holder of a part reports its missing shard, and a part that a wipe could destroy has more holders than this, or
+/// fails the count of losses. So a relay that this few cannot ask has shown its shard to the others.
+const MAX_UNCONFIRMED_REPORTS: usize = 2;
 
 /// What the check judges.
 pub(super) struct CheckInput<'a> {
@@ -311,14 +314,24 @@ impl<'a> Check<'a> {
     }
 
     fn find_degraded_shard_reason(&self) -> Option<String> {
-        let relays = self.input.relays.iter().filter(|it| it.degraded_shard_epochs > 0 && !self.is_absent(it));
+        let relays = self.input.relays.iter().filter(|relay| relay.degraded_shard_epochs > 0);
+        let mut report_counts = BTreeMap::<RelayId, usize>::new();
+        for &holder_id in relays.clone().flat_map(|relay| &relay.unconfirmed_holder_ids) {
+            *report_counts.entry(holder_id).or_default() += 1;
+        }
+        let lacks_shards = |RelayReport { unconfirmed_holder_ids: ids, .. }: &RelayReport| {
+            ids.is_empty() || ids.iter().any(|id| report_counts[id] > MAX_UNCONFIRMED_REPORTS)
+        };
+        let relays = relays.filter(|relay| lacks_shards(relay) && !self.is_absent(relay));
         let names = Vec::from_iter(relays.map(|relay| relay.name.as_str())).join(", ");
         (!names.is_empty()).then(|| format!("attachments on {names} still lack shards (see --keep-disk)"))
     }
 
     /// Readers of 0.4.0 ask no successor, and any relays that have lost shards of a part's epoch may be among its named stores.
     fn find_shard_reason(&self) -> Option<String> {
-        let relays = self.input.relays.iter().map(|relay| match self.is_unreachable_or_ignored(relay) {
+        let has_unknown_shards =
+            |relay: &RelayReport| self.is_unreachable_or_ignored(relay) || relay.has_unverified_shards;
+        let relays = self.input.relays.iter().map(|relay| match has_unknown_shards(relay) {
             true => (relay.id, &relay.name, u64::MAX),
             false => (relay.id, &relay.name, relay.lost_end_epoch),
         });
@@ -332,7 +345,11 @@ impl<'a> Check<'a> {
             let names = Vec::from_iter(others.map(|(_, name, _)| name.as_str()));
             (names.len() >= MAX_LOST_SHARDS).then(|| {
                 let names = names.join(", ");
-                format!("a wipe could lose attachments, because {names} lack their shards (see --keep-disk)")
+                let cause = match self.input.relays.iter().any(|relay| relay.has_unverified_shards) {
+                    true => "lack their shards, or cannot verify them as in release 0.4.0",
+                    false => "lack their shards",
+                };
+                format!("a wipe could lose attachments, because {names} {cause} (see --keep-disk)")
             })
         })
     }
@@ -551,6 +568,30 @@ mod tests {
         assert_eq!(fixture.list_reasons(), "");
         (fixture.keeps_disk, fixture.ignored_names) = (false, vec!["6".into()]);
         assert_eq!(fixture.list_reasons(), "");
+    }
+
+    #[test]
+    fn shard_that_only_two_relays_cannot_confirm_allows_a_wipe() {
+        let mut fixture = Fixture::new(12);
+        let mut add_report = |index: usize, holder_index: usize| {
+            let holder_ids = [fixture.relays[holder_index].id].into();
+            (fixture.relays[index].degraded_shard_epochs, fixture.relays[index].unconfirmed_holder_ids) =
+                (1, holder_ids);
+            fixture.list_reasons()
+        };
+        assert_eq!([add_report(8, 9), add_report(9, 8), add_report(7, 9)], [""; 3]);
+        assert_eq!(add_report(6, 9), "attachments on 6, 7, 8 still lack shards (see --keep-disk)");
+    }
+
+    #[test]
+    fn relay_that_cannot_verify_its_shards_counts_as_a_loss() {
+        let mut fixture = Fixture::new(12);
+        fixture.relays.iter_mut().for_each(|relay| relay.first_shard_epoch = Some(4));
+        fixture.relays[5..7].iter_mut().for_each(|relay| relay.has_unverified_shards = true);
+        assert_eq!(fixture.list_reasons(), "");
+        fixture.relays[7].lost_end_epoch = 8;
+        let reasons = fixture.list_reasons();
+        assert!(reasons.contains("5, 6, 7 lack their shards, or cannot verify them"), "{reasons}");
     }
 
     #[test]

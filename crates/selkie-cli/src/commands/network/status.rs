@@ -165,6 +165,12 @@ pub(super) struct RelayReport {
     pub first_shard_epoch: Option<u64>,
     /// The epochs in which one of its parts lacks a shard, or may do so.
     pub degraded_shard_epochs: u64,
+    /// As `Statistics.unconfirmed_holder_ids`.
+    #[serde(skip)]
+    pub unconfirmed_holder_ids: BTreeSet<RelayId>,
+    /// Whether it has failed to read back its shards for `--check`, so that they may be damaged.
+    #[serde(skip)]
+    pub has_unverified_shards: bool,
     /// It has lost its shards of the epochs before this one.
     #[serde(skip)]
     pub lost_end_epoch: u64,
@@ -209,6 +215,13 @@ impl RelayReport {
         Self { name, id, address, region, owner, provider, roster, is_inactive, ..Self::default() }
     }
 
+    fn apply_shard_statistics(&mut self, statistics: &wire::Statistics) {
+        self.first_shard_epoch = statistics.first_shard_epoch;
+        self.degraded_shard_epochs = statistics.degraded_shard_epochs;
+        self.unconfirmed_holder_ids = statistics.unconfirmed_holder_ids.iter().copied().map(RelayId).collect();
+        self.lost_end_epoch = statistics.lost_end_epoch;
+    }
+
     /// Whether it has answered the query, and others can dial it.
     pub fn is_reachable(&self) -> bool {
         !["unreachable", "undialable", "incompatible"].contains(&self.state)
@@ -232,7 +245,11 @@ pub(super) fn serialize_id<S: Serializer>(id: &RelayId, serializer: S) -> Result
 pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
     let spinner = start_spinner("Querying the relays");
     let redial_deadline = Instant::now() + if arguments.check { START_TIMEOUT } else { Duration::ZERO };
-    let report = build_report(&Environment::load(&arguments.network)?, redial_deadline).await?;
+    let environment = Environment::load(&arguments.network)?;
+    let mut report = build_report(&environment, redial_deadline).await?;
+    if arguments.check && !arguments.keep_disk && report.relays.iter().any(|it| it.first_shard_epoch.is_some()) {
+        verify_shards(&environment, &mut report).await;
+    }
     drop(spinner);
     let input = CheckInput {
         ignored_names: &arguments.ignore,
@@ -251,6 +268,17 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
         check_network(&input)?;
     }
     Ok(())
+}
+
+/// Has each reachable relay read back its shards that await an audit, and updates its report.
+async fn verify_shards(environment: &Environment, Report { relays, directory, .. }: &mut Report) {
+    let queries = relays.iter_mut().filter(|report| report.is_reachable()).map(async |report| {
+        let Some(relay) = directory.get_relay(report.id) else { return };
+        let statistics = Session::verify_relay_shards(environment, relay).await.ok();
+        report.has_unverified_shards = statistics.as_ref().is_none_or(|it| !it.has_verified_shards);
+        statistics.iter().for_each(|statistics| report.apply_shard_statistics(statistics));
+    });
+    stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERIES).count().await;
 }
 
 pub async fn connect_to_network(environment: &Environment) -> Result<Session> {
@@ -382,7 +410,7 @@ async fn query_relay(
     epoch: Epoch,
     redial_deadline: Instant,
 ) -> RelayReport {
-    let report = RelayReport::new(relay, epoch);
+    let mut report = RelayReport::new(relay, epoch);
     let (statistics, unreachable_ids) = loop {
         match apply_relay_timeout(relay, QUERY_TIMEOUT, fetch_statistics(environment, directory, relay)).await {
             Ok(Ok(answer)) => break answer,
@@ -395,13 +423,11 @@ async fn query_relay(
             _ => return RelayReport { state: "unreachable", ..report },
         }
     };
+    report.apply_shard_statistics(&statistics);
     RelayReport {
         state: if statistics.is_ready { "ready" } else { "not_ready" },
         repair_backlog_epochs: Some(statistics.repair_backlog_epochs),
         lost_epochs: statistics.custody.as_ref().map(|custody| custody.unrecoverable_epochs),
-        first_shard_epoch: statistics.first_shard_epoch,
-        degraded_shard_epochs: statistics.degraded_shard_epochs,
-        lost_end_epoch: statistics.lost_end_epoch,
         custody: statistics.custody,
         unreachable_ids,
         undialable_ids: statistics.undialable_relay_ids,

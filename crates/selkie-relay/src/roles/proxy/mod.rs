@@ -76,6 +76,8 @@ pub(crate) struct Proxy {
     compressed_directory: Option<(Hash, Bytes)>,
     alerts: Alerts,
     totals: EpochTotals,
+    /// The id and the uptime of each connection's latest `GetStatistics` that waits for a verification of the shards.
+    verification_requests: BTreeMap<ConnectionId, (u64, Duration)>,
     next_sweep_time: Duration,
     next_record_sweep_time: Duration,
     is_stopping: bool,
@@ -88,6 +90,18 @@ impl Proxy {
 
     pub fn set_status(&mut self, status: Status) {
         self.status = status;
+    }
+
+    /// Answers the requests that the status's verification of the shards covers, and returns whether others remain.
+    pub fn answer_verification_requests(&mut self, context: &mut Context, chain: &Chain) -> bool {
+        let verification_time = self.status.shards.verification_time;
+        let requests = self.verification_requests.extract_if(.., |_, &mut (_, time)| Some(time) < verification_time);
+        for (id, (request_id, _)) in Vec::from_iter(requests) {
+            let statistics = self.totals.build_statistics(context, chain, &self.status);
+            let statistics = wire::Statistics { has_verified_shards: true, ..statistics };
+            self.send_frame(context, id, request_id, proxy_frame::Body::Statistics(statistics));
+        }
+        !self.verification_requests.is_empty()
     }
 
     pub fn handle_client_event(&mut self, context: &mut Context, chain: &Chain, event: ClientEvent) {
@@ -176,6 +190,10 @@ impl Proxy {
                 connection.view_height = chain.get_height();
                 self.send_view(context, chain, id, request_id, &request)
             }
+            Some(client_frame::Body::GetStatistics(wire::GetStatistics { verifies_shards: true })) => {
+                self.verification_requests.insert(id, (request_id, context.uptime));
+                return;
+            }
             Some(client_frame::Body::GetStatistics(_)) => {
                 let statistics = self.totals.build_statistics(context, chain, &self.status);
                 return connection.send_frame(context, request_id, proxy_frame::Body::Statistics(statistics));
@@ -218,6 +236,7 @@ impl Proxy {
     fn remove_connection(&mut self, context: &mut Context, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
         self.shard_pieces.take_pieces(id);
+        self.verification_requests.remove(&id);
         context.bulk.remove_destination(Destination::Phone(id.0));
         if let Some(member) = connection.member.and_then(|nullifier| self.members.get_mut(&nullifier)) {
             member.remove_connection(context.uptime, id);

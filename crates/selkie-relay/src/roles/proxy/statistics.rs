@@ -57,6 +57,8 @@ impl EpochTotals {
             first_shard_epoch: status.shards.first_epoch.map(|epoch| epoch.0),
             lost_end_epoch: status.store.lost_end_epoch.0,
             degraded_shard_epochs: status.shards.degraded_epochs,
+            unconfirmed_holder_ids: status.shards.unconfirmed_holder_ids.iter().map(|id| id.0).collect(),
+            has_verified_shards: false,
             disk_shortfall_mb: self.heartbeat.disk_shortfall_mb,
         }
     }

@@ -41,6 +41,16 @@ fn decode_record(record: &Bytes) -> Option<(PartName, wire::Shard)> {
     Some((name, wire::Shard::decode(record.slice(size_of::<Hash>()..)).ok()?))
 }
 
+fn create_read_error(epoch: Epoch) -> StorageError {
+    StorageError::Io { segment: get_log_segment(epoch), source: std::io::Error::other("some shards are unreadable") }
+}
+
+fn is_log_damaged(storage: &Storage, epoch: Epoch) -> bool {
+    let segment = get_log_segment(epoch);
+    // This reopens the file, and so notices its deletion.
+    !storage.is_intact(segment) && matches!(storage.check_segment(segment), Err(StorageError::Corrupt { .. }))
+}
+
 pub(super) fn reject_disk_error(error: StorageError) -> Rejection {
     tracing::warn!(%error, "cannot access shards");
     let is_full = match error {
@@ -185,6 +195,7 @@ impl Archive {
         let records = shards.iter().map(|(name, shard)| [&name.0[..], &shard.encode_to_vec()].concat());
         let result = storage.append(get_log_segment(epoch), records);
         if matches!(result, Err(StorageError::Corrupt { .. })) {
+            self.record_damage(epoch);
             self.open_indexes.remove(&epoch);
             storage.discard_damage(get_log_segment(epoch))?;
         }
@@ -254,10 +265,7 @@ impl Archive {
         epoch: Epoch,
         mut visit: impl FnMut(PartName, wire::Shard),
     ) -> Result<bool, StorageError> {
-        let segment = get_log_segment(epoch);
-        // This reopens the file, and so notices its deletion.
-        let is_damaged =
-            !storage.is_intact(segment) && matches!(storage.check_segment(segment), Err(StorageError::Corrupt { .. }));
+        let (segment, is_damaged) = (get_log_segment(epoch), is_log_damaged(storage, epoch));
         let integrity = storage.inspect_segment(segment, |_, record| {
             decode_record(&record).into_iter().for_each(|(name, shard)| visit(name, shard))
         })?;
@@ -268,6 +276,18 @@ impl Archive {
         self.suspect_epochs.remove(&epoch);
         self.damaged_epochs.remove(&epoch);
         Ok(is_damaged)
+    }
+
+    fn record_damage(&mut self, epoch: Epoch) {
+        self.suspect_epochs.insert(epoch);
+        self.damaged_epochs.insert(epoch);
+    }
+
+    /// Reads the log of `epoch`, and records its damage as a failed read would.
+    pub fn verify_log(&mut self, storage: &Storage, epoch: Epoch) {
+        if is_log_damaged(storage, epoch) {
+            self.record_damage(epoch);
+        }
     }
 
     /// Marks the epochs whose logs were deleted or truncated as suspect, which takes no reading.
@@ -284,14 +304,18 @@ impl Archive {
     ) -> Result<Option<Location>, StorageError> {
         let (key, stored_index) = (take_prefix(&name.0), self.read_index(storage, epoch)?);
         let Some(record) = stored_index else {
-            return Ok(self.open_index(storage, epoch)?.locations.get(&key).copied());
+            let index = self.open_index(storage, epoch)?;
+            if index.is_partial && !index.contains(name) {
+                return Err(create_read_error(epoch));
+            }
+            return Ok(index.locations.get(&key).copied());
         };
         let (entries, _) = record.as_chunks::<ENTRY_BYTES>();
         let entry = entries.binary_search_by(|entry| entry[..KEY_BYTES].cmp(&key)).ok().map(|index| &entries[index]);
         Ok(entry.and_then(|entry| entry.last_chunk()).map(|&bytes| Location(u64::from_le_bytes(bytes))))
     }
 
-    /// Returns `None` if the shard was never stored, has expired or is damaged.
+    /// Returns `None` if the shard was never stored, has expired or is damaged. A read error can be transient, so it fails the call.
     pub fn read_shard(
         &mut self,
         storage: &Storage,
@@ -305,9 +329,11 @@ impl Archive {
         match storage.read(get_log_segment(epoch), location) {
             Ok(record) => Ok(decode_record(&record).filter(|(other, _)| other == name).map(|(_, shard)| shard)),
             Err(StorageError::Corrupt { .. }) => {
-                self.suspect_epochs.insert(epoch);
-                self.damaged_epochs.insert(epoch);
-                Ok(None)
+                self.record_damage(epoch);
+                match storage.clone().with_strict_reads(true).read(get_log_segment(epoch), location) {
+                    Ok(_) | Err(StorageError::Io { .. }) => Err(create_read_error(epoch)),
+                    Err(_) => Ok(None),
+                }
             }
             Err(error) => Err(error),
         }

@@ -17,6 +17,31 @@ pub(super) struct Source {
     pub slot: Slot,
 }
 
+/// Whether parts lack shards, as far as this relay can tell.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) enum Degradation {
+    #[default]
+    None,
+    /// Each missing shard can be at one of these relays, to which this relay has no link.
+    Unconfirmed(BTreeSet<RelayId>),
+    Confirmed,
+}
+
+impl Degradation {
+    /// Returns that of a missing shard which can be at one of `unreachable_ids`.
+    pub fn from_unreachable_ids(unreachable_ids: BTreeSet<RelayId>) -> Self {
+        if unreachable_ids.is_empty() { Self::Confirmed } else { Self::Unconfirmed(unreachable_ids) }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        match (&mut *self, other) {
+            (Self::Confirmed, _) | (_, Self::None) => {}
+            (Self::Unconfirmed(ids), Self::Unconfirmed(other_ids)) => ids.extend(other_ids),
+            _ => *self = other.clone(),
+        }
+    }
+}
+
 /// What the answers of a survey say about one part.
 #[derive(Default)]
 pub(super) struct Assessment {
@@ -29,7 +54,7 @@ pub(super) struct Assessment {
     /// The slots without a source whose store or holder has not answered, and may still do so.
     pub silent_count: usize,
     /// Whether a shard has no holder, or should get another.
-    pub is_degraded: bool,
+    pub degradation: Degradation,
 }
 
 pub(super) struct Assignment<'a> {
@@ -101,6 +126,16 @@ impl Assignment<'_> {
         (planned.count_held_shards(relay_id), kinds.map(exceeds_limit))
     }
 
+    /// Lists the members without a link to this relay that would have the shard of `slot`: its store, or else its successors.
+    fn list_unreachable_holders(&self, slot: &Slot, survey: &Survey) -> BTreeSet<RelayId> {
+        let is_unreachable = |&id: &RelayId| self.roster.contains(id) && !self.availability.is_reachable(id);
+        if is_unreachable(&slot.store_id) {
+            return BTreeSet::from([slot.store_id]);
+        }
+        let needs_successor = !(self.is_usable(slot.store_id) && survey.has_room(slot.store_id));
+        self.list_successors(slot).into_iter().filter(|id| needs_successor && is_unreachable(id)).collect()
+    }
+
     pub fn assess_answers(&self, survey: &Survey) -> Assessment {
         let has_shard = |slot: &Slot, id| survey.list_holders(&slot.get_stored_name(self.name, id)).contains(&id);
         // A holder stays one through a restart.
@@ -146,7 +181,10 @@ impl Assignment<'_> {
             let target_id = planned_id.filter(|_| planned_id != result.placement.slots[index].holder_id);
             result.targets.extend(target_id.map(|target_id| (target_id, store_id)));
             // A relay of an earlier release cannot say that it has its shard.
-            result.is_degraded |= target_id.is_some() || planned_id.is_none() && !self.availability.is_legacy(store_id);
+            if target_id.is_some() || planned_id.is_none() && !self.availability.is_legacy(store_id) {
+                let unreachable_ids = self.list_unreachable_holders(&self.placement.slots[index], survey);
+                result.degradation.merge(&Degradation::from_unreachable_ids(unreachable_ids));
+            }
         }
         result
     }

@@ -14,7 +14,7 @@ use selkie_protocol::{
 use selkie_storage::StorageError;
 
 use super::archive::IndexKey;
-use super::assignment::{Assignment, Source};
+use super::assignment::{Assignment, Degradation, Source};
 use super::availability::Availability;
 use super::download::{Download, MAX_OPEN_DOWNLOADS, count_data_shards, identify_part};
 use super::placements::{Placement, Placements, Slot, read_placements, write_placements};
@@ -40,8 +40,8 @@ pub(super) struct Request {
 
 #[derive(Default)]
 pub(super) struct Outcome {
-    /// Whether one of the relay's parts lacks a shard.
-    pub is_degraded: bool,
+    /// That of the relay's own parts.
+    pub degradation: Degradation,
     /// Whether the next audit can get further at once.
     pub has_progress: bool,
     pub has_stored_shards: bool,
@@ -72,6 +72,8 @@ pub(super) struct Audit {
     surveyed: Placements,
     /// `None` once its answers are evaluated.
     survey: Option<Survey>,
+    /// The relays of `part_roster` for which [`Survey::is_suspect`] holds.
+    suspect_ids: Vec<RelayId>,
     jobs: Vec<Job>,
     downloads: Vec<(Job, Download)>,
     unsent_offers: BTreeMap<RelayId, Vec<wire::ShardPlacement>>,
@@ -131,6 +133,7 @@ impl Audit {
             unplaced_names,
             surveyed: Placements::new(),
             survey: None,
+            suspect_ids: Vec::new(),
             jobs: Vec::new(),
             downloads: Vec::new(),
             unsent_offers: BTreeMap::new(),
@@ -216,7 +219,12 @@ impl Audit {
         {
             return self.set_placement(name, Placement::default());
         }
-        self.outcome.is_degraded = true;
+        let relay_ids = self.part_roster.relays().iter().map(|relay| relay.id);
+        let unreachable_ids = BTreeSet::from_iter(relay_ids.filter(|&id| !availability.is_reachable(id)));
+        self.outcome.degradation.merge(&match found_ids.len() + unreachable_ids.len() >= shard_count {
+            true => Degradation::from_unreachable_ids(unreachable_ids),
+            false => Degradation::Confirmed,
+        });
         self.outcome.awaited_ids.extend(silent_ids);
         // One store decodes the part. Each further one does so after a longer backoff, or if that one has failed.
         let has_failed = self.request.offers.get(&name).is_some_and(|offer| offer.slots.is_empty());
@@ -248,8 +256,8 @@ impl Audit {
         if is_own {
             self.set_placement(name, placement.clone());
         }
-        if is_own && assessment.is_degraded && needed_count <= assessment.silent_count {
-            self.outcome.is_degraded = true;
+        if is_own && assessment.degradation != Degradation::None && needed_count <= assessment.silent_count {
+            self.outcome.degradation.merge(&assessment.degradation);
             let store_ids = placement.slots.iter().map(|slot| slot.store_id);
             self.outcome.awaited_ids.extend(store_ids.filter(|&id| !survey.has_answered(id)));
         }
@@ -287,8 +295,10 @@ impl Audit {
         download: &Download,
     ) -> Result<BTreeMap<RelayId, wire::Shard>, RecoveryError> {
         let relay_ids = Vec::from_iter(self.part_roster.relays().iter().map(|relay| relay.id));
-        let shards = (part.recover_shards(&download.shards, &job.placement.list_store_ids()))
-            .or_else(|_| part.recover_shards(&download.shards, &relay_ids));
+        let store_ids = job.placement.list_store_ids();
+        let suspect_ids = Vec::from_iter(BTreeSet::from_iter(self.suspect_ids.iter().chain(&store_ids).copied()));
+        let shards = (part.recover_shards(&download.shards, &store_ids, &[]))
+            .or_else(|_| part.recover_shards(&download.shards, &relay_ids, &suspect_ids));
         Some(BTreeMap::from_iter(shards?))
             .filter(|shards| [shards.len(), part.layout.shard_count()] == [count_shards(&self.part_roster); 2])
             .ok_or(RecoveryError::Mismatch)
@@ -317,7 +327,14 @@ impl Audit {
                 (job.placement, true)
             }
             Ok(shards) if job.kept_store_ids.is_empty() => (Placement::new(shards.into_keys()), true),
-            Err(RecoveryError::TooManyCombinations) if job.kept_store_ids.is_empty() => return Ok(()),
+            Err(RecoveryError::TooManyCombinations) if job.kept_store_ids.is_empty() => {
+                let has_unread_source = job.sources.iter().any(|it| !download.shards.contains_key(&it.slot.store_id));
+                if has_unread_source && self.request.failure_count < MAX_SILENT_AUDITS {
+                    return Ok(());
+                }
+                // A store that returns with a further shard audits the part itself, and offers the placement.
+                (Placement::default(), true)
+            }
             Err(RecoveryError::Mismatch) => {
                 (Placement::default(), job.kept_store_ids.is_empty() || self.placements.contains_key(&name))
             }
@@ -353,6 +370,8 @@ impl Audit {
     /// Returns whether the audit goes on.
     pub fn send_requests(&mut self, step: &mut Step, availability: &Availability) -> Result<bool, StorageError> {
         if let Some(survey) = self.survey.take_if(|survey| !survey.send_requests(step)) {
+            let relay_ids = self.part_roster.relays().iter().map(|relay| relay.id);
+            self.suspect_ids = relay_ids.filter(|&relay_id| survey.is_suspect(relay_id)).collect();
             for name in std::mem::take(&mut self.unplaced_names) {
                 self.place_part(step, availability, &survey, name);
             }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, RelayId, compute_backoff, count_shards, wire};
 use selkie_storage::StorageError;
 
+use super::assignment::Degradation;
 use super::audit::{Audit, Outcome, Request};
 use super::availability::Availability;
 use super::placements::{Placement, Placements};
@@ -26,7 +27,7 @@ struct EpochState {
     /// Whether something has changed since the last audit began.
     is_stale: bool,
     /// Whether a part lacks a shard, or may do so after such a change.
-    is_degraded: bool,
+    degradation: Degradation,
     failure_count: u32,
     retry_time: Option<Duration>,
     suspect_ids: BTreeSet<RelayId>,
@@ -37,8 +38,9 @@ struct EpochState {
 
 impl EpochState {
     fn mark_stale(&mut self) {
-        self.is_stale |= self.has_manifest;
-        self.is_degraded |= self.has_manifest;
+        if self.has_manifest {
+            (self.is_stale, self.degradation) = (true, Degradation::Confirmed);
+        }
     }
 }
 
@@ -50,10 +52,22 @@ pub(super) struct Auditor {
 }
 
 impl Auditor {
-    pub fn count_degraded_epochs(&self) -> u64 {
-        let running_epoch = self.audit.as_ref().filter(|it| it.outcome.is_degraded).map(|it| it.request.epoch);
-        let epochs = self.epochs.iter().filter(|&(&epoch, state)| state.is_degraded || Some(epoch) == running_epoch);
-        self.availability.get_roster().map_or(0, |_| epochs.count() as u64)
+    /// Returns `Statistics.degraded_shard_epochs` and `Statistics.unconfirmed_holder_ids`.
+    pub fn summarize_degradation(&self) -> (u64, BTreeSet<RelayId>) {
+        let running = self.audit.iter().map(|audit| (&audit.request.epoch, &audit.outcome.degradation));
+        let degradations = self.epochs.iter().map(|(epoch, state)| (epoch, &state.degradation)).chain(running);
+        let (mut epochs, mut total) = (BTreeSet::new(), Degradation::None);
+        let has_audits = self.availability.get_roster().is_some();
+        for (epoch, degradation) in degradations.filter(|(_, it)| has_audits && **it != Degradation::None) {
+            epochs.insert(epoch);
+            total.merge(degradation);
+        }
+        (epochs.len() as u64, if let Degradation::Unconfirmed(ids) = total { ids } else { BTreeSet::new() })
+    }
+
+    pub fn is_audited(&self, epoch: Epoch) -> bool {
+        self.epochs.get(&epoch).is_some_and(|state| state.has_manifest && !state.is_stale)
+            && self.audit.as_ref().is_none_or(|audit| audit.request.epoch != epoch)
     }
 
     pub fn schedule_audit(&mut self, epoch: Epoch) {
@@ -90,7 +104,9 @@ impl Auditor {
             if !std::mem::replace(&mut state.has_manifest, true) {
                 state.is_stale = true;
                 // Under load, some epoch has always just frozen. Its parts are no worse off than those of the open epochs.
-                state.is_degraded |= epoch.next() < step.conditions.frozen_epochs.end;
+                if epoch.next() < step.conditions.frozen_epochs.end {
+                    state.mark_stale();
+                }
             }
         }
     }
@@ -130,11 +146,13 @@ impl Auditor {
         }
         let outcome = result.unwrap_or_else(|error| {
             tracing::warn!(%error, %epoch, "cannot audit the shards");
-            Outcome { is_degraded: true, ..Outcome::default() }
+            Outcome { degradation: Degradation::Confirmed, ..Outcome::default() }
         });
         state.is_stale |= outcome.has_progress;
-        (state.is_degraded, state.awaited_ids) = (outcome.is_degraded || state.is_stale, outcome.awaited_ids);
-        if outcome.is_degraded {
+        let is_degraded = outcome.degradation != Degradation::None;
+        state.degradation = if state.is_stale { Degradation::Confirmed } else { outcome.degradation };
+        state.awaited_ids = outcome.awaited_ids;
+        if is_degraded {
             state.retry_time.get_or_insert(step.conditions.uptime + compute_backoff(state.failure_count, RETRY_DELAYS));
         } else {
             (state.failure_count, state.retry_time) = (0, None);

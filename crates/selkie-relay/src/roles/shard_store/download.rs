@@ -39,8 +39,11 @@ fn compute_read_timeout(conditions: &Conditions, own_id: RelayId, peer_id: Relay
 
 pub(super) fn serve_read(step: &mut Step, peer_id: RelayId, read: wire::ShardRead) -> Result<(), StorageError> {
     if let Ok(name) = PartName::from_bytes(&read.name) {
-        let shard = step.archive.read_shard(step.storage, Epoch(read.epoch), &name)?;
+        let result = step.archive.read_shard(step.storage, Epoch(read.epoch), &name);
+        // The peer then asks another source at once.
+        let shard = result.as_ref().ok().cloned().flatten();
         step.outputs.push((peer_id, Body::Shard(wire::RepairShard { name: read.name, shard })));
+        result?;
     }
     Ok(())
 }

@@ -22,6 +22,7 @@ mod survey;
 mod tests;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::wire::{peer_frame, reply, shard_repair_message};
@@ -54,6 +55,11 @@ const REPAIR_STREAM_ID: u64 = u64::MAX;
 const MAX_BATCH_LENGTH: usize = 32;
 /// How often epochs are indexed and expired, and the disk is measured.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
+/// Covers the upload of a part and its first audit. Older epochs are left to the scrub, even while audits wait.
+const MAX_VERIFIED_AGE: Duration = Duration::from_secs(300);
+/// Anyone can ask for a verification, so the next one waits for the longer of this and the last one's bytes at this rate.
+const MIN_VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
+const VERIFIED_BYTES_PER_SECOND: f64 = 100e6;
 
 pub(crate) struct ShardStore {
     writes: FairQueue<RelayId, SealedRequest>,
@@ -69,6 +75,10 @@ pub(crate) struct ShardStore {
     maintenance_time: Duration,
     /// Whether the message store has epochs to repair from reachable relays.
     pub has_message_backlog: bool,
+    /// As `Statistics.lost_end_epoch`.
+    pub lost_end_epoch: Epoch,
+    /// Whether a request waits for [`ShardDisk::verify_unaudited_logs`].
+    pub needs_verification: bool,
 }
 
 /// All that the tasks keep between them.
@@ -76,6 +86,8 @@ struct ShardDisk {
     archive: Archive,
     quota: Quota,
     repair: Repair,
+    /// From the start of the last verification to the earliest start of the next.
+    verification_times: Option<Range<Duration>>,
 }
 
 /// The result of a batch: the replies to its writes, and then those to its reads.
@@ -106,6 +118,18 @@ impl ShardDisk {
         }
     }
 
+    /// Reads back the shards whose parts may still lack the two that an upload can miss, and so have no margin for unknown damage.
+    fn verify_unaudited_logs(&mut self, storage: &Storage, now: Timestamp, uptime: Duration) {
+        let is_unaudited =
+            |epoch: &Epoch| self.archive.suspect_epochs.contains(epoch) || !self.repair.is_audited(*epoch);
+        let recent_epochs = self.archive.list_epochs().filter(|epoch| now < epoch.end_time() + MAX_VERIFIED_AGE);
+        let epochs = Vec::from_iter(recent_epochs.filter(is_unaudited));
+        epochs.iter().for_each(|&epoch| self.archive.verify_log(storage, epoch));
+        let byte_count: u64 = epochs.iter().map(|&epoch| self.archive.get_log_length(storage, epoch)).sum();
+        let interval = Duration::from_secs_f64(byte_count as f64 / VERIFIED_BYTES_PER_SECOND);
+        self.verification_times = Some(uptime..uptime + interval.max(MIN_VERIFICATION_INTERVAL));
+    }
+
     fn read_shard(&mut self, storage: &Storage, read: &wire::ShardRead) -> Result<reply::Body, Rejection> {
         let shard = self.archive.read_shard(storage, Epoch(read.epoch), &PartName::from_bytes(&read.name)?);
         Ok(shard
@@ -120,6 +144,7 @@ impl ShardDisk {
             stored_bytes: self.quota.stored_bytes,
             pressure: self.quota.get_pressure(),
             lost_end_epoch: self.archive.get_damaged_end_epoch(),
+            verification_time: self.verification_times.as_ref().map(|times| times.start),
             ..Default::default()
         }
     }
@@ -131,6 +156,7 @@ impl ShardStore {
             archive: Archive::load(storage)?,
             quota: Quota::default(),
             repair: Repair::default(),
+            verification_times: None,
         });
         Ok(Self {
             writes: FairQueue::new(MAX_QUEUED_WRITES),
@@ -142,11 +168,13 @@ impl ShardStore {
             responders: Vec::new(),
             maintenance_time: Duration::ZERO,
             has_message_backlog: true,
+            lost_end_epoch: Epoch(0),
+            needs_verification: false,
         })
     }
 
     pub fn get_status(&self) -> ShardStatus {
-        self.status
+        self.status.clone()
     }
 
     pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest) {
@@ -171,6 +199,7 @@ impl ShardStore {
             uptime: context.uptime,
             current_epoch: context.now.epoch(),
             frozen_epochs: first_epoch..context.now.first_unfrozen_epoch(),
+            lost_end_epoch: self.lost_end_epoch,
             keys: context.keys.clone(),
             own_entry: context.own_entry.clone(),
             directory: chain.get_directory().clone(),
@@ -239,8 +268,13 @@ impl Role for ShardStore {
             self.repair_messages.len() > 0 || self.disk.as_ref().is_some_and(|it| it.repair.has_due_epoch());
         // The chain says which epochs are retained, and which key has encrypted their manifests.
         let needs_repair = (needs_maintenance || has_repair_work) && context.is_clock_checked && chain.is_caught_up();
-        let has_work = needs_maintenance || needs_repair || self.writes.len() + self.reads.len() > 0;
+        let uptime = context.uptime;
+        let can_verify = |disk: &ShardDisk| disk.verification_times.as_ref().is_none_or(|times| uptime >= times.end);
+        let needs_verification = self.needs_verification && self.disk.as_deref().is_some_and(can_verify);
+        let has_work =
+            needs_maintenance || needs_repair || needs_verification || self.writes.len() + self.reads.len() > 0;
         let Some(mut disk) = self.disk.take_if(|_| has_work) else { return };
+        self.needs_verification &= !needs_verification;
         if needs_maintenance {
             self.maintenance_time = context.uptime + MAINTENANCE_INTERVAL;
         }
@@ -262,6 +296,9 @@ impl Role for ShardStore {
             let results = receipts.chain(reads.iter().map(|read| disk.read_shard(storage, read))).collect();
             let repair_messages = conditions
                 .map_or_else(Vec::new, |it| disk.repair.run_step(storage, &mut disk.archive, &mut disk.quota, it));
+            if needs_verification {
+                disk.verify_unaudited_logs(storage, now, uptime);
+            }
             let status = disk.repair.add_losses(keys.relay_id(), disk.get_status());
             Completion { disk, results, stored_count, repair_messages, status }
         });

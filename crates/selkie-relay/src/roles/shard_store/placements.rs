@@ -29,7 +29,8 @@ impl Slot {
     }
 }
 
-/// The default is that of a part which cannot be repaired, because it is abandoned, lost or wrongly coded.
+/// The default is that of a part which cannot be repaired, because it is abandoned, lost or wrongly coded, or its
+/// missing stores cannot be found.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct Placement {
     /// Sorted by `store_id`.

@@ -30,6 +30,8 @@ const SCRUB_BYTES_PER_SECOND: u64 = 1_000_000;
 pub(super) struct Repair {
     /// `None` until the first step.
     manifests: Option<Manifests>,
+    /// As [`Step::silent_peers`].
+    silent_peers: BTreeMap<RelayId, Duration>,
     work: Work,
 }
 
@@ -81,6 +83,10 @@ impl Repair {
         self.work.has_due_epoch
     }
 
+    pub fn is_audited(&self, epoch: Epoch) -> bool {
+        self.work.auditor.is_audited(epoch)
+    }
+
     /// Handles the messages of `conditions`, checks at most one epoch, and returns the messages to send.
     pub fn run_step(
         &mut self,
@@ -97,8 +103,22 @@ impl Repair {
         };
         let (messages, own_id) = (std::mem::take(&mut conditions.messages), conditions.keys.relay_id());
         log_error(manifests.remove_epochs_before(storage, conditions.frozen_epochs.start));
-        let step =
-            &mut Step { storage, archive, quota, manifests, conditions: &conditions, own_id, outputs: &mut outputs };
+        let silent_peers = &mut self.silent_peers;
+        silent_peers.retain(|id, &mut end_time| {
+            conditions.uptime < end_time
+                && conditions.is_reachable(*id)
+                && messages.iter().all(|(other, _)| other != id)
+        });
+        let step = &mut Step {
+            storage,
+            archive,
+            quota,
+            manifests,
+            conditions: &conditions,
+            own_id,
+            silent_peers,
+            outputs: &mut outputs,
+        };
         work.retries.retain(|&epoch, _| step.is_retained(epoch));
         work.rebuild.take_if(|rebuild| !step.is_retained(rebuild.epoch));
         conditions.new_link_ids.iter().for_each(|&peer_id| work.backup.handle_link_up(peer_id));
@@ -116,7 +136,8 @@ impl Repair {
             }
             status.repair_backlog_epochs += u64::from(summary.lacks_shards && !self.work.retries.contains_key(&epoch));
         }
-        ShardStatus { degraded_epochs: self.work.auditor.count_degraded_epochs(), ..status }
+        let (degraded_epochs, unconfirmed_holder_ids) = self.work.auditor.summarize_degradation();
+        ShardStatus { degraded_epochs, unconfirmed_holder_ids, ..status }
     }
 }
 

@@ -1,6 +1,6 @@
 //! What one step of the repair works with.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,8 @@ pub(super) struct Conditions {
     pub current_epoch: Epoch,
     /// The epochs that are frozen and retained.
     pub frozen_epochs: Range<Epoch>,
+    /// As `Statistics.lost_end_epoch`.
+    pub lost_end_epoch: Epoch,
     pub keys: Arc<RelayKeys>,
     pub own_entry: Option<Arc<RelayInfo>>,
     pub directory: Arc<Directory>,
@@ -44,6 +46,8 @@ pub(super) struct Step<'a> {
     pub manifests: &'a mut Manifests,
     pub conditions: &'a Conditions,
     pub own_id: RelayId,
+    /// The peers that have left a search unanswered, each with the uptime until which it gets no other.
+    pub silent_peers: &'a mut BTreeMap<RelayId, Duration>,
     pub outputs: &'a mut Vec<(RelayId, Body)>,
 }
 

@@ -14,6 +14,8 @@ const SEARCH_DOMAIN: &str = "selkie shard search v1";
 const MATCH_DOMAIN: &str = "selkie shard match v1";
 const MAX_OPEN_SEARCHES: usize = 16;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// After that timeout a peer is skipped for this long, or until its next message. Audits run one at a time.
+const SILENT_PERIOD: Duration = Duration::from_secs(60);
 /// Decoys fill a search to this many tags, or to the next power of two.
 const MIN_TAG_COUNT: usize = 16;
 
@@ -29,7 +31,8 @@ pub(super) fn serve_search(step: &mut Step, peer_id: RelayId, search: &wire::Sha
     keys.retain(|key| tags.contains(&derive_tag(SEARCH_DOMAIN, peer_id, step.own_id, key)));
     let tags = keys.iter().flat_map(|key| derive_tag(MATCH_DOMAIN, peer_id, step.own_id, key)).collect();
     let is_full = !step.quota.has_room_for_rebuild();
-    step.outputs.push((peer_id, Body::Matches(wire::ShardTags { tags, is_full, ..*search })));
+    let may_lack_shards = search.epoch < step.conditions.lost_end_epoch.0;
+    step.outputs.push((peer_id, Body::Matches(wire::ShardTags { tags, is_full, may_lack_shards, ..*search })));
     Ok(())
 }
 
@@ -46,6 +49,8 @@ pub(super) struct Survey {
     holder_ids: BTreeMap<IndexKey, Vec<RelayId>>,
     /// Whether each relay that has answered has room for a further shard.
     has_room: BTreeMap<RelayId, bool>,
+    /// Those of them that may have lost shards of the epoch.
+    lacking_ids: BTreeSet<RelayId>,
 }
 
 impl Survey {
@@ -75,6 +80,11 @@ impl Survey {
         self.has_room.contains_key(&peer_id)
     }
 
+    /// Whether `peer_id` can have had a shard for which it has sent no match.
+    pub fn is_suspect(&self, peer_id: RelayId) -> bool {
+        !self.has_answered(peer_id) || self.lacking_ids.contains(&peer_id)
+    }
+
     pub fn has_room(&self, peer_id: RelayId) -> bool {
         self.has_room.get(&peer_id) == Some(&true)
     }
@@ -85,6 +95,7 @@ impl Survey {
             return;
         }
         self.has_room.insert(peer_id, !matches.is_full);
+        self.lacking_ids.extend(matches.may_lack_shards.then_some(peer_id));
         let tags = BTreeSet::<&SearchTag>::from_iter(matches.tags.as_chunks().0);
         let mut keys = self.unanswered_keys.remove(&peer_id).unwrap_or_default();
         keys.extend(&self.common_keys);
@@ -97,8 +108,12 @@ impl Survey {
     pub fn send_requests(&mut self, step: &mut Step) -> bool {
         let conditions = step.conditions;
         self.unanswered_keys.retain(|&peer_id, _| {
-            let is_in_time = self.deadlines.get(&peer_id).is_none_or(|&deadline| conditions.uptime < deadline);
-            is_in_time && conditions.is_reachable(peer_id) && !conditions.legacy_ids.contains(&peer_id)
+            if self.deadlines.get(&peer_id).is_some_and(|&deadline| conditions.uptime >= deadline) {
+                step.silent_peers.insert(peer_id, conditions.uptime + SILENT_PERIOD);
+            }
+            !step.silent_peers.contains_key(&peer_id)
+                && conditions.is_reachable(peer_id)
+                && !conditions.legacy_ids.contains(&peer_id)
         });
         self.deadlines.retain(|peer_id, _| self.unanswered_keys.contains_key(peer_id));
         for (&peer_id, keys) in &self.unanswered_keys {
@@ -111,7 +126,7 @@ impl Survey {
                 (step.derive_key(self.epoch), tags.len().next_power_of_two().max(MIN_TAG_COUNT) - tags.len());
             tags.extend((0..decoy_count).map(|index| to_tag(&key.derive_decoy(index))));
             let (tags, is_loss) = (tags.into_iter().flatten().collect(), self.is_loss);
-            let search = wire::ShardTags { epoch: self.epoch.0, tags, is_loss, is_full: false };
+            let search = wire::ShardTags { epoch: self.epoch.0, tags, is_loss, ..Default::default() };
             step.outputs.push((peer_id, Body::Search(search)));
             self.deadlines.insert(peer_id, conditions.uptime + SEARCH_TIMEOUT);
         }

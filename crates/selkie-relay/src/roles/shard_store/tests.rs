@@ -193,6 +193,24 @@ fn damaged_index_is_rebuilt_and_only_the_damaged_shard_is_missing() {
     assert!(!has_shard(&mut cluster, &[store_id], &parts[1]));
 }
 
+/// A reader takes `ShardMissing` as final.
+#[test]
+fn shard_behind_a_transient_read_error_is_refused_and_not_missing() {
+    let mut cluster = start_cluster(Vec::new());
+    let (store_id, part) = (cluster.list_relays()[0], store_part(&mut cluster, PART_UNIT_BYTES).unwrap());
+    cluster.disks[&store_id].mark_bad_sector(&repair::get_log_name(&part), 5000);
+    // The second read finds an index that was rebuilt without the shard.
+    for _ in 0..2 {
+        let reply = send_request(&mut cluster, &[store_id], RequestKind::ShardRead, &part.create_read());
+        assert_eq!(reply.err(), Some(RejectionCode::DiskFailure));
+        restart_relay(&mut cluster, store_id);
+    }
+    assert!(send_request(&mut cluster, &[store_id], RequestKind::ShardRead, &part.create_read()).is_err());
+    cluster.disks[&store_id].clear_bad_sectors();
+    cluster.run_until(EPOCH.freeze_time() + Duration::from_secs(12));
+    assert!(has_shard(&mut cluster, &[store_id], &part));
+}
+
 #[test]
 fn full_disk_refuses_large_parts_then_small_ones_and_no_text_even_after_a_restart() {
     let mut cluster = start_cluster(Vec::new());

@@ -1,6 +1,9 @@
 //! What the other roles have last reported about the relay, which the proxy shows to phones and operators.
 
-use selkie_protocol::{Epoch, wire};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, RelayId, wire};
 
 /// The store's state at its last timeout.
 #[derive(Clone, Default)]
@@ -18,7 +21,7 @@ pub(crate) struct StoreStatus {
 }
 
 /// The shards of attachments that a relay holds.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct ShardStatus {
     /// The oldest epoch that has one.
     pub first_epoch: Option<Epoch>,
@@ -32,6 +35,10 @@ pub struct ShardStatus {
     pub repair_backlog_epochs: u64,
     /// As `Statistics.degraded_shard_epochs`.
     pub degraded_epochs: u64,
+    /// As `Statistics.unconfirmed_holder_ids`.
+    pub unconfirmed_holder_ids: BTreeSet<RelayId>,
+    /// The uptime at which it has last started to read back the shards that await an audit.
+    pub verification_time: Option<Duration>,
 }
 
 #[derive(Clone, Default)]

@@ -342,26 +342,102 @@ fn successor_that_has_lost_its_placements_does_not_audit_its_alias_as_a_part() {
     assert_eq!((count_all_shards(&cluster, relay_ids), count_degraded_relays(&cluster, relay_ids)), (6, 0));
 }
 
-/// Every store has its shard, so `network status --check` should pass.
-#[test]
-#[should_panic(expected = "known issue: a broken link")]
-fn known_issue_complete_part_is_degraded_while_a_link_between_its_stores_is_broken() {
-    let (mut cluster, part, store_ids) = start_with_part(10, 0);
-    cluster.disconnect_link(store_ids[8], store_ids[9]);
-    run_first_audit(&mut cluster, &part);
-    cluster.run_for(60 * SECOND);
-    assert_eq!(count_all_shards(&cluster, &store_ids), 10);
-    assert_eq!(count_degraded_relays(&cluster, &store_ids), 0, "known issue: a broken link degrades a complete part");
+/// Returns the `unconfirmed_holder_ids` of those of `relay_ids` that are degraded.
+fn list_unconfirmed_holders(cluster: &mut Cluster, relay_ids: &[RelayId]) -> BTreeMap<RelayId, Vec<RelayId>> {
+    let list_holder_ids = |&relay_id: &RelayId| {
+        let statistics = cluster.fetch_statistics(relay_id, false);
+        let holder_ids = statistics.unconfirmed_holder_ids.into_iter().map(RelayId).collect();
+        (statistics.degraded_shard_epochs > 0).then_some((relay_id, holder_ids))
+    };
+    relay_ids.iter().filter_map(list_holder_ids).collect()
 }
 
-/// The part has five intact shards, so `network status --check` should refuse a wipe.
+/// `network status --check` passes with these reports.
 #[test]
-#[should_panic(expected = "known issue: no store reports")]
-fn known_issue_unread_damage_before_the_first_audit_is_not_reported() {
+fn two_stores_without_a_link_report_only_each_other_for_a_complete_part() {
+    for (relay_count, duration_s) in [(10, 60), (13, 60), (6, 3700)] {
+        let (mut cluster, part, store_ids) = start_with_part(relay_count, 0);
+        let [first_id, second_id] = [store_ids[4], store_ids[5]];
+        cluster.disconnect_link(first_id, second_id);
+        run_first_audit(&mut cluster, &part);
+        cluster.run_for(duration_s * SECOND);
+        assert_eq!(list_holders(&cluster, &store_ids, &part, &store_ids), store_ids);
+        let mut reports = list_unconfirmed_holders(&mut cluster, &store_ids);
+        assert!(!reports.is_empty() || duration_s > 3600, "relay_count = {relay_count}");
+        reports.retain(|&id, ids| {
+            (id, &ids[..]) != (first_id, &[second_id]) && (id, &ids[..]) != (second_id, &[first_id])
+        });
+        assert_eq!(reports, BTreeMap::new(), "relay_count = {relay_count}");
+    }
+}
+
+/// `network status --check` fails with these reports.
+#[test]
+fn broken_link_hides_no_missing_shard() {
+    let (mut cluster, part, store_ids) = start_with_part(10, 1);
+    cluster.disconnect_link(store_ids[8], store_ids[9]);
+    store_ids.iter().for_each(|id| cluster.disks[id].set_fault(Some(DiskFault::Full).filter(|_| *id == store_ids[9])));
+    run_first_audit(&mut cluster, &part);
+    let reports = list_unconfirmed_holders(&mut cluster, &store_ids);
+    assert!(store_ids[..8].iter().all(|id| reports[id].is_empty()), "{reports:?}");
+
+    cluster.kill_relay(store_ids[9]);
+    cluster.run_for(90 * SECOND);
+    let reports = list_unconfirmed_holders(&mut cluster, &store_ids[..9]);
+    assert_eq!(Vec::from_iter(reports.into_values()), [[store_ids[9]]; 9]);
+}
+
+/// The part has five intact shards, so `network status --check` must refuse a wipe.
+#[test]
+fn verification_reports_unread_damage_before_the_first_audit() {
     let (mut cluster, part, store_ids) = start_with_part(10, 2);
-    store_ids[..3].iter().for_each(|id| cluster.disks[id].write_at(&get_log_name(&part), 2000, &[0; 512]).unwrap());
-    cluster.run_for(30 * SECOND);
-    let has_loss = |&id: &RelayId| cluster.get_relay(id).get_shard_status().lost_end_epoch > part.epoch;
-    let is_reported = count_degraded_relays(&cluster, &store_ids) > 0 || store_ids[..3].iter().all(has_loss);
-    assert!(is_reported, "known issue: no store reports the missed or damaged shards");
+    let (name, list_losses) = (get_log_name(&part), |cluster: &mut Cluster| {
+        let statistics = store_ids.iter().map(|&id| cluster.fetch_statistics(id, true));
+        Vec::from_iter(statistics.map(|it| (it.has_verified_shards, it.lost_end_epoch > part.epoch.0)))
+    });
+    assert_eq!(list_losses(&mut cluster), [(true, false); 10]);
+    cluster.disks[&store_ids[0]].write_at(&name, 2000, &[0; 512]).unwrap();
+    cluster.disks[&store_ids[1]].truncate(&name, 1000).unwrap();
+    cluster.disks[&store_ids[2]].remove(&name).unwrap();
+    assert_eq!(list_losses(&mut cluster), Vec::from_iter((0..10).map(|index| (true, index < 3))));
+    assert!(cluster.get_time() < part.epoch.freeze_time());
+    run_first_audit(&mut cluster, &part);
+    assert_eq!(list_holders(&cluster, &store_ids, &part, &store_ids), store_ids);
+}
+
+#[test]
+fn four_adjacent_shards_are_rebuilt_among_46_relays_unless_their_part_was_never_accepted() {
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 46, ..ClusterPlan::default() });
+    let relay_ids = cluster.list_relays();
+    let (store_ids, other_ids) = (&relay_ids[..10], &relay_ids[10..20]);
+    let layout = PartLayout::new(10, PART_UNIT_BYTES).unwrap();
+    let parts = [(store_ids, 2), (other_ids, 4)].map(|(ids, absent_count)| {
+        let (part, shards) = Part::build(EPOCH, layout, ids, encode_shards(layout, vec![7; PART_UNIT_BYTES]));
+        let nullifier = Nullifier::from_bytes(&[1; 32]).unwrap();
+        let certificate = cluster.network.certify_ballot(part.create_ballot(nullifier));
+        for (&store_id, shard) in ids.iter().zip(shards).skip(absent_count) {
+            write_shard(&mut cluster, store_id, &part.create_write(shard, nullifier, certificate.clone())).unwrap();
+        }
+        part
+    });
+    store_ids[2..4].iter().for_each(|&store_id| cluster.replace_disk(store_id, MemoryDisk::new()));
+    run_first_audit(&mut cluster, &parts[0]);
+    assert_eq!(list_holders(&cluster, store_ids, &parts[0], store_ids), store_ids);
+    assert_eq!((count_all_shards(&cluster, other_ids), count_degraded_relays(&cluster, &relay_ids)), (6, 0));
+}
+
+#[test]
+fn relay_that_answers_no_search_does_not_delay_the_takeover_of_each_epoch() {
+    let (mut cluster, mut part, store_ids) = start_with_part(7, 0);
+    let silent_id = store_ids[6];
+    cluster.filter = Box::new(move |from, _, body| from != silent_id || !matches!(body, Body::BulkFragment(_)));
+    for _ in 1..10 {
+        cluster.run_for(60 * SECOND);
+        part = upload_part(&mut cluster, PART_UNIT_BYTES, &store_ids, 0);
+    }
+    run_first_audit(&mut cluster, &part);
+    cluster.kill_relay(store_ids[0]);
+    remove_relay(&mut cluster, store_ids[0], &store_ids[1..]);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(count_all_shards(&cluster, &store_ids[1..]), 10 * 7);
 }
