@@ -12,6 +12,11 @@ HISTORY_FILE = "history.jsonl"
 Event = dict[str, Any]
 
 
+def get_true_time() -> float:
+    """Return the Unix time, also in a process whose clock recorder/clock_offset.c has set."""
+    return time.clock_gettime(time.CLOCK_TAI if "CLOCK_OFFSET_FILE" in os.environ else time.CLOCK_REALTIME)
+
+
 class History:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -19,7 +24,7 @@ class History:
 
     def record_event(self, kind: str, **fields: Any) -> None:
         """Append an event with a single write, so that neither a kill nor another process can split it."""
-        os.write(self.descriptor, (json.dumps({"kind": kind, "time": time.time(), **fields}) + "\n").encode())
+        os.write(self.descriptor, (json.dumps({"kind": kind, "time": get_true_time(), **fields}) + "\n").encode())
 
 
 def load_events(path: Path) -> list[Event]:

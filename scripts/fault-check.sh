@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds the programs, records all scenarios of fault_check/ in the new directory $1, and checks the record.
-# Further arguments go to the recorder. It needs root, iproute2 and nftables.
+# Further arguments go to the recorder. It needs root, iproute2, nftables, e2fsprogs, and loop and TUN devices.
 set -euo pipefail
 output_directory=$(realpath --canonicalize-missing "${1:?usage: fault-check.sh OUTPUT_DIRECTORY [OPTION...]}")
 repository=$(realpath "$(dirname "$0")/..")

@@ -1,10 +1,17 @@
 """Checks of what apps send and receive."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from fault_check.checker.record import Receiver, Record
+from fault_check.checker.record import MAX_DELIVERY_DELAY_S, Receiver, Record
 from fault_check.checker.verdict import Verdict
+from fault_check.history import EPOCH_S
+
+COPY_DEADLINE_S = EPOCH_S + 5
+# An app reads the copies of one message within this time.
+COPY_BATCH_S = 5
+ORDERED_FORMS = ("text", "prepared", "cancelled")
 
 
 def list_due_deliveries(record: Record) -> Iterator[tuple[str, Receiver]]:
@@ -30,6 +37,34 @@ def check_live_delivery(record: Record, verdict: Verdict) -> None:
             )
             if key in record.acceptance_times and not record.is_copy(key, receiver.device):
                 verdict.samples.append(max(0, deliveries[0]["time"] - record.acceptance_times[key]))
+
+
+def check_delivery_delay(record: Record, verdict: Verdict) -> None:
+    """Judge the online deliveries whose whole deadline had no partition and at most two disturbed relays."""
+    suspended_devices = {event["device"] for event in record.events["suspended"]}
+    load_start_time, live_end_time = record.find_time("load_start"), record.find_time("live_end")
+    join_times = {(event["device"], event["chat"]): event["time"] for event in record.events["chat_joined"]}
+    copy_times: dict[tuple[str, str], list[float]] = defaultdict(list)
+    for (device, key), deliveries in record.deliveries.items():
+        if deliveries and key in record.sends and record.is_copy(key, device):
+            copy_times[record.sends[key]["device"], device].append(deliveries[0]["time"])
+    for key, receiver in list_due_deliveries(record):
+        send, device, start_time = record.sends[key], receiver.device, record.acceptance_times.get(key, math.inf)
+        is_online = device not in suspended_devices and load_start_time < start_time < live_end_time
+        if not (
+            is_online and record.deliveries.get((device, key)) and join_times[device, receiver.chat] < send["time"]
+        ):
+            continue
+        time, deadline_s = record.deliveries[device, key][0]["time"], MAX_DELIVERY_DELAY_S
+        if record.is_copy(key, device):
+            # At a full quota, one message of copies leaves in each epoch, so the deadline starts at the previous one.
+            previous_times = [other for other in copy_times[send["device"], device] if other < time - COPY_BATCH_S]
+            start_time, deadline_s = max([start_time, *previous_times]), COPY_DEADLINE_S
+        interval = (start_time, start_time + deadline_s)
+        has_partition = any(fault.kind == "partition" for fault in record.list_faults(*interval))
+        if not has_partition and len(record.list_disturbed_relays(*interval)) <= 2:
+            description = f"{device} got {record.describe_send(key)} after {time - start_time:.0f} s"
+            verdict.add_case(time - start_time <= deadline_s, description)
 
 
 def check_single_delivery(record: Record, verdict: Verdict) -> None:
@@ -66,9 +101,13 @@ def check_history(record: Record, verdict: Verdict) -> None:
             is_held = record.deliveries.get((device, key)) or (
                 send["device"] == device and key in record.acceptance_times
             )
-            if counts[key] or (is_held and send["form"] not in ("silent", "request")):
+            # An expired text stays in its sender's history, and a cancelled or replaced one leaves it.
+            stop_reason = record.stop_reasons.get(key) if send["device"] == device else None
+            is_listed = (is_held or stop_reason) and send["form"] not in ("silent", "request")
+            if (counts[key] or is_listed) and (device, key) not in record.deletion_times:
                 verdict.add_case(
-                    counts[key] == 1, f"the history of {device} has {record.describe_send(key)} {counts[key]} times"
+                    counts[key] == (stop_reason not in ("cancelled", "replaced") and send["form"] != "silent"),
+                    f"the history of {device} has {record.describe_send(key)} {counts[key]} times",
                 )
 
 
@@ -91,32 +130,45 @@ def check_order(record: Record, verdict: Verdict) -> None:
         previous_keys: dict[tuple[str, str], str] = {}
         for chat, key, _, _ in sorted(event["entries"], key=lambda entry: entry[2]):
             send = record.sends.get(key)
-            if send and send["form"] in ("text", "prepared", "cancelled"):
+            if send and send["form"] in ORDERED_FORMS:
                 if previous_key := previous_keys.get((send["device"], chat)):
                     description = f"{event['device']} sorts {record.describe_send(previous_key)} before {record.describe_send(key)}"
                     verdict.add_case(record.sends[previous_key]["time"] < send["time"], description)
                 previous_keys[send["device"], chat] = key
 
 
+def check_reply_order(record: Record, verdict: Verdict) -> None:
+    sort_keys = {event["key"]: event["sort_key"] for event in record.events["delivery"] if "sort_key" in event}
+    newest_keys: dict[tuple[str, str], str] = {}
+    for event in sorted(record.events["send"] + record.events["delivery"], key=lambda event: event["time"]):
+        key, newest_key = event["key"], newest_keys.get((event["device"], event["chat"]))
+        if key not in sort_keys or key not in record.sends:
+            continue
+        is_newer = newest_key is None or sort_keys[key] > sort_keys[newest_key]
+        if event["kind"] == "delivery" and is_newer:
+            newest_keys[event["device"], event["chat"]] = key
+        elif event["kind"] == "send" and event["form"] in ORDERED_FORMS and newest_key:
+            description = f"{record.describe_send(key)} sorts before the received {record.describe_send(newest_key)}"
+            verdict.add_case(is_newer, description)
+
+
 def check_settlement(record: Record, verdict: Verdict) -> None:
+    blocks = {(event["device"], event["member"]) for event in record.events["blocked"]}
+    answered_keys = {event["key"] for event in record.events["settled"] if event["state"] == "accepted"}
     for event in record.events["final_state"]:
         states = {key: state for _, key, _, state in event["entries"]}
-        states.update((item["key"], item["state"]) for item in record.events["item_state"])
+        states.update((item["key"], item["state"]) for item in record.events["send_state"])
         for key in record.list_due_keys():
             send = record.sends[key]
-            is_blocked = (record.members[send["device"]], send["chat"]) in record.ended_chats
-            if send["device"] == event["device"] and not is_blocked:
+            is_blocked = (send["device"], send["chat"]) in blocks and record.has_chat_ended(
+                key, record.members[send["device"]], send["chat"]
+            )
+            # A lifetime can end before the sender has the answer that its other devices infer from a delivery.
+            is_unanswered = record.stop_reasons.get(key) == "expired_in_flight" and key not in answered_keys
+            if send["device"] == event["device"] and not is_blocked and not is_unanswered:
                 verdict.add_case(
                     states.get(key) == "accepted", f"{record.describe_send(key)} has ended as {states.get(key)}"
                 )
-
-
-def check_cancellation(record: Record, verdict: Verdict) -> None:
-    seen_uids = {event["uid"] for kind in ("stored", "delivery") for event in record.events[kind]}
-    for key in record.cancelled_keys:
-        verdict.add_case(
-            record.uids[key] not in seen_uids, f"{record.describe_send(key)} has left after its cancellation"
-        )
 
 
 def check_catch_up(record: Record, verdict: Verdict) -> None:
@@ -133,6 +185,8 @@ def check_catch_up(record: Record, verdict: Verdict) -> None:
                 for key, receiver in due_deliveries
                 if receiver.device == device
                 and key not in held_keys
+                and record.sends[key]["form"] != "silent"
+                and (device, key) not in record.deletion_times
                 and max(record.acceptance_times[key], record.join_times[device, receiver.chat]) < event["start_time"]
             ]
             description = (
@@ -179,10 +233,8 @@ def check_files(record: Record, verdict: Verdict) -> None:
         send = record.sends[key]
         if send["form"] == "file":
             download = downloads.get((receiver.device, key), {})
-            lost_relays = {event["relay"] for event in record.events["disk_lost"] if event["time"] > send["time"]}
-            may_be_lost = len(lost_relays) > 3 and "lost" in download.get("error", "").lower()
             description = f"{receiver.device} downloaded {record.describe_send(key)} as {download}"
-            verdict.add_case(download.get("digest") == send["digest"] or may_be_lost, description)
+            verdict.add_case(download.get("digest") == send["digest"], description)
 
 
 def check_upgrade(record: Record, verdict: Verdict) -> None:

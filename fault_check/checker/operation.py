@@ -36,6 +36,8 @@ def check_final_health(record: Record, verdict: Verdict) -> None:
 
 def check_errors(record: Record, verdict: Verdict) -> None:
     errors = [f"{event['process']} has exited with {event['status']}" for event in record.events["crash"]]
+    errors += [f"{event['process']} has panicked" for event in record.events["panic"]]
+    errors += [event["error"] for event in record.events["push_error"]]
     errors += [
         f"{event['device']} at {record.format_time(event['time'])}: {event['task']}: {event['error']}"
         for event in record.events["app_error"]

@@ -4,7 +4,11 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from fault_check.history import Event
+from fault_check.history import EPOCH_S, Event
+
+# A message that a fanout withholds arrives up to 70 s after its epoch.
+MAX_DELIVERY_DELAY_S = EPOCH_S + 70
+SEND_OPTIONS = ("priority", "lifetime_s", "replacement_key", "deletion_delay_s")
 
 
 @dataclass(frozen=True)
@@ -50,7 +54,15 @@ class Record:
         self.join_times = {
             (event["device"], event["chat"]): event["time"] for event in reversed(self.events["chat_joined"])
         }
-        self.ended_chats = {(event["member"], event["chat"]) for event in self.events["chat_ending"]}
+        self.chat_end_times: dict[tuple[str, str], float] = {
+            (event["member"], event["chat"]): event["time"] for event in reversed(self.events["chat_ending"])
+        }
+        self.deletion_times = {
+            (event["device"], event["key"]): event["time"] for event in reversed(self.events["deletion_start"])
+        }
+        self.stop_reasons: dict[str, str] = {
+            event["key"]: event["stop_reason"] for event in self.events["send_state"] if event["stop_reason"]
+        }
         end_times = {event["number"]: event["time"] for event in self.events["fault_end"]}
         self.faults = [
             Fault(event["fault"], frozenset(event["targets"]), event["time"], end_times.get(event["number"], math.inf))
@@ -59,7 +71,8 @@ class Record:
 
     def collect_acceptance_times(self) -> dict[str, float]:
         """Return when each sender was first seen to have the answer `accepted`."""
-        answers = [(event["time"], event["key"]) for event in self.events["settled"] if event["state"] == "accepted"]
+        states = self.events["settled"] + self.events["send_state"]
+        answers = [(event["time"], event["key"]) for event in states if event["state"] == "accepted"]
         answers += [(event["time"], event["key"]) for event in self.events["publish"] if event["result"] == "ok"]
         for event in self.events["final_state"]:
             answers += [(event["time"], key) for _, key, _, state in event["entries"] if state == "accepted"]
@@ -70,19 +83,16 @@ class Record:
 
     def describe_send(self, key: str) -> str:
         send = self.sends[key]
-        return f"{key} ({send['form']} to {send['chat']} at {self.format_time(send['time'])})"
+        options = "".join(f", {name} {send[name]}" for name in SEND_OPTIONS if name in send)
+        return f"{key} ({send['form']} to {send['chat']} at {self.format_time(send['time'])}{options})"
 
     def list_due_keys(self) -> list[str]:
         """Return the messages that must arrive: those accepted, and those that an honest device has queued for good."""
-        # A device that learns of a rotation late repeats its texts, but reports its silent items as unconfirmed.
-        rotated_chats = {event["chat"] for event in self.events["excluded"]}
-        unconfirmed_keys = {event["key"] for event in self.events["item_state"] if event["state"] == "unconfirmed"}
         return [
             key
             for key, send in self.sends.items()
             if send["form"] != "request"
-            and (key in self.acceptance_times or (key in self.queued_keys and send["form"] != "cancelled"))
-            and not (key in unconfirmed_keys and send["chat"] in rotated_chats)
+            and (key in self.acceptance_times or (key in self.queued_keys and key not in self.stop_reasons))
         ]
 
     def find_receiver(self, key: str, device: str) -> Receiver | None:
@@ -101,7 +111,8 @@ class Record:
             if (
                 receiver is None
                 or (device, receiver.chat) not in self.join_times
-                or (member, receiver.chat) in self.ended_chats
+                or self.has_chat_ended(key, member, receiver.chat)
+                or ((device, key) in self.deletion_times and not self.deliveries.get((device, key)))
             ):
                 continue
             # Only texts are copied to the sender's other devices.
@@ -109,6 +120,11 @@ class Record:
             if not is_silent_copy and self.was_present(key, device):
                 receivers.append(receiver)
         return receivers
+
+    def has_chat_ended(self, key: str, member: str, chat: str) -> bool:
+        """A rotation spares all that was accepted before it, but a block also drops the texts that are under way."""
+        end_time = self.chat_end_times.get((member, chat), math.inf) - (0 if is_channel(chat) else MAX_DELIVERY_DELAY_S)
+        return self.acceptance_times.get(key, math.inf) > end_time
 
     def is_copy(self, key: str, device: str) -> bool:
         send = self.sends[key]

@@ -17,17 +17,30 @@ class SampleHistory:
         self.events.append({"kind": kind, "time": self.time, "start_time": self.time, **fields})
 
     def add_delivery(self, key: str, device: str, chat: str) -> None:
-        fields = {"uid": key, "digest": key, "sort_key": key, "epoch": 1, "pid": 1, "is_own": key.startswith(device)}
+        fields = {
+            "uid": key,
+            "digest": key,
+            "sort_key": key,
+            "epoch": 1,
+            "pid": 1,
+            "is_own": key.startswith(device[:-1]),
+        }
         self.add_event("delivery", device=device, key=key, chat=chat, **fields)
         self.add_event("marked_read", device=device, key=key)
 
     def add_copies(self, key: str) -> None:
         self.add_event("stored", message_id=key, uid=key, epoch=1, tag="tag", nullifier=key, nonce=key)
-        self.add_event("disk_scan", is_final=False, holders={key: RELAYS[:3]})
+        self.add_event("disk_scan", is_complete=False, holders={key: RELAYS[:3]})
 
-    def add_send(self, key: str, chat: str, form: str) -> None:
-        self.add_event("send", device=key.split(".")[0], key=key, chat=chat, form=form, digest=key)
+    def add_send(self, key: str, chat: str, form: str, **options: Any) -> None:
+        self.add_event("send", device=key.split(".")[0], key=key, chat=chat, form=form, digest=key, **options)
         self.add_event("queued", key=key, uid=key)
+
+    def add_stopped_send(self, key: str, form: str, stop_reason: str, **options: Any) -> None:
+        self.add_send(key, "#main", form, **options)
+        self.time += options.get("lifetime_s", 0)
+        self.add_event("settled", key=key, state="unconfirmed")
+        self.add_event("send_state", key=key, state="unconfirmed", stop_reason=stop_reason)
 
     def add_publish(self, key: str, message_id: int, result: str) -> None:
         device = key.split(".")[0]
@@ -44,13 +57,21 @@ class SampleHistory:
         self.add_event("chat_joined", device="bob-1", chat="alice")
         self.add_event("push_enabled", device="bob-1")
         self.add_event("suspended", device="bob-1")
+        self.add_event("chat_joined", device="dave-1", chat="#main")
+        self.add_event("chat_ending", member="dave", chat="#main")
         self.add_event("excluded", sender="alice-1", member="dave", chat="#main")
         self.add_event("blocked", device="bob-1", member="dave")
         self.add_event("load_start")
         forms = ["former", "file", *["text"] * 18]
         keys = [f"alice-1.{index:02}" for index in range(len(forms))]
-        for key, form in zip(keys, forms):
-            self.add_send(key, "#main", form)
+        self.add_stopped_send("alice-1.22", "text", "replaced", replacement_key="location")
+        self.add_stopped_send("alice-1.23", "silent", "expired", lifetime_s=10)
+        options: dict[str, dict[str, Any]] = {
+            "alice-1.04": {"replacement_key": "location"},
+            "alice-1.05": {"lifetime_s": 60},
+        }
+        for index, (key, form) in enumerate(zip(keys, forms)):
+            self.add_send(key, "#main", form, priority="low" if index >= 10 else "normal", **options.get(key, {}))
             self.add_event("settled", key=key, state="accepted")
             self.add_copies(key)
             self.add_event("push", device="bob-1", byte_count=306)
@@ -58,12 +79,28 @@ class SampleHistory:
             for device in ("alice-1", "bob-1"):
                 self.add_delivery(key, device, "#main")
                 self.add_event("download", device=device, key=key, digest=key)
-        self.add_send("alice-1.21", "#main", "silent")
-        self.add_event("item_state", key="alice-1.21", state="unconfirmed")
         self.add_send("dave-1.0", "bob", "text")
-        self.add_send("alice-1.20", "#main", "cancelled")
+        self.add_stopped_send("alice-1.20", "cancelled", "cancelled")
         self.add_event("cancelled", key="alice-1.20")
         return keys
+
+    def add_direct_chat(self) -> None:
+        """Erin sends to Carol, who deletes that text and then mutes the chat. Erin's second device gets a copy."""
+        for device, chat in (("carol-1", "erin"), ("erin-2", "carol")):
+            self.add_event("device", device=device, member=device[:-2])
+            self.add_event("chat_joined", device=device, chat=chat)
+        self.add_event("device", device="erin-1", member="erin")
+        self.add_send("erin-1.0", "carol", "text")
+        self.add_event("settled", key="erin-1.0", state="accepted")
+        self.add_delivery("erin-1.0", "carol-1", "erin")
+        self.add_delivery("erin-1.0", "erin-2", "carol")
+        for kind in ("deletion_start", "deleted"):
+            self.add_event(kind, device="carol-1", key="erin-1.0")
+        for kind in ("muted", "mute_announced"):
+            self.add_event(kind, device="carol-1", chat="#push")
+        self.add_event("send", device="erin-1", key="erin-1.1", chat="#push", form="text")
+        for device in ("carol-1", "erin-2"):
+            self.add_event("home_search", device=device, keys=[], is_encrypted=device == "erin-2")
 
     def add_raw_members(self) -> None:
         for device in ("offender", "forger"):
@@ -87,6 +124,7 @@ def build_sample_history() -> list[Event]:
     history = SampleHistory()
     history.add_event("replicas", relays=RELAYS)
     keys = history.add_members()
+    history.add_direct_chat()
     history.add_raw_members()
     history.add_event("push_result", device="bob-1", keys=[], is_complete=True)
     history.add_event("live_end")
@@ -102,7 +140,7 @@ def build_sample_history() -> list[Event]:
     history.add_event("revoked_key_use", status=1)
     history.add_event("credential_reuse", result="refused")
     history.add_event("network_check", status=0, output="")
-    history.add_event("disk_scan", is_final=True, holders={key: RELAYS[:3] for key in [*keys, "offender.0"]})
+    history.add_event("disk_scan", is_complete=True, holders={key: RELAYS[:3] for key in [*keys, "offender.0"]})
     history.add_event("file_search", relay=RELAYS[0], file_count=1, matches=[])
     history.add_event("run_end")
     return history.events

@@ -6,34 +6,34 @@ from collections import defaultdict
 
 from fault_check.checker.record import Record, is_channel
 from fault_check.checker.verdict import Verdict
+from fault_check.history import Event
 
 MIN_COPY_COUNT = 3
 
 
-def collect_copies(record: Record, is_final: bool) -> dict[str, dict[str, float]]:
+def collect_copies(record: Record, scans: list[Event]) -> dict[str, dict[str, float]]:
     """Return, for each uid, its relays and the start of the scan that has first found it on each."""
     uids = {event["message_id"]: event["uid"] for event in record.events["stored"]}
     copies: dict[str, dict[str, float]] = defaultdict(dict)
-    for scan in record.events["disk_scan"]:
-        if scan["is_final"] == is_final:
-            for message_id, relays in scan["holders"].items():
-                for relay in relays:
-                    copies[uids[message_id]].setdefault(relay, scan["start_time"])
+    for scan in scans:
+        for message_id, relays in scan["holders"].items():
+            for relay in relays:
+                copies[uids[message_id]].setdefault(relay, scan["start_time"])
     return copies
 
 
 def list_channel_acceptances(record: Record) -> list[tuple[str, float]]:
-    """The scanner cannot decrypt direct texts."""
+    """The scanner cannot decrypt direct texts, and finds no id of a silent item."""
     return [
         (key, time)
         for key, time in record.acceptance_times.items()
-        if key in record.sends and is_channel(record.sends[key]["chat"])
+        if key in record.sends and is_channel(record.sends[key]["chat"]) and record.sends[key]["form"] != "silent"
     ]
 
 
 def check_copies_at_acceptance(record: Record, verdict: Verdict) -> None:
     """Count the copies in the first scan that has started after the acceptance."""
-    copies = collect_copies(record, is_final=False)
+    copies = collect_copies(record, record.events["disk_scan"])
     scan_times = [*sorted(scan["start_time"] for scan in record.events["disk_scan"]), math.inf]
     for key, time in list_channel_acceptances(record):
         scan_time = scan_times[bisect.bisect(scan_times, time)]
@@ -44,13 +44,14 @@ def check_copies_at_acceptance(record: Record, verdict: Verdict) -> None:
         verdict.samples.append(copy_count)
 
 
-def check_final_copies(record: Record, verdict: Verdict) -> None:
-    if record.events["run_end"]:
-        copies = collect_copies(record, is_final=True)
-        for key, _ in list_channel_acceptances(record):
+def check_remaining_copies(record: Record, verdict: Verdict) -> None:
+    """Count the copies in each complete scan, which follows a power loss or the end of the run."""
+    for scan in (scan for scan in record.events["disk_scan"] if scan["is_complete"]):
+        copies, scan_time = collect_copies(record, [scan]), record.format_time(scan["start_time"])
+        for key in (key for key, time in list_channel_acceptances(record) if time < scan["start_time"]):
             copy_count = len(copies[record.uids.get(key, "")])
             verdict.add_case(
-                copy_count >= MIN_COPY_COUNT, f"{record.describe_send(key)} has {copy_count} copies at the end"
+                copy_count >= MIN_COPY_COUNT, f"{record.describe_send(key)} has {copy_count} copies at {scan_time}"
             )
             verdict.samples.append(copy_count)
 

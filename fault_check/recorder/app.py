@@ -10,15 +10,16 @@ import json
 import os
 import re
 import sys
-import time
 from collections.abc import Coroutine
+from datetime import timedelta
 from enum import Enum
 from pathlib import Path
 from typing import Any
 
 import selkie
 
-from fault_check.history import History, load_events
+from fault_check.history import History, get_true_time, load_events
+from fault_check.recorder.device import ENCRYPTED_DEVICE_SUFFIX
 from fault_check.recorder.payloads import build_payload, compute_digest, parse_key
 
 HISTORY_LIMIT = 100_000
@@ -96,16 +97,27 @@ class App:
             self.client.mark_items_read([item])
             self.record_event("marked_read", key=key)
 
-    def send_message(self, key: str, chat: str, form: str, byte_count: int) -> None:
-        """Send a "text", "prepared" text, "cancelled" text, "silent" item or "file"."""
+    def send_message(self, key: str, chat: str, form: str, byte_count: int, **options: Any) -> None:
+        """Send a "text", "prepared" text, "cancelled" text, "silent" item or "file".
+
+        The `options` are `priority`, `lifetime_s`, `replacement_key` and `deletion_delay_s`.
+        """
         payload = build_payload(key, byte_count)
-        self.record_event("send", key=key, chat=chat, form=form, digest=compute_digest(payload))
+        fields = {"chat": chat, "form": form, "byte_count": byte_count, "digest": compute_digest(payload)}
+        self.record_event("send", key=key, **fields, **options)
+        send_options = selkie.SendOptions(
+            priority=selkie.Priority[options["priority"].upper()] if "priority" in options else None,
+            lifetime=timedelta(seconds=options["lifetime_s"]) if "lifetime_s" in options else None,
+            replacement_key=options.get("replacement_key"),
+        )
         try:
             if form == "file":
                 (self.directory / key).write_bytes(payload)
                 uid = self.client.send_file(chat, selkie.OutgoingFile(path=str(self.directory / key), caption=key))
             elif form == "silent":
-                uid = self.client.send_silent(chat, payload, selkie.SendOptions())
+                uid = self.client.send_silent(chat, payload, send_options)
+            elif options:
+                uid = self.client.send_with(chat, payload, send_options)
             else:
                 uid = self.client.send(chat, payload)
         except Exception as error:
@@ -114,8 +126,24 @@ class App:
         self.record_event("queued", key=key, uid=uid.hex())
         if form == "cancelled" and self.client.cancel_message(uid):
             self.record_event("cancelled", key=key)
-        elif form != "silent":
+        elif form != "silent" or options:
             self.start_task(self.watch_message(key, uid, form == "file"))
+        if "deletion_delay_s" in options:
+            self.start_task(self.delete_text(key, chat, uid, options["deletion_delay_s"]))
+
+    async def delete_text(self, key: str, chat: str, uid: bytes, delay_s: float = 0) -> None:
+        await asyncio.sleep(delay_s)
+        self.record_event("deletion_start", key=key)
+        self.record_event("deleted", key=key, is_found=self.client.delete_message(chat, uid))
+
+    async def delete_received_text(self, index: int) -> None:
+        """Delete a text of another member, read or unread. With an `index` of 0, it is the newest."""
+        entries = sorted(self.list_entries(), key=lambda pair: pair[1].sort_key, reverse=True)
+        texts = [
+            pair for pair in entries if pair[1].send_state is None and not selkie.parse_attachment(pair[1].payload)
+        ]
+        for chat, entry in texts[index : index + 1]:
+            await self.delete_text(parse_key(entry.payload), chat, entry.id)
 
     async def watch_message(self, key: str, uid: bytes, is_file: bool = False) -> None:
         if is_file:
@@ -128,7 +156,7 @@ class App:
         return [(chat, entry) for chat in chats for entry in self.client.list_history(chat, HISTORY_LIMIT)]
 
     async def catch_up(self, timeout_s: float) -> str:
-        start_time, result = time.time(), "timeout"
+        start_time, result = get_true_time(), "timeout"
         with contextlib.suppress(TimeoutError):
             result = get_variant_name(await asyncio.wait_for(self.client.wait_until_caught_up(), timeout_s))
         keys = [find_key(entry.payload) for _, entry in self.list_entries()]
@@ -158,8 +186,8 @@ class App:
         self.record_event("send", key=key, chat=name, form="request", digest=compute_digest(payload))
         self.client.request_contact(name, address, payload)
 
-    def list_contact_names(self, states: list[str]) -> list[str]:
-        return [contact.name for contact in self.client.list_contacts() if get_variant_name(contact.state) in states]
+    def list_contact_names(self, state: str) -> list[str]:
+        return [contact.name for contact in self.client.list_contacts() if get_variant_name(contact.state) == state]
 
     def is_flushed(self) -> bool:
         has_uploads = any(
@@ -185,17 +213,17 @@ class App:
         attachments = (selkie.parse_attachment(entry.payload) for _, entry in self.list_entries())
         await asyncio.gather(*(record_file(attachment) for attachment in attachments if attachment))
 
-    def record_item_states(self) -> None:
-        """Silent items are not in the history of a chat, so their ids come from the recorded events."""
-        events = [event for event in load_events(self.history.path) if event.get("device") == self.device]
-        keys = {event["key"] for event in events if event["kind"] == "send" and event["form"] == "silent"}
-        for event in events:
-            if event["kind"] == "queued" and event["key"] in keys:
-                state = get_variant_name(self.client.get_send_state(bytes.fromhex(event["uid"])))
-                self.record_event("item_state", key=event["key"], state=state)
+    def record_send_states(self) -> None:
+        """Silent items and stopped texts are not in the history of a chat, so the ids come from the recorded events."""
+        for event in load_events(self.history.path):
+            if event["kind"] == "queued" and event["device"] == self.device and event["uid"]:
+                uid = bytes.fromhex(event["uid"])
+                state, reason = get_variant_name(self.client.get_send_state(uid)), self.client.get_stop_reason(uid)
+                stop_reason = None if reason is None else get_variant_name(reason)
+                self.record_event("send_state", key=event["key"], state=state, stop_reason=stop_reason)
 
     async def record_final_state(self) -> None:
-        self.record_item_states()
+        self.record_send_states()
         entries = [
             [chat, find_key(entry.payload), entry.sort_key, entry.send_state and get_variant_name(entry.send_state)]
             for chat, entry in self.list_entries()
@@ -206,14 +234,14 @@ class App:
         self.record_event(
             "final_state", entries=entries, missing_epoch_count=missing_epoch_count, is_rebuilt=is_rebuilt
         )
-        start_time = time.time()
+        start_time = get_true_time()
         state = get_variant_name(await self.client.refresh_membership())
         self.record_event("membership", start_time=start_time, state=state, is_final=True)
 
 
 async def run_app(history_file: str, device: str, home: str, network_file: str, mode: str) -> None:
     # Second devices have an encrypted home, and Frank's wake-ups may not prove, like those of a notification extension.
-    options = selkie.HomeOptions(key=bytes(range(32)) if device.endswith("-2") else None)
+    options = selkie.HomeOptions(key=bytes(range(32)) if device.endswith(ENCRYPTED_DEVICE_SUFFIX) else None)
     if mode == "offline":
         client = await selkie.Client.open_offline(home, device != "frank-1", options)
     else:

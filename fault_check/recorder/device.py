@@ -7,6 +7,9 @@ from typing import Any
 
 from fault_check.recorder.network import Network
 from fault_check.recorder.processes import Worker
+from fault_check.recorder.volumes import create_volume, remount_volume, shut_down_volume
+
+ENCRYPTED_DEVICE_SUFFIX = "-2"
 
 
 class Device(Worker):
@@ -16,6 +19,8 @@ class Device(Worker):
         self.network, self.host, self.member = network, host, name.split("-")[0]
         self.home = network.directory / "homes" / name
         self.home.parent.mkdir(exist_ok=True)
+        if network.layout.has_volumes:
+            create_volume(self.home)
         self.key_numbers = itertools.count()
         # Held by a call that a restart must not interrupt.
         self.restart_lock = threading.RLock()
@@ -28,18 +33,23 @@ class Device(Worker):
     def start_app(self) -> None:
         mode = "offline" if self.is_suspended else "online"
         arguments = (self.history.path, self.name, self.home, self.network.network_file, mode)
-        self.command = self.network.hosts.build_command(
-            self.host, sys.executable, "-m", "fault_check.recorder.app", *arguments
+        self.command = self.network.build_process_command(
+            self.name, self.host, sys.executable, "-m", "fault_check.recorder.app", *arguments
         )
         self.start_process()
 
     def start_reading(self) -> None:
         self.run_call("start_reading")
 
-    def restart_app(self) -> None:
+    def restart_app(self, loses_power: bool = False) -> None:
         with self.restart_lock:
+            if loses_power:
+                self.pause_process()
+                shut_down_volume(self.home)
             self.stop_process()
-            self.history.record_event("app_killed", device=self.name)
+            self.history.record_event("app_killed", device=self.name, loses_power=loses_power)
+            if loses_power:
+                remount_volume(self.home)
             self.start_app()
             if not self.is_suspended:
                 self.start_reading()
@@ -57,9 +67,9 @@ class Device(Worker):
     def create_key(self) -> str:
         return f"{self.name}.{next(self.key_numbers)}"
 
-    def send_message(self, chat: str, form: str = "text", byte_count: int = 100) -> None:
+    def send_message(self, chat: str, form: str = "text", byte_count: int = 100, **options: Any) -> None:
         """A restart can interrupt this call."""
-        self.try_method("send_message", key=self.create_key(), chat=chat, form=form, byte_count=byte_count)
+        self.try_method("send_message", key=self.create_key(), chat=chat, form=form, byte_count=byte_count, **options)
 
     def record_chat(self, chat: str, is_writable: bool = True) -> None:
         """Record that this device must receive the messages that are sent to `chat` from now on."""

@@ -56,25 +56,26 @@ class DiskScanner:
         self.network = network
         self.decrypter = network.start_raw_member("decrypter")
         self.invites: list[str] = []
-        self.lock = threading.Lock()
+        self.lock = threading.RLock()
         self.file_versions: dict[Path, tuple[int, int]] = {}
         self.described_ids: set[str] = set()
         self.reported_copies: set[tuple[str, str]] = set()
 
-    def scan_disks(self, is_final: bool = False) -> None:
-        """Record the copies that no earlier scan has found, or with `is_final` all that the roster's relays hold now."""
+    def scan_disks(self, is_complete: bool = False) -> None:
+        """Record the copies that no earlier scan has found, or with `is_complete` all that the roster's relays hold now."""
         with self.lock:
             start_time = time.time()
             holders: dict[str, list[str]] = {}
-            if is_final:
+            if is_complete:
                 self.file_versions.clear()
                 self.reported_copies.clear()
-            for relay in self.network.relays + ([] if is_final else self.network.spares):
+            for relay in self.network.relays + ([] if is_complete else self.network.spares):
                 for message_id in self.read_changed_files(relay):
                     if (message_id, relay) not in self.reported_copies:
                         self.reported_copies.add((message_id, relay))
                         holders.setdefault(message_id, []).append(relay)
-            self.network.history.record_event("disk_scan", start_time=start_time, is_final=is_final, holders=holders)
+            fields = {"start_time": start_time, "is_complete": is_complete, "holders": holders}
+            self.network.history.record_event("disk_scan", **fields)
 
     def read_changed_files(self, relay: str) -> Iterator[str]:
         for segment_file in (self.network.directory / relay / "data").glob("messages-*.seg"):

@@ -12,6 +12,7 @@ from pathlib import Path
 from fault_check.recorder.disks import DiskScanner
 from fault_check.recorder.network import Network
 from fault_check.recorder.tasks import map_concurrently
+from fault_check.recorder.volumes import remount_volume, shut_down_volume
 
 
 def resize_disk(directory: Path, byte_count: int) -> int:
@@ -47,7 +48,7 @@ class Faults:
     def pause_servers(self, *names: str) -> Iterator[None]:
         with self.record_fault("pause", list(names)):
             for name in names:
-                self.network.servers[name].send_signal(signal.SIGSTOP)
+                self.network.servers[name].pause_process()
             yield
             for name in names:
                 self.network.servers[name].send_signal(signal.SIGCONT)
@@ -65,6 +66,34 @@ class Faults:
                     (directory / "snapshot").rename(directory / "data")
                 self.network.history.record_event("disk_lost", relay=relay, is_rollback=uses_snapshot)
             yield
+
+    @contextlib.contextmanager
+    def cut_power(self, *relays: str) -> Iterator[None]:
+        """Stop `relays` without their unsynced writes, and record the copies that have remained."""
+        directories = [self.network.directory / relay for relay in relays]
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(self.pause_servers(*relays))
+            with self.scanner.lock:
+                self.scanner.scan_disks()
+                map_concurrently(shut_down_volume, directories)
+                stack.enter_context(self.stop_servers(*relays))
+                map_concurrently(remount_volume, directories)
+                self.scanner.scan_disks(is_complete=True)
+            yield
+
+    def set_clock(self, name: str, offset_s: int) -> None:
+        """The promises hold with a wrong clock, so it has no interval that could excuse a miss."""
+        assert self.network.clocks is not None
+        self.network.clocks.set_offset(name, offset_s)
+        self.network.history.record_event("clock_set", name=name, offset_s=offset_s)
+
+    @contextlib.contextmanager
+    def delay_hosts(self, hosts: list[str], delay_s: float) -> Iterator[None]:
+        """A delay excuses no miss either."""
+        self.network.history.record_event("delay_set", hosts=hosts, delay_s=delay_s)
+        with self.network.hosts.delay_packets(hosts, delay_s):
+            yield
+        self.network.history.record_event("delay_set", hosts=hosts, delay_s=0)
 
     @contextlib.contextmanager
     def fill_disks(self, *relays: str) -> Iterator[None]:

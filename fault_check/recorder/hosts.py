@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 import subprocess
+import sys
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -21,6 +23,9 @@ class Hosts:
         self.addresses = {name: f"10.{index + 101}.7.2" for index, name in enumerate(names)}
         self.namespace_pids: dict[str, int] = {}
         self.table_numbers = itertools.count()
+        # A delayed packet returns to the router through another device than its sender's.
+        for name in ("all", "default"):
+            Path(f"/proc/sys/net/ipv4/conf/{name}/rp_filter").write_text("0")
         self.configure_links(None, "link set lo up", f"address add {ROUTER_ADDRESS}/32 dev lo")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         for name in names:
@@ -67,3 +72,24 @@ class Hosts:
             yield
         finally:
             subprocess.run(["nft", "delete", "table", "ip", table], check=True)
+
+    @contextlib.contextmanager
+    def delay_packets(self, hosts: list[str], delay_s: float) -> Iterator[None]:
+        """Delay the packets that `hosts` send to other hosts."""
+        table = next(self.table_numbers) + 1000
+        command = [sys.executable, "-m", "fault_check.recorder.delay_line", f"delay{table}", str(delay_s)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as process:
+            try:
+                assert process.stdout is not None
+                process.stdout.readline()
+                self.configure_links(
+                    None,
+                    f"link set delay{table} txqueuelen 10000 up",
+                    f"route add default dev delay{table} table {table}",
+                    *(f"rule add iif {host} table {table}" for host in hosts),
+                )
+                yield
+                self.configure_links(None, *(f"rule delete iif {host} table {table}" for host in hosts))
+                time.sleep(2 * delay_s)
+            finally:
+                process.kill()

@@ -1,12 +1,14 @@
 """The honest members: their devices, chats and contacts, and the procedures that change them."""
 
+import re
 import shutil
 import time
 from collections.abc import Callable
 
-from fault_check.recorder.device import Device
+from fault_check.recorder.device import ENCRYPTED_DEVICE_SUFFIX, Device
 from fault_check.recorder.disks import DiskScanner
 from fault_check.recorder.network import GATEWAY_NAME, PHONE_HOSTS, Network
+from fault_check.recorder.payloads import MARKER
 from fault_check.recorder.push_service import get_endpoint_url, start_push_service
 from fault_check.recorder.tasks import map_concurrently, wait_until
 
@@ -54,12 +56,12 @@ class Members:
         self.invites[channel] = invite
         self.scanner.invites.append(invite)
 
-    def register_members(self) -> None:
-        def register_device(device: Device) -> None:
-            device.start_app()
-            device.call_method("register", credential=self.network.create_credential())
+    def register_device(self, device: Device) -> None:
+        device.start_app()
+        device.call_method("register", credential=self.network.create_credential())
 
-        map_concurrently(register_device, list(self.devices.values()))
+    def register_members(self) -> None:
+        map_concurrently(self.register_device, list(self.devices.values()))
 
     def set_up_chats(self) -> None:
         """Give the registered members their channels, contacts, second devices and push."""
@@ -106,10 +108,8 @@ class Members:
 
         def wait_on_device(pair: tuple[Device, str]) -> None:
             device, contact = pair
-            # The confirmation of an acceptance is a silent item, which wakes no device.
-            states = ["active", "accepted"] if device.name in PUSH_DEVICES and device.is_suspended else ["active"]
             self.require_step(
-                f"{device.name} has {contact}", lambda: contact in device.run_call("list_contact_names", states=states)
+                f"{device.name} has {contact}", lambda: contact in device.run_call("list_contact_names", state="active")
             )
             device.record_chat(contact)
 
@@ -144,7 +144,7 @@ class Members:
         if uses_backup:
             backup_file = device.home.with_suffix(".backup")
             source.run_call("write_backup", path=str(backup_file))
-            device.home.mkdir(mode=0o700)
+            device.home.mkdir(mode=0o700, exist_ok=True)
             shutil.copy(backup_file, device.home / "client.sqlite")
             device.start_app()
         else:
@@ -193,9 +193,25 @@ class Members:
         self.history.record_event("chat_ending", member="dave", chat="bob")
         time.sleep(1)
         self.devices["bob-1"].run_call("block_contact", name="dave")
-        self.history.record_event("blocked", device="bob-1", member="dave")
+
+        def wait_for_block(device: Device) -> None:
+            self.require_step(
+                f"{device.name} blocks dave", lambda: "dave" in device.run_call("list_contact_names", state="blocked")
+            )
+            self.history.record_event("blocked", device=device.name, member="dave")
+
+        map_concurrently(wait_for_block, self.list_devices("bob"))
 
     def change_inbox(self, name: str) -> None:
         self.devices[name].run_call("change_inbox")
         self.history.record_event("inbox_changed", device=name)
         self.devices[name].restart_app()
+
+    def search_homes(self) -> None:
+        """Record the payloads that are in each home's files as plaintext. The apps must have stopped."""
+        pattern = re.compile(rf"((?:{'|'.join(self.devices)})\.\d+) ".encode() + MARKER)
+        for name, device in self.devices.items():
+            paths = [path for path in device.home.rglob("*") if path.is_file()]
+            keys = sorted({key.decode() for path in paths for key in pattern.findall(path.read_bytes())})
+            is_encrypted = name.endswith(ENCRYPTED_DEVICE_SUFFIX)
+            self.history.record_event("home_search", device=name, keys=keys, is_encrypted=is_encrypted)

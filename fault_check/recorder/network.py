@@ -10,9 +10,11 @@ from pathlib import Path
 from typing import Any
 
 from fault_check.history import HISTORY_FILE, History
+from fault_check.recorder.clocks import Clocks
 from fault_check.recorder.hosts import ROUTER_ADDRESS, Hosts
 from fault_check.recorder.processes import ENVIRONMENT, Server, Worker
 from fault_check.recorder.tasks import wait_until
+from fault_check.recorder.volumes import create_volume, sync_volume
 
 PHONE_HOSTS = [f"phones-{index}" for index in range(4)]
 GATEWAY_NAME = "record"
@@ -34,6 +36,9 @@ class Layout:
     provider_count: int = 0
     lease_s: int = 120
     starts_with_former_release: bool = False
+    # Whether each relay and device has a clock that can be set, and a file system that can lose power.
+    has_own_clocks: bool = False
+    has_volumes: bool = False
 
 
 class Network:
@@ -45,11 +50,16 @@ class Network:
         self.relays, self.spares = names[: layout.relay_count], names[layout.relay_count :]
         self.replicas = self.relays[: 5 if layout.starts_with_former_release else 6]
         self.hosts = Hosts(names + PHONE_HOSTS)
+        self.clocks = Clocks(directory / "clocks") if layout.has_own_clocks else None
         self.key_directory = directory / "network"
         self.network_file = self.key_directory / "network.toml"
         self.root_key = self.key_directory / "operator.key"
         self.issuer_keys = [self.key_directory / "issuer.pem"]
         self.servers: dict[str, Server] = {}
+
+    def build_process_command(self, name: str, host: str | None, *arguments: object) -> list[str]:
+        """Return `arguments` as a command on `host`, with the clock of the server or device `name`."""
+        return self.hosts.build_command(host, *(self.clocks.build_prefix(name) if self.clocks else []), *arguments)
 
     def run_program(self, *arguments: object, host: str | None = None) -> subprocess.CompletedProcess[str]:
         command = self.hosts.build_command(host, self.program, *arguments)
@@ -81,6 +91,8 @@ class Network:
 
     def start_network(self) -> None:
         for index, relay in enumerate(self.relays + self.spares):
+            if self.layout.has_volumes:
+                create_volume(self.directory / relay)
             address = self.hosts.addresses[relay]
             options = [
                 "--address",
@@ -105,6 +117,8 @@ class Network:
         )
         for relay in self.relays + self.spares:
             shutil.copy(self.network_file, self.directory / relay)
+            if self.layout.has_volumes:
+                sync_volume(self.directory / relay)
         for name in [*self.relays, "issuer"]:
             self.start_server(name)
         if not wait_until(lambda: all(map(self.is_ready, self.relays)), 180):
@@ -122,7 +136,8 @@ class Network:
         else:
             role = "gateway" if name == "gateway" else "relay"
             arguments = [role, "--config", self.directory / name / f"{role}.toml"]
-        command = self.hosts.build_command(name if name in self.hosts.addresses else None, self.program, *arguments)
+        host = name if name in self.hosts.addresses else None
+        command = self.build_process_command(name, host, self.program, *arguments)
         self.servers[name] = Server(self.history, name, command, self.directory / f"{name}.log")
         self.servers[name].start_process()
 

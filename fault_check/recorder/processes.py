@@ -48,6 +48,13 @@ class Server:
             process.send_signal(signal_number)
             process.wait()
 
+    def pause_process(self) -> None:
+        """Return once all threads have stopped, so that none can see a later fault."""
+        self.send_signal(signal.SIGSTOP)
+        if self.process is not None:
+            with contextlib.suppress(ChildProcessError):
+                os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
     def send_signal(self, signal_number: int) -> None:
         if self.process is not None:
             self.process.send_signal(signal_number)

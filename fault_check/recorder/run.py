@@ -8,11 +8,13 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from fault_check.history import load_events
 from fault_check.recorder.disks import DiskScanner
 from fault_check.recorder.faults import Faults
 from fault_check.recorder.load import Load
 from fault_check.recorder.members import Members
 from fault_check.recorder.network import Layout, Network, Programs
+from fault_check.recorder.outbox_load import OutboxLoad
 from fault_check.recorder.raw_members import BEHAVIORS, RawMember
 from fault_check.recorder.tasks import map_concurrently, start_thread, wait_until
 
@@ -48,8 +50,11 @@ class Run:
         self.members.register_members()
         self.members.set_up_chats()
 
-    def start_load(self, procedure_period_s: float) -> None:
+    def start_load(self, procedure_period_s: float, fills_quotas: bool = False) -> None:
+        outbox_load = OutboxLoad(self.load) if fills_quotas else None
         self.load.start_load(procedure_period_s)
+        if outbox_load:
+            outbox_load.start_load(mute_delay_s=procedure_period_s / 2)
         behaviors = itertools.cycle(BEHAVIORS)
         self.load.start_loop(
             "raw members",
@@ -92,15 +97,22 @@ class Run:
                 "credential_reuse", result=worker.try_method("register", credential=member.credential)
             )
             worker.stop_process()
-        check_arguments = ("network", "status", "--network", self.network.network_file, "--check", "--keep-disk")
+        check_arguments = ["network", "status", "--network", self.network.network_file, "--check"]
+        # For three days after three lost disks, the check allows no further wipe.
+        if len({event["relay"] for event in load_events(self.history.path) if event["kind"] == "disk_lost"}) >= 3:
+            check_arguments.append("--keep-disk")
         wait_until(lambda: self.network.run_program(*check_arguments).returncode == 0, 120, 3)
         result = self.network.run_program(*check_arguments)
         self.history.record_event("network_check", status=result.returncode, output=result.stdout + result.stderr)
         self.is_finished = True
         for server in self.network.servers.values():
             server.stop_process()
-        self.scanner.scan_disks(is_final=True)
+        self.scanner.scan_disks(is_complete=True)
         self.scanner.search_private_values()
         for worker in [*self.members.devices.values(), *(member.worker for member in self.raw_members)]:
             worker.stop_process()
+        self.members.search_homes()
+        for log_file in [*self.network.directory.glob("*.log"), *self.network.directory.glob("homes/*.log")]:
+            if b"panicked at" in log_file.read_bytes():
+                self.history.record_event("panic", process=log_file.stem)
         self.history.record_event("run_end", cpu_s=sum(os.times()[:4]))

@@ -70,7 +70,10 @@ impl Member {
                     None => Arc::new(Session::connect_any(&self.environment).await?),
                 };
                 let directory = session.refresh_view().await?.directory;
-                let path = session.fetch_path(self.client.get_identity()?.1, None).await?;
+                let (identity, leaf_index) = self.client.get_identity()?;
+                let path = session.fetch_path(leaf_index, None).await?;
+                // A relay can lag behind the registration, and a proof from its path would be invalid.
+                ensure!(path.leaf == identity.secret.compute_commitment().into(), "the path's root lacks the member");
                 self.lock_state().tree = Some((path, directory));
             }
             Command::Admit { relay } => {

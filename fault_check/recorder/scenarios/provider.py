@@ -10,6 +10,8 @@ SUSPENSION_TIMEOUT_S = 300 + 30
 RETURN_TIMEOUT_S = 600 + 30
 # A lease of under a minute ends with the next epoch.
 LEASE_END_TIMEOUT_S = 120 + 5
+# For both steps of a return together.
+ACTIVATION_TIMEOUT_S = 750
 
 
 def run_scenario(run: Run) -> None:
@@ -20,8 +22,9 @@ def run_scenario(run: Run) -> None:
 
     def wait_for_return(relay: str) -> None:
         with faults.record_fault("suspension", [relay]):
+            deadline = time.time() + ACTIVATION_TIMEOUT_S
             network.wait_for_status(relay, "roster", "returning", RETURN_TIMEOUT_S)
-            network.wait_for_status(relay, "roster", "active", LEASE_END_TIMEOUT_S)
+            network.wait_for_status(relay, "roster", "active", min(LEASE_END_TIMEOUT_S, deadline - time.time()))
         network.wait_for_status(relay, "state", "ready", 120)
 
     def suspend_relay() -> None:
