@@ -165,6 +165,9 @@ pub struct TcpDialer;
 impl Dialer for TcpDialer {
     fn dial(&self, _: RelayId, address: &str) -> DialFuture {
         let address = address.to_owned();
-        Box::pin(async move { Ok(Box::new(selkie_transport::connect_tcp(&address).await?) as BoxedStream) })
+        Box::pin(async move {
+            Ok(Box::new(selkie_transport::NoSignalStream(selkie_transport::connect_tcp(&address).await?))
+                as BoxedStream)
+        })
     }
 }

@@ -6,7 +6,7 @@ use std::{fmt, io};
 
 use percent_encoding::percent_decode_str;
 use selkie_protocol::RelayId;
-use selkie_transport::{BoxedStream, connect_tcp};
+use selkie_transport::{BoxedStream, NoSignalStream, connect_tcp};
 use tokio_socks::tcp::Socks5Stream;
 use url::Url;
 
@@ -57,7 +57,7 @@ impl Socks5Proxy {
     }
 
     async fn connect(&self, target: &str) -> io::Result<BoxedStream> {
-        let socket = connect_tcp(&self.to_string()).await?;
+        let socket = NoSignalStream(connect_tcp(&self.to_string()).await?);
         let stream = match &self.credentials {
             Some((user, password)) => {
                 Socks5Stream::connect_with_password_and_socket(socket, target, user, password).await

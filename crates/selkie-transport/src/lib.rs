@@ -12,6 +12,7 @@ mod connection;
 mod error;
 mod frame;
 mod handshake;
+mod no_signal;
 mod raw_key;
 mod resolver;
 mod send_queue;
@@ -26,6 +27,7 @@ pub use handshake::{
     ClientStream, Endpoint, Remote, ServerStream, connect_as_phone, connect_with_pass, derive_exporter,
     get_negotiated_version,
 };
+pub use no_signal::NoSignalStream;
 pub use raw_key::PublicKey;
 pub use resolver::{apply_dial_timeout, wait_for_lookup};
 pub use send_queue::{FrameClass, FrameSender, abort_slowest_connections};
