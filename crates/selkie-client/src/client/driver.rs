@@ -16,7 +16,7 @@ use super::{Role, Shared, State};
 use crate::home::ownership::{REQUEST_INTERVAL, Request, RequestReceiver};
 use crate::proof::prepare_proof;
 use crate::redial::{RedialBudget, RedialPolicy};
-use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, Result};
+use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, Invite, Result};
 
 /// How often a process that is not the owner looks at the database and the lock.
 const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -151,6 +151,8 @@ impl Driver {
                 Request::Connect => state.core.request_connection(now),
                 Request::NetworkChange => state.core.handle_network_change(now),
                 Request::Prepare => state.core.prepare(now),
+                // A failing store stops the core, which reports it.
+                Request::PrepareChat(secret) => _ = state.core.prepare_chat(now, &Invite::from_bytes(secret)),
                 Request::PrepareAdmissions => state.core.prepare_admissions(now),
                 Request::CatchUp => state.core.request_catch_up(now),
             }
@@ -388,4 +390,32 @@ async fn run_connection(
         let _ = inputs.send(Input::Frame(connection_id, frame, permit)).await;
     }
     let _ = inputs.send(Input::Event(Event::Disconnected(connection_id))).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::Epoch;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::Client;
+
+    #[tokio::test]
+    async fn owner_prepares_for_the_chat_that_a_follower_has_named() {
+        let (home, environment) = (tempfile::tempdir().unwrap(), Environment::new(TestNetwork::new(5).network));
+        let owner = Client::open_with(Some(home.path()), environment.clone()).unwrap();
+        while owner.shared.lock_state().role != Role::Owner {
+            tokio::task::yield_now().await;
+        }
+        let follower = Client::open_with(Some(home.path()), environment).unwrap();
+        let (joined, other) = (follower.create_channel("friends").unwrap(), Invite::from_bytes([1; 32]));
+        follower.prepare_for("friends").unwrap();
+        follower.prepare_to(&other);
+        follower.prepare();
+        let list_tags = || owner.shared.lock_state().core.list_announced_tags(Epoch(1));
+        while list_tags().len() < 3 {
+            tokio::task::yield_now().await;
+        }
+        assert!(list_tags() == [Some(joined.derive_tag(Epoch(1))), Some(other.derive_tag(Epoch(1))), None]);
+    }
 }

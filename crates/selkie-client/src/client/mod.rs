@@ -266,12 +266,13 @@ impl Client {
     /// Like [`Self::prepare`], for a message to a channel or contact. The id is then reserved through a proxy that may carry
     /// that message, which saves some sends a round trip to the proxy.
     pub fn prepare_for(&self, channel: &str) -> Result<()> {
-        self.update_core(Request::Prepare, |core, now| core.prepare_for(now, channel))
+        let chat = self.read_store(|store| store.find_writable_chat(channel))?;
+        self.update_core(Request::PrepareChat(*chat.expose_secret()), |core, now| core.prepare_chat(now, &chat))
     }
 
     /// Like [`Self::prepare_for`], for a channel that this phone need not have joined.
     pub fn prepare_to(&self, invite: &Invite) {
-        self.update_core(Request::Prepare, |core, now| core.prepare_to(now, invite));
+        self.update_core(Request::PrepareChat(*invite.expose_secret()), |core, now| core.prepare_to(now, invite));
     }
 
     /// Makes later calls to [`Self::prepare`] reserve no id. See [`Environment::uses_placeholders`].

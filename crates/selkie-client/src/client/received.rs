@@ -179,7 +179,7 @@ impl Client {
     /// their stores have left or lost their disks. [`Self::wait_until_caught_up`] does not wait for those messages. A
     /// period leaves this list when the network recovers it, or when it [expires](Self::list_expired).
     pub fn list_lost(&self, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
-        self.read_store(|store| store.find_lost(&self.environment().network, &store.select_channels(channel)?))
+        self.read_store(|store| store.find_lost(&self.environment().network, channel))
     }
 
     /// Removes `period`, and its channel's earlier expired ones, from [`Self::list_expired`] and [`Self::list_unknown`]. Call it

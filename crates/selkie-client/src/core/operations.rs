@@ -148,7 +148,12 @@ impl ClientCore {
 
     /// Like [`Self::prepare`], for a message to a joined channel or a contact.
     pub fn prepare_for(&mut self, now: Timestamp, channel: &str) -> Result<()> {
-        let destination = self.store().find_destination(&self.store().find_writable_chat(channel)?)?;
+        self.prepare_chat(now, &self.store().find_writable_chat(channel)?)
+    }
+
+    /// Like [`Self::prepare_for`], for the chat whose rows in the outbox have the key `chat`.
+    pub(crate) fn prepare_chat(&mut self, now: Timestamp, chat: &Invite) -> Result<()> {
+        let destination = self.store().find_destination(chat)?;
         self.announce_message(now, destination);
         Ok(())
     }
@@ -156,6 +161,11 @@ impl ClientCore {
     /// Clears [`Environment::uses_placeholders`](crate::Environment::uses_placeholders) for later calls to `prepare`.
     pub fn disable_placeholders(&mut self) {
         self.context.environment.uses_placeholders = false;
+    }
+
+    #[cfg(test)]
+    pub(crate) fn list_announced_tags(&self, epoch: selkie_protocol::Epoch) -> Vec<Option<selkie_protocol::Tag>> {
+        self.announcements.list_tags(epoch)
     }
 
     fn announce_message(&mut self, now: Timestamp, destination: Option<Destination>) {
@@ -229,7 +239,7 @@ impl ClientCore {
             missing_epoch_count: missing_epochs.count() as u64,
             expired_epoch_count: store.count_expired(&self.context.environment.network, &reported, Expiry::Expired)?,
             unknown_epoch_count: store.count_expired(&self.context.environment.network, &reported, Expiry::Unknown)?,
-            lost_epoch_count: store.count_lost(&self.context.environment.network, &reported)?,
+            lost_epoch_count: store.count_lost(&self.context.environment.network)?,
             pending_count: store.count_pending()? + store.count_uploads()?,
             unread_count: store.count_unread()?,
             channel_count: store.count_channels()? as u64,

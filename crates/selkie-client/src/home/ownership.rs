@@ -21,6 +21,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
+use selkie_protocol::hash_parts;
 use tokio::time::Instant;
 
 use super::Home;
@@ -32,6 +33,8 @@ const LOCK_FILE: &str = "owner.lock";
 const ADDRESS_OFFSET: u64 = 1;
 /// Then come eight random bytes, which the owner changes after each [`Request::Ping`].
 const PING_ANSWER_OFFSET: u64 = ADDRESS_OFFSET + size_of::<Address>() as u64;
+/// The last 32 bytes are a key that no datagram has. It hides a chat's secret from whoever has the port after an owner has ended.
+const KEY_OFFSET: u64 = PING_ANSWER_OFFSET + 8;
 /// The pings are [`REQUEST_INTERVAL`] apart.
 const MAX_UNANSWERED_PINGS: u32 = 4;
 /// Beyond this, the oldest waiter is forgotten, and counts as new when it repeats its request.
@@ -44,11 +47,11 @@ pub const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The owner's port in two little-endian bytes, and a random token that other users of the machine cannot read.
 type Address = [u8; 18];
 
-/// The [`Address`], a [`Request`] and a random id.
-type Datagram = [u8; size_of::<Address>() + 1 + 8];
+/// The [`Address`], a [`Request`], the encrypted secret of a [`Request::PrepareChat`], and a random id.
+type Datagram = [u8; size_of::<Address>() + 1 + 32 + 8];
 
 /// What another process asks of the owner.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Request {
     Reload,
     Connect,
@@ -60,12 +63,29 @@ pub enum Request {
     PrepareAdmissions,
     /// The owner notifies its watchers of a change that its core need not load.
     Notify,
+    /// Like [`Self::Prepare`], for the chat with this secret.
+    PrepareChat([u8; 32]),
+}
+
+impl Request {
+    /// Returns all variants, each at the index that stands for it in a datagram.
+    fn list_variants(secret: [u8; 32]) -> [Self; 9] {
+        use Request::*;
+        [Reload, Connect, Prepare, CatchUp, Ping, NetworkChange, PrepareAdmissions, Notify, PrepareChat(secret)]
+    }
+}
+
+/// Encrypts or decrypts the `secret` of the datagram with `id`.
+fn mask_secret(key: &[u8; 32], id: &[u8], secret: &[u8]) -> [u8; 32] {
+    let mask = hash_parts("selkie request mask v1", &[key, id]);
+    std::array::from_fn(|index| secret[index] ^ mask[index])
 }
 
 /// The owner's socket.
 pub struct RequestReceiver {
     socket: tokio::net::UdpSocket,
     address: Address,
+    key: [u8; 32],
     catch_up_waiters: VecDeque<(SocketAddr, Datagram)>,
 }
 
@@ -74,12 +94,12 @@ impl RequestReceiver {
         let (socket, mut address): (_, Address) = (UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?, rand::rng().random());
         address[..2].copy_from_slice(&socket.local_addr()?.port().to_le_bytes());
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: socket.try_into()?, address, catch_up_waiters: VecDeque::new() })
+        Ok(Self { socket: socket.try_into()?, address, key: rand::rng().random(), catch_up_waiters: VecDeque::new() })
     }
 
     pub async fn receive_request(&mut self) -> io::Result<Request> {
         loop {
-            let mut datagram = Datagram::default();
+            let mut datagram = [0; size_of::<Datagram>()];
             let (length, source) = self.socket.recv_from(&mut datagram).await?;
             if length != datagram.len()
                 || !datagram.starts_with(&self.address)
@@ -87,17 +107,9 @@ impl RequestReceiver {
             {
                 continue;
             }
-            let mut requests = [
-                Request::Connect,
-                Request::Prepare,
-                Request::CatchUp,
-                Request::Ping,
-                Request::NetworkChange,
-                Request::PrepareAdmissions,
-                Request::Notify,
-            ]
-            .into_iter();
-            let request = requests.find(|&request| request as u8 == datagram[self.address.len()]);
+            let (masked_secret, id) = datagram[self.address.len() + 1..].split_at(32);
+            let requests = Request::list_variants(mask_secret(&self.key, id, masked_secret));
+            let request = requests.get(usize::from(datagram[self.address.len()])).copied();
             if let Some(Request::CatchUp) = request {
                 self.catch_up_waiters.push_front((source, datagram));
                 self.catch_up_waiters.truncate(MAX_CATCH_UP_WAITERS);
@@ -178,8 +190,10 @@ impl Ownership {
             result => result?,
         }
         (lock.is_held, lock.unanswered_count) = (true, 0);
-        let result = bind_socket()
-            .and_then(|receiver| lock.file.write_all_at(&[&[0], &receiver.address[..]].concat(), 0).map(|()| receiver));
+        let result = bind_socket().and_then(|receiver| {
+            let content = [&[0], &receiver.address[..], &[0; 8], &receiver.key].concat();
+            lock.file.write_all_at(&content, 0).map(|()| receiver)
+        });
         result.map(Some).inspect_err(|_| lock.release())
     }
 
@@ -226,7 +240,7 @@ impl Ownership {
 
     /// Returns whether it has sent `request`. Without an owner it does nothing: the next one starts by reading the database.
     pub fn send_request(&self, request: Request) -> bool {
-        let send = || match self.build_datagram(request, [0; 8])? {
+        let send = || match self.build_datagram(request, rand::rng().random())? {
             Some((target, datagram)) => {
                 UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.send_to(&datagram, target).map(|_| true)
             }
@@ -240,7 +254,7 @@ impl Ownership {
         let id: [u8; 8] = rand::rng().random();
         let exchange = async {
             let (socket, mut answer) =
-                (tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?, Datagram::default());
+                (tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?, [0; size_of::<Datagram>()]);
             while !answer.ends_with(&id) {
                 if let Some((target, datagram)) = self.build_datagram(Request::CatchUp, id)?.filter(|_| is_follower()) {
                     socket.send_to(&datagram, target).await?;
@@ -255,9 +269,11 @@ impl Ownership {
 
     /// Returns the owner's socket address and the datagram for it, or `None` without an owner.
     fn build_datagram(&self, request: Request, id: [u8; 8]) -> io::Result<Option<(SocketAddr, Vec<u8>)>> {
-        let mut address = Address::default();
-        let mut read_address =
-            |file: &File| io::Result::Ok(file.read_at(&mut address, ADDRESS_OFFSET)? == address.len());
+        let (mut address, mut key) = (Address::default(), [0; 32]);
+        let mut read_address = |file: &File| {
+            let length = file.read_at(&mut address, ADDRESS_OFFSET)?;
+            file.read_at(&mut key, KEY_OFFSET).map(|_| length == address.len())
+        };
         let has_owner = match File::open(&self.lock_path) {
             Ok(file) => {
                 flock(&file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK) && read_address(&file)?
@@ -266,7 +282,9 @@ impl Ownership {
             Err(error) => return Err(error),
         };
         let target = (Ipv4Addr::LOCALHOST, u16::from_le_bytes([address[0], address[1]])).into();
-        Ok(has_owner.then(|| (target, [&address[..], &[request as u8], &id].concat())))
+        let secret = if let Request::PrepareChat(secret) = request { secret } else { [0; 32] };
+        let index = Request::list_variants(secret).iter().position(|&other| other == request).unwrap_or_default();
+        Ok(has_owner.then(|| (target, [&address[..], &[index as u8], &mask_secret(&key, &id, &secret), &id].concat())))
     }
 
     pub fn publish_connectivity(&self, connectivity: Connectivity) {
@@ -304,6 +322,15 @@ mod tests {
                 () = answer_requests => panic!("the owner's socket has failed"),
             }
         }
+    }
+
+    #[tokio::test]
+    async fn datagram_does_not_show_the_secret_of_a_chat() {
+        let home = tempfile::tempdir().unwrap();
+        let [owner, follower] = [(); 2].map(|()| Ownership::open(&Home::open(home.path()).unwrap()).unwrap());
+        let _receiver = owner.try_acquire().unwrap().unwrap();
+        let (_, datagram) = follower.build_datagram(Request::PrepareChat([7; 32]), [0; 8]).unwrap().unwrap();
+        assert!(datagram.windows(8).all(|bytes| bytes != [7; 8]));
     }
 
     #[tokio::test]

@@ -64,12 +64,21 @@ impl Store {
         if (has_expired || has_unknown) && skipped_end_epoch > self.get_expiry_end(network)? {
             self.save_number(DeviceNumber::SkippedEndEpoch, skipped_end_epoch.0)?;
         }
-        let is_incomplete = has_expired || self.count_lost(network, &channels)? > 0;
+        let is_incomplete = has_expired || self.count_lost(network)? > 0;
         Ok(if is_incomplete { Some(CatchUpResult::Incomplete) } else { has_unknown.then_some(CatchUpResult::Unknown) })
     }
 
-    /// Returns the retained periods of `channels` that the stores cannot recover.
-    pub(crate) fn find_lost(&self, network: &Network, channels: &[Channel]) -> Result<Vec<ExpiredPeriod>> {
+    /// Returns the retained periods of `channel`, or of all chats, that the stores cannot recover.
+    pub(crate) fn find_lost(&self, network: &Network, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
+        let mut channels = self.select_channels(channel)?;
+        // An epoch of these expires with that of the inbox, but has other stores.
+        let condition =
+            "(kind = 'published_inbox' OR kind = 'devices' AND (SELECT has_other_devices FROM device)) AND ?";
+        let hidden_channels = self.query_channels(condition, [channel.is_none()])?.into_iter();
+        channels.extend(hidden_channels.filter(|channel| !channel.lost_epochs.is_empty()).map(|mut channel| {
+            channel.name.clear();
+            channel
+        }));
         let first_retained_epoch = self.get_expiry_end(network)?;
         let periods = channels.iter().flat_map(|channel| {
             (channel.lost_epochs.iter())
@@ -79,8 +88,8 @@ impl Store {
         Ok(periods.collect())
     }
 
-    pub(crate) fn count_lost(&self, network: &Network, channels: &[Channel]) -> Result<u64> {
-        Ok(count_epochs(&self.find_lost(network, channels)?))
+    pub(crate) fn count_lost(&self, network: &Network) -> Result<u64> {
+        Ok(count_epochs(&self.find_lost(network, None)?))
     }
 
     /// Loads the cursors of the chat named `channel`, or of all chats. Those of the inboxes have the contact's name, or none.

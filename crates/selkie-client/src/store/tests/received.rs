@@ -259,7 +259,8 @@ fn invite_from_a_fast_clock_hides_no_expired_or_lost_epoch() {
                 store.correct_future_dates((TIME + join_delay).epoch()).unwrap();
                 let mut channel = store.find_channel("friends").unwrap();
                 channel.lost_epochs.insert(EPOCH.0..EPOCH.0 + 1);
-                assert_eq!(store.count_lost(&network, &[channel]).unwrap(), 1, "{context}");
+                store.save_cursor(&channel).unwrap();
+                assert_eq!(store.count_lost(&network).unwrap(), 1, "{context}");
                 store.record_verified_time(TIME + retention + EPOCH_DURATION).unwrap();
                 let lists = EXPIRIES.map(|expiry| store.list_expired(&network, None, expiry).unwrap());
                 let is_listed = lists.map(|periods| periods.iter().any(|period| period.epochs.contains(&EPOCH)));
