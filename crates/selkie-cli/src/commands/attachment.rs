@@ -135,7 +135,10 @@ pub fn report_failed_uploads(client: &Client, pending: &mut Vec<Upload>) {
     pending.retain(|Upload { id, .. }| match client.get_upload(*id).map(|upload| upload.state) {
         Ok(UploadState::Pending | UploadState::Deferred { .. }) => true,
         Ok(UploadState::Failed { detail }) => {
-            print_notice(format_args!("The file of message {id} was not sent: {}", escape_controls(&detail)));
+            print_notice(format_args!(
+                "The file of message {id} was not sent from this home: {}",
+                escape_controls(&detail)
+            ));
             false
         }
         _ => false,

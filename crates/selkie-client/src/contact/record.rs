@@ -232,7 +232,8 @@ impl ContactRecord {
 
     /// Returns the oldest of this member's inboxes that the contact may still write to.
     pub fn get_known_location(&self) -> &[u8] {
-        if self.has_acknowledged() { &self.acknowledged_location } else { &self.first_own_location }
+        // A contact can acknowledge any location, and would reopen the inboxes from before it.
+        std::cmp::max(&self.acknowledged_location, &self.first_own_location)
     }
 
     /// Takes note that a message of `epoch` has announced `location`.

@@ -63,6 +63,8 @@ pub struct ReceiveState {
     pub device_wait: DeviceWait,
     /// The epoch of the last [`Self::maintain_contacts`], unless the store has changed since.
     maintained_epoch: Option<Epoch>,
+    /// Whether that has left an acceptance unbound because of a gap, so that it is due again once a cursor moves.
+    awaits_cursors: bool,
     unsaved_cursors: BTreeSet<ChannelId>,
     unsaved_uncertain_epochs: BTreeMap<ChannelId, RangeSet<u64>>,
     /// The rollbacks that the cursors account for.
@@ -271,6 +273,7 @@ impl ReceiveState {
             return Ok(false);
         }
         let has_changed = context.store.maintain_contacts(&context.environment.network, context.now)?;
+        self.awaits_cursors = !context.store.list_accepted_invites()?.is_empty();
         context.revision += u64::from(has_changed);
         Ok(has_changed)
     }
@@ -312,6 +315,7 @@ impl ReceiveState {
         }
         (self.unsaved_messages, self.unsaved_bytes) = Default::default();
         (self.unsaved_completions, self.unsaved_uncertain_epochs) = Default::default();
+        self.maintained_epoch.take_if(|_| self.awaits_cursors && !self.unsaved_cursors.is_empty());
         self.unsaved_cursors.clear();
         // This arms the timer of a new hold.
         self.holds.as_ref().map(|holds| holds.is_due(context));

@@ -80,6 +80,11 @@ impl Home {
         identify(path).is_some_and(|id| Some(id) == identify(&self.directory))
     }
 
+    /// Returns the directory's inode number, which a copy does not have. A device number can change at each boot.
+    pub fn find_inode(&self) -> Option<u64> {
+        self.directory.metadata().ok().map(|metadata| metadata.ino())
+    }
+
     pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
         self.directory.join(name)
     }

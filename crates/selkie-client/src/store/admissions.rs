@@ -1,7 +1,7 @@
 //! The admission proofs of the current and later hours.
 
 use prost::Message;
-use selkie_protocol::{Pass, RelayId, Timestamp, wire};
+use selkie_protocol::{ADMISSION_LIMIT, Pass, RelayId, Timestamp, wire};
 
 use super::{DeviceNumber, Store};
 use crate::Result;
@@ -11,6 +11,31 @@ impl Store {
     pub(crate) fn load_admission(&self, relay_id: RelayId, time: Timestamp) -> Result<Option<wire::Admit>> {
         let sql = "SELECT admit FROM admissions WHERE hour = ? AND relay_id = ? AND end_time_ms > ?";
         self.load_message(sql, (time.hour(), relay_id.0, time.0))
+    }
+
+    /// Stores the slot that this device tries first.
+    pub(crate) fn save_admission_slot(&self, slot: Option<u16>) -> Result<()> {
+        self.execute("UPDATE device SET admission_slot = ?, admission_home_id = ?", (slot, self.find_home_id()))
+            .map(drop)
+    }
+
+    /// Makes a copy of a home, or a backup in another directory, leave its slot and its stored proofs to the original. With
+    /// other devices it keeps them, because one of those has the next slot, and the original is usually gone.
+    pub(crate) fn leave_copied_slot(&self) -> Result<()> {
+        let sql = "SELECT admission_slot FROM device WHERE admission_home_id != ? AND NOT has_other_devices";
+        let find_slot = || self.query_optional(sql, [self.find_home_id()], |row| row.get::<_, Option<u16>>(0));
+        if find_slot()?.is_none() {
+            return Ok(());
+        }
+        self.run_transaction(|| {
+            let Some(slot) = find_slot()? else { return Ok(()) };
+            self.execute("DELETE FROM admissions", [])?;
+            self.save_admission_slot(slot.map(|slot| slot.wrapping_add(1) % ADMISSION_LIMIT))
+        })
+    }
+
+    fn find_home_id(&self) -> Option<i64> {
+        self.home()?.find_inode().map(u64::cast_signed)
     }
 
     /// Returns the relays for which [`Self::load_admission`] has a proof, apart from transfer proxies, which may be far away.

@@ -36,6 +36,9 @@ impl Store {
             directory.lock_for_backup(|| directory.remove_files(&directory.list_files(&prefix, PARTIAL_SUFFIX)?))?;
         let file = directory.create_staging_file(&format!("{prefix}{:016x}", rand::random::<u64>()))?;
         self.has_backup.set(true);
+        // A full disk must not prevent the backup.
+        self.record_backed_up_messages()
+            .unwrap_or_else(|error| tracing::warn!(%error, "cannot record the backup's pending messages"));
         self.database.run(|connection| {
             match self.home().and_then(Home::key).filter(|_| self.database.is_unmigrated()) {
                 Some(key) => export_database(connection, file.path(), key)?,

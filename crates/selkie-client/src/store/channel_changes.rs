@@ -87,7 +87,8 @@ impl Store {
         self.announce_other_devices(channel.id, now)
     }
 
-    /// Lets a home read the rotations of its copies, and merges those that an import by release 0.4.0 has left unmerged.
+    /// Lets a home read the rotations of its copies, and merges those that an import by release 0.4.0 has left unmerged. A
+    /// copy also takes another admission slot.
     pub(crate) fn follow_copies(&self, now: Timestamp) -> Result<()> {
         let read_records = || {
             self.query_rows("SELECT secret, rotations FROM replaced_rotations", [], |row| {
@@ -100,6 +101,7 @@ impl Store {
                 self.execute("DELETE FROM replaced_rotations", [])
             })?;
         }
+        self.leave_copied_slot()?;
         self.follow_devices(now)
     }
 

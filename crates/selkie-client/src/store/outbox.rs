@@ -173,10 +173,13 @@ impl Store {
         self.list_pending().unwrap().iter().filter_map(|entry| self.load_outgoing(entry.sequence).unwrap()).collect()
     }
 
-    /// Whether `outgoing` is still pending, and no process has changed its content since it was loaded.
+    /// Whether `outgoing` is still pending, and no process has changed its content or its contact's inbox since it was loaded.
     pub(crate) fn is_current(&self, outgoing: &Outgoing) -> Result<bool> {
         let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE sequence = ? AND is_pending AND revision = ?)";
-        self.query_value(sql, (outgoing.sequence, outgoing.revision))
+        // Its acceptance records the contact's present inbox as the one that has it.
+        Ok(self.query_value(sql, (outgoing.sequence, outgoing.revision))?
+            && (matches!(outgoing.destination, Destination::Channel(_))
+                || self.find_pending_destination(outgoing.uid)?.as_ref() == Some(&outgoing.destination)))
     }
 
     /// Durably notes that a share of `outgoing` is about to leave in `epoch`. Returns `false` if it is not [current](Self::is_current).

@@ -71,6 +71,9 @@ impl Store {
             if !is_own {
                 return Ok(());
             }
+            if payload_hash.is_some() {
+                self.settle_sent_upload(*uid, *epoch)?;
+            }
             let is_sent = "outbox.uid = ?3 AND channel_secret = (SELECT secret FROM channels WHERE id = ?1)";
             let sql = format!("UPDATE outbox SET digest = ?2 WHERE {is_sent} AND digest IS NULL");
             self.execute(&sql, (channel_id.0, digest, uid.0))?;

@@ -26,6 +26,15 @@ impl StopReason {
     }
 }
 
+/// Returns a query for the uids of the application's pending texts, items and uploads.
+fn select_stoppable_uids() -> String {
+    format!(
+        "SELECT uid FROM outbox WHERE is_pending AND silent_length IS NULL UNION ALL SELECT uid FROM uploads WHERE is_pending
+         UNION ALL SELECT uid FROM outbox_items WHERE kind = {} AND accepted_epoch IS NULL",
+        APPLICATION_KIND.0
+    )
+}
+
 impl Store {
     /// Stops the message or item `uid` unless a share of it has left. Returns whether it is stopped, and never has left.
     pub(crate) fn cancel_message(&self, uid: MessageUid) -> Result<bool> {
@@ -177,6 +186,58 @@ impl Store {
         };
         let sql = "UPDATE outbox SET is_pending = FALSE, is_waiting = FALSE, epoch = NULL, replacement_key = NULL, stop_reason = ?,
                    rejection_code = ?, rejection_detail = ? WHERE sequence = ?";
-        self.execute(sql, (reason as i32, code, code.map(|_| reason.name()), sequence)).map(drop)
+        self.execute(sql, (reason as i32, code, code.map(|_| reason.name()), sequence))?;
+        let sql =
+            "DELETE FROM backed_up_messages WHERE uid = (SELECT uid FROM outbox WHERE sequence = ?) RETURNING uid";
+        let uid = self.query_optional(sql, [sequence], |row| row.get(0).map(MessageUid))?;
+        // A backup has the same lifetime, and can have the file of a failed upload.
+        uid.filter(|_| !matches!(reason, StopReason::Expired | StopReason::UploadFailed))
+            .map_or(Ok(()), |uid| self.share_stop(uid))
+    }
+
+    /// Notes that a backup has what is pending, so that [`Self::settle_row`] tells its restored home of each stop.
+    pub(super) fn record_backed_up_messages(&self) -> Result<()> {
+        let sql = format!("INSERT OR IGNORE INTO backed_up_messages {}", select_stoppable_uids());
+        if !self.query_value(&format!("SELECT EXISTS ({})", select_stoppable_uids()), [])? {
+            return Ok(());
+        }
+        self.run_transaction(|| {
+            self.execute(
+                &format!("DELETE FROM backed_up_messages WHERE uid NOT IN ({})", select_stoppable_uids()),
+                [],
+            )?;
+            self.execute(&sql, []).map(drop)
+        })
+    }
+
+    /// Whether a text, item or upload of a restored backup is pending, which its original can have stopped.
+    pub(super) fn has_restored_messages(&self) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM backed_up_messages CROSS JOIN outbox USING (uid) WHERE is_pending AND has_left)
+                   OR EXISTS (SELECT 1 FROM backed_up_messages CROSS JOIN uploads USING (uid) WHERE is_pending AND has_left)
+                   OR EXISTS (SELECT 1 FROM backed_up_messages CROSS JOIN outbox_items USING (uid) WHERE accepted_epoch IS NULL AND has_left)";
+        self.query_value(sql, [])
+    }
+
+    /// Stops `uid` if it is pending, because another database of this device has, and returns whether it was. A copy takes
+    /// everything for possibly sent, so `reason` and `has_left` replace what it knows.
+    pub(super) fn repeat_stop(&self, uid: MessageUid, reason: StopReason, has_left: bool) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE uid = ?1 AND is_pending UNION ALL SELECT 1 FROM uploads WHERE uid = ?1 AND is_pending
+                                  UNION ALL SELECT 1 FROM outbox_items WHERE uid = ?1 AND accepted_epoch IS NULL)";
+        if !self.query_value(sql, [uid.0])? {
+            return Ok(false);
+        }
+        self.execute("DELETE FROM backed_up_messages WHERE uid = ?", [uid.0])?;
+        let sql = "UPDATE outbox SET has_left = FALSE
+                   WHERE uid = ?1 OR sequence IN (SELECT message_sequence FROM outbox_items WHERE uid = ?1) RETURNING sequence";
+        let sequences = self.query_rows(sql, [uid.0], |row| row.get::<_, i64>(0))?;
+        for table in ["outbox_items", "uploads"] {
+            self.execute(&format!("UPDATE {table} SET has_left = FALSE WHERE uid = ?"), [uid.0])?;
+        }
+        self.cancel_message(uid)?;
+        for sequence in sequences {
+            self.execute("UPDATE outbox SET has_left = TRUE WHERE sequence = ?", [sequence])?;
+        }
+        self.execute("UPDATE outbox SET stop_reason = ?, has_left = ? WHERE uid = ?", (reason as i32, has_left, uid.0))
+            .map(|_| true)
     }
 }

@@ -162,7 +162,26 @@ impl Store {
     }
 
     pub(crate) fn fail_upload(&self, uid: MessageUid, detail: &str) -> Result<()> {
-        self.stop_uploads("uid = ?", [uid.0], StopReason::UploadFailed, detail)
+        let sql = "SELECT EXISTS (SELECT 1 FROM uploads WHERE uid = ? AND has_left)";
+        let note = if self.query_value(sql, [uid.0])? { "; the original of this home may have sent it" } else { "" };
+        self.stop_uploads("uid = ?", [uid.0], StopReason::UploadFailed, &format!("{detail}{note}"))
+    }
+
+    /// Ends the pending or failed upload `uid` as stored, because another database of this device has had its message accepted
+    /// in `epoch`. The history then shows that message, if it arrives.
+    pub(super) fn settle_sent_upload(&self, uid: MessageUid, epoch: Epoch) -> Result<()> {
+        let sql = "SELECT sequence FROM uploads WHERE uid = ?1
+                   AND (is_pending OR EXISTS (SELECT 1 FROM outbox WHERE uid = ?1 AND stop_reason = ?2))";
+        let Some(sequence) = self.query_optional(sql, (uid.0, StopReason::UploadFailed as i32), |row| row.get(0))?
+        else {
+            return Ok(());
+        };
+        let sql =
+            "REPLACE INTO outbox (uid, channel_secret, time_ms, silent_length, payload, is_pending, has_left, epoch)
+                   SELECT uid, channel_secret, time_ms, 0, x'', FALSE, TRUE, ? FROM uploads WHERE sequence = ?";
+        self.execute(sql, (epoch.0, sequence))?;
+        self.execute("UPDATE uploads SET stored_bytes = byte_count WHERE sequence = ?", [sequence])?;
+        self.end_upload(sequence, None)
     }
 
     /// Ends the pending uploads that meet `condition` early, and settles their messages.

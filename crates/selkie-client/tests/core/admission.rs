@@ -95,6 +95,24 @@ fn device_and_its_import_never_present_one_nullifier() {
 }
 
 #[test]
+fn restored_backup_and_copied_home_present_no_nullifier_of_their_original() {
+    for is_backup in [true, false] {
+        let mut world = World::connect(5, 1);
+        let mut copy = if is_backup { world.copy_home() } else { tempfile::tempdir().unwrap() };
+        for entry in world.home.path().read_dir().unwrap().map(Result::unwrap).filter(|_| !is_backup) {
+            std::fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+        }
+        let nullifiers = &list_admission_nullifiers(&mut world)
+            | &world.relays.admits.iter().map(|(_, admit)| admit.nullifier.to_vec()).collect();
+        let admit_count = world.relays.admits.len();
+        world.swap_home(&mut copy);
+        world.run_for(SETTLING_TIME);
+        assert!(list_admission_nullifiers(&mut world).len() >= 2);
+        assert!(world.relays.admits[admit_count..].iter().all(|(_, admit)| !nullifiers.contains(&admit.nullifier[..])));
+    }
+}
+
+#[test]
 fn device_that_has_found_its_slot_in_use_keeps_to_the_other() {
     for taken_slot in 0..ADMISSION_LIMIT {
         let mut world = World::connect(5, 1);

@@ -6,7 +6,8 @@ use selkie_client::{Membership, MessageUid, SendState};
 use selkie_protocol::{EPOCH_DURATION, Envelope, RejectionCode};
 use selkie_rln::Nullifier;
 
-use crate::world::World;
+use crate::rotation::call_client;
+use crate::world::{BACKUP_FILE, CHANNEL, World};
 
 fn get_membership(world: &World) -> Membership {
     world.core.get_status(world.time).unwrap().membership
@@ -161,4 +162,47 @@ fn imported_device_does_not_deliver_the_repeat_of_a_text_that_was_read() {
     world.swap_home(&mut new_home);
     world.run_for(Duration::from_secs(5));
     assert_eq!(world.take_texts(), [""; 0]);
+}
+
+#[test]
+fn backup_in_another_home_sends_nothing_that_its_original_has_stopped() {
+    for offline_time in [Duration::ZERO, 10 * EPOCH_DURATION] {
+        let mut world = World::connect(9, 1);
+        world.core.suspend(world.time);
+        let [cancelled, deleted] = ["cancelled", "deleted"].map(|text| world.send(text));
+        let kept = world.send("kept");
+        let (directory, mut home) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        call_client(&world, |client| {
+            client.write_backup(&directory.path().join("backup")).unwrap();
+            assert!(client.cancel_message(cancelled).unwrap() && client.delete_message(CHANNEL, deleted).unwrap());
+        });
+        world.restart_phone();
+        world.run_for(Duration::from_secs(5) + offline_time);
+        std::fs::copy(directory.path().join("backup"), home.path().join(BACKUP_FILE)).unwrap();
+        world.swap_home(&mut home);
+        world.run_for(2 * EPOCH_DURATION);
+        assert_eq!(world.take_texts(), ["kept"], "after {offline_time:?}");
+        assert_eq!(world.list_accepted(&[kept]).len(), 1);
+        assert!(
+            [cancelled, deleted].iter().all(|&id| world.core.get_send_state(id).unwrap() == SendState::Unconfirmed)
+        );
+    }
+}
+
+#[test]
+fn lost_epoch_of_a_published_address_or_of_the_devices_channel_is_reported() {
+    for kind in ["published_inbox", "devices"] {
+        let mut world = World::connect(9, 1);
+        world.core.publish_address(world.time).unwrap();
+        world.import_into_new_home();
+        let epoch = world.time.epoch().next().0;
+        world.run_for(4 * EPOCH_DURATION);
+        world.core.suspend(world.time);
+        let range = format!("{:016x}{:016x}", epoch.swap_bytes(), (epoch + 1).swap_bytes());
+        world.execute_sql(&format!(
+            "UPDATE channels SET complete_epochs = x'', lost_epochs = x'{range}' WHERE kind = '{kind}'"
+        ));
+        assert_eq!(world.core.get_status(world.time).unwrap().lost_epoch_count, 1, "{kind}");
+        assert_eq!(call_client(&world, |client| client.list_lost(None)).unwrap().len(), 1, "{kind}");
+    }
 }

@@ -1,7 +1,7 @@
 //! Admission proofs. One serves every connection to a relay in an hour, so each is kept in the store.
 //!
 //! A member has [`ADMISSION_LIMIT`] slots at each relay. A relay that sees one slot from two addresses can link them, so each
-//! device keeps to one slot, and an import takes the next. A device that finds its own in use changes to the next for good,
+//! device keeps to one slot, and an import or a copy takes the next. A device that finds its own in use changes to the next for good,
 //! and goes to another relay if all are. Once it has tried every relay in vain, it takes another device's slot.
 
 use std::ops::Range;
@@ -89,7 +89,7 @@ impl AdmissionJob {
         };
         let slot = (first_slot..ADMISSION_LIMIT).chain(0..first_slot).find(is_free).unwrap_or(first_slot);
         if stored_slot != Some(slot) {
-            context.store.save_number(DeviceNumber::AdmissionSlot, slot)?;
+            context.store.save_admission_slot(Some(slot))?;
         }
         let proof = context.start_proof(Claim::for_admission(&path, &scope, slot), secret, &path)?;
         Ok(proof.is_some().then_some(Self { proof, relay_id, hour, end_time, is_transfer: false }))

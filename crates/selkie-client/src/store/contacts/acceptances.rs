@@ -1,38 +1,75 @@
 //! Binds each invite to one acceptor. A chat that has a pair keeps it, whatever the member's other devices have bound.
 
-use selkie_protocol::Timestamp;
+use selkie_protocol::{Epoch, Network, Timestamp};
 
 use super::devices::DeviceUpdate;
-use super::requests::read_request;
+use super::requests::{MAX_REQUESTS_PER_INVITE, read_request};
 use super::{StoredContact, get_chat, read_record};
 use crate::Result;
 use crate::contact::cipher::CodeKey;
 use crate::contact::record::{ContactRecord, Role, Standing};
-use crate::store::{ChannelId, Store};
+use crate::store::{Channel, ChannelId, Store, get_oldest_retained_epoch};
 
 /// A sender chooses among the open epochs, so two messages whose epochs differ by at most this have no known order.
 const MAX_UNORDERED_EPOCH_DIFFERENCE: u64 = 1;
 
 impl Store {
     /// Gives each open invite to the acceptance that is clearly the earliest, or else marks it as contested. Returns whether
-    /// it did either. A catch-up reads the newest epoch first, so this has to wait for its end.
-    pub(super) fn bind_acceptances(&self, now: Timestamp) -> Result<bool> {
-        let sql = "SELECT record FROM contacts WHERE id IN (SELECT invite_id FROM requests) AND +hint_key IS NULL";
-        let mut invites: Vec<ContactRecord> = self.query_rows(sql, [], read_record)?;
-        invites.retain(ContactRecord::binds_itself);
-        for invite in &invites {
-            let sql = "SELECT secret, pair_secret, location, epoch FROM requests
-                       WHERE invite_id = ?1 AND epoch <= (SELECT min(epoch) FROM requests WHERE invite_id = ?1) + ?2";
-            let acceptors = self.query_rows(sql, (invite.id, MAX_UNORDERED_EPOCH_DIFFERENCE), read_request)?;
-            match <[_; 1]>::try_from(acceptors) {
-                Ok([acceptor]) => self.bind_invite(invite.clone(), acceptor).map(drop)?,
-                Err(_) => self.merge_and_share(&ContactRecord { is_contested: true, ..invite.clone() }).map(drop)?,
+    /// it did either. A catch-up reads the newest epoch first and can leave gaps, so an invite waits for those before its acceptance.
+    pub(super) fn bind_acceptances(&self, network: &Network, now: Timestamp) -> Result<bool> {
+        let mut has_changed = false;
+        for invite in self.list_accepted_invites()? {
+            let sql = "SELECT secret, pair_secret, location, epoch FROM requests WHERE invite_id = ? ORDER BY epoch";
+            let mut acceptors = self.query_rows(sql, [invite.id], read_request)?;
+            let last_epoch = Epoch(acceptors[0].first_epoch + MAX_UNORDERED_EPOCH_DIFFERENCE);
+            if self.has_open_inbox_gap(&invite, last_epoch, network, now)? {
+                continue;
             }
+            // A full list can lack the earliest.
+            let is_list_full = acceptors.len() >= MAX_REQUESTS_PER_INVITE;
+            acceptors.retain(|acceptor| is_list_full || acceptor.first_epoch <= last_epoch.0);
+            match <[_; 1]>::try_from(acceptors) {
+                Ok([acceptor]) => self.bind_invite(invite, acceptor).map(drop)?,
+                Err(_) => self.merge_and_share(&ContactRecord { is_contested: true, ..invite }).map(drop)?,
+            }
+            has_changed = true;
         }
-        if !invites.is_empty() {
+        if has_changed {
             self.retry_held_messages(now)?;
         }
-        Ok(!invites.is_empty())
+        Ok(has_changed)
+    }
+
+    /// Returns the invites that have an acceptance, and wait for [`Self::bind_acceptances`].
+    pub(crate) fn list_accepted_invites(&self) -> Result<Vec<ContactRecord>> {
+        let sql = "SELECT record FROM contacts WHERE id IN (SELECT invite_id FROM requests) AND +hint_key IS NULL";
+        let invites: Vec<ContactRecord> = self.query_rows(sql, [], read_record)?;
+        Ok(invites.into_iter().filter(ContactRecord::binds_itself).collect())
+    }
+
+    /// Whether an acceptance of `invite` up to `last_epoch` can still be read.
+    fn has_open_inbox_gap(
+        &self,
+        invite: &ContactRecord,
+        last_epoch: Epoch,
+        network: &Network,
+        now: Timestamp,
+    ) -> Result<bool> {
+        let condition = "kind = 'inbox' AND id IN (SELECT channel_id FROM inboxes WHERE location >= ?)";
+        for mut inbox in self.query_channels(condition, [&invite.first_own_location])? {
+            inbox.first_epoch = inbox.first_epoch.max(Epoch(invite.first_epoch));
+            if self.find_open_gap(&inbox, network, now)?.is_some_and(|epoch| epoch <= last_epoch) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the first frozen epoch of `channel` that is unread, and neither lost nor expired.
+    pub(super) fn find_open_gap(&self, channel: &Channel, network: &Network, now: Timestamp) -> Result<Option<Epoch>> {
+        let time = self.estimate_network_time(now)?;
+        let gaps = channel.list_unread_gaps(get_oldest_retained_epoch(network, time)..time.first_unfrozen_epoch());
+        Ok(gaps.iter().find_map(|gap| channel.lost_epochs.gaps(gap).next()).map(|gap| Epoch(gap.start)))
     }
 
     /// Gives `invite` the pair of `acceptor`, and returns the result.

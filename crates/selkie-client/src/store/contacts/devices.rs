@@ -20,7 +20,7 @@ use crate::store::channel_changes::ChannelRecord;
 use crate::store::channels::{ChannelKind, check_chat_name};
 use crate::store::push::ExportedPushChat;
 use crate::store::{Channel, ChannelId, DeviceNumber, ExportedChannel, ReceivedItem, Store};
-use crate::{CodeError, ItemKind, MAX_CHANNEL_NAME_BYTES, MAX_ITEM_BYTES, MessageUid, Result};
+use crate::{CodeError, ItemKind, MAX_CHANNEL_NAME_BYTES, MAX_ITEM_BYTES, MessageUid, Result, StopReason};
 
 /// A [`DeviceUpdate`].
 pub const UPDATE_KIND: ItemKind = ItemKind(18);
@@ -47,6 +47,9 @@ pub(super) struct DeviceUpdate {
     /// See [`super::device_keys`].
     #[prost(bytes, repeated, tag = "6")]
     pub device_keys: Vec<Vec<u8>>,
+    /// The messages that the sender has stopped after it had written them to a backup.
+    #[prost(bytes, repeated, tag = "7")]
+    pub stopped_uids: Vec<Vec<u8>>,
 }
 
 /// The part of an identity code that concerns contacts.
@@ -91,8 +94,9 @@ impl Store {
 
     /// Returns the devices' channel if another device, or the original of this home, may have written to it.
     pub(crate) fn find_shared_device_channel(&self) -> Result<Option<ChannelId>> {
-        let sql = "SELECT id FROM channels, device WHERE kind = 'devices' AND (has_other_devices OR needs_linking)";
-        self.query_optional(sql, [], |row| row.get(0).map(ChannelId))
+        let sql =
+            "SELECT id FROM channels, device WHERE kind = 'devices' AND (has_other_devices OR needs_linking OR ?)";
+        self.query_optional(sql, [self.has_restored_messages()?], |row| row.get(0).map(ChannelId))
     }
 
     /// Makes this device exchange copies too with the member's others, from `start_time` on.
@@ -150,6 +154,11 @@ impl Store {
     pub(super) fn share_urgent_update(&self, update: &DeviceUpdate) -> Result<Option<MessageUid>> {
         let Some(channel) = self.find_device_channel()? else { return Ok(None) };
         self.enqueue_contact_item(&channel.invite, URGENT_UPDATE_KIND, &update.encode_to_vec(), None).map(Some)
+    }
+
+    /// Tells a restored backup not to send `uid`.
+    pub(in crate::store) fn share_stop(&self, uid: MessageUid) -> Result<()> {
+        self.share_update(&DeviceUpdate { stopped_uids: vec![uid.0.into()], ..Default::default() }, None)
     }
 
     /// Tells the other devices of a rotation or an archiving of `channel`.
@@ -278,6 +287,9 @@ impl Store {
         let mut has_changed = has_new_contact || !update.inboxes.is_empty();
         for record in &update.channels {
             has_changed |= self.merge_device_record(record)?;
+        }
+        for uid in update.stopped_uids.iter().filter_map(|uid| uid[..].try_into().ok()) {
+            has_changed |= self.repeat_stop(MessageUid(uid), StopReason::ExpiredInFlight, true)?;
         }
         Ok(has_changed)
     }

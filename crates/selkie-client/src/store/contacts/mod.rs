@@ -59,6 +59,7 @@ impl Store {
         };
         let public_key = CodeKey::derive(&record.secret).compute_public_key();
         let (push_address, record_key_prefix) = self.find_invite_address(&get_chat(&record))?;
+        self.record_code_address(record.id, push_address)?;
         Ok(ContactCode { location, public_key, push_address, record_key_prefix }.to_text(INVITE_LABEL))
     }
 
@@ -78,7 +79,17 @@ impl Store {
         // Two devices that use one code make the same contact. After its removal, they make the same next one.
         let owner_key = self.load_registered_member()?.identity.owner_key;
         let mut secret = hash_parts("selkie contact chat v1", &[owner_key.expose_seed(), &code.public_key]);
+        // Anybody can make a code with the key of a published address, and a location of its own.
+        let has_other_location = |record: &ContactRecord| {
+            ContactCode::decode(&record.code)
+                .is_some_and(|other| other.location != code.location || record.role() != role)
+        };
         while let Some(stored) = self.load_contact(derive_contact_id(&secret))? {
+            if role == Role::Requester && has_other_location(&stored.record) {
+                secret =
+                    hash_parts("selkie located contact chat v1", &[owner_key.expose_seed(), &secret, &code.location.0]);
+                continue;
+            }
             if let Some(channel_id) = stored.channel_id {
                 let existing_name: String =
                     self.query_value("SELECT name FROM channels WHERE id = ?", [channel_id.0])?;
@@ -315,13 +326,19 @@ impl Store {
     /// outbox may have changed.
     pub(crate) fn maintain_contacts(&self, network: &selkie_protocol::Network, now: Timestamp) -> Result<bool> {
         self.run_transaction(|| {
-            let has_bound = self.bind_acceptances(now)?;
+            let has_bound = self.bind_acceptances(network, now)?;
             let has_asked = self.resynchronize_devices(network, now)? | self.announce_device_key()?;
             self.erase_direct_texts(network, now)?;
             let has_announced = self.repeat_announcements(network, now)?;
             let has_acknowledged = self.enqueue_acknowledgements(self.estimate_network_time(now)?.epoch())?;
             let has_repaired = self.repair_pairs(network, now)?;
-            self.confirm_publications()?;
+            if self
+                .find_device_channel()?
+                .map_or(Ok(None), |channel| self.find_open_gap(&channel, network, now))?
+                .is_none()
+            {
+                self.confirm_publications()?;
+            }
             let has_queued = has_bound || has_asked || has_announced || has_acknowledged || has_repaired;
             Ok(self.update_open_inboxes(network, now)? || has_queued)
         })

@@ -70,6 +70,38 @@ impl Store {
         self.execute(sql, (contact_id, epoch.0)).map(drop)
     }
 
+    /// Notes that a code of the invite `contact_id` names `address`, unless this device has shown one before.
+    pub(super) fn record_code_address(&self, contact_id: i64, address: Option<PushAddress>) -> Result<()> {
+        let sql = "UPDATE contacts SET code_push_address = ? WHERE id = ? AND code_push_address IS NULL";
+        self.execute(sql, (address.map_or(Vec::new(), |address| address.to_bytes().into()), contact_id)).map(drop)
+    }
+
+    /// Returns the unmuted chats whose invitee can have only a code's push address at `time`, and that is not among `addresses`.
+    pub(in crate::store) fn list_unwoken_invites(
+        &self,
+        addresses: &[PushAddress],
+        time: Timestamp,
+    ) -> Result<Vec<ChannelId>> {
+        let sql = "SELECT channel_id, code_push_address FROM contacts INDEXED BY shown_codes JOIN channels ON channels.id = channel_id
+                   WHERE code_push_address IS NOT NULL AND known_location IS NOT NULL AND NOT is_muted AND (hint_key IS NULL OR NOT ?)";
+        let invites =
+            self.query_rows(sql, [self.has_replaced_code_address(time)?], |row| <(i64, Vec<u8>)>::try_from(row))?;
+        let is_unknown = |bytes: &[u8]| addresses.iter().all(|address| address.to_bytes() != bytes);
+        Ok(invites.into_iter().filter(|(_, bytes)| is_unknown(bytes)).map(|(id, _)| ChannelId(id)).collect())
+    }
+
+    /// Whether a bound invite has a code's address stored, although all chats have this device's record at `time`.
+    fn has_replaced_code_address(&self, time: Timestamp) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM contacts INDEXED BY shown_codes WHERE code_push_address IS NOT NULL AND hint_key IS NOT NULL)";
+        Ok(self.query_value(sql, [])? && self.count_unshared_chats(time)? == 0)
+    }
+
+    pub(in crate::store) fn delete_replaced_code_addresses(&self, time: Timestamp) -> Result<()> {
+        let sql = "UPDATE contacts INDEXED BY shown_codes SET code_push_address = NULL
+                   WHERE code_push_address IS NOT NULL AND hint_key IS NOT NULL";
+        if self.has_replaced_code_address(time)? { self.execute(sql, []).map(drop) } else { Ok(()) }
+    }
+
     /// Whether this member has accepted the invite of `chat`, and the inviter has not answered yet.
     pub(in crate::store) fn is_accepting_invite(&self, chat: &Invite) -> Result<bool> {
         Ok(self.find_chat_contact(chat)?.is_some_and(|record| record.get_state() == ContactState::Accepted))

@@ -12,7 +12,7 @@ use crate::store::Store;
 use crate::store::push::Arrival;
 use crate::{ContactRequest, Error, MAX_CONTACT_REQUESTS, MAX_REQUEST_BYTES, Result};
 
-const MAX_REQUESTS_PER_INVITE: usize = 8;
+pub(super) const MAX_REQUESTS_PER_INVITE: usize = 8;
 /// The messages that are kept of one request to a published address, and their size.
 const MAX_REQUEST_MESSAGES: usize = 4;
 const MAX_REQUEST_CIPHERTEXT_BYTES: usize = 4096 + selkie_protocol::PAYLOAD_OVERHEAD_BYTES;

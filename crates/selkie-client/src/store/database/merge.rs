@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use rusqlite::{Connection, Row};
-use selkie_protocol::Timestamp;
+use selkie_protocol::{Epoch, Timestamp};
 
 use super::Database;
 use super::connection::is_content_error;
@@ -13,7 +13,7 @@ use super::schema::read_network_id;
 use crate::device_state::DeviceState;
 use crate::store::uploads::read_path;
 use crate::store::{Channel, ChannelKind, Member, Store};
-use crate::{Error, MessageUid, Result, SortKey};
+use crate::{Error, MessageUid, Result, SortKey, StopReason, Upload};
 
 impl Store {
     /// Wraps a database of the current version that is no home's working one.
@@ -80,7 +80,6 @@ impl Store {
                 self.remove_channel(&channel.name)?;
             }
         }
-        let last_id: i64 = self.query_value("SELECT ifnull(max(id), 0) FROM channels", [])?;
         for channel in home.query_channels("kind IN ('channel', 'archived', 'devices')", [])? {
             self.merge_channel(&channel)?;
         }
@@ -95,9 +94,9 @@ impl Store {
             let sql = "SELECT is_muted, losing_secrets FROM channels WHERE id = ?";
             let row = home.query_optional(sql, [chat.id.0], |row| <(bool, Vec<u8>)>::try_from(row))?;
             let (is_muted, losing_secrets) = row.unwrap_or_default();
-            let sql = "UPDATE channels SET name = ?1, is_muted = iif(id > ?2, ?3, is_muted),
-                       losing_secrets = iif(length(?4) > length(losing_secrets), ?4, losing_secrets) WHERE id = ?5";
-            self.execute(sql, (&chat.name, last_id, is_muted, losing_secrets, restored.id.0))?;
+            let sql = "UPDATE channels SET name = ?1, is_muted = ?2,
+                       losing_secrets = iif(length(?3) > length(losing_secrets), ?3, losing_secrets) WHERE id = ?4";
+            self.execute(sql, (&chat.name, is_muted, losing_secrets, restored.id.0))?;
         }
         let sql = "SELECT digest, archive_count FROM left_channels";
         for row in home.query_rows(sql, [], |row| <(Vec<u8>, u32)>::try_from(row))? {
@@ -147,24 +146,28 @@ impl Store {
     pub(super) fn merge_stops(&self, former: &Connection) -> Result<()> {
         let sql =
             "SELECT uid, stop_reason, has_left FROM outbox WHERE stop_reason IS NOT NULL AND silent_length IS NOT NULL";
-        let sql_pending = "SELECT uid FROM outbox WHERE is_pending UNION ALL SELECT uid FROM uploads WHERE is_pending
-                           UNION ALL SELECT uid FROM outbox_items WHERE accepted_epoch IS NULL";
-        let pending_uids = BTreeSet::from_iter(self.query_rows(sql_pending, [], |row| row.get::<_, [u8; 16]>(0))?);
-        for (uid, reason, has_left) in read_intact_rows(former, sql, |row| <([u8; 16], i64, bool)>::try_from(row))? {
-            if !pending_uids.contains(&uid) {
-                continue;
+        for (uid, reason, has_left) in read_intact_rows(former, sql, |row| row.try_into())? {
+            self.repeat_stop(MessageUid(uid), reason, has_left)?;
+        }
+        self.merge_uploads(former)
+    }
+
+    /// Ends the uploads whose messages the `former` database has settled.
+    fn merge_uploads(&self, former: &Connection) -> Result<()> {
+        for Upload { id, .. } in self.list_uploads()? {
+            let sql = format!(
+                "SELECT epoch, outbox.has_left, detail FROM outbox LEFT JOIN uploads USING (uid)
+                 WHERE uid = x'{id}' AND NOT outbox.is_pending AND NOT is_held"
+            );
+            match read_intact_rows(former, &sql, |row| <(Option<u64>, bool, Option<String>)>::try_from(row))?.pop() {
+                Some((Some(epoch), ..)) => self.settle_sent_upload(id, Epoch(epoch))?,
+                Some((None, has_left, detail)) => {
+                    self.execute("UPDATE uploads SET has_left = ? WHERE uid = ?", (has_left, id.0))?;
+                    let detail = detail.as_deref().unwrap_or("its message has ended as unconfirmed");
+                    self.stop_uploads("uid = ?", [id.0], StopReason::UploadFailed, detail)?;
+                }
+                None => {}
             }
-            let sql = "UPDATE outbox SET has_left = FALSE
-                       WHERE uid = ?1 OR sequence IN (SELECT message_sequence FROM outbox_items WHERE uid = ?1) RETURNING sequence";
-            let sequences = self.query_rows(sql, [uid], |row| row.get::<_, i64>(0))?;
-            for table in ["outbox_items", "uploads"] {
-                self.execute(&format!("UPDATE {table} SET has_left = FALSE WHERE uid = ?"), [uid])?;
-            }
-            self.cancel_message(MessageUid(uid))?;
-            for sequence in sequences {
-                self.execute("UPDATE outbox SET has_left = TRUE WHERE sequence = ?", [sequence])?;
-            }
-            self.execute("UPDATE outbox SET stop_reason = ?, has_left = ? WHERE uid = ?", (reason, has_left, uid))?;
         }
         Ok(())
     }

@@ -55,6 +55,7 @@ impl Store {
             self.enqueue_record_updates(None, time)?;
             self.introduce_other_devices(time)?;
             self.limit_address_periods(retention)?;
+            self.delete_replaced_code_addresses(time)?;
             let sql = "SELECT channel_id, record FROM push_records WHERE origin = 'device' AND seen_epoch < ?";
             let old_epoch = (time - retention / 2).epoch();
             for (id, record) in self.query_rows(sql, [old_epoch.0], |row| <(i64, Vec<u8>)>::try_from(row))? {

@@ -109,8 +109,9 @@ impl Store {
                        AND channel_secret = (SELECT channel_secret FROM outbox WHERE sequence = ?2)
                    FROM outbox WHERE sequence = text_sequence)";
         self.execute(sql, (get_first_live_epoch(time).0, sequence))?;
-        let sql = "INSERT INTO push_wakes (sequence, text_sequence, addresses) SELECT sequence, sequence, ? FROM outbox WHERE sequence = ?";
-        self.execute(sql, (encode_addresses(addresses), sequence)).map(drop)
+        let sql = "INSERT INTO push_wakes (sequence, text_sequence, addresses, acceptance_time_ms)
+                   SELECT sequence, sequence, ?, ? FROM outbox WHERE sequence = ?";
+        self.execute(sql, (encode_addresses(addresses), time.0, sequence)).map(drop)
     }
 
     /// Whether a text that was accepted shortly before `time` can get a follow-up.
@@ -160,7 +161,7 @@ impl Store {
     }
 
     fn find_follow_up(&self, time: Timestamp, is_flushed: Option<bool>) -> Result<Option<FollowUp>> {
-        let sql = "SELECT sequence, channel_secret, uid, time_ms FROM push_wakes CROSS JOIN outbox USING (sequence)
+        let sql = "SELECT sequence, channel_secret, uid, max(time_ms, acceptance_time_ms) FROM push_wakes CROSS JOIN outbox USING (sequence)
                    WHERE sequence = text_sequence AND epoch >= ? AND NOT is_pending AND is_flushed = ifnull(?, is_flushed)
                    ORDER BY is_flushed DESC, sequence";
         let texts = self.query_rows(sql, (get_first_live_epoch(time).0, is_flushed), |row| row.try_into())?;

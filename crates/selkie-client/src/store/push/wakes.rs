@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use selkie_protocol::push::{Handle, HintKey, TOKEN_LIFETIME, Wake, WakeList};
+use selkie_protocol::push::{Handle, HintKey, PushAddress, TOKEN_LIFETIME, Wake, WakeList};
 use selkie_protocol::{Epoch, Timestamp};
 
 use crate::store::received::{MESSAGE_COLUMNS, read_message};
-use crate::store::{ChannelId, ChannelKind};
+use crate::store::{ChannelId, ChannelKind, PushDevice};
 use crate::{ContactRequest, Message, MessageUid, PushResult, Result, Store};
 
 /// The most messages that one push returns. With the largest texts they take 4 MB.
@@ -84,6 +84,8 @@ pub(crate) struct WakePlan {
     may_lack_inbox: bool,
     /// If requests to the published address cause no wake-up, the epoch since which this device has had push at its gateway.
     unannounced_epoch: Option<Epoch>,
+    /// The invites whose code wakes this device no longer, or never has.
+    unwoken_chat_ids: Vec<ChannelId>,
 }
 
 impl WakePlan {
@@ -91,6 +93,7 @@ impl WakePlan {
         self.gap_epoch.is_some()
             || self.may_lack_inbox
             || self.unannounced_epoch.is_some()
+            || !self.unwoken_chat_ids.is_empty()
             || self.targets.iter().any(|target| matches!(target.source, Source::Invitee(_)))
     }
 }
@@ -98,7 +101,7 @@ impl WakePlan {
 impl Store {
     /// Matches the wake-ups of `list` that this device has not handled, and the pending ones, against its chats.
     pub(crate) fn plan_wakes(&self, list: &WakeList) -> Result<WakePlan> {
-        let Some(mut cursor) = self.load_push_device()?.map(|device| device.cursor) else {
+        let Some(PushDevice { mut cursor, gateway_id, .. }) = self.load_push_device()? else {
             return Ok(WakePlan::default());
         };
         let first_epoch = (cursor.time.min(list.time) - TOKEN_LIFETIME).epoch().previous();
@@ -137,6 +140,8 @@ impl Store {
         }
         if plan.targets.iter().any(|target| !target.is_pending) {
             plan.unannounced_epoch = self.find_unadvertised_time()?.map(Timestamp::epoch);
+            let addresses = Vec::from_iter(handles.values().map(|&handle| PushAddress { gateway_id, handle }));
+            plan.unwoken_chat_ids = self.list_unwoken_invites(&addresses, list.time)?;
         }
         Ok(plan)
     }
@@ -280,6 +285,10 @@ impl Store {
                 // A follow-up announces only the latest of several texts.
                 let sql = format!("SELECT sequence FROM received INDEXED BY received_epochs WHERE channel_id = ? AND epoch = ? AND {UNSHOWN}");
                 sequences.extend(self.query_rows(&sql, (target.source.id().0, target.epoch.0), |row| row.get::<_, i64>(0))?);
+            }
+            for id in &plan.unwoken_chat_ids {
+                let sql = format!("SELECT sequence FROM received INDEXED BY received_epochs WHERE channel_id = ? AND {UNSHOWN}");
+                sequences.extend(self.query_rows(&sql, [id.0], |row| row.get::<_, i64>(0))?);
             }
             if let Some(epoch) = first_epoch {
                 let sql = format!("SELECT sequence FROM received INDEXED BY received_epochs WHERE epoch >= ? AND {UNSHOWN}");

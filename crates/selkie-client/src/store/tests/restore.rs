@@ -3,6 +3,7 @@
 mod backup_paths;
 mod damage;
 mod merge;
+mod uploads;
 
 use std::fs;
 use std::path::PathBuf;

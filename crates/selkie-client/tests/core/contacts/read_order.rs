@@ -163,3 +163,57 @@ fn old_backup_moves_to_a_new_inbox_before_it_has_read_a_week_of_the_old_one() {
     }
     assert!(world.relays.reads.len() < 10_000, "the backup moves only after its catch-up");
 }
+
+#[test]
+fn invite_is_bound_only_once_the_epochs_before_its_acceptance_are_read() {
+    let mut phones = Phones::new();
+    let code = phones.invite("alice", "bob");
+    for name in ["bob", "carol"] {
+        phones.world.run_for(3 * EPOCH_DURATION);
+        phones.accept(name, "alice", &code);
+        phones.send(name, "alice", name);
+        phones.run(&[name]);
+        if name == "bob" {
+            let mut messages = phones.world.relays.publishes.iter().map(|seen| &seen.content.0);
+            let envelope = messages.rfind(|envelope| envelope.tag().prefix().is_inbox()).unwrap();
+            phones.world.relays.other_side_envelope = Some(envelope.to_wire());
+        }
+    }
+    phones.world.relays.is_completion_blocked = true;
+    phones.open("alice").run_for(EPOCH_DURATION);
+    assert_eq!(phones.receive("alice"), [""; 0]);
+    (phones.world.relays.other_side_envelope, phones.world.relays.is_completion_blocked) = (None, false);
+    phones.world.run_for(Duration::from_secs(12));
+    assert_eq!(phones.receive("alice"), ["bob: bob"]);
+}
+
+#[test]
+fn text_in_flight_follows_an_announcement_that_another_process_applies() {
+    let mut phones = Phones::new();
+    phones.connect("alice", "bob");
+    let world = phones.open("alice");
+    let former_record = read_contact_record(world);
+    let world = phones.open("bob");
+    world.core.change_inbox(world.time).unwrap();
+    phones.run(&["bob", "alice", "bob"]);
+    phones.world.run_for(5 * EPOCH_DURATION);
+    phones.run(&["alice"]);
+    // The sender has the former inbox, which is closed by now.
+    let record = read_contact_record(&phones.world);
+    phones.world.execute_sql(&format!("UPDATE contacts SET record = x'{former_record}'"));
+    let id = phones.send("alice", "bob", "text");
+    let publish_count = phones.world.relays.publishes.len();
+    while phones.world.relays.publishes.len() == publish_count {
+        phones.world.run_for(Duration::from_millis(1));
+    }
+    assert!(phones.world.list_accepted(&[id]).is_empty());
+    phones.world.execute_sql(&format!("UPDATE contacts SET record = x'{record}'"));
+    phones.run(&["alice"]);
+    assert_eq!(phones.receive("bob"), ["alice: text"]);
+}
+
+/// Returns the record of the only contact in hexadecimal.
+fn read_contact_record(world: &World) -> String {
+    let connection = rusqlite::Connection::open(selkie_client::find_database(world.home.path()).unwrap().unwrap());
+    connection.unwrap().query_row("SELECT hex(record) FROM contacts", [], |row| row.get(0)).unwrap()
+}

@@ -199,3 +199,21 @@ fn known_issue_request_to_an_address_from_before_the_registration_wakes_nobody()
     let has_token = list_envelopes(world).iter().any(|envelope| !open_tokens(envelope).is_empty());
     assert!(has_token, "known issue: the request has no token");
 }
+
+#[test]
+fn first_text_after_a_rotation_wakes_a_member_that_has_applied_the_code_meanwhile() {
+    let mut all = create_group();
+    all.phones.run(&["bob"]);
+    let world = &mut all.phones.world;
+    let invite = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.send("just the two of us");
+    world.run_for(Duration::from_secs(1));
+    let world = all.phones.open("alice");
+    world.core.apply_rotation(world.time, CHANNEL, &invite).unwrap();
+    world.run_for(Duration::from_secs(3));
+    world.run_until(invite.first_epoch().unwrap().start_time() - Duration::from_secs(20));
+    // Bob's text is accepted before her record.
+    all.phones.open("bob").run_for(Duration::from_secs(25));
+    all.phones.run(&["alice", "bob"]);
+    assert_eq!(all.list_shown("alice"), [format!("{CHANNEL}: just the two of us")]);
+}

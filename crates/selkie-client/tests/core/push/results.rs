@@ -143,3 +143,37 @@ fn push_also_returns_the_requests_to_an_address_that_wakes_nobody() {
     let wakes = list_wakes(&all.phones.world, all.handles["alice"]);
     assert_eq!(receive_texts(&mut all, &wakes), ["bob", "text"]);
 }
+
+#[test]
+fn push_also_returns_the_texts_of_an_invitee_whose_code_wakes_nobody() {
+    for had_other_handle in [false, true] {
+        let mut all = PushPhones::new(if had_other_handle { &["alice"] } else { &[] });
+        let code = all.phones.invite("alice", "bob");
+        all.register("alice");
+        all.phones.connect("alice", "carol");
+        let mut wakes = Vec::new();
+        for text in ["first", "second"] {
+            all.phones.world.relays.publishes.clear();
+            all.phones.accept("bob", "alice", &code);
+            for name in ["bob", "carol"] {
+                all.phones.run(&[name]);
+                all.phones.send(name, "alice", &format!("{name} {text}"));
+                all.phones.run(&[name]);
+            }
+            wakes.extend(list_wakes(&all.phones.world, all.handles["alice"]));
+            assert_eq!(receive_texts(&mut all, &wakes), [format!("bob {text}"), format!("carol {text}")]);
+        }
+        // Once Bob has her record, a push needs no catch-up.
+        all.phones.world.core.resume(all.phones.world.time);
+        all.phones.run(&["alice", "alice"]);
+        all.phones.world.relays.publishes.clear();
+        all.phones.send("carol", "alice", "third");
+        all.phones.run(&["carol"]);
+        wakes.extend(list_wakes(&all.phones.world, all.handles["alice"]));
+        let world = all.phones.open("alice");
+        world.core.suspend(world.time);
+        world.core.start_wakeup(world.time, create_list(&wakes)).unwrap();
+        world.run_for(Duration::from_secs(2));
+        assert!(world.core.finish_wakeup(world.time, false).unwrap().is_complete);
+    }
+}

@@ -193,3 +193,25 @@ fn inbox_that_excludes_one_acceptor_does_not_block_the_other() {
         assert_eq!(states, [("bob", ContactState::Active), ("bob-2", ContactState::Blocked)], "seed {seed}");
     }
 }
+
+#[test]
+fn earliest_of_more_acceptors_than_are_listed_loses_the_invite_to_no_other() {
+    let mut phones = Phones::new(1);
+    let alice = phones.add_member();
+    let code = phones.invite(alice, "bob");
+    for index in 0..9 {
+        let acceptor = phones.add_member();
+        phones.accept(acceptor, "alice", &code).unwrap();
+        phones.send(acceptor, "alice", &index.to_string());
+        phones.flush(acceptor);
+        phones.skip_time(2 * EPOCH_DURATION);
+    }
+    // A catch-up reads the newest epoch first.
+    let first_epoch = phones.messages[0].epoch;
+    let first_messages = Vec::from_iter(phones.messages.extract_if(.., |message| message.epoch == first_epoch));
+    phones.read(alice, 0.999_999);
+    phones.messages.splice(..0, first_messages);
+    phones.run(&[alice]);
+    assert_eq!(phones.take_lines(alice), [""; 0]);
+    assert_eq!(phones.stores[alice].list_contact_requests().unwrap().len(), 8);
+}

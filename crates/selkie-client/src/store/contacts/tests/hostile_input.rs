@@ -110,3 +110,44 @@ fn item_that_fails_because_of_its_content_is_undone_and_the_transaction_goes_on(
     let states = Vec::from_iter(store.list_contacts().unwrap().iter().map(|contact| contact.state));
     assert_eq!(states, [ContactState::Active, ContactState::Blocked]);
 }
+
+#[test]
+fn acknowledgement_of_an_unknown_inbox_reopens_none_from_before_the_contact() {
+    let mut phones = Phones::new(1);
+    let [alice, mallory] = [(); 2].map(|()| phones.add_member());
+    phones.change_inbox(alice).unwrap();
+    phones.run(&[alice; 6]);
+    let code = phones.invite(mallory, "alice");
+    phones.accept(alice, "mallory", &code).unwrap();
+    phones.run(&[alice]);
+    while phones.read(mallory, 1.0) {}
+    let addresses = (0..=u8::MAX).map(|seed| InboxKey::from_bytes([seed; 32]).address());
+    let (store, location) =
+        (&phones.stores[mallory], Location::new(0, addresses.min_by_key(|address| *address.as_bytes()).unwrap()));
+    store.execute("DELETE FROM outbox_items", []).unwrap();
+    let chat = store.find_writable_chat("alice").unwrap();
+    store.enqueue_contact_item(&chat, ACKNOWLEDGEMENT_KIND, &location.0, None).unwrap();
+    assert_eq!(phones.list_inbox_tags(alice).len(), 1);
+    phones.flush(mallory);
+    phones.run(&[alice]);
+    assert_eq!(phones.list_inbox_tags(alice).len(), 1);
+}
+
+#[test]
+fn code_with_the_key_of_a_published_address_prevents_no_request_to_it() {
+    for role in [Role::Invitee, Role::Requester] {
+        let mut phones = Phones::new(1);
+        let [alice, carol, mallory] = [(); 3].map(|()| phones.add_member());
+        let (address, other_address) = (phones.publish(carol), phones.publish(mallory));
+        let [code, other_code] =
+            [&address, &other_address].map(|text| ContactCode::from_text(ADDRESS_LABEL, text).unwrap());
+        let forged_code = ContactCode { public_key: code.public_key, ..other_code };
+        phones.stores[alice].use_contact_code("mallory", &forged_code, role, phones.time).unwrap();
+        phones.stores[alice].end_contact("mallory", Standing::Blocked).unwrap();
+        phones.request(alice, "carol", &address, "hello");
+        let result = phones.stores[alice].use_contact_code("other", &code, Role::Requester, phones.time);
+        assert!(matches!(result, Err(Error::ContactCodeUsed(name)) if name == "carol"));
+        phones.run(&[alice, carol]);
+        assert_eq!(phones.stores[carol].list_contact_requests().unwrap()[0].text, b"hello");
+    }
+}

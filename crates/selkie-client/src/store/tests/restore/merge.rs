@@ -6,7 +6,7 @@ use crate::contact::record::Standing;
 use crate::{Attachment, ContactState, HomeKey, StopReason};
 
 /// Imports `backup` as a suspended client does, at the next call of `store`.
-fn restore_backup(home: &TempDir, store: &mut Store, backup: &[u8]) {
+pub(super) fn restore_backup(home: &TempDir, store: &mut Store, backup: &[u8]) {
     store.close();
     fs::write(home.path().join(BACKUP_FILE), backup).unwrap();
     store.count_pending().unwrap();
@@ -193,4 +193,17 @@ fn restore_keeps_a_later_push_registration() {
         restore_backup(&home, &mut store, &backup);
         assert_eq!(store.load_push_device().unwrap().unwrap().secret.expose_bytes(), secret.expose_bytes());
     }
+}
+
+#[test]
+fn restore_undoes_no_mute_or_unmute() {
+    let (home, mut store) = create_home();
+    store.add_channel("quiet", &Invite::from_bytes([3; 32]), TIME).unwrap();
+    store.set_muted("quiet", true).unwrap();
+    let backup = write_backup(&store);
+    [("quiet", false), ("friends", true)]
+        .into_iter()
+        .for_each(|(name, is_muted)| store.set_muted(name, is_muted).unwrap());
+    restore_backup(&home, &mut store, &backup);
+    assert_eq!(store.list_muted_chats().unwrap(), ["friends"]);
 }
