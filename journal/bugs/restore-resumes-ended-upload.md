@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A delivered file whose source was gone became `upload_failed`, and that entry hid its message | An upload did not notice its own message | The arrival of that message ends a pending or failed upload as stored. Until then, the failure says that the original may have sent it. |
+| A delivered file whose source was gone became `upload_failed`, and that entry hid its message | An upload did not notice its own message | Once that message has arrived, a failed upload counts as stored. Until then, the failure says that the original may have sent it. |
 | An existing home sent a deleted file again, and a failed one for which `cancel` had succeeded | The merge matched texts and tombstones, and a pending upload is neither | It gives each pending upload the outcome that the former database has |
 | An existing home lost its mutes and unmutes | The merge took them only for chats that the backup lacks | It takes all |
 

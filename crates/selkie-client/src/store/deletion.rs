@@ -44,6 +44,7 @@ impl Store {
                 return Err(Error::AmbiguousMessageId { count });
             }
             if let Some((sequence, ..)) = received.pop() {
+                self.settle_received_upload(uid)?;
                 self.record_deletion(chat.id, "received", sequence)?;
                 return self.erase_received("received WHERE sequence = ?", [sequence], true).map(|()| true);
             }

@@ -71,7 +71,8 @@ impl Store {
             if !is_own {
                 return Ok(());
             }
-            if payload_hash.is_some() {
+            let sql = "SELECT EXISTS (SELECT 1 FROM uploads WHERE uid = ? AND NOT is_pending)";
+            if payload_hash.is_some() && self.query_value(sql, [uid.0])? {
                 self.settle_sent_upload(*uid, *epoch)?;
             }
             let is_sent = "outbox.uid = ?3 AND channel_secret = (SELECT secret FROM channels WHERE id = ?1)";

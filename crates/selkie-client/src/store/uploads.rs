@@ -162,9 +162,18 @@ impl Store {
     }
 
     pub(crate) fn fail_upload(&self, uid: MessageUid, detail: &str) -> Result<()> {
+        self.run_transaction(|| self.settle_received_upload(uid))?;
         let sql = "SELECT EXISTS (SELECT 1 FROM uploads WHERE uid = ? AND has_left)";
         let note = if self.query_value(sql, [uid.0])? { "; the original of this home may have sent it" } else { "" };
         self.stop_uploads("uid = ?", [uid.0], StopReason::UploadFailed, &format!("{detail}{note}"))
+    }
+
+    /// Calls [`Self::settle_sent_upload`] if the message of the upload `uid` has arrived.
+    pub(super) fn settle_received_upload(&self, uid: MessageUid) -> Result<()> {
+        let sql = "SELECT epoch FROM uploads JOIN channels ON secret = channel_secret CROSS JOIN received ON channel_id = channels.id
+                   WHERE uploads.uid = ?1 AND received.uid = ?1 AND is_own";
+        let epoch = self.query_optional(sql, [uid.0], |row| row.get(0).map(Epoch))?;
+        epoch.map_or(Ok(()), |epoch| self.settle_sent_upload(uid, epoch))
     }
 
     /// Ends the pending or failed upload `uid` as stored, because another database of this device has had its message accepted
