@@ -1,5 +1,6 @@
 //! `selkie issuer`: the service that hands out stake, and its invitation codes.
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,14 +11,15 @@ use selkie_client::{Environment, Error, Session};
 use selkie_protocol::wire::registry_response::Body;
 use selkie_protocol::{Network, Rejection, RejectionCode, read_text_file};
 use selkie_registry::issuer::{
-    InvitationKey, Issuer, IssuerOptions, LedgerStorage, Policy, ReplicaTracker, TakeoverRequests, Topology, Url,
-    repair_ledger,
+    InvitationKey, Issuer, IssuerOptions, LedgerStorage, NetworkCheck, Policy, ReplicaTracker, TakeoverRequests,
+    Topology, Url, repair_ledger,
 };
 use selkie_rln::UpperTree;
 use selkie_storage::{Storage, StorageError};
 use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
 use tokio::net::TcpListener;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::commands::roster::RegistryClient;
 use crate::output::Output;
@@ -74,7 +76,7 @@ pub struct RunArguments {
     /// [default: KEY.ledger, or DATA/mirror if that cannot be created]
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
-    /// Serve with an empty ledger although the network has members or does not answer. Each used code and paid refund works again
+    /// Serve with an empty ledger although the network has members, or the partner's ledger is outdated. Each used code and paid refund works again
     #[arg(long)]
     allow_empty_ledger: bool,
     /// The socket to bind. It serves plain HTTP, so put a TLS proxy in front of it
@@ -137,11 +139,14 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
     let environment = Environment::new(network);
     tokio::spawn(follow_replicas(environment.clone(), issuer.get_replica_tracker()));
     let (mut shutdown, client) = (std::pin::pin!(shutdown), RegistryClient::new(environment));
+    let (withdrawals, pending_withdrawals) = unbounded_channel();
     let needs_check = issuer.relies_on_empty_ledger() && !arguments.allow_empty_ledger;
-    if needs_check && needs_merge {
-        let check =
-            async { check_no_members(&client).await.map_err(|error| std::io::Error::other(format!("{error:#}"))) };
-        return Ok(issuer.serve_with_check(listener, shutdown, check).await?);
+    if needs_merge {
+        let check = RegistryCheck { client, allows_lost_claims: arguments.allow_empty_ledger, withdrawals };
+        return tokio::select! {
+            result = issuer.serve_with_check(listener, shutdown, &check) => Ok(result?),
+            never = free_leaves(&check.client, pending_withdrawals) => never,
+        };
     }
     let prepare_issuer = async {
         if needs_check {
@@ -153,17 +158,48 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
         result = prepare_issuer => result?,
         () = &mut shutdown => return Ok(()),
     };
-    let free_leaf = async {
-        for requests in registered {
-            if let Err(error) = client.call_registry(&requests.withdrawal).await {
-                tracing::warn!(%error, "the takeover's registration still counts as a member");
-            }
-        }
-        std::future::pending().await
-    };
+    registered.into_iter().for_each(|requests| _ = withdrawals.send(requests));
     tokio::select! {
         result = issuer.serve(listener, shutdown) => Ok(result?),
-        never = free_leaf => never,
+        never = free_leaves(&client, pending_withdrawals) => never,
+    }
+}
+
+/// Withdraws the registration of each takeover. It never returns.
+async fn free_leaves(client: &RegistryClient, mut takeovers: UnboundedReceiver<TakeoverRequests>) -> Result<()> {
+    while let Some(requests) = takeovers.recv().await {
+        if let Err(error) = client.call_registry(&requests.withdrawal).await {
+            tracing::warn!(%error, "the takeover's registration still counts as a member");
+        }
+    }
+    std::future::pending().await
+}
+
+struct RegistryCheck {
+    client: RegistryClient,
+    allows_lost_claims: bool,
+    withdrawals: UnboundedSender<TakeoverRequests>,
+}
+
+fn to_io_error(error: anyhow::Error) -> io::Error {
+    io::Error::other(format!("{error:#}"))
+}
+
+impl NetworkCheck for RegistryCheck {
+    fn allows_lost_claims(&self) -> bool {
+        self.allows_lost_claims
+    }
+
+    async fn check_no_members(&self) -> io::Result<()> {
+        check_no_members(&self.client).await.map_err(to_io_error)
+    }
+
+    async fn register_takeover(&self, requests: TakeoverRequests) -> io::Result<bool> {
+        register_takeover(&self.client, &requests).await.map_err(to_io_error)
+    }
+
+    fn withdraw_takeover(&self, requests: TakeoverRequests) {
+        _ = self.withdrawals.send(requests);
     }
 }
 

@@ -257,6 +257,11 @@ impl ClaimLedger {
         self.list_copies().into_iter().all(|copy| copy.get_length(TAKEOVER_SEGMENT) > 0)
     }
 
+    /// Returns whether release 0.4.0 has taken over with this ledger, which the registry has not recorded. Blocks.
+    pub fn has_unrecorded_takeover(&self) -> io::Result<bool> {
+        Ok(self.read_max_value(PAIRING_SEGMENT)? == Some(Pairing::Single) && !self.has_taken_over())
+    }
+
     /// Records a takeover with which `generation` starts. Blocks.
     pub fn record_takeover(&self, generation: Generation) -> io::Result<()> {
         self.write_generation(generation)?;
@@ -311,6 +316,11 @@ impl ClaimLedger {
         let attempts = stored_attempts.iter().copied().chain(new_attempts);
         let attempts = attempts.filter(|attempt| attempt.takeover_count >= takeover_count).collect();
         if stored_attempts == attempts { Ok(()) } else { self.write_attempts(&attempts) }
+    }
+
+    /// Drops the attempts of generations before the stored one. Blocks.
+    pub fn prune_attempts(&self) -> io::Result<()> {
+        self.add_attempts([])
     }
 
     /// Blocks.

@@ -42,8 +42,8 @@ pub use ledger::{LedgerStorage, repair_ledger};
 use partner::{GuardedMessages, PARTNER_PATH, Partner, SpendError};
 pub use replicas::ReplicaTracker;
 pub use reqwest::Url;
-pub use takeover::TakeoverRequests;
-use takeover::to_ledger_error;
+use takeover::{Generation, to_ledger_error};
+pub use takeover::{NetworkCheck, TakeoverRequests};
 
 use crate::{run_blocking, serve_http};
 
@@ -120,6 +120,13 @@ pub enum OpenError {
          Start the partner instead, or both with --partner. If its ledger is lost, add --allow-outdated-ledger"
     )]
     OutdatedLedger,
+    /// The same for the partner's ledger, from which an empty one would be filled.
+    #[error(
+        "this issuer's ledger is empty, and the partner's lacks the claims since the last takeover, so codes and refunds could \
+         work twice. Check --data and --mirror. If both are lost, void the codes with `selkie keys rotate-issuer --revoke`, \
+         and pass --allow-empty-ledger"
+    )]
+    OutdatedPartner,
     /// Without its ledger, it could honor a credential twice.
     #[error("cannot open the issuer's ledger in {name}: {cause}")]
     ClaimLedger { name: &'static str, cause: io::Error },
@@ -132,6 +139,12 @@ pub enum OpenError {
     /// The hook or the partner could not be called.
     #[error("cannot create the HTTP client: {0}")]
     HttpClient(reqwest::Error),
+}
+
+impl From<OpenError> for io::Error {
+    fn from(error: OpenError) -> Self {
+        Self::other(error)
+    }
 }
 
 impl OpenError {
@@ -248,41 +261,69 @@ impl Issuer {
 
     /// Serves HTTP on `listener` until `shutdown` completes.
     pub async fn serve(self, listener: TcpListener, shutdown: impl Future<Output = ()>) -> io::Result<()> {
-        self.serve_router(listener, shutdown, async { Ok(()) }).await
+        let issuer = Arc::new(self);
+        let follow_partner = issuer.follow_partner(|generation| async move { Ok(generation) });
+        issuer.serve_router(listener, shutdown, async { Ok(()) }, follow_partner).await
     }
 
-    /// Like [`Self::serve`], but if the ledger is still empty after its first merge, only once `check` has succeeded.
+    /// Like [`Self::serve`], but an empty ledger counts only once `check` has shown that no claim is lost: the network has no
+    /// member, or the partner's ledger is current.
     pub async fn serve_with_check(
         self,
         listener: TcpListener,
         shutdown: impl Future<Output = ()>,
-        check: impl Future<Output = io::Result<()>>,
+        check: &impl NetworkCheck,
     ) -> io::Result<()> {
-        self.is_ledger_unchecked.store(self.relies_on_empty_ledger(), Ordering::Relaxed);
-        self.serve_router(listener, shutdown, check).await
+        self.is_ledger_unchecked.store(self.relies_on_empty_ledger() && !check.allows_lost_claims(), Ordering::Relaxed);
+        let (issuer, registered) = (&Arc::new(self), &Mutex::new(Vec::new()));
+        let follow_partner = issuer.follow_partner(|generation| async move {
+            let register = |requests| check.register_takeover(requests);
+            let spent = issuer.spend_generation(generation, check.allows_lost_claims(), register).await?;
+            let (generation, requests) = spent.ok_or(OpenError::OutdatedPartner)?;
+            *registered.lock() = requests;
+            Ok(generation)
+        });
+        let check_ledger = async {
+            if let Some(partner) = &issuer.partner {
+                partner.wait_for_merge().await;
+            }
+            std::mem::take(&mut *registered.lock()).into_iter().for_each(|requests| check.withdraw_takeover(requests));
+            issuer.check_empty_ledger(check.check_no_members()).await
+        };
+        issuer.serve_router(listener, shutdown, check_ledger, follow_partner).await
+    }
+
+    async fn follow_partner<F: Future<Output = io::Result<Generation>>>(
+        &self,
+        spend_generation: impl Fn(Generation) -> F,
+    ) -> io::Error {
+        match &self.partner {
+            Some(partner) => partner.follow_runs(spend_generation).await,
+            None => std::future::pending().await,
+        }
     }
 
     async fn serve_router(
-        self,
+        self: &Arc<Self>,
         listener: TcpListener,
         shutdown: impl Future<Output = ()>,
         check: impl Future<Output = io::Result<()>>,
+        follow_partner: impl Future<Output = io::Error>,
     ) -> io::Result<()> {
         if self.pending_takeover.is_some() {
             return Err(io::Error::other("the issuer cannot serve before complete_takeover has succeeded"));
         }
-        let issuer = Arc::new(self);
         let router = Router::new()
             .route(VOUCHERS_PATH, post(issue_voucher).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)))
             .route(REFUNDS_PATH, post(issue_refund).layer(DefaultBodyLimit::max(MAX_REFUND_BODY_BYTES)))
             .route(PARTNER_PATH, post(answer_partner).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)))
             .route(HEALTH_PATH, get(get_health))
-            .with_state(issuer.clone());
+            .with_state(self.clone());
         // Requests are idempotent, so nothing is gained by waiting for open connections.
         tokio::select! {
             never = serve_http(listener, router, MAX_CONNECTION_COUNT) => match never {},
-            Some(never) = async { Some(issuer.partner.as_ref()?.follow_runs().await) } => match never {},
-            Err(error) = issuer.check_empty_ledger(check) => Err(error),
+            error = follow_partner => Err(error),
+            Err(error) = check => Err(error),
             () = shutdown => Ok(()),
         }
     }
@@ -291,9 +332,6 @@ impl Issuer {
     async fn check_empty_ledger(self: &Arc<Self>, check: impl Future<Output = io::Result<()>>) -> io::Result<()> {
         if !self.is_ledger_unchecked.load(Ordering::Relaxed) {
             return Ok(());
-        }
-        if let Some(partner) = &self.partner {
-            partner.wait_for_merge().await;
         }
         let is_empty = async || {
             let ledger = self.ledger.clone();
@@ -490,7 +528,11 @@ fn update_pairing(ledger: &ClaimLedger, topology: &Topology) -> Result<Option<bo
         (Topology::Partner(_), Pairing::Single) => {
             ledger.write_pairing(Pairing::Joining).map(|()| None).map_err(to_ledger_error)
         }
-        (Topology::Partner(_), _) | (_, Pairing::Single) => Ok(None),
+        (Topology::Partner(_), _) => Ok(None),
+        (_, Pairing::Single) => {
+            let is_pending = ledger.has_unrecorded_takeover().map_err(to_ledger_error)?;
+            Ok(is_pending.then_some(matches!(topology, Topology::ForceTakeOver)))
+        }
         (Topology::TakeOver, Pairing::Joining) if !ledger.has_taken_over() => Err(OpenError::UnmergedLedger),
         (Topology::TakeOver, _) => Ok(Some(false)),
         (Topology::ForceTakeOver, _) => Ok(Some(true)),

@@ -4,7 +4,6 @@
 //! taken over stops the other by no longer answering it. After each start, both merge the other's ledger first.
 
 use std::collections::HashSet;
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -79,14 +78,23 @@ pub enum SpendError {
     Contended,
 }
 
+/// What a run of the partner has, and the own ledger may lack.
+struct Merge {
+    run_id: u128,
+    generation: Generation,
+    records: Vec<Record>,
+    /// Whether `records` are all that the own ledger would have, so that nothing shows whether they are current.
+    fills_empty_ledger: bool,
+}
+
 /// The other issuer.
 pub struct Partner {
     url: Url,
     client: reqwest::Client,
     mac_key: Hash,
     ledger: Arc<ClaimLedger>,
-    /// Random at each start. Between two starts an issuer can have served alone.
-    own_run_id: u128,
+    /// Random at each start. Between two starts an issuer can have served alone. A new value makes the partner merge again.
+    own_run_id: Mutex<u128>,
     /// The partner's run whose records the ledger has.
     merged_run_id: Mutex<Option<u128>>,
     /// Whether the last poll of the partner has succeeded.
@@ -105,7 +113,7 @@ impl Partner {
             client,
             mac_key,
             ledger,
-            own_run_id: rand::random(),
+            own_run_id: Mutex::new(rand::random()),
             merged_run_id: Mutex::default(),
             is_available: false.into(),
             first_merge: SetOnce::new(),
@@ -121,11 +129,28 @@ impl Partner {
         self.first_merge.wait().await;
     }
 
-    /// Merges the ledger of each run of the partner.
-    pub async fn follow_runs(&self) -> Infallible {
-        let mut last_error = None;
+    /// Merges the ledger of each run of the partner, until `spend_generation` fails. That gets the generation of the
+    /// records that fill an empty ledger, and returns the one to store with them.
+    pub async fn follow_runs<F: Future<Output = io::Result<Generation>>>(
+        &self,
+        spend_generation: impl Fn(Generation) -> F,
+    ) -> io::Error {
+        let (mut last_error, mut has_new_generation) = (None, false);
         loop {
-            let error = self.merge_ledger().await.err().map(|error| error.to_string());
+            let result = match self.fetch_merge().await {
+                Ok(Some(mut merge)) => {
+                    if merge.fills_empty_ledger {
+                        merge.generation = match spend_generation(merge.generation).await {
+                            Ok(generation) => generation,
+                            Err(error) => return error,
+                        };
+                        has_new_generation = true;
+                    }
+                    self.save_merge(merge, has_new_generation).await.inspect(|()| has_new_generation = false)
+                }
+                result => result.map(drop),
+            };
+            let error = result.err().map(|error| error.to_string());
             if error.is_some() && error != last_error {
                 tracing::warn!(
                     error,
@@ -138,7 +163,8 @@ impl Partner {
         }
     }
 
-    async fn merge_ledger(&self) -> io::Result<()> {
+    /// Returns `None` if the ledger has the records of the partner's present run.
+    async fn fetch_merge(&self) -> io::Result<Option<Merge>> {
         let response = self.send_request(Action::GetRunId, REQUEST_TIMEOUT).await;
         if response.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Unsupported) {
             // The other issuer spends claims alone.
@@ -148,7 +174,7 @@ impl Partner {
         }
         let run_id = response?.run_id;
         if Some(run_id) == *self.merged_run_id.lock() {
-            return Ok(());
+            return Ok(None);
         }
         // It is read first, so the pages have every claim of the generations before it.
         let generation = self.fetch_page(run_id, GENERATION_PAGE_INDEX, 0).await?.pop().map(Generation::from);
@@ -156,13 +182,32 @@ impl Partner {
         let mut records = self.fetch_pages(run_id).await?;
         records.retain(|record| record.decode_generation().is_none());
         let (ledger, first_generation) = (self.ledger.clone(), self.first_generation);
+        run_blocking(move || {
+            ledger.add_attempts(attempts.into_iter().map(TakeoverAttempt::from))?;
+            let own_generation = ledger.read_generation()?;
+            let fills_empty_ledger = own_generation.is_none() && ledger.is_empty() && !records.is_empty();
+            let generation = own_generation.max(generation).unwrap_or(first_generation);
+            Ok(Some(Merge { run_id, generation, records, fills_empty_ledger }))
+        })
+        .await
+    }
+
+    async fn save_merge(
+        &self,
+        Merge { run_id, generation, records, .. }: Merge,
+        has_new_generation: bool,
+    ) -> io::Result<()> {
+        let ledger = self.ledger.clone();
         let save_merge = move || {
             ledger.merge_records(&records)?;
-            ledger.write_generation(ledger.read_generation()?.max(generation).unwrap_or(first_generation))?;
-            ledger.add_attempts(attempts.into_iter().map(TakeoverAttempt::from))?;
+            ledger.write_generation(generation)?;
+            ledger.prune_attempts()?;
             ledger.record_contact(Pairing::Paired)
         };
         run_blocking(save_merge).await?;
+        if has_new_generation {
+            *self.own_run_id.lock() = rand::random();
+        }
         *self.merged_run_id.lock() = Some(run_id);
         _ = self.first_merge.set(());
         tracing::info!("this issuer has its partner's ledger, and can take over");
@@ -234,7 +279,7 @@ impl Partner {
     /// Returns the body of the response to the partner's request `body`.
     pub async fn answer_request(&self, body: &[u8], guarded_messages: &GuardedMessages) -> io::Result<Vec<u8>> {
         let Request { run_id, action, .. } = self.open_message(&[], body)?;
-        let mut response = Response { run_id: self.own_run_id, ..Response::default() };
+        let mut response = Response { run_id: *self.own_run_id.lock(), ..Response::default() };
         let (ledger, is_merged) = (self.ledger.clone(), *self.merged_run_id.lock() == Some(run_id));
         match action {
             Action::GetPage { page_index: GUARD_PAGE_INDEX, fingerprint } => {
@@ -265,14 +310,15 @@ impl Partner {
     }
 
     async fn send_request(&self, action: Action, timeout: Duration) -> io::Result<Response> {
-        let request = self.seal_message(&[], &Request { nonce: rand::random(), run_id: self.own_run_id, action });
+        let run_id = *self.own_run_id.lock();
+        let request = self.seal_message(&[], &Request { nonce: rand::random(), run_id, action });
         let exchange = async {
             let builder = self.client.post(self.url.clone()).timeout(timeout).body(request.clone());
             builder.send().await?.error_for_status()?.bytes().await
         };
         let body: Bytes = exchange.await.map_err(describe_http_error)?;
         let response: Response = self.open_message(&request, &body)?;
-        if response.run_id == self.own_run_id {
+        if response.run_id == run_id {
             return Err(io::Error::other("--partner leads to this issuer itself"));
         }
         Ok(response)

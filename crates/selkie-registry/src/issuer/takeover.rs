@@ -2,6 +2,9 @@
 //!
 //! The registry accepts a voucher for one commitment only. Both issuers derive the same voucher from their [`Generation`], and
 //! a takeover registers a commitment of its own with it. Only a merge gives the other issuer the next generation.
+//!
+//! So a ledger is current exactly if its generation is unspent. Whoever continues from one ledger alone spends that first: an
+//! issuer that takes over, and one that fills an empty ledger from its partner's.
 
 use std::io;
 
@@ -55,6 +58,21 @@ pub struct TakeoverRequests {
     pub withdrawal: wire::RegistryRequest,
 }
 
+/// How an issuer whose ledger is empty asks the network whether it may serve.
+pub trait NetworkCheck {
+    /// Whether the issuer may serve although spent claims are lost.
+    fn allows_lost_claims(&self) -> bool;
+
+    /// Fails if the network has members.
+    fn check_no_members(&self) -> impl Future<Output = io::Result<()>>;
+
+    /// Like `register` of [`Issuer::complete_takeover`].
+    fn register_takeover(&self, requests: TakeoverRequests) -> impl Future<Output = io::Result<bool>>;
+
+    /// Sends the withdrawal of a registration that is no longer needed, without waiting for the answer.
+    fn withdraw_takeover(&self, requests: TakeoverRequests);
+}
+
 impl Issuer {
     /// Completes [`Topology::TakeOver`](super::Topology::TakeOver) if it is pending, and returns the requests of each
     /// registration that has succeeded.
@@ -65,10 +83,26 @@ impl Issuer {
         &mut self,
         register: impl AsyncFn(&TakeoverRequests) -> Result<bool, E>,
     ) -> Result<Vec<TakeoverRequests>, E> {
-        let mut registered = Vec::new();
-        let Some(allows_outdated_ledger) = self.pending_takeover else { return Ok(registered) };
+        let Some(allows_outdated_ledger) = self.pending_takeover else { return Ok(Vec::new()) };
         let first_generation = Generation::derive_first(&self.keys.list_keys()[0].secret_key);
-        let mut generation = self.ledger.read_generation().map_err(to_ledger_error)?.unwrap_or(first_generation);
+        let generation = self.ledger.read_generation().map_err(to_ledger_error)?.unwrap_or(first_generation);
+        let register = &register;
+        let spent = self.spend_generation(generation, allows_outdated_ledger, |it| async move { register(&it).await });
+        let (generation, registered) = spent.await?.ok_or(OpenError::OutdatedLedger)?;
+        self.ledger.record_takeover(generation).map_err(to_ledger_error)?;
+        self.pending_takeover = None;
+        Ok(registered)
+    }
+
+    /// Returns the generation after the first one from `generation` on that a new attempt has spent, and the requests that have
+    /// succeeded. Returns `None` if an issuer has served in a later one, unless `allows_outdated_ledger`. Blocks.
+    pub(super) async fn spend_generation<E: From<OpenError>, F: Future<Output = Result<bool, E>>>(
+        &self,
+        mut generation: Generation,
+        allows_outdated_ledger: bool,
+        register: impl Fn(TakeoverRequests) -> F,
+    ) -> Result<Option<(Generation, Vec<TakeoverRequests>)>, E> {
+        let mut registered = Vec::new();
         let stored_attempts = self.ledger.read_attempts().map_err(to_ledger_error)?;
         // They are sorted by `takeover_count`.
         let mut remaining_attempts = stored_attempts.iter().peekable();
@@ -76,7 +110,7 @@ impl Issuer {
             let takeover_count = generation.takeover_count;
             if let Some(attempt) = remaining_attempts.next_if(|attempt| attempt.takeover_count <= takeover_count) {
                 let requests = self.build_takeover_requests(&generation, &attempt.nonce)?;
-                if attempt.takeover_count == takeover_count && register(&requests).await? {
+                if attempt.takeover_count == takeover_count && register(requests.clone()).await? {
                     registered.push(requests);
                     generation.takeover_count += 1;
                 }
@@ -85,17 +119,15 @@ impl Issuer {
             let attempt = TakeoverAttempt { takeover_count, nonce: rand::random() };
             let requests = self.build_takeover_requests(&generation, &attempt.nonce)?;
             self.ledger.add_attempts([attempt]).map_err(to_ledger_error)?;
-            let is_registered = register(&requests).await?;
+            let is_registered = register(requests.clone()).await?;
             generation.takeover_count += 1;
             if is_registered {
-                self.ledger.record_takeover(generation).map_err(to_ledger_error)?;
-                self.pending_takeover = None;
                 registered.push(requests);
-                return Ok(registered);
+                return Ok(Some((generation, registered)));
             }
             self.ledger.write_attempts(&stored_attempts).map_err(to_ledger_error)?;
             if !allows_outdated_ledger {
-                return Err(OpenError::OutdatedLedger.into());
+                return Ok(None);
             }
         }
     }

@@ -25,15 +25,21 @@ const USED_VOUCHER_LIFETIME: Duration = Duration::from_secs(10);
 
 struct Caller {
     responder: Responder,
-    /// The voucher's owner key, for a registration.
-    owner_key: Option<[u8; 32]>,
+    registration: Option<Registration>,
+}
+
+#[derive(Clone, Copy)]
+struct Registration {
+    /// That of the voucher.
+    owner_key: [u8; 32],
+    commitment: [u8; 32],
 }
 
 struct VoucherUse {
     expiry: Duration,
     answer_count: u32,
-    /// How a repeated registration is refused until `expiry`.
-    rejection: Option<Rejection>,
+    /// The commitment that the registry has refused with `VoucherSpent`, which says nothing about any other.
+    refusal: Option<([u8; 32], Rejection)>,
 }
 
 pub struct Gateway {
@@ -80,11 +86,11 @@ impl Gateway {
             let Some((request, responder)) = request.open::<wire::RegistryRequest>(context) else { continue };
             match self.check_request(context, &request).and_then(|key| Ok((require_field("body", request.body)?, key)))
             {
-                Ok((body, owner_key)) => {
+                Ok((body, registration)) => {
                     self.queue.charge_credit(context, CALL_COST);
                     let replicas =
                         if is_local { vec![Target::Replica(context.id)] } else { list_replicas(context, directory) };
-                    self.calls.start_call(context, Caller { responder, owner_key }, body, replicas);
+                    self.calls.start_call(context, Caller { responder, registration }, body, replicas);
                 }
                 Err(rejection) => responder.refuse(context, rejection),
             }
@@ -94,12 +100,11 @@ impl Gateway {
         }
     }
 
-    /// Returns the voucher's owner key, for a registration.
     fn check_request(
         &mut self,
         context: &Context,
         request: &wire::RegistryRequest,
-    ) -> Result<Option<[u8; 32]>, Rejection> {
+    ) -> Result<Option<Registration>, Rejection> {
         if matches!(request.body, Some(registry_request::Body::Slash(_) | registry_request::Body::GetBucket(_))) {
             return Err(Rejection::new(RejectionCode::Unauthorized, "only relays send slash and get_bucket"));
         }
@@ -107,35 +112,38 @@ impl Gateway {
         if !self.keys.has_issuer_key() {
             return Ok(None);
         }
-        let Request::Register { owner_key, .. } = verify_request(&context.network, &self.keys, request)? else {
+        let Request::Register { owner_key, commitment, .. } = verify_request(&context.network, &self.keys, request)?
+        else {
             return Ok(None);
         };
-        match self.used_vouchers.get(owner_key.as_bytes()) {
-            Some(VoucherUse { expiry, rejection: Some(rejection), .. }) if context.uptime < *expiry => {
+        let registration = Registration { owner_key: *owner_key.as_bytes(), commitment: *commitment.as_bytes() };
+        match self.used_vouchers.get(&registration.owner_key).filter(|used| context.uptime < used.expiry) {
+            Some(VoucherUse { refusal: Some((refused, rejection)), .. }) if *refused == registration.commitment => {
                 Err(rejection.clone())
             }
-            _ => Ok(Some(*owner_key.as_bytes())),
+            Some(used) if used.refusal.is_some() || used.answer_count >= MAX_ANSWERS_PER_VOUCHER => {
+                Err(Rejection::new(RejectionCode::Overloaded, "this relay has just answered for the same voucher"))
+            }
+            _ => Ok(Some(registration)),
         }
     }
 
-    fn answer_caller(&mut self, context: &mut Context, Caller { responder, owner_key }: Caller, outcome: Outcome) {
+    fn answer_caller(&mut self, context: &mut Context, Caller { responder, registration }: Caller, outcome: Outcome) {
         let body = match outcome {
             Ok((_, body)) => body,
             Err(rejection) => return responder.refuse(context, rejection),
         };
-        if let Some(owner_key) = owner_key {
+        if let Some(Registration { owner_key, commitment }) = registration {
             let previous = self.used_vouchers.pop(&owner_key).filter(|used| context.uptime < used.expiry);
             let (expiry, answer_count) = previous
                 .map_or((context.uptime + USED_VOUCHER_LIFETIME, 1), |used| (used.expiry, used.answer_count + 1));
-            let rejection = match &body {
+            let refusal = match &body {
                 registry_response::Body::Refusal(refusal) if refusal.code() == RejectionCode::VoucherSpent => {
-                    Some(refusal.clone().into())
+                    Some((commitment, refusal.clone().into()))
                 }
-                _ => (answer_count >= MAX_ANSWERS_PER_VOUCHER).then(|| {
-                    Rejection::new(RejectionCode::Overloaded, "this relay has just answered for the same voucher")
-                }),
+                _ => None,
             };
-            self.used_vouchers.put(owner_key, VoucherUse { expiry, answer_count, rejection });
+            self.used_vouchers.put(owner_key, VoucherUse { expiry, answer_count, refusal });
         }
         match body {
             registry_response::Body::Refusal(refusal) => responder.refuse(context, refusal.into()),

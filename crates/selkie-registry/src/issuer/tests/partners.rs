@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use selkie_voucher::IssuerSecretKey;
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use super::*;
-use crate::issuer::ledger::ClaimLedger;
+use crate::issuer::ledger::{ClaimLedger, Pairing};
 use crate::issuer::partner::Partner;
-use crate::issuer::{TakeoverRequests, Topology};
+use crate::issuer::{NetworkCheck, TakeoverRequests, Topology};
 use crate::state::Registry;
 use crate::testing::START_EPOCH;
 use crate::{RequestKeys, verify_request};
@@ -33,6 +34,31 @@ fn apply_request(network: &Network, request: &wire::RegistryRequest) -> bool {
     result.inspect_err(|rejection| assert!(expected_codes.contains(&rejection.code), "{rejection:?}")).is_ok()
 }
 
+/// Asks [`REGISTRY`], but takes the result of the check for members from the test.
+struct TestCheck {
+    network: Arc<Network>,
+    allows_lost_claims: bool,
+    member_check: tokio::sync::Mutex<oneshot::Receiver<std::io::Result<()>>>,
+}
+
+impl NetworkCheck for TestCheck {
+    fn allows_lost_claims(&self) -> bool {
+        self.allows_lost_claims
+    }
+
+    async fn check_no_members(&self) -> std::io::Result<()> {
+        (&mut *self.member_check.lock().await).await.unwrap()
+    }
+
+    async fn register_takeover(&self, requests: TakeoverRequests) -> std::io::Result<bool> {
+        Ok(apply_request(&self.network, &requests.registration))
+    }
+
+    fn withdraw_takeover(&self, requests: TakeoverRequests) {
+        assert!(apply_request(&self.network, &requests.withdrawal));
+    }
+}
+
 /// One issuer's address and disks, which outlast its process.
 struct Host {
     address: SocketAddr,
@@ -43,6 +69,7 @@ struct Host {
     policy: Policy,
     network: Arc<Network>,
     key: IssuerSecretKey,
+    allows_lost_claims: bool,
 }
 
 impl Host {
@@ -51,7 +78,16 @@ impl Host {
         listener.set_nonblocking(true).unwrap();
         let (address, policy) = (listener.local_addr().unwrap(), Policy::Invitations);
         let (network, key) = (make_network(5).network, ISSUER_KEY.clone());
-        Self { address, disks: Default::default(), listener, task: None, policy, network, key }
+        Self {
+            address,
+            disks: Default::default(),
+            listener,
+            task: None,
+            policy,
+            network,
+            key,
+            allows_lost_claims: false,
+        }
     }
 
     fn to_partner(&self) -> Topology {
@@ -98,10 +134,13 @@ impl Host {
     }
 
     /// Starts an issuer whose check of an empty ledger waits for a result from the returned sender.
-    async fn restart_with_check(&mut self, topology: Topology) -> tokio::sync::oneshot::Sender<std::io::Result<()>> {
-        let (issuer, (sender, receiver)) = (self.open(topology).await.unwrap(), tokio::sync::oneshot::channel());
-        let check = async { receiver.await.unwrap() };
-        self.task = Some(tokio::spawn(issuer.serve_with_check(self.clone_listener(), std::future::pending(), check)));
+    async fn restart_with_check(&mut self, topology: Topology) -> oneshot::Sender<std::io::Result<()>> {
+        let (issuer, (sender, receiver)) = (self.open(topology).await.unwrap(), oneshot::channel());
+        let (network, allows_lost_claims) = (self.network.clone(), self.allows_lost_claims);
+        let (check, listener) =
+            (TestCheck { network, allows_lost_claims, member_check: receiver.into() }, self.clone_listener());
+        self.task =
+            Some(tokio::spawn(async move { issuer.serve_with_check(listener, std::future::pending(), &check).await }));
         sender
     }
 
@@ -507,4 +546,54 @@ async fn issuer_that_has_merged_before_its_upgrade_and_a_key_rotation_cannot_fol
     let mut issuer = second.open(Topology::TakeOver).await.unwrap();
     assert!(issuer.relies_on_empty_ledger());
     assert!(matches!(issuer.complete_takeover(&register).await, Err(OpenError::OutdatedLedger)));
+}
+
+#[tokio::test]
+async fn takeover_of_an_earlier_release_is_recorded_after_the_upgrade() {
+    for topology in [Topology::TakeOver, Topology::Single] {
+        REGISTRY.set(create_registry());
+        let (mut first, mut second) = (Host::new(), Host::new());
+        pair_hosts(&mut first, &mut second).await;
+        tokio::join!(first.stop(), second.stop());
+        ClaimLedger::open(open_copies(first.disks.each_ref())).unwrap().write_pairing(Pairing::Single).unwrap();
+        first.restart(topology.clone()).await.unwrap();
+        assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+        assert!(first.open(topology).await.unwrap().pending_takeover.is_none());
+    }
+}
+
+#[tokio::test]
+async fn empty_ledger_is_filled_from_an_outdated_one_only_if_lost_claims_are_allowed() {
+    let (mut first, mut second, code) = take_over_without_partner().await;
+    first.disks = Default::default();
+    second.restart(first.to_partner()).await.unwrap();
+    for _ in 0..2 {
+        let _member_check = first.restart_with_check(second.to_partner()).await;
+        let result = tokio::time::timeout(Duration::from_secs(30), first.task.take().unwrap()).await;
+        let error = result.expect("the issuer serves").unwrap().unwrap_err();
+        assert!(error.to_string().contains("--allow-empty-ledger"), "{error}");
+    }
+    first.allows_lost_claims = true;
+    let _member_check = first.restart_with_check(second.to_partner()).await;
+    assert_eq!(second.wait_for_answer(2, &code).await, 200);
+    first.stop().await;
+    second.restart(Topology::TakeOver).await.unwrap();
+}
+
+#[tokio::test]
+async fn either_issuer_may_take_over_after_an_empty_ledger_is_filled_from_a_current_one() {
+    for survivor_index in 0..2 {
+        REGISTRY.set(create_registry());
+        let (mut hosts, code) = ([Host::new(), Host::new()], generate_code());
+        let [first, second] = &mut hosts;
+        pair_hosts(first, second).await;
+        first.disks = Default::default();
+        let _member_check = first.restart_with_check(second.to_partner()).await;
+        assert_eq!(second.wait_for_answer(1, &code).await, 200);
+        tokio::join!(first.stop(), second.stop());
+        hosts[survivor_index].restart(Topology::TakeOver).await.unwrap();
+        assert_eq!(hosts[survivor_index].request_voucher(2, &code).await, 409);
+        assert!(matches!(hosts[1 - survivor_index].restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+        assert_eq!(REGISTRY.with_borrow(Registry::get_member_count), 0);
+    }
 }

@@ -3,6 +3,7 @@
 use data_encoding::BASE64;
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
+use selkie_protocol::RejectionCode::{Overloaded, VoucherSpent};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message, registry_request, registry_response, reply};
@@ -41,8 +42,9 @@ fn forged_spent_and_replayed_vouchers_do_not_reach_a_replica() {
     };
     assert_eq!(call_registry(&mut cluster, make_request(1, 2, 0)), Err(RejectionCode::BadVoucher));
     assert_eq!(cluster.calls.len(), 0);
-    for member_number in 1..4 {
-        assert_eq!(call_registry(&mut cluster, make_request(1, 1, member_number)), Err(RejectionCode::VoucherSpent));
+    // Another commitment can be the one that has spent the voucher.
+    for (member_number, code) in [(1, VoucherSpent), (2, Overloaded), (3, Overloaded), (1, VoucherSpent)] {
+        assert_eq!(call_registry(&mut cluster, make_request(1, 1, member_number)), Err(code));
     }
     // The first two answers may be lost on their way to the phone.
     for _ in 0..3 {
