@@ -3,10 +3,14 @@
 //! The HTTP client dials only what this resolver returns, so a name cannot change between the check and the connection.
 //! The client does not resolve an IP address, which is therefore checked in the URL.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, LazyLock};
 
+use futures_util::future::{BoxFuture, FutureExt, Shared};
 use ipnet::IpNet;
+use parking_lot::Mutex;
 use reqwest::Url;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use selkie_protocol::Rejection;
@@ -32,12 +36,37 @@ fn translate_nat64(ip: IpAddr) -> IpAddr {
     }
 }
 
+type Lookup = Shared<BoxFuture<'static, Result<Vec<SocketAddr>, Arc<io::Error>>>>;
+
 #[derive(Clone)]
 pub(super) struct AddressGuard {
     pub allowed_networks: Arc<[IpNet]>,
+    /// Blocks.
+    look_up_host: fn(&str) -> io::Result<Vec<SocketAddr>>,
+    /// By host name. A lookup keeps its thread after a timeout, so one dead name server would otherwise take all threads.
+    running_lookups: Arc<Mutex<HashMap<String, Lookup>>>,
 }
 
 impl AddressGuard {
+    pub fn new(allowed_networks: Arc<[IpNet]>) -> Self {
+        let look_up_host = |host: &str| Ok((host, 0).to_socket_addrs()?.collect());
+        Self { allowed_networks, look_up_host, running_lookups: Arc::default() }
+    }
+
+    /// Returns the running lookup of `host`, or starts one.
+    fn join_lookup(&self, host: &str) -> Lookup {
+        let start_lookup = || {
+            let (guard, host) = (self.clone(), host.to_owned());
+            let task = tokio::task::spawn_blocking(move || {
+                let result = (guard.look_up_host)(&host);
+                guard.running_lookups.lock().remove(&host);
+                result
+            });
+            async { task.await.unwrap_or_else(|error| Err(error.into())).map_err(Arc::new) }.boxed().shared()
+        };
+        self.running_lookups.lock().entry(host.to_owned()).or_insert_with(start_lookup).clone()
+    }
+
     fn check_address(&self, ip: IpAddr) -> Result<(), Rejection> {
         let contains_ip = |networks: &[IpNet]| networks.iter().any(|network| network.contains(&ip.to_canonical()));
         let is_public = !NON_PUBLIC_NETWORKS.iter().any(|network| network.contains(&translate_nat64(ip)));
@@ -66,7 +95,7 @@ impl Resolve for AddressGuard {
     fn resolve(&self, name: Name) -> Resolving {
         let guard = self.clone();
         Box::pin(async move {
-            let addresses: Vec<SocketAddr> = tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
+            let addresses = guard.join_lookup(name.as_str()).await?;
             addresses.iter().try_for_each(|address| guard.check_address(address.ip()))?;
             Ok(Box::new(addresses.into_iter()) as Addrs)
         })
@@ -77,12 +106,35 @@ impl Resolve for AddressGuard {
 mod tests {
     use super::*;
 
+    /// No name server is asked.
+    #[test]
+    fn dead_name_server_delays_no_other_lookup() {
+        static OUTAGE: parking_lot::RwLock<()> = parking_lot::RwLock::new(());
+        let look_up_host = |host: &str| {
+            drop((host == "dead.test").then(|| OUTAGE.read()));
+            Ok(vec![SocketAddr::from(([11, 0, 0, 1], 0))])
+        };
+        let guard = AddressGuard { look_up_host, ..AddressGuard::new(Arc::default()) };
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().max_blocking_threads(2).enable_time().build().unwrap();
+        let resolve = async |host: &str| guard.resolve(host.parse().unwrap()).await.is_ok();
+        let resolve_in_time =
+            |host| async move { tokio::time::timeout(std::time::Duration::from_secs(30), resolve(host)).await };
+        let outage = OUTAGE.write();
+        runtime.block_on(async {
+            assert!((0..4).all(|_| resolve("dead.test").now_or_never().is_none()));
+            assert_eq!(resolve_in_time("live.test").await, Ok(true));
+        });
+        drop(outage);
+        assert_eq!(runtime.block_on(resolve_in_time("dead.test")), Ok(true));
+        assert!(guard.running_lookups.lock().is_empty());
+    }
+
     /// No request is made.
     #[test]
     fn only_public_and_allowed_addresses_pass() {
         let is_accepted = |allowed_networks: &[&str], url: &str| {
-            let guard =
-                AddressGuard { allowed_networks: allowed_networks.iter().map(|text| text.parse().unwrap()).collect() };
+            let guard = AddressGuard::new(allowed_networks.iter().map(|text| text.parse().unwrap()).collect());
             guard.check_url(&url.parse().unwrap()).is_ok()
         };
         let private_hosts = "127.0.0.1 0x7f.1 2130706433 0177.0.0.1 127.1. 0 10.1.2.3 172.31.0.1 192.168.0.1 169.254.0.1 \

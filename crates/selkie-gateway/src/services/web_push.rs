@@ -65,7 +65,7 @@ pub(super) struct WebPush {
 
 impl WebPush {
     pub fn new(config: &Config, keys: &RelayKeys) -> Result<Self> {
-        let guard = AddressGuard { allowed_networks: config.allowed_networks.clone().into() };
+        let guard = AddressGuard::new(config.allowed_networks.clone().into());
         let resolver = guard.clone();
         let clients = ClientPool::new(move |builder| {
             let builder = builder.dns_resolver(resolver.clone()).pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
