@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from fault_check.checker.record import MAX_DELIVERY_DELAY_S, Receiver, Record
+from fault_check.checker.record import MAX_DELIVERY_DELAY_S, Receiver, Record, is_channel
 from fault_check.checker.verdict import Verdict
 from fault_check.history import EPOCH_S
 
@@ -57,8 +57,14 @@ def check_delivery_delay(record: Record, verdict: Verdict) -> None:
             continue
         time, deadline_s = record.deliveries[device, key][0]["time"], MAX_DELIVERY_DELAY_S
         if record.is_copy(key, device):
-            # At a full quota, one message of copies leaves in each epoch, so the deadline starts at the previous one.
+            # At a full quota, one id of each epoch carries either copies or a new inbox's address for one contact.
             previous_times = [other for other in copy_times[send["device"], device] if other < time - COPY_BATCH_S]
+            contact_count = sum(name == device and not is_channel(chat) for name, chat in join_times)
+            previous_times += [
+                event["time"] + contact_count * EPOCH_S
+                for event in record.events["inbox_changed"]
+                if record.members[event["device"]] == record.members[device] and event["time"] < time
+            ]
             start_time, deadline_s = max([start_time, *previous_times]), COPY_DEADLINE_S
         interval = (start_time, start_time + deadline_s)
         has_partition = any(fault.kind == "partition" for fault in record.list_faults(*interval))
@@ -185,6 +191,7 @@ def check_catch_up(record: Record, verdict: Verdict) -> None:
                 for key, receiver in due_deliveries
                 if receiver.device == device
                 and key not in held_keys
+                and receiver.chat not in event["archived_chats"]
                 and record.sends[key]["form"] != "silent"
                 and (device, key) not in record.deletion_times
                 and max(record.acceptance_times[key], record.join_times[device, receiver.chat]) < event["start_time"]

@@ -129,7 +129,7 @@ def build_sample_history() -> list[Event]:
     history.add_event("push_result", device="bob-1", keys=[], is_complete=True)
     history.add_event("live_end")
     for device, state in (("alice-1", "accepted"), ("bob-1", None)):
-        history.add_event("catch_up", device=device, result="confirmed", keys=keys)
+        history.add_event("catch_up", device=device, result="confirmed", keys=keys, archived_chats=[])
         entries = [["#main", key, key, state] for key in keys]
         history.add_event("final_state", device=device, entries=entries, missing_epoch_count=0, is_rebuilt=False)
         history.add_event("membership", device=device, state="active", is_final=True)

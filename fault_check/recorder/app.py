@@ -157,10 +157,12 @@ class App:
 
     async def catch_up(self, timeout_s: float) -> str:
         start_time, result = get_true_time(), "timeout"
+        archived_chats = self.client.list_archived_channels()
         with contextlib.suppress(TimeoutError):
             result = get_variant_name(await asyncio.wait_for(self.client.wait_until_caught_up(), timeout_s))
         keys = [find_key(entry.payload) for _, entry in self.list_entries()]
-        self.record_event("catch_up", start_time=start_time, result=result, keys=keys)
+        archived_chats += self.client.list_archived_channels()
+        self.record_event("catch_up", start_time=start_time, result=result, keys=keys, archived_chats=archived_chats)
         return result
 
     async def register_push(self, gateway_name: str, url: str) -> None:

@@ -57,14 +57,15 @@ class Faults:
     def replace_disks(self, *relays: str, uses_snapshot: bool = False) -> Iterator[None]:
         """Kill `relays`, and restart them on an empty data directory, or on the one that `snapshot_disk` has saved."""
         with self.stop_servers(*relays):
-            self.scanner.scan_disks()
-            for relay in relays:
-                directory = self.network.directory / relay
-                shutil.rmtree(directory / "data")
-                shutil.rmtree(directory / "data-backup", ignore_errors=True)
-                if uses_snapshot:
-                    (directory / "snapshot").rename(directory / "data")
-                self.network.history.record_event("disk_lost", relay=relay, is_rollback=uses_snapshot)
+            with self.scanner.lock:
+                self.scanner.scan_disks()
+                for relay in relays:
+                    directory = self.network.directory / relay
+                    shutil.rmtree(directory / "data")
+                    shutil.rmtree(directory / "data-backup", ignore_errors=True)
+                    if uses_snapshot:
+                        (directory / "snapshot").rename(directory / "data")
+                    self.network.history.record_event("disk_lost", relay=relay, is_rollback=uses_snapshot)
             yield
 
     @contextlib.contextmanager
