@@ -89,6 +89,6 @@ That limit and [the report of a full link](bugs/nearly-full-link-is-marked-late.
 - **A large backlog drains at 45 to 60% of the best rate** on busy hosts, against a goal of 85%. The returning phones' reads then take about a fifth of the CPU time, and stores refuse up to a third of them.
   A message also stays with its id's cell, so the slowest cell drains last.
 - **One silent relay can start a storm.** In a run of `volunteers.toml` on busy hosts, one or two small relays seemed unreachable just before an epoch. Alerts and refusals then caused 107,000 views a second, and acceptance
-  fell to a sixth for 4 s, and stayed low for 15 s. Each of a phone's three proxies alerts it, and each alert asks all three. Four of the twelve phone machines were starved, which can have prolonged it. A later run on
+  fell to a sixth for 4 s, and stayed low for 15 s. Each of a phone's three proxies alerted it, and each alert asked all three; [a third of those views are gone](bugs/alerts-multiply-views.md). Four of the twelve phone machines were starved, which can have prolonged it. A later run on
   quieter hosts had no such fall.
 - **Not tried:** a loaded store that yields reads to messages, and a fanout or second hop that is drawn by load.

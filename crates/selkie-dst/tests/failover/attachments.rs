@@ -116,7 +116,6 @@ fn four_times_the_files_raise_the_p99_beside_overstating_relays_by_at_most_a_fif
 
 /// One relay of this seed has 20 Mbit/s and declares 200, so its budgets for shards allow bursts that fill its link.
 #[test]
-#[ignore = "takes 20 s of CPU time"]
 #[should_panic(expected = "known issue: files")]
 fn known_issue_files_raise_the_p99_beside_an_overstating_relay_by_over_a_tenth() {
     let (without, with) = rayon::join(|| measure_load(4, Links::Unequal, 0), || measure_load(4, Links::Unequal, 4));

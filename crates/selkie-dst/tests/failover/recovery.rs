@@ -180,8 +180,24 @@ fn mark_costs_each_phone_one_view_and_is_spread_over_seconds() {
     );
 }
 
+/// Each of a phone's three proxies alerts it. The first alert asks all three, and each later one its sender.
+#[test]
+fn silent_relay_costs_each_phone_at_most_six_views() {
+    let mut scenario = start_quiet_scenario(42);
+    let relay = scenario.rank_relays()[RELAY_COUNT - 2];
+    scenario.network.harness.set_paused(relay, true);
+    let [count] = scenario.count_work(3 * SECOND, [WorkKind::View]);
+    println!("{count}");
+    assert!((PHONE_COUNT..=6 * PHONE_COUNT).contains(&count), "{count}");
+}
+
 /// Loses two relays in `epoch_second`, under a load that takes CPU time. Returns the p99 of each second since then.
 fn measure_recovery(seed: u64, epoch_second: u32, load_divisor: u32) -> Vec<u128> {
+    measure_loss(seed, epoch_second, load_divisor, 900).split_off(LEAD_S as usize)
+}
+
+/// Returns the p99 of each second, with `rate` messages per second before the division. The loss follows `LEAD_S`.
+fn measure_loss(seed: u64, epoch_second: u32, load_divisor: u32, rate: u32) -> Vec<u128> {
     let (phone_count, duration_s) = (33_000 / load_divisor as usize / CHANNEL_SIZE * CHANNEL_SIZE, LEAD_S + 20);
     let mut scenario = Scenario::start(seed, phone_count, ABSENCE, epoch_second - LEAD_S - 1);
     let (divisor, start_time) = (f64::from(load_divisor), scenario.join_time - ABSENCE + EPOCH_DURATION);
@@ -189,7 +205,7 @@ fn measure_recovery(seed: u64, epoch_second: u32, load_divisor: u32) -> Vec<u128
     let network = &mut scenario.network;
     network.bottlenecks = Bottlenecks::limit_each_link(scenario.resources.iter().map(|(_, mbit_s)| mbit_s / divisor));
     (network.preparation, network.payload_lengths) = (Preparation::ForOwnChannel, vec![200]);
-    network.start_traffic(0..phone_count / 2, 900 / load_divisor, duration_s);
+    network.start_traffic(0..phone_count / 2, rate / load_divisor, duration_s);
     let (mut returning_phones, return_rate) = ((0..phone_count).rev(), 160 / load_divisor);
     for second in 0..duration_s {
         if second == LEAD_S {
@@ -207,8 +223,7 @@ fn measure_recovery(seed: u64, epoch_second: u32, load_divisor: u32) -> Vec<u128
     // Without the limits, the backlog of a collapse takes little time to simulate.
     (scenario.network.work_meter, scenario.network.bottlenecks) = Default::default();
     scenario.network.advance_time(15 * SECOND);
-    let seconds = scenario.network.take_latencies();
-    seconds[LEAD_S as usize..].iter().map(|latencies| compute_p99(latencies)).collect()
+    scenario.network.take_latencies().iter().map(|latencies| compute_p99(latencies)).collect()
 }
 
 fn has_recovered(p99s: &[u128]) -> bool {
@@ -239,4 +254,14 @@ fn known_issue_losses_in_some_parts_of_an_epoch_delay_messages_for_over_ten_seco
 fn known_issue_loss_early_in_an_epoch_delays_messages_for_over_ten_seconds() {
     let p99s = measure_recovery(1, 65, COARSE_DIVISOR);
     assert!(has_recovered(&p99s), "known issue: a loss early in an epoch gives {p99s:?}");
+}
+
+/// The relays carry this load before the loss.
+#[test]
+#[should_panic(expected = "known issue: a loss under more load")]
+fn known_issue_loss_under_a_third_more_load_keeps_the_p99_over_two_seconds() {
+    let p99s = measure_loss(1, 50, COARSE_DIVISOR, 1200);
+    assert!(p99s[..3].iter().all(|&p99| p99 < 2000), "the load alone gives {p99s:?}");
+    let later_p99s = &p99s[LEAD_S as usize + 10..];
+    assert!(later_p99s.iter().all(|&p99| p99 < 2000), "known issue: a loss under more load gives {p99s:?}");
 }

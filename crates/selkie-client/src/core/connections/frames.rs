@@ -103,7 +103,7 @@ impl Connections {
             proxy_frame::Body::Alert(wire::Alert { mark_height: height @ 1.. }) => proxy.mark_height = height,
             proxy_frame::Body::Alert(_) => {
                 proxy.has_alerted = true;
-                self.view.invalidate();
+                self.handle_alert(context.now);
             }
             proxy_frame::Body::Refusal(refusal) if proxy.admission.is_awaiting(request_id) => {
                 let rejection = refusal.into();

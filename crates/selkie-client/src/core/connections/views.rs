@@ -123,6 +123,15 @@ impl Connections {
         has_view
     }
 
+    /// Starts a round of views, unless one has just started. Every proxy alerts the phone to the same silent relay, and
+    /// after the first alert only the sender has news.
+    pub(super) fn handle_alert(&mut self, now: Timestamp) {
+        let recent_times = now - VIEW_MERGE_WINDOW / 2..=now;
+        if self.proxies.iter().any(|proxy| proxy.view.is_some() && !recent_times.contains(&proxy.view_request_time)) {
+            self.view.invalidate();
+        }
+    }
+
     /// A round of views skips a proxy that has just been probed. If that one has sent the alert, only its view has the news.
     pub(super) fn request_alerted_views(&mut self, context: &mut Context) {
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.has_alerted && proxy.view.is_some()) {
