@@ -60,7 +60,7 @@ socket calls 9%, X25519 4%, and all maps 3%. A similar run had 11% in allocation
 
 ## The evening among 20 and 100 relays
 
-One sample of real relays had 0.36 cores per relay among 20, and 0.58 among 100. **The model does not reproduce that, and the real runs were not repeated.** These are single runs of
+One sample of real relays had 0.36 cores per relay among 20, and 0.58 among 100. **Neither the model nor [equal machines](#on-equal-machines) reproduce that.** These are single runs of
 `message_cost --workload workloads/evening.toml --short`, with 30 messages/s and 220 phones per relay, a fifth of the evening's phones: `--scale 0.004 --relay-count 20 --rate 600`, and `--scale 0.02 --relay-count 100 --rate 3000`.
 
 | Per message | 20 relays | 100 relays |
@@ -79,6 +79,24 @@ fuller cells make up for it. The ratio of 1.33 between [400 and 1,000 relays](ha
 Of the work that phones cause, registrations grow most, because a subscription reaches more stores. At five times these phones that is an estimated 0.02 cores, a tenth of the measured growth. The model has no long absences, whose reads
 also reach more stores, and no suspended phones. The real sample of 100 relays had four relays on each machine instead of three, and a tenth of its phones had missed the start. A repetition with equal machines must separate those causes.
 
-### Question for many machines
+### On equal machines
 
-Does a relay's CPU time grow between 20 and 80 relays when both networks run at once, on the same relay machines, with all their phones? If so, which work grows? The 110,000 phones need over 200 cores.
+The question for many machines: does a relay's CPU time grow when a small and a large network run at once, on the same relay machines, with all their phones? If so, which work grows?
+
+`evening.toml` ran for 120 s at `4620bfd5`, with the scales 0.02 and 0.06. Each of 20 machines had one relay of the small network and three of the large, each on its own vCPU. The phones had 42 machines. This is one run.
+
+| Per relay, seconds 30 to 90 | 20 relays | 60 relays | Growth |
+|---|---|---|---|
+| Cores, mean | 0.306 | 0.355 | 16% |
+| Open sockets and files, mean | 4,085 | 6,097 | 49% |
+| Memory, mean and largest, MB | 182, 282 | 235, 466 | 29%, 65% |
+| CPU time per message over the whole run, ms | 10.1 | 11.2 | 11% |
+| A returning phone's bytes, median, KB | 27 | 39 | 43% |
+| X25519 in a later profile, % of the small network's samples | 4.1 | 5.9 | 44% |
+
+So three times the relays cost a sixth more, and the earlier 61% was mostly that sample's setup. X25519 grows as the returns' bytes do: a phone's channels lie on more stores, and it seals a read for each.
+That ends once each channel has stores of its own. The profile showed no other function of the relay that grew by over 0.4% of the samples. Why each relay has more sockets is untraced.
+
+Both networks accepted every message and lost none, with a p99 of 829 and 649 ms. The checker reports 71 and 200 late deliveries, because the drain of 10 s ended before the copies between devices were due.
+
+Two earlier attempts, one with 80 relays, failed because the phones' machines ran out of file descriptors. Allow 2,200 phones per machine among 60 relays, and 1,850 among 20.
