@@ -84,7 +84,7 @@ impl Client {
     }
 
     /// Waits until the gateway and every chat know how to wake this device, and its latest texts have woken all that they
-    /// can. It needs a connection, and tells about ten chats a minute.
+    /// can. It needs a connection, and tells about ten chats a minute. In the state `Testing` it first waits for the test push.
     pub async fn wait_until_push_flushed(&self) -> Result<()> {
         self.run_in_background(async move |client| client.wait_until_push_flushed().await).await
     }

@@ -30,8 +30,13 @@ pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: 
         let timeout = timeout.unwrap_or(PROGRESS_TIMEOUT).min(PROGRESS_TIMEOUT);
         _ = tokio::time::timeout(timeout, client.wait_until_flushed(end_id)).await;
     }
-    let has_push = client.get_push_status().is_ok_and(|status| status.state == PushState::Enabled);
-    if has_push || client.get_status().is_ok_and(|status| status.is_connected) {
+    let needs_flush = match client.get_push_status().map(|status| status.state) {
+        Ok(PushState::Enabled) => true,
+        // The test push may never come.
+        Ok(PushState::Testing) => false,
+        _ => client.get_status().is_ok_and(|status| status.is_connected),
+    };
+    if needs_flush {
         _ = tokio::time::timeout(timeout.unwrap_or(PUSH_TIMEOUT).min(PUSH_TIMEOUT), client.wait_until_push_flushed())
             .await;
     }

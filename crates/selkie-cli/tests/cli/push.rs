@@ -1,6 +1,7 @@
 //! Suspended phones that a devnet's gateway wakes.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use rustix::process::Signal;
@@ -66,6 +67,8 @@ impl<'a> Phone<'a> {
         );
         assert!(matches!(client.enable_push("other", &endpoint).await, Err(Error::UnknownGateway(_))));
         assert_eq!(client.enable_push(GATEWAY_NAME, &endpoint).await.unwrap(), PushState::Testing);
+        let early_flush = tokio::time::timeout(Duration::ZERO, client.wait_until_push_flushed()).await;
+        assert!(early_flush.is_err(), "the flush has ended before the test push");
         let mut phone = Self { workspace, client, endpoint, bodies };
         assert_eq!(phone.show_next_push().await, "");
         finish(phone.client.prepare_admissions()).await.unwrap();

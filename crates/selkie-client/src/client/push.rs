@@ -120,13 +120,15 @@ impl Client {
     }
 
     /// Waits until the gateway and every chat know how to wake this device, and this device's latest texts have woken all
-    /// that they can. It needs a connection, and tells about ten chats a minute.
+    /// that they can. It needs a connection, and tells about ten chats a minute. In [`PushState::Testing`] it first waits until
+    /// [`Self::handle_push`] has taken the test push.
     pub async fn wait_until_push_flushed(&self) -> Result<()> {
         let check = |state: &mut State| {
             let store = state.core.store();
             let time = store.estimate_network_time(self.shared.get_time())?;
             // The catch-up can bring the record of a device that a text has missed.
-            let is_pending = store.has_unsent_handles()?
+            let is_pending = store.load_push_test()?.is_some()
+                || store.has_unsent_handles()?
                 || (!state.connectivity.is_caught_up && store.has_recent_text(time)?)
                 || store.needs_follow_up(time)?
                 || store.has_pending_follow_up()?

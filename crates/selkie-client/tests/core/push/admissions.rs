@@ -43,3 +43,29 @@ fn admissions_are_proved_again_after_a_restore_that_a_wakeup_has_found() {
     world.run_for(Duration::from_secs(30));
     assert!(world.costs.proof_count >= 46, "{:?}", world.costs);
 }
+
+/// Stops the relay that has admitted each of `count` wake-ups, and returns the result of the next.
+fn wake_after_relay_failures(count: usize) -> PushResult {
+    let mut world = create_sleeper(30, 6);
+    let mut wakes = vec![sleep_until_text(&mut world, 3 * HOUR, false)];
+    for _ in 0..count {
+        assert_eq!(receive_push(&mut world, &wakes).len(), 1);
+        let relay_id = world.relays.admits.last().unwrap().0;
+        world.relays.dead.insert(relay_id);
+        wakes.push(sleep_until_text(&mut world, 4 * EPOCH_DURATION, false));
+    }
+    handle_push(&mut world, &wakes)
+}
+
+#[test]
+fn wakeup_without_a_proof_works_while_one_relay_of_the_hour_is_down() {
+    assert_eq!(wake_after_relay_failures(1).messages.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: both relays")]
+fn known_issue_wakeup_without_a_proof_shows_nothing_while_both_relays_of_the_hour_are_down() {
+    let result = wake_after_relay_failures(2);
+    assert!(!result.messages.is_empty() || !result.is_complete, "a result without the text is complete");
+    assert_eq!(result.messages.len(), 1, "known issue: both relays of the hour are down");
+}
