@@ -8,7 +8,8 @@ from fault_check.checker.record import MAX_DELIVERY_DELAY_S, Receiver, Record, i
 from fault_check.checker.verdict import Verdict
 from fault_check.history import EPOCH_S
 
-COPY_DEADLINE_S = EPOCH_S + 5
+# A copy can wait for the next epoch, and then for the proofs of that epoch's other messages.
+COPY_DEADLINE_S = EPOCH_S + 20
 # An app reads the copies of one message within this time.
 COPY_BATCH_S = 5
 ORDERED_FORMS = ("text", "prepared", "cancelled")
@@ -109,7 +110,10 @@ def check_history(record: Record, verdict: Verdict) -> None:
             )
             # An expired text stays in its sender's history, and a cancelled or replaced one leaves it.
             stop_reason = record.stop_reasons.get(key) if send["device"] == device else None
-            is_listed = (is_held or stop_reason) and send["form"] not in ("silent", "request")
+            is_listed = (is_held or (stop_reason and send["form"] != "file")) and send["form"] not in (
+                "silent",
+                "request",
+            )
             if (counts[key] or is_listed) and (device, key) not in record.deletion_times:
                 verdict.add_case(
                     counts[key] == (stop_reason not in ("cancelled", "replaced") and send["form"] != "silent"),
@@ -232,6 +236,12 @@ def check_block(record: Record, verdict: Verdict) -> None:
                     not record.deliveries.get((device, key)),
                     f"{device} got {record.describe_send(key)} after its block",
                 )
+
+
+def check_contacts(record: Record, verdict: Verdict) -> None:
+    for event in record.events["final_state"]:
+        for name, state in event["contacts"].items():
+            verdict.add_case(state in ("active", "blocked"), f"{event['device']} lists {name} as {state} at the end")
 
 
 def check_files(record: Record, verdict: Verdict) -> None:

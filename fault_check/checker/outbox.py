@@ -36,6 +36,7 @@ def check_stop_reasons(record: Record, verdict: Verdict) -> None:
             "replaced": any(is_replacement(other, send) for other in record.sends.values()),
             "expired": "lifetime_s" in send,
             "expired_in_flight": "lifetime_s" in send or is_deleted,
+            "upload_failed": record.has_chat_ended(key, record.members[send["device"]], send["chat"]),
         }
         verdict.add_case(has_cause.get(reason), f"{record.describe_send(key)} was stopped as {reason}")
 

@@ -34,7 +34,7 @@ PROMISES = [
     Promise("P4.delivered", "Each device of each subscriber gets it", delivery.check_delivery),
     Promise("P4.live", "An online device gets it without asking", delivery.check_live_delivery, "s after acceptance"),
     Promise(
-        "P4.timely", "That takes at most 130 s, and a copy for another device a minute", delivery.check_delivery_delay
+        "P4.timely", "That takes at most 130 s, and a copy for another device an epoch", delivery.check_delivery_delay
     ),
     Promise("P4.once", "No device gets it twice", delivery.check_single_delivery),
     Promise("P4.intact", "It has the sender's content, id, chat and `is_own`", delivery.check_content),
@@ -77,6 +77,7 @@ PROMISES = [
     Promise("C.lifetime", "A lifetime ends neither early nor late, whatever the clock", outbox.check_lifetimes),
     Promise("C.priority", "Texts of low priority take at most ten ids of an epoch", outbox.check_low_priority),
     Promise("C.rotation", "A channel's former secret reads nothing after a rotation", delivery.check_exclusion),
+    Promise("C.contacts", "Each device that has caught up lists its contacts as active", delivery.check_contacts),
     Promise("C.blocked", "A blocked contact's texts are dropped", delivery.check_block),
     Promise("C.deleted", "A deleted message is not delivered, and leaves the home's files", outbox.check_deletion),
     Promise("C.encrypted", "A home with a key has no plaintext", outbox.check_encryption),

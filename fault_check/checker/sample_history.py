@@ -131,7 +131,8 @@ def build_sample_history() -> list[Event]:
     for device, state in (("alice-1", "accepted"), ("bob-1", None)):
         history.add_event("catch_up", device=device, result="confirmed", keys=keys, archived_chats=[])
         entries = [["#main", key, key, state] for key in keys]
-        history.add_event("final_state", device=device, entries=entries, missing_epoch_count=0, is_rebuilt=False)
+        fields = {"contacts": {"carol": "active"}, "missing_epoch_count": 0, "is_rebuilt": False}
+        history.add_event("final_state", device=device, entries=entries, **fields)
         history.add_event("membership", device=device, state="active", is_final=True)
     history.add_event("step", command="roster admit", status=0, error="")
     history.add_event(

@@ -188,8 +188,8 @@ class App:
         self.record_event("send", key=key, chat=name, form="request", digest=compute_digest(payload))
         self.client.request_contact(name, address, payload)
 
-    def list_contact_names(self, state: str) -> list[str]:
-        return [contact.name for contact in self.client.list_contacts() if get_variant_name(contact.state) == state]
+    def list_contact_names(self, states: list[str]) -> list[str]:
+        return [contact.name for contact in self.client.list_contacts() if get_variant_name(contact.state) in states]
 
     def is_flushed(self) -> bool:
         has_uploads = any(
@@ -233,9 +233,9 @@ class App:
         status = self.client.get_status()
         missing_epoch_count = status.lost_epoch_count + status.expired_epoch_count + status.unknown_epoch_count
         is_rebuilt = self.client.get_rebuild_report() is not None
-        self.record_event(
-            "final_state", entries=entries, missing_epoch_count=missing_epoch_count, is_rebuilt=is_rebuilt
-        )
+        contacts = {contact.name: get_variant_name(contact.state) for contact in self.client.list_contacts()}
+        fields = {"contacts": contacts, "missing_epoch_count": missing_epoch_count, "is_rebuilt": is_rebuilt}
+        self.record_event("final_state", entries=entries, **fields)
         start_time = get_true_time()
         state = get_variant_name(await self.client.refresh_membership())
         self.record_event("membership", start_time=start_time, state=state, is_final=True)

@@ -108,8 +108,10 @@ class Members:
 
         def wait_on_device(pair: tuple[Device, str]) -> None:
             device, contact = pair
+            # The confirmation of an acceptance is a silent item, which wakes no device. It must arrive with the last catch-up.
+            states = ["active", "accepted"] if device.name in PUSH_DEVICES and device.is_suspended else ["active"]
             self.require_step(
-                f"{device.name} has {contact}", lambda: contact in device.run_call("list_contact_names", state="active")
+                f"{device.name} has {contact}", lambda: contact in device.run_call("list_contact_names", states=states)
             )
             device.record_chat(contact)
 
@@ -196,7 +198,8 @@ class Members:
 
         def wait_for_block(device: Device) -> None:
             self.require_step(
-                f"{device.name} blocks dave", lambda: "dave" in device.run_call("list_contact_names", state="blocked")
+                f"{device.name} blocks dave",
+                lambda: "dave" in device.run_call("list_contact_names", states=["blocked"]),
             )
             self.history.record_event("blocked", device=device.name, member="dave")
 
