@@ -7,13 +7,13 @@
 | After a takeover by 0.4.0 and the upgrade, the partner could take over too, and a code worked twice. | The ledger said "single", so its [generation](two-takeovers-spend-code-twice.md) was never spent. | The first start records such a takeover. |
 | The issuer that had taken over lost its ledger, and was paired with the outdated one. Codes worked again without an override, and no later takeover succeeded. | Any merged claim counted as proof that the ledger was complete. | An issuer that fills an empty ledger spends the partner's generation first. If that is spent, it needs `--allow-empty-ledger`. |
 | For 10 s after a refused takeover, relays also refused the repetition of an interrupted one. | They cached `VoucherSpent` for all commitments of the voucher. | Another commitment gets `Overloaded`, and is tried again. |
+| A false refusal of an attempt that the registry had recorded blocked both issuers for good. | The issuer dropped each refused attempt. | It keeps up to two, and the next start repeats them. |
 
 The first two follow from one rule: a ledger is current exactly if its generation is unspent, and whoever continues from one ledger alone spends it.
 The registry has no query for a spent voucher, so the check is itself a registration.
 
 **Cost.** Adding or replacing a partner needs the registry, and leaves one withdrawn member. So does the first start after a takeover by 0.4.0.
 
-**Open.** The issuer believes one relay's `VoucherSpent`. A lying relay, or the cache of 0.4.0, can make a takeover need `--allow-outdated-ledger` although the ledger is complete.
-While the issuer that has taken over still runs 0.4.0, nothing stops its partner.
+**Open.** While the issuer that has taken over still runs 0.4.0, nothing stops its partner.
 
-**Tests.** `takeover_of_an_earlier_release_is_recorded_after_the_upgrade` and the two after it in `issuer::tests::partners`, and `forged_spent_and_replayed_vouchers_do_not_reach_a_replica`.
+**Tests.** `takeover_of_an_earlier_release_is_recorded_after_the_upgrade` and the three after it in `issuer::tests::partners`, and `forged_spent_and_replayed_vouchers_do_not_reach_a_replica`.

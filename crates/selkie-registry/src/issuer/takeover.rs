@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Issuer, OpenError};
 
+/// A refused attempt is dropped only once a generation has this many others, because one relay's refusal can be false.
+const MAX_KEPT_ATTEMPT_COUNT: usize = 2;
+
 /// Identifies the period between two takeovers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation {
@@ -125,7 +128,10 @@ impl Issuer {
                 registered.push(requests);
                 return Ok(Some((generation, registered)));
             }
-            self.ledger.write_attempts(&stored_attempts).map_err(to_ledger_error)?;
+            let kept_count = stored_attempts.iter().filter(|stored| stored.takeover_count == takeover_count).count();
+            if kept_count >= MAX_KEPT_ATTEMPT_COUNT {
+                self.ledger.write_attempts(&stored_attempts).map_err(to_ledger_error)?;
+            }
             if !allows_outdated_ledger {
                 return Ok(None);
             }

@@ -597,3 +597,18 @@ async fn either_issuer_may_take_over_after_an_empty_ledger_is_filled_from_a_curr
         assert_eq!(REGISTRY.with_borrow(Registry::get_member_count), 0);
     }
 }
+
+#[tokio::test]
+async fn takeover_that_a_relay_has_falsely_refused_can_be_repeated() {
+    let (mut first, mut second) = (Host::new(), Host::new());
+    pair_hosts(&mut first, &mut second).await;
+    second.stop().await;
+    let mut issuer = first.open(Topology::TakeOver).await.unwrap();
+    let deny_success = async |requests: &TakeoverRequests| Ok(!apply_request(&first.network, &requests.registration));
+    assert!(matches!(issuer.complete_takeover(deny_success).await, Err(OpenError::OutdatedLedger)));
+    first.restart(Topology::TakeOver).await.unwrap();
+    for _ in 0..5 {
+        assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+    }
+    assert_eq!(second.open(Topology::TakeOver).await.unwrap().ledger.read_attempts().unwrap().len(), 2);
+}
