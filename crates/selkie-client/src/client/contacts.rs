@@ -65,7 +65,7 @@ impl Client {
 
     /// Returns the result of [`Self::publish_address`], unless there is none or it is withdrawn.
     pub fn get_published_address(&self) -> Result<Option<String>> {
-        self.read_store(Store::find_published_address)
+        self.shared.lock_state().core.find_published_address()
     }
 
     /// Stops reading the published address. The contacts and the requests that have arrived stay.

@@ -1,8 +1,8 @@
 //! Invite codes and published addresses.
 
 use prost::Message;
-use selkie_protocol::InboxAddress;
 use selkie_protocol::push::PushAddress;
+use selkie_protocol::{Directory, InboxAddress, hash_parts, take_prefix};
 
 use crate::code::{CodeError, decode_code, encode_code};
 
@@ -45,6 +45,12 @@ pub struct ContactCode {
     pub push_address: Option<PushAddress>,
     /// A push record whose key has this prefix replaces `push_address`. It is empty in a published address.
     pub record_key_prefix: Vec<u8>,
+    /// In a published address, the [`hash_gateway_name`] of the gateway of `push_address`. See [`Self::resolve_push_address`].
+    pub gateway_name_hash: Option<u64>,
+}
+
+fn hash_gateway_name(name: &str) -> u64 {
+    u64::from_le_bytes(take_prefix(&hash_parts("selkie gateway name v1", &[name.as_bytes()])))
 }
 
 #[derive(Message)]
@@ -58,9 +64,30 @@ struct EncodedCode {
     push_address: Vec<u8>,
     #[prost(bytes, tag = "4")]
     record_key_prefix: Vec<u8>,
+    #[prost(fixed64, optional, tag = "5")]
+    gateway_name_hash: Option<u64>,
 }
 
 impl ContactCode {
+    /// Returns the published `address` with the name that its gateway has in `directory`.
+    pub fn add_gateway_name(address: &str, directory: &Directory) -> Result<String, CodeError> {
+        let code = Self::from_text(ADDRESS_LABEL, address)?;
+        let gateway = code.push_address.and_then(|address| directory.get_gateway(address.gateway_id));
+        Ok(Self { gateway_name_hash: gateway.map(|gateway| hash_gateway_name(&gateway.name)), ..code }
+            .to_text(ADDRESS_LABEL))
+    }
+
+    /// Returns `push_address`, at the gateway that has taken its gateway's name if `directory` lacks that. An app registers by
+    /// that name, and a published handle is the same at every gateway.
+    pub fn resolve_push_address(&self, directory: &Directory) -> Option<PushAddress> {
+        let address = self.push_address?;
+        let find_successor = || {
+            directory.gateways().iter().find(|gateway| Some(hash_gateway_name(&gateway.name)) == self.gateway_name_hash)
+        };
+        let gateway = directory.get_gateway(address.gateway_id).or_else(find_successor)?;
+        Some(PushAddress { gateway_id: gateway.id, ..address })
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let push_address = self.push_address.map(|address| address.to_bytes().into()).unwrap_or_default();
         let record_key_prefix = self.record_key_prefix.clone();
@@ -69,15 +96,17 @@ impl ContactCode {
             public_key: self.public_key.into(),
             push_address,
             record_key_prefix,
+            gateway_name_hash: self.gateway_name_hash,
         }
         .encode_to_vec()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let EncodedCode { location, public_key, push_address, record_key_prefix } = EncodedCode::decode(bytes).ok()?;
+        let EncodedCode { location, public_key, push_address, record_key_prefix, gateway_name_hash } =
+            EncodedCode::decode(bytes).ok()?;
         let push_address = PushAddress::from_bytes(&push_address).ok();
         let (location, public_key) = (Location::decode(&location)?, public_key.try_into().ok()?);
-        Some(Self { location, public_key, push_address, record_key_prefix })
+        Some(Self { location, public_key, push_address, record_key_prefix, gateway_name_hash })
     }
 
     /// Returns the text that users copy. `label` is [`INVITE_LABEL`] or [`ADDRESS_LABEL`].

@@ -61,7 +61,14 @@ impl ClientCore {
     /// Returns the address at which strangers make requests, and creates one if there is none.
     pub fn publish_address(&mut self, now: Timestamp) -> Result<String> {
         let secret = self.draw_secret();
-        self.update_store(now, |store| store.publish_address(&secret, now))
+        let address = self.update_store(now, |store| store.publish_address(&secret, now))?;
+        Ok(ContactCode::add_gateway_name(&address, self.directory())?)
+    }
+
+    /// Returns the result of [`Self::publish_address`], unless there is none or it is withdrawn.
+    pub(crate) fn find_published_address(&self) -> Result<Option<String>> {
+        let address = self.store().find_published_address()?;
+        Ok(address.map(|address| ContactCode::add_gateway_name(&address, self.directory())).transpose()?)
     }
 
     /// Stops reading the published address.

@@ -126,6 +126,10 @@ impl Store {
             return Ok(());
         };
         let time_ms = time_ms.min(Epoch(epoch.into()).close_time().0);
+        // A copy of this home can have sent the text first, with another correction of its time. The contact keeps that one.
+        let sql = "UPDATE outbox SET time_ms = ?3, is_time_adopted = TRUE, is_time_unknown = FALSE, revision = revision + 1
+                   WHERE uid = ?1 AND silent_length IS NULL AND time_ms != ?3 AND (is_pending OR epoch IS NULL OR (?2, ?3) < (epoch, time_ms))";
+        self.execute(sql, (&uid, epoch, time_ms))?;
         let sql =
             "INSERT OR IGNORE INTO copy_parts (uid, part_index, contact_id, epoch, length, content, pair_id, time_ms)
                    SELECT ?1, ?, ?, ?, ?, ?, ?, ?

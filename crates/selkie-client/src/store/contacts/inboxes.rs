@@ -149,7 +149,8 @@ impl Store {
         let location = Location::new(record.generation, derive_key(record).address());
         let public_key = CodeKey::derive(&record.secret).compute_public_key();
         let push_address = self.find_published_push_address(&record.push_seed)?;
-        Ok(ContactCode { location, public_key, push_address, record_key_prefix: Vec::new() }.to_text(ADDRESS_LABEL))
+        Ok(ContactCode { location, public_key, push_address, record_key_prefix: Vec::new(), gateway_name_hash: None }
+            .to_text(ADDRESS_LABEL))
     }
 
     /// Stops reading the published addresses. Two devices can each have made one.

@@ -60,7 +60,8 @@ impl Store {
         let public_key = CodeKey::derive(&record.secret).compute_public_key();
         let (push_address, record_key_prefix) = self.find_invite_address(&get_chat(&record))?;
         self.record_code_address(record.id, push_address)?;
-        Ok(ContactCode { location, public_key, push_address, record_key_prefix }.to_text(INVITE_LABEL))
+        Ok(ContactCode { location, public_key, push_address, record_key_prefix, gateway_name_hash: None }
+            .to_text(INVITE_LABEL))
     }
 
     /// Starts a pair with the maker of `code`, as its invitee or requester. Returns `None` if `name` is that pair already.

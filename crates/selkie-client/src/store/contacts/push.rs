@@ -32,7 +32,7 @@ impl Store {
         Ok((hint_key.map_or(*chat.expose_secret(), |key| key.0), code))
     }
 
-    /// Starts a period at `time` if `address` replaces the one that the contact `chat_id` has. Call it before the record is saved.
+    /// Starts a period at `time` unless the contact `chat_id` was last sent `address`, which is `None` for a mute. Call it before the record is saved.
     pub(in crate::store) fn start_address_period(
         &self,
         chat_id: ChannelId,
@@ -40,7 +40,7 @@ impl Store {
         time: Timestamp,
     ) -> Result<()> {
         let sql = "UPDATE contacts SET push_address_start_epoch = ?1, push_address_end_epoch = NULL WHERE channel_id = ?2
-                   AND EXISTS (SELECT 1 FROM push_records WHERE channel_id = ?2 AND origin = 'device' AND address != ?3)";
+                   AND NOT EXISTS (SELECT 1 FROM push_records WHERE channel_id = ?2 AND origin = 'device' AND address IS ?3)";
         self.execute(sql, (time.epoch().next().0, chat_id.0, address.map(|address| address.to_bytes()))).map(drop)
     }
 

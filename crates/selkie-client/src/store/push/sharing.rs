@@ -2,7 +2,7 @@
 //!
 //! A device sends its record when its address in a chat changes, and signs it again every 30 days. In a group, whichever
 //! member is online repeats all records before the network deletes them, and after a device has joined that cannot have read
-//! them. A contact's texts repeat the device's record instead, which takes no id. Only a replaced address takes one, until the
+//! them. A contact's texts repeat the device's record instead, which takes no id. Only a changed address takes one, until the
 //! contact has written. A group's texts carry no record.
 //!
 //! A new contact also gets records of the member's other devices, which can be suspended. Their own records replace those. So does
@@ -267,10 +267,10 @@ impl Store {
         self.enqueue_item(&chat.invite, item, nonce).map(drop)
     }
 
-    /// Returns each group that has a device to wake, and the epoch from which its records need a repeat.
+    /// Returns each group with records, and the epoch from which they need a repeat. An absent member needs the withdrawals too.
     pub(crate) fn list_repeat_epochs(&self, retention: Duration) -> Result<Vec<(ChannelId, Epoch)>> {
-        let sql = "SELECT channel_id, min(seen_epoch) + iif(min(seen_epoch) < max(first_epoch), ?1, max(?1, ?2)) FROM push_records
-                   WHERE record IS NOT NULL GROUP BY channel_id HAVING count(address) > 0";
+        let sql = "SELECT channel_id, min(seen_epoch) + iif(min(seen_epoch) < max(first_epoch) AND count(address) > 0, ?1, max(?1, ?2))
+                   FROM push_records WHERE record IS NOT NULL GROUP BY channel_id";
         let parameters = (MIN_REPEAT_EPOCHS, retention.as_secs() / EPOCH_DURATION.as_secs() / 2);
         let mut epochs = self.query_rows(sql, parameters, |row| Ok((ChannelId(row.get(0)?), Epoch(row.get(1)?))))?;
         if !epochs.is_empty() {

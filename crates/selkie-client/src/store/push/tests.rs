@@ -294,3 +294,15 @@ fn only_an_address_from_before_the_registration_is_unadvertised_until_its_withdr
     device.store.publish_address(&[1; 32], TIME).unwrap();
     assert_eq!(device.store.find_unadvertised_time().unwrap(), None);
 }
+
+#[test]
+fn absent_member_gets_the_withdrawal_of_a_groups_last_address() {
+    let (device, member) = (Device::new(1, 1).with_push(), Device::new(2, 1));
+    device.send_due_items(TIME, &[&member]);
+    device.store.set_muted("friends", true).unwrap();
+    for day in (1..14).step_by(4) {
+        device.send_due_items(TIME + day * DAY, &[]);
+    }
+    device.send_due_items(TIME + 17 * DAY, &[&member]);
+    assert_eq!(member.list_recipients().len(), 0);
+}

@@ -68,8 +68,15 @@ impl Store {
         if outgoing.is_silent() && !is_address && recipients.addresses.is_empty() {
             return Ok(Default::default());
         }
+        let addresses = recipients.addresses.clone();
+        if addresses.iter().any(|address| directory.get_gateway(address.gateway_id).is_none())
+            && let (_, Some(code)) = self.find_hint_secret(&invite)?
+            && let Some(address) = recipients.addresses.iter_mut().find(|address| Some(**address) == code.push_address)
+        {
+            *address = code.resolve_push_address(directory).unwrap_or(*address);
+        }
         let tokens = recipients.create_tokens(directory, epoch, text_epoch.map_or(epoch, Epoch))?;
-        Ok((tokens, (!outgoing.is_silent()).then_some(recipients.addresses)))
+        Ok((tokens, (!outgoing.is_silent()).then_some(addresses)))
     }
 
     /// Returns all devices of the chat of `invite`, or those that have asked to be woken by `end_time`. A contact's chat has only

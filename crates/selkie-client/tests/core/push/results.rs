@@ -177,3 +177,27 @@ fn push_also_returns_the_texts_of_an_invitee_whose_code_wakes_nobody() {
         assert!(world.core.finish_wakeup(world.time, false).unwrap().is_complete);
     }
 }
+
+#[test]
+fn request_wakes_through_the_successor_of_a_replaced_gateway_and_reaches_no_other() {
+    let (_, address, handle) = create_publisher();
+    for is_replaced in [true, false] {
+        let keys = [9, 10, 11].map(|seed| RelayKeys::from_seed(&[seed; 32]));
+        // The first can also have been renamed, and the second have taken its name.
+        let gateways = keys.iter().zip(["renamed", "test", "other"]).skip(is_replaced.into());
+        let mut world = World::with_edit(9, 1, 0, |file| {
+            file.gateways
+                .extend(gateways.map(|(keys, name)| GatewaySection::new(keys, name, &format!("{name}.test:1"))));
+        });
+        world.core.request_contact(world.time, "alice", &address, b"request").unwrap();
+        world.run_for(Duration::from_secs(15));
+        let tokens =
+            Vec::from_iter(list_envelopes(&world).iter().flat_map(|envelope| envelope.tokens().as_slice().to_vec()));
+        let list_handles =
+            |keys| Vec::from_iter(tokens.iter().filter_map(|token| Some(TokenContent::open(keys, token)?.handle)));
+        for (index, keys) in keys.iter().enumerate() {
+            let expected = Vec::from_iter((index == usize::from(is_replaced)).then_some(handle));
+            assert!(list_handles(keys) == expected, "gateway {index}, is_replaced = {is_replaced}");
+        }
+    }
+}

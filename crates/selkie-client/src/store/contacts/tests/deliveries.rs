@@ -406,3 +406,46 @@ fn backup_from_before_its_confirmation_and_a_change_of_the_inbox_gets_the_texts_
     phones.run(&[bob, bob, alice, bob]);
     assert_eq!(phones.take_lines(bob), ["alice: hello"]);
 }
+
+#[test]
+fn absent_contact_gets_the_first_push_address_a_mute_and_an_unmute() {
+    let (mut phones, [alice, bob, _]) = create_triangle();
+    let (store, secret) = (&phones.stores[alice], DeviceSecret::generate(&mut phones.rng));
+    store.reset_push_device(GatewayId(7), &secret, &[1; 32]).unwrap();
+    store.save_push_state(PushState::Enabled, &Default::default()).unwrap();
+    store.add_push_handles(phones.time).unwrap();
+    store.save_handles(&store.list_handle_settings().unwrap(), &[[1; 16], [2; 16]]).unwrap();
+    let retention = NETWORK.parameters().retention();
+    for (index, is_muted) in [false, true, false].into_iter().enumerate() {
+        phones.stores[alice].set_muted("bob", is_muted).unwrap();
+        for _ in 0..4 {
+            phones.stores[alice].share_push_address(phones.time, retention).unwrap();
+            phones.run(&[alice]);
+            phones.skip_time(retention * 3 / 5);
+        }
+        phones.run(&[bob]);
+        let address_count: usize =
+            phones.stores[bob].query_value("SELECT count(address) FROM push_records", []).unwrap();
+        assert_eq!(address_count, usize::from(!is_muted), "change {index}");
+        phones.stores[alice].share_push_address(phones.time, retention).unwrap();
+        phones.run(&[alice]);
+        phones.send(bob, "alice", "hello");
+        phones.run(&[bob, alice]);
+    }
+}
+
+#[test]
+fn two_homes_that_send_one_text_with_different_times_keep_the_contacts_sort_key() {
+    let (mut phones, [alice, bob, _]) = create_triangle();
+    let laptop = phones.add_device(alice);
+    let uid = phones.send(alice, "bob", "text");
+    phones.flush(alice);
+    phones.skip_time(EPOCH_DURATION);
+    let store = &phones.stores[laptop];
+    store.enqueue_message(uid, &store.find_writable_chat("bob").unwrap(), b"text", phones.time).unwrap();
+    phones.run(&[laptop, alice, laptop, bob]);
+    let keys = [(alice, "bob"), (laptop, "bob"), (bob, "alice")].map(|(device, name)| {
+        Vec::from_iter(phones.stores[device].list_history(name, None, 9).unwrap().iter().map(|entry| entry.sort_key))
+    });
+    assert!(keys.iter().all(|other| other.len() == 1 && *other == keys[2]), "{keys:?}");
+}

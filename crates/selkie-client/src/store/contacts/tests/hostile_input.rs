@@ -50,7 +50,13 @@ fn records_with_the_longest_names_reach_another_device() {
     let (store, mut location) = (&phones.stores[alice], phones.stores[alice].require_inbox(TIME).unwrap());
     for index in 0..120 {
         let (name, secret) = (format!("{index:0MAX_CHANNEL_NAME_BYTES$}"), [index; 32]);
-        let code = ContactCode { location, public_key: secret, push_address: None, record_key_prefix: vec![0; 4] };
+        let code = ContactCode {
+            location,
+            public_key: secret,
+            push_address: None,
+            record_key_prefix: vec![0; 4],
+            gateway_name_hash: None,
+        };
         let mut record = ContactRecord::new(Role::Invitee, &secret, &name, TIME.epoch(), location).with_code(&code);
         record.acknowledged_location = store.find_current_location().unwrap().unwrap().0.into();
         for generation in 1..5 {
