@@ -172,6 +172,31 @@ fn gap_in_the_numbers_starts_a_catch_up() {
     assert_eq!((texts.len(), &texts[0][..]), (MAX_PUSH_WAKES + 1, "dropped from the list"));
 }
 
+/// Relays report their dropped tokens only once they reach the gateway, after pushes through other relays.
+#[test]
+fn gap_that_is_reported_after_a_later_push_returns_the_text_that_woke_nobody() {
+    for is_cancelled in [false, true] {
+        let mut world = create_sleeper(9, 2);
+        publish_text(&mut world, "woke nobody");
+        world.run_for(8 * EPOCH_DURATION);
+        let mut wakes = vec![publish_text(&mut world, "second")];
+        assert_eq!(receive_push(&mut world, &wakes), ["second"]);
+        world.run_for(EPOCH_DURATION);
+        wakes.push(publish_text(&mut world, "third"));
+        let list = WakeList { start_time: world.time, ..create_list(&wakes) };
+        if is_cancelled {
+            world.core.start_wakeup(world.time, list.clone()).unwrap();
+            world.core.resume(world.time);
+            world.run_for(Duration::from_secs(10));
+            world.core.cancel_wakeup(world.time);
+            world.core.suspend(world.time);
+        }
+        let result = handle_list(&mut world, list);
+        let texts = Vec::from_iter(result.messages.iter().map(|message| &message.payload[..]));
+        assert_eq!((texts, result.is_complete), (vec![&b"woke nobody"[..], b"third"], true));
+    }
+}
+
 #[test]
 fn unknown_hint_and_muted_chat_open_no_connection() {
     let mut world = create_sleeper(9, 3);

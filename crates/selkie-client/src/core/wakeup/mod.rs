@@ -64,8 +64,12 @@ impl ClientCore {
     pub fn start_wakeup(&mut self, now: Timestamp, list: WakeList) -> Result<()> {
         self.cancel_wakeup(now);
         self.context.clock_offset = self.store().load_clock_offset()?;
-        // The clock was set back during the sleep, so the estimate would select an hour without an admission.
-        if self.online.is_none() && self.context.get_network_time() + MAX_GATEWAY_SKEW < list.time {
+        // The clock can have been set during the sleep, so that the estimate would select an hour without an admission.
+        let time = self.context.get_network_time();
+        let is_ahead = !self.environment().may_prove
+            && !self.store().has_admission(time)?
+            && self.store().has_admission(list.time)?;
+        if self.online.is_none() && (time + MAX_GATEWAY_SKEW < list.time || is_ahead) {
             self.context.clock_offset = ClockOffset(list.time.0.checked_signed_diff(now.0).unwrap_or_default());
         }
         let plan = self.store().plan_wakes(&list)?;
@@ -116,7 +120,11 @@ impl ClientCore {
         let Some(mut wakeup) = self.wakeup.take() else { return };
         wakeup.enter_phase(&mut self.context, Phase::Failed);
         let (store, network, time) = (self.store(), &self.environment().network, self.context.get_network_time());
-        if let Err(error) = store.run_transaction(|| store.save_pending_wakes(&wakeup.plan, network, time, false)) {
+        let save_progress = || {
+            store.record_caught_up_texts(&wakeup.plan)?;
+            store.save_pending_wakes(&wakeup.plan, network, time, false)
+        };
+        if let Err(error) = store.run_transaction(save_progress) {
             tracing::warn!(%error, "cannot save the pending wake-ups, so the next push catches up instead");
         }
     }

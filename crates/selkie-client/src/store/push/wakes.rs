@@ -80,6 +80,8 @@ pub(crate) struct WakePlan {
     unwanted_slots: Vec<u8>,
     /// If the device has missed wake-ups, the first epoch that they can name.
     gap_epoch: Option<Epoch>,
+    /// The sequence number of the newest text before the wake-up.
+    last_sequence: i64,
     /// Whether a text can be in an inbox that another device has created, and that this one has not heard of.
     may_lack_inbox: bool,
     /// If requests to the published address cause no wake-up, the epoch since which this device has had push at its gateway.
@@ -112,7 +114,8 @@ impl Store {
         all_wakes.extend(wakes.iter().map(|&wake| (wake, false)));
         let drop_epoch = self.find_drop_delay(wakes)?.map(|delay| (first_epoch.start_time() - delay).epoch());
         let gap_epoch = drop_epoch.or(has_gap.then_some(first_epoch));
-        let mut plan = WakePlan { pending_wakes, gap_epoch, ..WakePlan::default() };
+        let last_sequence = self.query_value("SELECT ifnull(max(sequence), 0) FROM received", [])?;
+        let mut plan = WakePlan { pending_wakes, gap_epoch, last_sequence, ..WakePlan::default() };
         let (sources, handles) = (self.list_sources()?, self.load_handles()?);
         let channels = self.query_channels("kind IN ('channel', 'devices') AND NOT is_muted", [])?;
         let inbox_ids =
@@ -242,10 +245,26 @@ impl Store {
         })
     }
 
+    /// Makes the next result include the texts that the catch-up of `plan` has fetched. They can precede its `gap_epoch`,
+    /// because a relay reports dropped tokens only once it reaches the gateway.
+    pub(crate) fn record_caught_up_texts(&self, plan: &WakePlan) -> Result<()> {
+        if !plan.needs_catch_up() {
+            return Ok(());
+        }
+        let sql = format!("SELECT min(epoch) FROM received NOT INDEXED WHERE sequence > ? AND {UNSHOWN}");
+        self.lower_unshown_epoch(self.query_value(&sql, [plan.last_sequence])?)
+    }
+
+    fn lower_unshown_epoch(&self, epoch: Option<u64>) -> Result<()> {
+        let sql = "UPDATE push_device SET unshown_epoch = min(ifnull(unshown_epoch, ?1), ?1) WHERE ?1 IS NOT NULL";
+        self.execute(sql, [epoch]).map(drop)
+    }
+
     /// Returns the newest unread texts of others and the requests that `plan` concerns, unless an earlier call has, or their chat is
     /// muted. The result is complete if those are all.
     pub(crate) fn take_unshown_messages(&self, plan: &WakePlan) -> Result<PushResult> {
         self.run_transaction(|| {
+            self.record_caught_up_texts(plan)?;
             let sql = "SELECT unshown_epoch FROM push_device WHERE unshown_epoch IS NOT NULL";
             let unshown_epoch = self.query_optional(sql, [], |row| row.get(0).map(Epoch))?;
             let first_epoch = unshown_epoch.into_iter().chain(plan.gap_epoch).min();
@@ -271,8 +290,7 @@ impl Store {
                 let sql = "UPDATE requests SET is_notified = FALSE WHERE printf('%016x', id) = ? RETURNING epoch";
                 epochs.extend(self.query_rows(sql, [&request.id], |row| row.get::<_, u64>(0))?);
             }
-            let sql = "UPDATE push_device SET unshown_epoch = min(ifnull(unshown_epoch, ?1), ?1) WHERE ?1 IS NOT NULL";
-            self.execute(sql, [epochs.iter().min()]).map(drop)
+            self.lower_unshown_epoch(epochs.into_iter().min())
         })
     }
 

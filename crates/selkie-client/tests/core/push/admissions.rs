@@ -4,8 +4,17 @@ use super::*;
 
 #[test]
 fn phone_whose_clock_was_set_back_during_its_sleep_uses_the_admission_of_the_push() {
+    check_push_after_clock_step(-2);
+}
+
+#[test]
+fn phone_whose_clock_was_set_ahead_during_its_sleep_uses_the_admission_of_the_push() {
+    check_push_after_clock_step(48);
+}
+
+fn check_push_after_clock_step(step_hours: i64) {
     let mut world = create_sleeper(9, 18);
-    world.clock_skew_ms = -2 * HOUR.as_millis() as i64;
+    world.clock_skew_ms = step_hours * HOUR.as_millis() as i64;
     world.environment.may_prove = false;
     world.restart_phone();
     world.core.suspend(world.get_phone_time());
