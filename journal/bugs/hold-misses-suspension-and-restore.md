@@ -15,7 +15,6 @@
 
 **The fix of the sleep failed** on real processes, and [a rule of evidence](sleep-skips-channel-wait.md) has replaced it. The scripts of the other three cases pass.
 
-**What remains.** The same test found that a restored, moved or rebuilt home lacks its device secret, and so cannot read [the copies of deleted texts](deletion-drops-device-copy.md).
-Keeping the secret would let a copied home read the copies that it encrypts for its original.
+The same test found that [a replaced home could not read the copies of deleted texts](replaced-home-misses-deleted-text.md).
 
 **Tests.** `process_that_resumes_with_dead_connections_reads_its_channel_first` and those after it in `channel_holds`, and `archived_channel_is_unwatched_from_the_end_of_its_last_complete_epoch`.

@@ -8,7 +8,7 @@ use curve25519_dalek::MontgomeryPoint;
 use selkie_protocol::{hash_parts, take_prefix};
 use zeroize::Zeroizing;
 
-pub const MAX_RECIPIENTS: usize = 8;
+pub const MAX_RECIPIENTS: usize = 16;
 const SEED_BYTES: usize = 16;
 /// How much longer than its plaintext a ciphertext can be.
 pub const MAX_OVERHEAD_BYTES: usize = 32 + 1 + MAX_RECIPIENTS * SEED_BYTES + 16;
@@ -58,11 +58,11 @@ mod tests {
 
     #[test]
     fn only_a_recipient_decrypts_and_only_an_intact_ciphertext() {
-        let public_keys = Vec::from_iter((1..=9).map(|byte| compute_public_key(&[byte; 32])));
+        let public_keys = Vec::from_iter((1..=17).map(|byte| compute_public_key(&[byte; 32])));
         let ciphertext = encrypt(&public_keys, b"text", &[0; 32]);
         assert_eq!(ciphertext.len(), 4 + MAX_OVERHEAD_BYTES);
-        for byte in 0..=9 {
-            let expected = (1..=8).contains(&byte).then(|| b"text".to_vec().into());
+        for byte in 0..=17 {
+            let expected = (1..=16).contains(&byte).then(|| b"text".to_vec().into());
             assert_eq!(decrypt(&[byte; 32], &ciphertext), expected);
         }
         assert!((0..ciphertext.len()).all(|length| decrypt(&[1; 32], &ciphertext[..length]).is_none()));

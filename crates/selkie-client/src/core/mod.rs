@@ -186,9 +186,9 @@ fn forget_chain(store: &Store, network: &Network, directory: &Directory) -> Resu
 impl ClientCore {
     /// Creates a phone that goes online as soon as it has an identity and something to do.
     pub fn new(store: Store, environment: Environment, seed: [u8; 32], now: Timestamp) -> Result<Self> {
+        store.set_item_salt(hash_parts("selkie item salt v1", &[&seed]));
         // A full disk must not keep the home from opening. `load_state` tries again before anything is sent.
         _ = store.follow_copies(now);
-        store.set_item_salt(hash_parts("selkie item salt v1", &[&seed]));
         let genesis = &environment.network.genesis;
         let cached_view = store.load_cached::<wire::View>(CacheKey::View)?;
         let verified_view = cached_view.as_ref().and_then(|view| NetworkView::verify(&environment, view, genesis).ok());

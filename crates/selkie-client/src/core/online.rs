@@ -67,10 +67,17 @@ impl Online {
         let is_subscribed =
             is_connected && !receive_state.is_stale && self.subscriber.is_subscribed(context.get_network_time());
         let is_caught_up = is_subscribed
-            && self.catch_up.has_finished_round
+            && self.has_read_frozen_epochs(context)
             && !context.is_catch_up_requested
             && !receive_state.device_wait.is_active();
         Connectivity { is_connected, is_subscribed, is_caught_up }
+    }
+
+    /// Whether each frozen epoch has been delivered, or the stores were asked for it.
+    fn has_read_frozen_epochs(&self, context: &Context) -> bool {
+        self.catch_up.has_finished_round
+            && !self.catch_up.has_missed_epochs
+            && !self.subscriber.has_overdue_epoch(context, &self.requests)
     }
 
     pub fn close_connections(&mut self, context: &mut Context) {
@@ -121,6 +128,9 @@ impl Online {
                 receive_state.is_stale = true;
             }
             receive_state.device_wait.require_live_read();
+            // An earlier process can have left texts held, whose timeouts need no connection.
+            let holds = receive_state.holds.get_or_insert_default();
+            context.store.run_transaction(|| holds.update(context))?;
         }
         if let Some(view) = self.requests.connections.get_view() {
             receive_state.record_verified_time(view.checkpoint.time);
@@ -145,8 +155,8 @@ impl Online {
             if self.requests.connections.get_view().is_some() {
                 self.sender.is_outbox_changed |=
                     self.channel_wait.update_holds(context, receive_state.verified_time())?;
-                self.sender.is_outbox_changed |=
-                    self.push_sharing.advance(context, self.catch_up.has_finished_round)?;
+                let is_caught_up = self.has_read_frozen_epochs(context);
+                self.sender.is_outbox_changed |= self.push_sharing.advance(context, is_caught_up)?;
             }
             if self.transfers.is_active() {
                 let has_unsent_text = self.sender.has_unsent_text(context);
@@ -157,6 +167,7 @@ impl Online {
             self.preparation.advance(context, &mut self.requests, roots, &self.secret)?;
             roots.advance(context, &mut self.requests);
             self.subscriber.advance(context, &mut self.requests, receive_state);
+            self.catch_up.has_missed_epochs |= std::mem::take(&mut self.subscriber.has_missed_epochs);
             self.catch_up.advance(context, &mut self.requests, receive_state, &self.subscriber)?;
             self.requests.connections.advance(context)?;
             self.requests.fail_orphaned_requests();
@@ -182,7 +193,9 @@ impl Online {
                 if self.has_open_request && !context.is_catch_up_requested {
                     receive_state.release_holds(context)?;
                 }
-                if receive_state.maintain_contacts(context, self.catch_up.has_finished_round)? || has_changed {
+                // An invite goes to its earliest acceptor, who can be in any gap.
+                let is_caught_up = self.has_read_frozen_epochs(context) && !self.catch_up.has_unanswered_gaps;
+                if receive_state.maintain_contacts(context, is_caught_up)? || has_changed {
                     (receive_state.is_stale, self.transfers.is_stale) = (true, true);
                     self.push_sharing.handle_store_change();
                     self.sender.reload_messages(context, &mut self.requests)?;
@@ -196,6 +209,7 @@ impl Online {
     /// Returns whether the [`DeviceWait`](super::catch_up::DeviceWait) is active.
     fn update_device_wait(&self, context: &mut Context, receive_state: &mut ReceiveState) -> bool {
         let ReceiveState { device_wait, channels, is_stale, .. } = receive_state;
+        device_wait.check_deliveries(context, &self.requests, channels, &self.subscriber);
         if !*is_stale && self.requests.connections.is_admitted() {
             device_wait.schedule_live_read();
         }

@@ -1,5 +1,6 @@
 //! Direct chats. The members take turns on one phone, and share its leaf: contacts depend only on the owner key.
 
+mod outages;
 mod read_order;
 
 use std::collections::BTreeMap;
@@ -106,36 +107,84 @@ fn text_that_another_process_deletes_at_once_reaches_each_other_device() {
     phones.add_device("alice", "laptop");
     phones.add_device("alice", "tablet");
     phones.run(&["tablet", "laptop"]);
-    let id = phones.send("laptop", "bob", "deleted text");
-    while phones.world.list_accepted(&[id]).is_empty() {
-        phones.world.run_for(Duration::from_millis(1));
-    }
-    assert!(crate::rotation::call_client(&phones.world, |client| client.delete_message("bob", id)).unwrap());
-    assert!(!phones.world.has_stored_text("deleted text"));
-    phones.run(&["bob", "laptop"]);
+    send_and_delete(&mut phones, "laptop");
     for name in ["alice", "tablet"] {
         assert_eq!(phones.receive(name), ["bob> deleted text"], "{name}");
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: the restored device lacks the text")]
-fn known_issue_restored_device_misses_a_text_that_another_process_deletes_at_once() {
-    let mut phones = Phones::new();
-    phones.connect("alice", "bob");
-    phones.add_device("alice", "laptop");
-    phones.run(&["laptop", "alice"]);
-    let backup = phones.open("laptop").copy_home();
-    let id = phones.send("alice", "bob", "deleted text");
+/// Has `name` send a text to Bob, and another process delete it before its copy has left.
+fn send_and_delete(phones: &mut Phones, name: &'static str) {
+    let id = phones.send(name, "bob", "deleted text");
     while phones.world.list_accepted(&[id]).is_empty() {
         phones.world.run_for(Duration::from_millis(1));
     }
     assert!(crate::rotation::call_client(&phones.world, |client| client.delete_message("bob", id)).unwrap());
-    phones.run(&["bob", "alice"]);
-    let file_name = crate::world::BACKUP_FILE;
-    std::fs::copy(backup.path().join(file_name), phones.homes["laptop"].path().join(file_name)).unwrap();
-    phones.run(&["laptop", "alice"]);
-    assert_eq!(phones.receive("laptop"), ["bob> deleted text"], "known issue: the restored device lacks the text");
+    assert!(!phones.world.has_stored_text("deleted text"));
+    phones.run(&["bob", name]);
+}
+
+fn copy_directory(home: &TempDir) -> TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for entry in std::fs::read_dir(home.path()).unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
+        std::fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    copy
+}
+
+#[test]
+fn deleted_text_reaches_a_device_whose_home_was_replaced() {
+    let mut failed_cases = Vec::new();
+    for case in ["restored", "restored elsewhere", "moved", "rebuilt"] {
+        // The replaced home is the importing one, or the exporting one with a backup from before the export.
+        for (sender, receiver) in [("alice", "laptop"), ("laptop", "alice")] {
+            let mut phones = Phones::new();
+            phones.connect("alice", "bob");
+            let early_backup = phones.open("alice").copy_home();
+            phones.add_device("alice", "laptop");
+            phones.run(&["laptop", "alice"]);
+            let backup = if receiver == "alice" { early_backup } else { phones.open(receiver).copy_home() };
+            send_and_delete(&mut phones, sender);
+            let (home, file_name) = (phones.homes.get_mut(receiver).unwrap(), crate::world::BACKUP_FILE);
+            match case {
+                "restored" => _ = std::fs::copy(backup.path().join(file_name), home.path().join(file_name)).unwrap(),
+                "restored elsewhere" => *home = backup,
+                "moved" => *home = copy_directory(home),
+                _ => std::fs::remove_file(selkie_client::find_database(home.path()).unwrap().unwrap()).unwrap(),
+            }
+            if phones.receive(receiver) != ["bob> deleted text"] {
+                failed_cases.push((case, receiver));
+            }
+        }
+    }
+    assert_eq!(failed_cases, []);
+}
+
+#[test]
+fn deleted_text_reaches_a_device_of_the_same_code_and_the_original_of_a_copy() {
+    for is_copy in [false, true] {
+        let mut phones = Phones::new();
+        phones.connect("alice", "bob");
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let code = crate::rotation::call_client(phones.open("alice"), |client| client.export_identity()).unwrap();
+        for name in ["laptop", "tablet"] {
+            let (_guard, home) = (runtime.enter(), tempfile::tempdir().unwrap());
+            let clock = std::sync::Arc::new(crate::channels::FixedClock(phones.world.time));
+            let environment = selkie_client::Environment { clock, ..phones.world.environment.clone() };
+            selkie_client::Client::open_with(Some(home.path()), environment).unwrap().import_identity(&code).unwrap();
+            phones.homes.insert(name, home);
+        }
+        phones.run(&["tablet"]);
+        if is_copy {
+            let copy = phones.world.copy_home();
+            phones.homes.insert("laptop", copy);
+        }
+        phones.run(&["laptop"]);
+        send_and_delete(&mut phones, "laptop");
+        for name in ["alice", "tablet"] {
+            assert_eq!(phones.receive(name), ["bob> deleted text"], "is_copy = {is_copy}, name = {name}");
+        }
+    }
 }
 
 #[test]

@@ -118,11 +118,16 @@ fn receive_returns_a_burst_in_the_order_of_sending() {
 #[test]
 fn missing_predecessor_delays_a_text_until_a_timeout_a_catch_up_or_a_suspension() {
     type Step = fn(&mut World);
-    let ends: [(Step, u32); 4] = [
+    let restart_without_link = |world: &mut World| {
+        world.relays.paused.extend(world.relays.test.list_relay_ids());
+        world.restart_phone();
+    };
+    let ends: [(Step, u32); 5] = [
         (|_| (), 3),
         (|world| world.core.request_catch_up(world.time), 1),
         (|world| world.core.suspend(world.time), 0),
         (World::restart_phone, 4),
+        (restart_without_link, 4),
     ];
     for (end_wait, delay_s) in ends {
         let (mut world, envelopes) = send_burst();

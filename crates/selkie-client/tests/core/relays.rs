@@ -107,6 +107,8 @@ pub struct Relays {
     pub lost_end_epoch: Epoch,
     /// The next read of this epoch gets no answer.
     pub unanswered_read: Option<Epoch>,
+    /// While set, new requests to fanouts get no reply.
+    pub mutes_fanouts: bool,
     /// No relay delivers this message: it is on the other side of a partition.
     pub other_side_envelope: Option<wire::Envelope>,
     /// The verdicts of the next publishes, last first. Then comes `default_verdict`.
@@ -185,6 +187,7 @@ impl Relays {
             unrecoverable: BTreeSet::new(),
             lost_end_epoch: Epoch(0),
             unanswered_read: None,
+            mutes_fanouts: false,
             other_side_envelope: None,
             verdicts,
             default_verdict: Verdict::Accept,
@@ -397,7 +400,9 @@ impl Relays {
             RequestKind::Publish => self.filter_publish(route, open),
             RequestKind::Subscribe => {
                 let seen: Seen<wire::Subscribe> = self.open_stream(route, open);
+                let is_muted = self.mutes_fanouts && seen.content.witness_prefixes.is_empty();
                 let stream = self.reseal_request(open, &seen.content);
+                stream.is_muted = is_muted;
                 stream.witness_prefix_count = seen.content.witness_prefixes.len() / TagPrefix::BYTES;
                 stream.is_fanout = stream.witness_prefix_count == 0;
                 stream.witness_prefix_count += usize::from(!seen.content.inbox_signature.is_empty());

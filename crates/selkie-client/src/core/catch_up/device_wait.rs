@@ -12,6 +12,7 @@ use selkie_protocol::{Epoch, Timestamp};
 
 use super::get_readable_epochs;
 use crate::core::context::Context;
+use crate::core::requests::Requests;
 use crate::core::subscriber::Subscriber;
 use crate::store::{Channel, ChannelId};
 
@@ -19,8 +20,10 @@ use crate::store::{Channel, ChannelId};
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// It bounds the delay that a slow link or a lying store can cause.
 const MAX_WAIT: Duration = Duration::from_secs(15);
+/// A subscription that replaces one whose deliveries are known up to this long ago needs no live read.
+const MAX_DELIVERY_AGE: Duration = Duration::from_secs(10);
 
-/// The read of the epochs that were not frozen when the device came online.
+/// The read of the epochs that were not frozen when the device came online, or when its deliveries resumed.
 #[derive(Default)]
 enum LiveRead {
     /// The channels are not loaded, or the device is not admitted.
@@ -41,6 +44,8 @@ pub struct DeviceWait {
     /// The epochs of that channel that a store or a fanout has delivered.
     answered_epochs: RangeSet<u64>,
     timed_out_epochs: RangeSet<u64>,
+    /// The network time up to which subscriptions have delivered that channel. `None` from an interruption until they do again.
+    delivery_time: Option<Timestamp>,
     /// Whether all frozen epochs are answered.
     pub is_answered: bool,
     /// When the current wait has started.
@@ -54,9 +59,32 @@ impl DeviceWait {
         self.start_time.is_some()
     }
 
+    /// Requires a live read if the device is not admitted, or a replay has to make up for more than [`MAX_DELIVERY_AGE`]. A dead
+    /// connection can count as admitted until another one is.
+    pub fn check_deliveries(
+        &mut self,
+        context: &Context,
+        requests: &Requests,
+        channels: &BTreeMap<ChannelId, Channel>,
+        subscriber: &Subscriber,
+    ) {
+        if !requests.connections.is_admitted() {
+            return self.require_live_read();
+        }
+        let Some(channel) = self.channel_id.and_then(|id| channels.get(&id)) else { return };
+        let time = context.get_network_time();
+        if !subscriber.awaits_replay(context, time.epoch(), channel) {
+            let delivery_time = subscriber.get_delivery_time(context, requests, time.epoch(), channel);
+            self.delivery_time = self.delivery_time.max(Some(delivery_time)).min(Some(time));
+        } else if self.delivery_time.is_some_and(|delivery_time| time > delivery_time + MAX_DELIVERY_AGE) {
+            self.require_live_read();
+        }
+    }
+
     /// Call it when the device comes online.
     pub fn require_live_read(&mut self) {
-        self.live_read = LiveRead::Waiting;
+        (self.live_read, self.delivery_time) = (LiveRead::Waiting, None);
+        self.timed_out_epochs.clear();
     }
 
     /// Call it while the device is admitted and its channels are loaded.

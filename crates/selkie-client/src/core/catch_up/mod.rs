@@ -52,7 +52,9 @@ pub struct CatchUp {
     second_report_deadline: Option<Timestamp>,
     /// Whether every gap was asked for since the phone came online.
     pub has_finished_round: bool,
-    /// Whether a round has ended without an answer for some gap since [`Self::request_round`].
+    /// Whether a frozen epoch has been neither delivered nor asked for since then.
+    pub has_missed_epochs: bool,
+    /// Whether the last round has ended without an answer for some gap.
     pub has_unanswered_gaps: bool,
     /// Whether the next round also reads the epoch that has ended and is not frozen.
     reads_ended_epoch: bool,
@@ -171,7 +173,7 @@ impl CatchUp {
             };
             round.record_end(context, receive_state, &view)?;
             self.blocked.add_gaps(context, round.list_blocked_gaps());
-            self.has_unanswered_gaps |= round.has_unanswered_gaps();
+            self.has_unanswered_gaps = round.has_unanswered_gaps();
             self.lacks_confirmation |= context.is_catch_up_requested && round.lacks_confirmation();
             if self.request_progress == RequestProgress::Serving && round.lacks_answers() {
                 self.request_progress = RequestProgress::Failed;
@@ -188,7 +190,9 @@ impl CatchUp {
                 self.round =
                     Some(Round::new(context, receive_state, subscriber, &self.blocked, epochs.start..end_epoch)?);
             }
-            self.has_finished_round |= self.round.is_none() && !receive_state.has_new_gaps;
+            if self.round.is_none() && !receive_state.has_new_gaps {
+                (self.has_finished_round, self.has_missed_epochs) = (true, false);
+            }
             context.is_catch_up_requested &= self.round.is_some() || self.request_progress != RequestProgress::Serving;
         }
     }

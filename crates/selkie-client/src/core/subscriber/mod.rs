@@ -39,6 +39,8 @@ pub struct Subscriber {
     requested_relays: BTreeSet<(Epoch, RelayId)>,
     /// The first epoch that has no subscriptions yet, and the network time at which it gets them.
     next_plan: Option<(Epoch, Timestamp)>,
+    /// Set when a frozen epoch may have messages that no subscription has delivered or will deliver.
+    pub has_missed_epochs: bool,
 }
 
 impl Subscriber {
@@ -80,6 +82,20 @@ impl Subscriber {
     ) -> Timestamp {
         let subscription = self.find_subscription(epoch, channel);
         subscription.and_then(|subscription| subscription.get_delivery_time(context, requests)).unwrap_or_default()
+    }
+
+    /// Whether a silent proxy can have messages of a frozen epoch.
+    pub fn has_overdue_epoch(&self, context: &Context, requests: &Requests) -> bool {
+        let unfrozen_epoch = context.get_network_time().first_unfrozen_epoch();
+        let frozen = self.subscriptions.iter().filter(|other| other.epoch < unfrozen_epoch);
+        let mut proxies =
+            frozen.filter_map(|other| requests.find_request_proxy(other.find_unflushed_request(context, requests)?));
+        proxies.any(|proxy| proxy.is_overdue(context.now))
+    }
+
+    /// Whether no fanout has replayed the messages of `channel` in `epoch` from before its subscription.
+    pub fn awaits_replay(&self, context: &Context, epoch: Epoch, channel: &Channel) -> bool {
+        self.find_subscription(epoch, channel).is_none_or(|subscription| subscription.awaits_replay(context))
     }
 
     /// Probes each proxy that can have undelivered messages of `epochs`, which have ended. Returns whether any of them is
@@ -134,7 +150,10 @@ impl Subscriber {
             if !is_live {
                 subscription.cancel_requests(context, requests);
                 self.recent_relays.extend(subscription.list_relays());
-                let is_urgent = !subscription.was_served_until_close || context.is_idle();
+                // After a sleep, a fanout seems to have served until its dead connection is noticed.
+                let is_urgent =
+                    !subscription.was_served_until_close || !subscription.was_delivered || context.is_idle();
+                self.has_missed_epochs |= !subscription.was_delivered;
                 receive_state.has_new_gaps |= is_urgent;
                 receive_state.has_unconfirmed_epochs |= !is_urgent;
             }
@@ -230,6 +249,7 @@ impl Subscriber {
                 return;
             }
             receive_state.has_new_gaps |= planned_epoch < unfrozen_epoch;
+            self.has_missed_epochs |= planned_epoch < unfrozen_epoch;
             self.recent_relays.retain(|(epoch, _)| epoch.next() >= unfrozen_epoch);
             self.requested_relays.retain(|(epoch, _)| epoch.next() >= unfrozen_epoch);
             let first_epoch = planned_epoch.max(unfrozen_epoch);

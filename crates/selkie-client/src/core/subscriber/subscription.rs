@@ -95,6 +95,8 @@ pub struct Subscription {
     witness_loss_time: Option<Timestamp>,
     /// Whether the fanout has reached the stores until the epoch's close, so that a read is likely to find nothing new.
     pub was_served_until_close: bool,
+    /// Whether [`Self::get_delivery_time`] has reached the epoch's end.
+    pub was_delivered: bool,
 }
 
 #[derive(Default)]
@@ -177,6 +179,7 @@ impl Subscription {
             degraded_fanouts: Vec::new(),
             witness_loss_time: None,
             was_served_until_close: false,
+            was_delivered: false,
         }
     }
 
@@ -202,6 +205,13 @@ impl Subscription {
         let flush_time = requests.find_request_proxy(self.fanout.id?)?.flush_time;
         (self.has_fanout() && flush_time >= self.fanout.send_time + REPLAY_DURATION)
             .then(|| context.clock_offset.to_network_time(flush_time))
+    }
+
+    /// Whether the fanout's request is unsent, or has left during the epoch and less than [`REPLAY_DURATION`] ago.
+    pub fn awaits_replay(&self, context: &Context) -> bool {
+        self.fanout.is_unsent()
+            || (context.clock_offset.to_network_time(self.fanout.send_time) >= self.epoch.open_time()
+                && context.now < self.fanout.send_time + REPLAY_DURATION)
     }
 
     /// Returns the fanout's open request if its proxy has answered no probe from after the epoch's end.
@@ -249,6 +259,8 @@ impl Subscription {
 
     /// Leaves a proxy that does not answer, or a fanout that does not confirm. Returns false once the epoch is left to catch-up.
     pub fn check_timeouts(&mut self, context: &mut Context, requests: &mut Requests) -> bool {
+        self.was_delivered =
+            self.was_delivered || self.get_delivery_time(context, requests) >= Some(self.epoch.end_time());
         let completion_deadline = self.update_completion_deadline(context, requests);
         for role in ROLES {
             let Some(request_id) = self.get_request(role).id else { continue };

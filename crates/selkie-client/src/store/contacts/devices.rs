@@ -112,12 +112,19 @@ impl Store {
 
     /// Adds the devices' channel to a member's database that may have a copy. It is read from the first use of the network on.
     pub(crate) fn follow_devices(&self, now: Timestamp) -> Result<()> {
-        if !self.may_have_copy() || self.find_device_channel()?.is_some() || self.load_registered_member().is_err() {
+        if !self.may_have_copy()
+            || (self.find_device_channel()?.is_some() && self.find_inherited_secret()?.is_some())
+            || self.load_registered_member().is_err()
+        {
             return Ok(());
         }
         let first_time: Option<u64> = self.query_value("SELECT first_verified_time_ms FROM device", [])?;
         let date = InviteDate::new(first_time.map(Timestamp), self.estimate_network_time(now)?);
-        self.run_transaction(|| self.add_device_channel(date).map(drop))
+        self.run_transaction(|| {
+            self.find_device_channel()?.is_none().then(|| self.add_device_channel(date)).transpose()?;
+            // Every backup has it, also one from before the first export.
+            self.load_inherited_key().map(drop)
+        })
     }
 
     /// The secret is derived, so that every copy of a home finds the others.
@@ -362,7 +369,7 @@ impl Store {
             self.save_number(DeviceNumber::AdmissionSlot, next_slot)?;
         }
         if let Ok(secret) = exported.device_secret[..].try_into() {
-            self.adopt_device_secret(secret, false)?;
+            self.adopt_inherited_secret(secret)?;
         }
         self.merge_update(&exported.resolve_names(), now)?;
         for InboxEnd { location, end_epoch } in &exported.inbox_ends {

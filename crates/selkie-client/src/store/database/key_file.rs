@@ -20,7 +20,7 @@ use crate::{Error, Result};
 
 /// Each table of which the file has every row, and the columns of those rows. The others get their defaults.
 pub const KEY_TABLES: [(&str, &str); 9] = [
-    ("device", "network_id, has_other_devices, history_retention_ms, proxy_url"),
+    ("device", "network_id, has_other_devices, history_retention_ms, proxy_url, inherited_secret"),
     ("member", "*"),
     ("credentials", "*"),
     (

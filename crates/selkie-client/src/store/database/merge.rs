@@ -71,6 +71,9 @@ impl Store {
         let sql = "UPDATE device SET proxy_url = ifnull(?, proxy_url), history_retention_ms = ifnull(?, history_retention_ms),
                    has_other_devices = has_other_devices OR ?";
         self.execute(sql, settings.unwrap_or_default())?;
+        let sql = "SELECT iif(has_other_devices, inherited_secret, NULL) FROM device";
+        let secret = home.query_optional(sql, [], |row| row.get::<_, Option<[u8; 32]>>(0))?.flatten();
+        self.execute("UPDATE device SET inherited_secret = ifnull(?, inherited_secret)", [secret])?;
         // Only the home's secret can end its registration, and only its seed can withdraw its records.
         if home.load_push_device()?.is_some() {
             self.replace_tables(home, &["push_device", "push_handles"])?;

@@ -36,7 +36,7 @@ const RECORD_COPY: &str = "UPDATE outbox SET has_left = TRUE WHERE is_pending;
                            UPDATE device SET needs_linking = TRUE WHERE has_other_devices OR EXISTS (SELECT 1 FROM inboxes);
                            UPDATE device SET late_root_time_ms = 0x7fffffffffffffff;
                            DELETE FROM known_ids";
-/// The original keeps the device's key, and this home creates another.
+/// The original keeps the exclusive device key, and this home creates another.
 const DELETE_DEVICE_SECRET: &str = "UPDATE device_keys SET secret = NULL, is_announced = TRUE WHERE secret IS NOT NULL";
 /// The gateway and the chats can have later handles than a backup or a damaged database, so both are told these again.
 const OUTDATE_PUSH_STATE: &str =

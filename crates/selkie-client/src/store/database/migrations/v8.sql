@@ -79,7 +79,9 @@ ALTER TABLE contacts ADD COLUMN push_address_end_epoch INTEGER;
 ALTER TABLE inboxes ADD COLUMN publication_epoch INTEGER;
 -- The network time at which this home changes its inbox, unless another device has sent its inboxes by then.
 ALTER TABLE device ADD COLUMN inbox_change_time_ms INTEGER;
--- The public keys of the member's devices. Only this device's has its secret.
+-- The secret of a device key that this home shares with its backups, its copies and the other importers of its identity code.
+ALTER TABLE device ADD COLUMN inherited_secret BLOB;
+-- The public keys of the member's devices. Only this home's exclusive one has its secret.
 CREATE TABLE device_keys (
     sequence INTEGER PRIMARY KEY,
     public_key BLOB NOT NULL UNIQUE,
