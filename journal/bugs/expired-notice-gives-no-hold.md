@@ -13,6 +13,6 @@ rotation waits for one round of the catch-up.
 
 **Rejected.** Repeating the notice each week: its sender can be absent too, and it would never end. Releasing a channel in which others still write: the removed member can write there.
 
-**What remains.** A code or an invite that is itself over seven days old counts as the user's confirmation. A rebuild from the key file forgets how long the home was absent.
+**What remains.** An invite that is itself over seven days old counts as the user's confirmation, but [such a code](old-code-ends-hold.md) no longer does. A rebuild from the key file forgets how long the home was absent.
 
 **Tests.** `identity_code_that_is_older_than_the_retention_holds_its_channels` and the three after it in `channel_holds`.

@@ -26,7 +26,7 @@ impl Client {
     }
 
     /// Returns the names of the channels whose messages stay pending because their secret may have been replaced. A hold ends with
-    /// `apply_rotation` or `release_channel`, or after a message has waited for a day.
+    /// `apply_rotation` of a code under seven days old, with `release_channel`, or after a message has waited for a day.
     pub fn list_held_channels(&self) -> Result<Vec<String>> {
         Ok(self.0.list_held_channels()?)
     }

@@ -27,7 +27,7 @@ impl Client {
 
     /// Returns the names of the channels whose messages stay pending because their secret may have been replaced: a member has
     /// announced a rotation, or messages that can have included such a notice have expired unread. A hold ends with
-    /// [`Self::apply_rotation`] or [`Self::release_channel`], or after a message has waited for a day.
+    /// [`Self::apply_rotation`] of a code under seven days old, with [`Self::release_channel`], or after a message has waited for a day.
     pub fn list_held_channels(&self) -> Result<Vec<String>> {
         self.read_store(Store::list_held_channels)
     }

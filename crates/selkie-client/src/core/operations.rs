@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, KeyList, Pass, RelayId, Shortfall, Timestamp};
+use selkie_protocol::{ADMISSION_ROOT_AGE, Epoch, KeyList, Pass, RelayId, Shortfall, Timestamp, VERSION_5};
 use selkie_voucher::{IssuerPublicKey, Voucher};
 
 use super::activity::PollState;
@@ -29,7 +29,15 @@ impl ClientCore {
 
     /// Unsubscribes, and erases the channel's secret and its received, sent and queued messages.
     pub fn leave_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
-        self.update_store(now, |store| store.assume_shared_record(name, now).and_then(|()| store.remove_channel(name)))
+        let directory = self.directory.clone();
+        self.update_store(now, |store| {
+            store.assume_shared_record(name, now)?;
+            // No device of release 0.4.0 can connect under this version.
+            if directory.versions().get_version(store.load_verified_time()?.unwrap_or_default().epoch()) >= VERSION_5 {
+                store.seal_queued_records(&store.find_own_channel(name)?)?;
+            }
+            store.remove_channel(name)
+        })
     }
 
     /// Replaces a channel's secret from the next epoch on, and returns the new invite. After [`Error::UnconfirmedTime`], a
@@ -41,7 +49,11 @@ impl ClientCore {
 
     /// Makes `invite` the channel's secret from its first epoch on.
     pub fn apply_rotation(&mut self, now: Timestamp, name: &str, invite: &Invite) -> Result<()> {
-        self.update_store(now, |store| store.apply_rotation(name, invite, now))
+        let network = self.environment().network.clone();
+        self.update_store(now, |store| {
+            store.apply_rotation(name, invite, now)?;
+            store.load_verified_time()?.map_or(Ok(()), |time| store.update_channel_holds(&network, time).map(drop))
+        })
     }
 
     /// Sends the held messages of a channel under its present secret.

@@ -75,6 +75,7 @@ impl Store {
         if channel.rotations.list_invites().len() >= MAX_ROTATIONS {
             return Err(Error::LimitReached { name: "MAX_ROTATIONS", limit: MAX_ROTATIONS });
         }
+        let is_new_secret = channel.get_latest_invite() != invite;
         if !self.insert_rotation(&mut channel, first_epoch, invite)? {
             return Ok(());
         }
@@ -83,7 +84,8 @@ impl Store {
         if channel.get_latest_invite() != invite {
             return Ok(());
         }
-        self.confirm_secret(channel.id, now)?;
+        // The code can be outdated, and the notice of its successor can be in any of its epochs.
+        is_new_secret.then(|| self.save_watched_epoch(channel.id, Some(first_epoch))).transpose()?;
         self.announce_other_devices(channel.id, now)
     }
 

@@ -33,9 +33,11 @@ impl Store {
             self.execute(sql, (hash_secret(invite), channel.archive_count))?;
         }
         // A device of release 0.4.0 cannot read a sealed record, and would keep writing to a removed member.
-        if self.has_other_devices()? {
-            return Ok(());
-        }
+        if self.has_other_devices()? { Ok(()) } else { self.seal_queued_records(channel) }
+    }
+
+    /// Encrypts the records of `channel` that wait for the member's other devices under its own secrets.
+    pub(crate) fn seal_queued_records(&self, channel: &Channel) -> Result<()> {
         let sql =
             "SELECT sequence, message_sequence, content FROM outbox_items WHERE kind IN (?, ?) AND instr(content, ?)";
         let parameters = (UPDATE_KIND.0, URGENT_UPDATE_KIND.0, channel.invite.expose_secret());

@@ -183,7 +183,20 @@ impl Store {
         let sql = format!(
             "UPDATE received SET is_read = TRUE, payload = iif(?, payload, x'') WHERE {condition} AND NOT is_read"
         );
-        Ok(self.execute(&sql, (keeps_payload, key.0, key.1))? == 1)
+        let mark_read = || Ok(self.execute(&sql, (keeps_payload, key.0, key.1))? == 1);
+        if keeps_payload {
+            return mark_read();
+        }
+        self.run_transaction(|| mark_read().and_then(|was_unread| self.erase_echoed_texts().map(|()| was_unread)))
+    }
+
+    /// Erases each expired text whose echo was erased when it was read. No acceptance will.
+    pub(super) fn erase_echoed_texts(&self) -> Result<()> {
+        let sql = "UPDATE outbox INDEXED BY stopped_texts SET payload = x''
+                   WHERE stop_reason IS NOT NULL AND silent_length IS NULL AND has_left AND payload != x'' AND EXISTS (
+                       SELECT 1 FROM channels JOIN received ON channel_id = channels.id
+                       WHERE secret = channel_secret AND received.digest = outbox.digest AND received.payload = x'')";
+        self.execute(sql, []).map(drop)
     }
 
     /// Undoes [`Self::mark_read`], which may have dropped the payload.

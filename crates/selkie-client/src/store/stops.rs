@@ -86,6 +86,7 @@ impl Store {
             self.stop_messages("expiry_time_ms <= ?", [now.0], StopReason::Expired)?;
             let condition = "deadline_ms <= ? + (SELECT clock_offset_ms FROM device)";
             self.stop_messages(condition, [now.0], StopReason::Expired)?;
+            self.erase_echoed_texts()?;
             self.stop_items("item.expiry_time_ms <= ?", [now.0], StopReason::Expired)?;
             self.erase_items("expiry_time_ms <= ? AND inbox_location IS NOT NULL", [now.0])?;
             self.execute("UPDATE outbox_items SET expiry_time_ms = NULL WHERE expiry_time_ms <= ?", [now.0]).map(drop)

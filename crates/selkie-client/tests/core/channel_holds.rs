@@ -127,7 +127,7 @@ fn identity_code_that_is_older_than_the_retention_holds_its_channels() {
 }
 
 #[test]
-fn member_that_was_absent_until_the_notice_expired_writes_nothing_until_it_has_the_code() {
+fn member_that_was_absent_until_the_notice_expired_writes_nothing_until_it_has_confirmed_the_code() {
     let (mut phones, invites) = rotate_without_bob();
     let world = phones.open("bob");
     world.skip_offline_time(200 * HOUR, &[]);
@@ -136,8 +136,23 @@ fn member_that_was_absent_until_the_notice_expired_writes_nothing_until_it_has_t
     world.run_for(2 * EPOCH_DURATION);
     assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
     world.core.apply_rotation(world.time, CHANNEL, &invites[1]).unwrap();
+    world.core.release_channel(world.time, CHANNEL).unwrap();
     world.run_for(2 * EPOCH_DURATION);
     assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 1], Vec::new()));
+}
+
+#[test]
+fn recent_code_ends_the_hold_of_a_long_absence() {
+    let (mut phones, [old, _]) = rotate_without_bob();
+    let world = phones.open("bob");
+    world.skip_offline_time(200 * HOUR, &[]);
+    world.send("confidential");
+    world.core.resume(world.time);
+    world.run_for(2 * EPOCH_DURATION);
+    let new = Invite::from_bytes([7; 32]).with_first_epoch((world.time - HOUR).epoch());
+    world.core.apply_rotation(world.time, CHANNEL, &new).unwrap();
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!((count_readable(world, &[old, new]), list_held(world)), ([0, 1], Vec::new()));
 }
 
 #[test]
@@ -374,6 +389,7 @@ fn is_resumed_process_held(
     world.core = suspended_core;
     // The notice arrives later than the proof and the reservation.
     (world.proving_time, world.relays.unanswered_read) = (Duration::ZERO, Some(notice_epoch));
+    world.relays.mutes_fanouts = true;
     if reports_wake {
         world.core.handle_event(world.time, Event::Woken);
     }
@@ -440,19 +456,24 @@ fn device_record_of_an_expired_rotation_ends_no_hold() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an outdated code has released the hold")]
-fn known_issue_outdated_code_that_is_older_than_the_retention_releases_a_hold() {
-    let (mut phones, invites) = rotate_without_bob();
-    let world = phones.open("alice");
-    world.core.rotate_channel(world.time, CHANNEL).unwrap();
-    world.run_for(3 * EPOCH_DURATION);
-    let world = phones.open("bob");
-    world.skip_offline_time(200 * HOUR, &[]);
-    world.send("confidential");
-    world.core.resume(world.time);
-    world.run_for(2 * EPOCH_DURATION);
-    assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
-    world.core.apply_rotation(world.time, CHANNEL, &invites[1]).unwrap();
-    world.run_for(2 * EPOCH_DURATION);
-    assert_eq!(count_readable(world, &invites), [0, 0], "known issue: an outdated code has released the hold");
+fn outdated_code_that_is_older_than_the_retention_releases_no_text() {
+    // The phone has found the expired epochs before it gets the code, or finds them afterwards.
+    for has_connected in [true, false] {
+        let (mut phones, invites) = rotate_without_bob();
+        let world = phones.open("alice");
+        world.core.rotate_channel(world.time, CHANNEL).unwrap();
+        world.run_for(3 * EPOCH_DURATION);
+        let world = phones.open("bob");
+        world.skip_offline_time(200 * HOUR, &[]);
+        world.send("confidential");
+        if has_connected {
+            world.core.resume(world.time);
+            world.run_for(2 * EPOCH_DURATION);
+        }
+        world.core.apply_rotation(world.time, CHANNEL, &invites[1]).unwrap();
+        assert_eq!(list_held(world).len(), usize::from(has_connected));
+        world.core.resume(world.time);
+        world.run_for(2 * EPOCH_DURATION);
+        assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
+    }
 }

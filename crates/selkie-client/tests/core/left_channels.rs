@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use prost::Message;
 use selkie_client::{Error, Invite, MAX_CHANNELS};
+use selkie_protocol::{Directory, EPOCH_DURATION, VERSION_5, wire};
 
 use crate::rotation::call_client;
 use crate::world::{CHANNEL, World};
@@ -34,8 +36,37 @@ fn left_channel_has_no_secret_in_the_home_and_other_devices_still_follow_its_las
 }
 
 #[test]
+fn home_with_another_device_keeps_no_left_secret_from_version_5_on() {
+    let mut world = World::connect(9, 1);
+    let mut other_home = world.import_into_new_home();
+    let mut directory = wire::Directory::decode(world.relays.test.directory.encoded().clone()).unwrap();
+    let first_epoch = world.time.epoch().0 + 2;
+    directory.version_activations.push(wire::VersionActivation { first_epoch, version: VERSION_5 });
+    let directory = Directory::decode(&world.relays.test.network, directory.encode_to_vec().into()).unwrap();
+    let former_directory = world.relays.chain.restored_directory.replace(directory.into());
+    world.run_for(3 * EPOCH_DURATION);
+    world.restart_phone();
+    world.run_for(TURN_DURATION);
+    world.core.suspend(world.time);
+    let new = world.core.rotate_channel(world.time, CHANNEL).unwrap();
+    world.core.archive_channel(world.time, CHANNEL).unwrap();
+    world.core.leave_channel(world.time, CHANNEL).unwrap();
+    assert!(!has_stored_secret(&world, &world.invite) && !has_stored_secret(&world, &new));
+
+    // The relays' own directory lacks the activation, so they would refuse the messages of its roster.
+    world.relays.chain.restored_directory = former_directory;
+    world.execute_sql("DELETE FROM cache");
+    world.restart_phone();
+    world.run_for(TURN_DURATION);
+    world.swap_home(&mut other_home);
+    world.run_for(TURN_DURATION);
+    let state = call_client(&world, |client| (client.get_invite(CHANNEL), client.list_archived_channels()));
+    assert_eq!((state.0.unwrap() == new, state.1.unwrap()), (true, vec![CHANNEL.to_owned()]));
+}
+
+#[test]
 #[should_panic(expected = "known issue: the queued record has the secret")]
-fn known_issue_home_with_another_device_keeps_a_left_secret_until_it_has_sent_its_archiving() {
+fn known_issue_home_with_another_device_keeps_a_left_secret_under_version_4_until_it_has_sent_its_archiving() {
     let mut world = World::connect(9, 1);
     world.import_into_new_home();
     world.core.archive_channel(world.time, CHANNEL).unwrap();

@@ -26,3 +26,21 @@ fn long_history_expires_over_several_passes() {
         assert_eq!(counts, [0, 1000, 3000, 5000].into(), "history_retention_ms = {setting}");
     }
 }
+
+#[test]
+fn home_without_history_erases_an_expired_text_whose_echo_it_has_read() {
+    for is_read_early in [true, false] {
+        let mut world = World::new(9, 1, 0);
+        world.environment.keeps_history = false;
+        world.restart_phone();
+        world.run_for(Duration::from_secs(10));
+        world.relays.default_verdict = crate::relays::Verdict::StoreWithoutAnswer;
+        let options = selkie_client::SendOptions { lifetime: Some(Duration::from_secs(5)), ..Default::default() };
+        let id = world.core.send_with(world.time, crate::world::CHANNEL, b"expiring text", &options).unwrap();
+        world.run_for(Duration::from_secs(if is_read_early { 2 } else { 10 }));
+        assert_eq!(world.take_texts(), ["expiring text"]);
+        world.run_for(Duration::from_secs(10));
+        assert_eq!(world.core.get_stop_reason(id).unwrap(), Some(selkie_client::StopReason::ExpiredInFlight));
+        assert!(!world.has_stored_text("expiring text"), "is_read_early = {is_read_early}");
+    }
+}
