@@ -336,3 +336,27 @@ reproduction scripts. It ran no test. No seed or timeout has changed, and no tes
 
 The expected failure for a message at the start of a zone's cut stopped failing in all of its 80 seeds, and is now an ordinary test that allows no miss. No change was traced as the cause, so the
 known issue stays listed.
+
+## Changed from 05fe23c0 to 66ac13a4
+
+A model that wrote none of these changes read every changed line of the tests and of `fault_check/`, and ran nothing. No seed has changed.
+
+| Change | Verdict |
+|---|---|
+| Earlier: the zone cut's expected failure became an ordinary test | Stricter, with the same 80 seeds. |
+| Earlier: push numbers modulo 17 | **Still weaker.** Whether a restart counts as an outage depends on the wall clock, so the gateway's own tests check gaps. The extension's test does not check the first number. |
+| `fault_check`: a copy may take 80 s instead of 65, and an epoch for each contact after a change of the inbox | **Weaker,** after a failure. Both apply below a full quota too, where the client guide promises a minute. The row is new in this range. |
+| `fault_check`: a sleeper's contact may be `Accepted` until its last catch-up | Stricter than at `05fe23c0`, which never required `Active`. The new row also accepts a blocked or missing contact. |
+| `fault_check`: a catch-up need not cover an archived channel; an ended chat may fail an upload; the scanner's lock | Rightly changed. The second also excuses a rotation, although only a block needs it. |
+| `fault_check`: the raw member refuses a path that lacks it | Rightly changed, but the retries can postpone the probes beyond their deadline without a verdict. |
+| `fault_check`: no excuse for silent items, lost files or all of an ended chat; 750 s for a relay's return | Stricter. |
+| `check_tor_classes` | Stricter for the light run, with 80%. The ignored full run keeps 85%, and has no expected failure now. The light run passes [without a fix](bugs/nearly-full-link-is-marked-late.md). |
+| The retries' window expects 220 attempts instead of 200 | As strict: it follows the target of 44 ms. That value was [chosen on the seeds of the backlog's test](goodput.md), which therefore is no independent evidence. |
+| The issuers' `apply_request` takes `CommitmentUsed` as a refusal | As strict. The program does the same, and the callers assert each outcome. |
+| A spent voucher with another commitment gets `Overloaded` | As strict: it still reaches no replica. |
+| `later_files_replace_downloads_that_never_arrive` | Stricter on the order, but **weaker** on time: it takes its deadline from the queue instead of 120 s. |
+| `first_successor_is_replaced_by_no_request` asserts the refusal that was an expected failure | **Weaker, by design:** [only a restore recovers](bugs/thief-commits-first-successor.md), which a process test shows. |
+| Expected failures of a reader's proxy, a slow uplink, an old identity code, a missed takeover and departed stores | Ordinary tests now, as strict or stricter. Those of a deleted text's copy and of a restarted cell stay for the unfixed cases. |
+| Identity codes without the importer's secret; waits for snapshots; more sockets until one is shed; five dead stores instead of three; a released hold; the inline prover | As strict. They change the setup, or follow a new field. |
+
+Of the new tests, `owner_prepares_for_the_chat_that_a_follower_has_named` waits without a timeout for entries that expire after 5 s on the wall clock.
