@@ -452,8 +452,9 @@ impl ClientCore {
             return Ok(());
         }
         let Some((member, roots)) = &mut self.member else { return Ok(()) };
-        if let Some(online) = &self.online {
-            self.directory = online.requests.view().directory().clone();
+        // Before their first view, the connections can have an older directory than a registry call has found.
+        if let Some(view) = self.online.as_ref().and_then(|online| online.requests.view().merged()) {
+            self.directory = view.directory.clone();
         }
         self.context.check_version(&self.directory)?;
         if self.online.is_none()

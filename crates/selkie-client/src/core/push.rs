@@ -47,7 +47,7 @@ impl ClientCore {
     }
 
     /// The newest directory that this core has seen.
-    pub(crate) fn directory(&self) -> &Arc<Directory> {
+    pub fn directory(&self) -> &Arc<Directory> {
         &self.directory
     }
 

@@ -156,9 +156,7 @@ impl RegistryCalls {
                 }
                 context.store.record_verified_time(view.checkpoint.time)?;
             }
-            if is_sole_time_source {
-                *directory = view.directory.clone();
-            }
+            *directory = view.directory.clone();
         }
         context.check_version(requests.view().directory())?;
         loop {

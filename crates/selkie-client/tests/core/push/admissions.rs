@@ -1,5 +1,7 @@
 //! The prepared admissions keep working for a phone that may not prove.
 
+use std::sync::Arc;
+
 use super::*;
 
 #[test]
@@ -77,4 +79,22 @@ fn known_issue_wakeup_without_a_proof_shows_nothing_while_both_relays_of_the_hou
     let result = wake_after_relay_failures(2);
     assert!(!result.messages.is_empty() || !result.is_complete, "a result without the text is complete");
     assert_eq!(result.messages.len(), 1, "known issue: both relays of the hour are down");
+}
+
+/// `enable_push` looks for its gateway in that directory.
+#[test]
+fn directory_of_a_refresh_outlasts_connections_without_a_view() {
+    let mut world = World::new(9, 21, 0);
+    let keys = Some(world.relays.test.rotate_root().to_wire());
+    let directory = Arc::new(world.relays.test.edit_directory(|directory| directory.keys = keys));
+    world.relays.chain.restored_directory = Some(directory.clone());
+    world.relays.dead = world.relays.test.list_relay_ids().collect();
+    world.run_for(2 * EPOCH_DURATION);
+    world.relays.dead.clear();
+    let call_id = world.core.start_refresh(world.time);
+    while world.core.take_call_result(call_id).transpose().unwrap().is_none() {
+        world.run_for(Duration::from_millis(10));
+    }
+    assert!(!world.core.get_connectivity().is_connected);
+    assert_eq!(world.core.directory().hash(), directory.hash());
 }
