@@ -147,6 +147,8 @@ async fn extension_shows_each_text_and_request_once_and_an_abused_handle_is_repl
     send_texts(&alice, "chat", MAX_PUSH_WAKES + 1).await;
     let (mut last_body, secret) = (phone.receive_body().await, read_device_secret(&workspace));
     let Ok(Push::Wakes(first_list)) = secret.open_push(&body) else { panic!("the first push has no wake-ups") };
+    // Each reported outage skips that many numbers.
+    assert_eq!(first_list.last_number % (MAX_PUSH_WAKES as u32 + 1), 1);
     let last_number = first_list.last_number + MAX_PUSH_WAKES as u32 + 1;
     while !matches!(secret.open_push(&last_body), Ok(Push::Wakes(list)) if list.last_number == last_number) {
         last_body = phone.receive_body().await;
