@@ -8,8 +8,10 @@ from fault_check.checker.record import MAX_DELIVERY_DELAY_S, Receiver, Record, i
 from fault_check.checker.verdict import Verdict
 from fault_check.history import EPOCH_S
 
-# A copy can wait for the next epoch, and then for the proofs of that epoch's other messages.
-COPY_DEADLINE_S = EPOCH_S + 20
+COPY_DEADLINE_S = EPOCH_S + 5
+# With at most ten free ids, a copy waits for the next epoch, and then for the proofs of that epoch's other messages.
+FULL_QUOTA_MESSAGE_COUNT = 10
+FULL_QUOTA_COPY_DEADLINE_S = EPOCH_S + 20
 # An app reads the copies of one message within this time.
 COPY_BATCH_S = 5
 ORDERED_FORMS = ("text", "prepared", "cancelled")
@@ -45,6 +47,11 @@ def check_delivery_delay(record: Record, verdict: Verdict) -> None:
     suspended_devices = {event["device"] for event in record.events["suspended"]}
     load_start_time, live_end_time = record.find_time("load_start"), record.find_time("live_end")
     join_times = {(event["device"], event["chat"]): event["time"] for event in record.events["chat_joined"]}
+    message_counts = Counter(
+        (record.members[record.sends[key]["device"]], time // EPOCH_S)
+        for key, time in record.acceptance_times.items()
+        if key in record.sends
+    )
     copy_times: dict[tuple[str, str], list[float]] = defaultdict(list)
     for (device, key), deliveries in record.deliveries.items():
         if deliveries and key in record.sends and record.is_copy(key, device):
@@ -56,8 +63,9 @@ def check_delivery_delay(record: Record, verdict: Verdict) -> None:
             is_online and record.deliveries.get((device, key)) and join_times[device, receiver.chat] < send["time"]
         ):
             continue
-        time, deadline_s = record.deliveries[device, key][0]["time"], MAX_DELIVERY_DELAY_S
-        if record.is_copy(key, device):
+        time, is_copy = record.deliveries[device, key][0]["time"], record.is_copy(key, device)
+        deadline_s = COPY_DEADLINE_S if is_copy else MAX_DELIVERY_DELAY_S
+        if is_copy and message_counts[record.members[device], start_time // EPOCH_S] >= FULL_QUOTA_MESSAGE_COUNT:
             # At a full quota, one id of each epoch carries either copies or a new inbox's address for one contact.
             previous_times = [other for other in copy_times[send["device"], device] if other < time - COPY_BATCH_S]
             contact_count = sum(name == device and not is_channel(chat) for name, chat in join_times)
@@ -66,7 +74,7 @@ def check_delivery_delay(record: Record, verdict: Verdict) -> None:
                 for event in record.events["inbox_changed"]
                 if record.members[event["device"]] == record.members[device] and event["time"] < time
             ]
-            start_time, deadline_s = max([start_time, *previous_times]), COPY_DEADLINE_S
+            start_time, deadline_s = max([start_time, *previous_times]), FULL_QUOTA_COPY_DEADLINE_S
         interval = (start_time, start_time + deadline_s)
         has_partition = any(fault.kind == "partition" for fault in record.list_faults(*interval))
         if not has_partition and len(record.list_disturbed_relays(*interval)) <= 2:
@@ -110,7 +118,7 @@ def check_history(record: Record, verdict: Verdict) -> None:
             )
             # An expired text stays in its sender's history, and a cancelled or replaced one leaves it.
             stop_reason = record.stop_reasons.get(key) if send["device"] == device else None
-            is_listed = (is_held or (stop_reason and send["form"] != "file")) and send["form"] not in (
+            is_listed = (is_held or stop_reason not in (None, "upload_failed")) and send["form"] not in (
                 "silent",
                 "request",
             )
@@ -239,9 +247,13 @@ def check_block(record: Record, verdict: Verdict) -> None:
 
 
 def check_contacts(record: Record, verdict: Verdict) -> None:
+    blocks = {(event["device"], event["member"]) for event in record.events["blocked"]}
     for event in record.events["final_state"]:
-        for name, state in event["contacts"].items():
-            verdict.add_case(state in ("active", "blocked"), f"{event['device']} lists {name} as {state} at the end")
+        device, contacts = event["device"], event["contacts"]
+        names = {chat for name, chat in record.join_times if name == device and not is_channel(chat)}
+        for name in sorted(names.union(contacts)):
+            expected_state = "blocked" if (device, name) in blocks else "active"
+            verdict.add_case(contacts.get(name) == expected_state, f"{device} lists {name} as {contacts.get(name)}")
 
 
 def check_files(record: Record, verdict: Verdict) -> None:

@@ -74,6 +74,12 @@ def check_admission(record: Record, verdict: Verdict) -> None:
         collect_registration_times(record),
         collect_first_times(record.events["misbehavior"]),
     )
+    # The probes need a path that has the member, so a late one would postpone them.
+    path_times = collect_first_times([event for event in record.events["path"] if event["result"] == "ok"])
+    for device, time in registration_times.items():
+        if not record.list_faults(time, time + ADMISSION_DEADLINE_S):
+            delay_s = path_times.get(device, math.inf) - time
+            verdict.add_case(delay_s <= ADMISSION_DEADLINE_S, f"{device} got its path after {delay_s:.1f} s")
     for event in record.events["admission"]:
         device, start_time = event["device"], event["start_time"] - ADMISSION_DEADLINE_S
         is_due = registration_times[device] <= start_time + 0.01 and event["time"] < misbehavior_times.get(

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 
-from fault_check.checker.record import Record
+from fault_check.checker.record import Record, is_channel
 from fault_check.checker.verdict import Verdict
 from fault_check.history import EPOCH_S, Event
 
@@ -36,7 +36,8 @@ def check_stop_reasons(record: Record, verdict: Verdict) -> None:
             "replaced": any(is_replacement(other, send) for other in record.sends.values()),
             "expired": "lifetime_s" in send,
             "expired_in_flight": "lifetime_s" in send or is_deleted,
-            "upload_failed": record.has_chat_ended(key, record.members[send["device"]], send["chat"]),
+            "upload_failed": not is_channel(send["chat"])
+            and record.has_chat_ended(key, record.members[send["device"]], send["chat"]),
         }
         verdict.add_case(has_cause.get(reason), f"{record.describe_send(key)} was stopped as {reason}")
 

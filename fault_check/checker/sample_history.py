@@ -102,10 +102,19 @@ class SampleHistory:
         for device in ("carol-1", "erin-2"):
             self.add_event("home_search", device=device, keys=[], is_encrypted=device == "erin-2")
 
+    def add_copy_at_full_quota(self) -> None:
+        for device in ("alice-2", "alice-3"):
+            self.add_event("device", device=device, member="alice")
+        self.add_event("chat_joined", device="alice-2", chat="carol")
+        self.add_send("alice-3.0", "carol", "text")
+        self.add_event("settled", key="alice-3.0", state="accepted")
+        self.add_delivery("alice-3.0", "alice-2", "carol")
+
     def add_raw_members(self) -> None:
         for device in ("offender", "forger"):
             self.add_event("device", device=device, member=device)
             self.add_event("registration", device=device, result="ok")
+            self.add_event("path", device=device, result="ok")
         self.time += 10
         self.add_event("admission", device="offender", relay=RELAYS[0], result="ok")
         self.add_publish("forger.0", 0, "bad_proof")
@@ -125,13 +134,14 @@ def build_sample_history() -> list[Event]:
     history.add_event("replicas", relays=RELAYS)
     keys = history.add_members()
     history.add_direct_chat()
+    history.add_copy_at_full_quota()
     history.add_raw_members()
     history.add_event("push_result", device="bob-1", keys=[], is_complete=True)
     history.add_event("live_end")
     for device, state in (("alice-1", "accepted"), ("bob-1", None)):
         history.add_event("catch_up", device=device, result="confirmed", keys=keys, archived_chats=[])
         entries = [["#main", key, key, state] for key in keys]
-        fields = {"contacts": {"carol": "active"}, "missing_epoch_count": 0, "is_rebuilt": False}
+        fields = {"contacts": {"alice": "active"}, "missing_epoch_count": 0, "is_rebuilt": False}
         history.add_event("final_state", device=device, entries=entries, **fields)
         history.add_event("membership", device=device, state="active", is_final=True)
     history.add_event("step", command="roster admit", status=0, error="")
