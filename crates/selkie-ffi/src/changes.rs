@@ -19,7 +19,7 @@ impl Client {
 #[uniffi::export]
 impl ChangeWatcher {
     /// Waits until something may have changed since the previous call. Read the state again after a cancelled call too. It
-    /// fails once the client is closed.
+    /// fails once the client is closed and its other calls have ended.
     pub async fn wait_for_change(&self) -> Result<()> {
         Ok(self.0.lock().await.changed().await.map_err(|_| selkie_client::Error::DriverStopped)?)
     }

@@ -4,7 +4,7 @@ pub use selkie_client::{Contact, ContactState};
 
 use crate::{Client, Result};
 
-/// A direct chat. Every call that takes a channel's name takes its `name` too.
+/// A direct chat. Its `name` works in place of a channel's, except to get an invite, rotate, archive or leave.
 #[uniffi::remote(Record)]
 pub struct Contact {
     pub name: String,

@@ -2,7 +2,7 @@
 
 use selkie_client::{CodeError, Error};
 
-/// Why a call failed. The message names the cause and holds nothing private.
+/// Why a call failed. The message names the cause. It holds no key or text, but can name a chat or a path.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 #[uniffi(flat_error)]
 pub enum SelkieError {

@@ -400,22 +400,36 @@ mod tests {
     use super::*;
     use crate::Client;
 
-    #[tokio::test]
-    async fn owner_prepares_for_the_chat_that_a_follower_has_named() {
-        let (home, environment) = (tempfile::tempdir().unwrap(), Environment::new(TestNetwork::new(5).network));
-        let owner = Client::open_with(Some(home.path()), environment.clone()).unwrap();
-        while owner.shared.lock_state().role != Role::Owner {
+    /// An owner without a connection drops the calls that are over 5 s old.
+    struct FixedClock;
+
+    impl crate::Clock for FixedClock {
+        fn get_time(&self) -> Timestamp {
+            Epoch(1).start_time()
+        }
+    }
+
+    async fn wait_until(condition: impl Fn() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !condition() {
+            assert!(Instant::now() < deadline, "the condition has not held within 60 s");
             tokio::task::yield_now().await;
         }
+    }
+
+    #[tokio::test]
+    async fn owner_prepares_for_the_chat_that_a_follower_has_named() {
+        let home = tempfile::tempdir().unwrap();
+        let environment = Environment { clock: Arc::new(FixedClock), ..Environment::new(TestNetwork::new(5).network) };
+        let owner = Client::open_with(Some(home.path()), environment.clone()).unwrap();
+        wait_until(|| owner.shared.lock_state().role == Role::Owner).await;
         let follower = Client::open_with(Some(home.path()), environment).unwrap();
         let (joined, other) = (follower.create_channel("friends").unwrap(), Invite::from_bytes([1; 32]));
         follower.prepare_for("friends").unwrap();
         follower.prepare_to(&other);
         follower.prepare();
         let list_tags = || owner.shared.lock_state().core.list_announced_tags(Epoch(1));
-        while list_tags().len() < 3 {
-            tokio::task::yield_now().await;
-        }
+        wait_until(|| list_tags().len() == 3).await;
         assert!(list_tags() == [Some(joined.derive_tag(Epoch(1))), Some(other.derive_tag(Epoch(1))), None]);
     }
 }

@@ -65,10 +65,11 @@ impl Store {
         Ok(false)
     }
 
-    /// Returns the first frozen epoch of `channel` that is unread, and neither lost nor expired.
+    /// Returns the first epoch of `channel` before the previous one that is unread, and neither lost nor expired. The stores
+    /// complete the previous one only some seconds after it freezes, and a subscription delivers it until then.
     pub(super) fn find_open_gap(&self, channel: &Channel, network: &Network, now: Timestamp) -> Result<Option<Epoch>> {
         let time = self.estimate_network_time(now)?;
-        let gaps = channel.list_unread_gaps(get_oldest_retained_epoch(network, time)..time.first_unfrozen_epoch());
+        let gaps = channel.list_unread_gaps(get_oldest_retained_epoch(network, time)..time.epoch().previous());
         Ok(gaps.iter().find_map(|gap| channel.lost_epochs.gaps(gap).next()).map(|gap| Epoch(gap.start)))
     }
 

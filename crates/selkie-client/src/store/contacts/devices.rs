@@ -316,10 +316,14 @@ impl Store {
                    UNION SELECT epoch FROM received_items WHERE payload IS NOT NULL AND channel_id IN (SELECT channel_id FROM contacts)
                    UNION SELECT epoch FROM held_messages";
         let unread_epochs: Vec<u64> = self.query_rows(sql, [], |row| row.get(0))?;
+        // A request's text keeps its epoch at the published address. After a withdrawal, only its later repeat is readable.
+        let sql = "SELECT min(epoch) FROM received JOIN channels ON channels.id = channel_id
+                   WHERE NOT is_read AND kind = 'contact' AND epoch <= first_epoch AND EXISTS (SELECT 1 FROM inboxes WHERE is_published)";
+        let request_epochs = self.query_value::<Option<u64>>(sql, [])?.map(|epoch| epoch..u64::MAX);
         let mut positions = Vec::new();
         for inbox in self.query_channels("id IN (SELECT channel_id FROM inboxes)", [])? {
             let mut read_epochs = self.collect_read_epochs(&inbox)?;
-            let unread_ranges = unread_epochs.iter().map(|&epoch| epoch..epoch + 1);
+            let unread_ranges = unread_epochs.iter().map(|&epoch| epoch..epoch + 1).chain(request_epochs.clone());
             unread_ranges.chain(self.list_skipped_epochs(inbox.id)?).for_each(|epochs| read_epochs.remove(epochs));
             positions.push(self.export_channel(&inbox, &read_epochs)?);
         }

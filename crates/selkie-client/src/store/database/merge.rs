@@ -155,6 +155,18 @@ impl Store {
         self.merge_uploads(former)
     }
 
+    /// Takes the other devices' push records from the `former` database, because the network may no longer retain them.
+    pub(super) fn merge_push_records(&self, former: &Connection) -> Result<()> {
+        let sql = "SELECT secret, rotations, seen_epoch, record FROM push_records JOIN channels ON id = channel_id
+                   WHERE origin != 'device' AND record IS NOT NULL ORDER BY join_epoch, sequence";
+        for (secret, rotations, epoch, record) in
+            read_intact_rows(former, sql, |row| <(Vec<u8>, Vec<u8>, u32, Vec<u8>)>::try_from(row))?
+        {
+            self.restore_push_record(&secret, &rotations, Epoch(epoch.into()), &record)?;
+        }
+        Ok(())
+    }
+
     /// Ends the uploads whose messages the `former` database has settled.
     fn merge_uploads(&self, former: &Connection) -> Result<()> {
         for Upload { id, .. } in self.list_uploads()? {

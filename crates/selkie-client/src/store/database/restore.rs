@@ -169,6 +169,10 @@ fn import_backup(home: &Home, path: &Path) -> Result<PathBuf> {
             reset_commit_numbers(store.database.connect()?)?;
             let Some(former) = &former else { return Ok(()) };
             store.merge_stops(former)?;
+            // Recognizing the member's own records takes its key.
+            if store.load_registered_member().is_ok() {
+                store.merge_push_records(former)?;
+            }
             keys.as_ref().map(|keys| store.merge_deletions(former, keys)).transpose()?;
             remove_orphaned_downloads(former, store.database.connect()?)
         })

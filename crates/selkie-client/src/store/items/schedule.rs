@@ -167,7 +167,16 @@ impl Store {
     }
 
     fn plan_due_message(&self, time: Timestamp) -> Result<Option<LibraryPlan>> {
-        let due_time = if self.needs_follow_up(time)? { Some(Timestamp(0)) } else { self.find_due_time(time.epoch())? };
+        let is_overdue = self.is_follow_up_overdue(time)?;
+        if is_overdue == Some(true) {
+            let (bound_count, silent_count) = self.count_bindings(time.epoch())?;
+            let unbound_count = self.count_unbound_silent_messages(time.epoch())?;
+            // Texts keep their half of the ids.
+            if bound_count + unbound_count < MESSAGE_LIMIT.into() && silent_count + unbound_count < TEXT_ID_COUNT {
+                return Ok(Some(LibraryPlan { send_time: Timestamp(0), source: Source::DueItems }));
+            }
+        }
+        let due_time = if is_overdue.is_some() { Some(Timestamp(0)) } else { self.find_due_time(time.epoch())? };
         let Some(mut send_time) = due_time else { return Ok(None) };
         let reserved_count = if self.has_due_follow_up(time, true)? { 0 } else { TEXT_ID_COUNT };
         if send_time < time.epoch().end_time() && !self.has_spare_id(time.epoch(), reserved_count)? {
@@ -178,9 +187,12 @@ impl Store {
 
     /// Whether `reserved_count` ids of `epoch` remain after the queued messages and one more.
     fn has_spare_id(&self, epoch: Epoch, reserved_count: usize) -> Result<bool> {
+        Ok(usize::from(self.count_free_ids(epoch)?) > reserved_count + self.count_unbound_silent_messages(epoch)?)
+    }
+
+    fn count_unbound_silent_messages(&self, epoch: Epoch) -> Result<usize> {
         let sql = format!("SELECT count(*) FROM {PENDING_SILENT} AND epoch IS NOT ?1 AND NOT {IS_DELAYED}");
-        let unbound_count: usize = self.query_value(&sql, (epoch.0, self.list_delayed_chats(epoch)?))?;
-        Ok(usize::from(self.count_free_ids(epoch)?) > reserved_count + unbound_count)
+        self.query_value(&sql, (epoch.0, self.list_delayed_chats(epoch)?))
     }
 
     /// Returns the earliest due time among the items that are part of no message, as of `epoch`.

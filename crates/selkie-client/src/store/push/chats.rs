@@ -127,6 +127,20 @@ impl Store {
         Ok(self.find_latest_invite(&chat.invite)?.first_epoch().unwrap_or_default().0)
     }
 
+    /// Takes a `record` that a replaced database has seen in `epoch`, in its chat with `secret` and the encoded `rotations`.
+    pub(in crate::store) fn restore_push_record(
+        &self,
+        secret: &[u8],
+        rotations: &[u8],
+        epoch: Epoch,
+        record: &[u8],
+    ) -> Result<()> {
+        // A database that lacks a rotation has the records of removed members.
+        let chat = self.query_push_chats("channels.secret = ? AND rotations = ?", [secret, rotations])?.pop();
+        let times = Timestamp(0)..Epoch(u32::MAX.into()).start_time();
+        chat.map_or(Ok(()), |chat| self.merge_records(&chat, epoch, times, record).map(drop))
+    }
+
     /// Call it once the chats are imported. The exporter has checked the records' times, and a new home has no confirmed clock.
     pub(crate) fn import_push_chats(&self, exported: &[ExportedPushChat]) -> Result<()> {
         let times = Timestamp(0)..Epoch(u32::MAX.into()).start_time();

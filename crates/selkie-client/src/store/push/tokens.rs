@@ -7,15 +7,19 @@ use selkie_protocol::{Directory, Epoch, Timestamp, hash_parts, take_prefix};
 
 use crate::identity::derive_uid_key;
 use crate::push::recipients::{MAX_FOLLOW_UPS, Recipients, decode_addresses, encode_addresses};
+use crate::send_options::Terms;
 use crate::store::Outgoing;
 use crate::store::contacts::{ADDRESS_KIND, URGENT_UPDATE_KIND};
-use crate::{Invite, MessageUid, Result, Store};
+use crate::{Invite, MessageUid, Priority, Result, Store};
 
 /// What an accepted text still lacks.
 struct FollowUp {
     text_sequence: i64,
     invite: Invite,
     recipients: Recipients,
+    /// Whether its chat has an accepted text of a later epoch, whose push would be complete without this one. It then precedes
+    /// the queued texts, which can leave no id for as long as tokens last.
+    is_overdue: bool,
 }
 
 /// Returns the first epoch whose tokens still reach the gateway if they leave soon after `time`.
@@ -110,10 +114,11 @@ impl Store {
         }))
     }
 
-    /// Notes that the accepted text `sequence` has woken `addresses`. Only the latest text of a chat gets follow-ups.
+    /// Notes that the accepted text `sequence` has woken `addresses`. Only the latest text of a chat in each epoch gets
+    /// follow-ups, because a wake-up makes its device read that epoch.
     pub(crate) fn record_woken(&self, sequence: i64, addresses: &[PushAddress], time: Timestamp) -> Result<()> {
         let sql = "DELETE FROM push_wakes WHERE (SELECT ifnull(epoch, 0) < ?1 OR push_wakes.sequence = text_sequence
-                       AND channel_secret = (SELECT channel_secret FROM outbox WHERE sequence = ?2)
+                       AND (sequence = ?2 OR (channel_secret, epoch) = (SELECT channel_secret, epoch FROM outbox WHERE sequence = ?2))
                    FROM outbox WHERE sequence = text_sequence)";
         self.execute(sql, (get_first_live_epoch(time).0, sequence))?;
         let sql = "INSERT INTO push_wakes (sequence, text_sequence, addresses, acceptance_time_ms)
@@ -129,6 +134,11 @@ impl Store {
 
     pub(crate) fn needs_follow_up(&self, time: Timestamp) -> Result<bool> {
         Ok(self.find_follow_up(time, None)?.is_some())
+    }
+
+    /// Whether the next follow-up at `time` is [overdue](FollowUp::is_overdue), or `None` if none is needed.
+    pub(in crate::store) fn is_follow_up_overdue(&self, time: Timestamp) -> Result<Option<bool>> {
+        Ok(self.find_follow_up(time, None)?.map(|follow_up| follow_up.is_overdue))
     }
 
     /// Lets the follow-ups of the accepted texts take the ids that are kept for texts, because the application is about to end.
@@ -152,13 +162,14 @@ impl Store {
     /// Queues a follow-up if one is needed at `time`, and returns whether it has.
     pub(crate) fn enqueue_follow_up(&self, time: Timestamp) -> Result<bool> {
         self.run_transaction(|| {
-            let Some(FollowUp { text_sequence, invite, recipients }) = self.find_follow_up(time, None)? else {
+            let Some(FollowUp { text_sequence, invite, recipients, is_overdue }) = self.find_follow_up(time, None)? else {
                 return Ok(false);
             };
             let encoded = encode_addresses(&recipients.addresses);
             let parts = [&recipients.text_uid.0[..], &encoded, &time.0.to_le_bytes()];
             let uid = MessageUid(take_prefix(&hash_parts("selkie follow-up uid v1", &parts)));
-            self.insert_outgoing(uid, &invite, None, Default::default(), time)?;
+            let priority = if is_overdue { Priority::High } else { Priority::Normal };
+            self.insert_outgoing(uid, &invite, None, Terms { priority, ..Terms::default() }, time)?;
             self.execute(
                 "INSERT INTO push_wakes (sequence, text_sequence, addresses) SELECT sequence, ?, ? FROM outbox WHERE uid = ?",
                 (text_sequence, encoded, uid.0),
@@ -168,11 +179,14 @@ impl Store {
     }
 
     fn find_follow_up(&self, time: Timestamp, is_flushed: Option<bool>) -> Result<Option<FollowUp>> {
-        let sql = "SELECT sequence, channel_secret, uid, max(time_ms, acceptance_time_ms) FROM push_wakes CROSS JOIN outbox USING (sequence)
+        let sql = "SELECT sequence, channel_secret, uid, max(time_ms, acceptance_time_ms), EXISTS (
+                       SELECT 1 FROM push_wakes AS wakes CROSS JOIN outbox AS later ON later.sequence = wakes.text_sequence
+                       WHERE later.channel_secret = outbox.channel_secret AND later.epoch > outbox.epoch) AS is_overdue
+                   FROM push_wakes CROSS JOIN outbox USING (sequence)
                    WHERE sequence = text_sequence AND epoch >= ? AND NOT is_pending AND is_flushed = ifnull(?, is_flushed)
-                   ORDER BY is_flushed DESC, sequence";
+                   ORDER BY is_overdue DESC, is_flushed DESC, sequence";
         let texts = self.query_rows(sql, (get_first_live_epoch(time).0, is_flushed), |row| row.try_into())?;
-        for (text_sequence, secret, uid, time_ms) in texts {
+        for (text_sequence, secret, uid, time_ms, is_overdue) in texts {
             let sql = "SELECT addresses FROM push_wakes WHERE text_sequence = ?";
             let (invite, woken) =
                 (Invite::from_bytes(secret), self.query_rows(sql, [text_sequence], |row| row.get::<_, Vec<u8>>(0))?);
@@ -180,7 +194,7 @@ impl Store {
             let Some(mut recipients) = recipients.filter(|_| woken.len() <= MAX_FOLLOW_UPS) else { continue };
             recipients.select_addresses(&decode_addresses(&woken.concat()));
             if !recipients.addresses.is_empty() {
-                return Ok(Some(FollowUp { text_sequence, invite, recipients }));
+                return Ok(Some(FollowUp { text_sequence, invite, recipients, is_overdue }));
             }
         }
         Ok(None)

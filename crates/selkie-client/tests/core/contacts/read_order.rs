@@ -217,3 +217,16 @@ fn read_contact_record(world: &World) -> String {
     let connection = rusqlite::Connection::open(selkie_client::find_database(world.home.path()).unwrap().unwrap());
     connection.unwrap().query_row("SELECT hex(record) FROM contacts", [], |row| row.get(0)).unwrap()
 }
+
+#[test]
+fn invite_is_bound_while_the_previous_epoch_is_frozen_and_not_yet_complete() {
+    let mut phones = Phones::new();
+    phones.open("bob");
+    let code = phones.invite("alice", "bob");
+    phones.world.run_until(phones.world.time.epoch().end_time() + EPOCH_DURATION + Duration::from_secs(24));
+    phones.world.relays.is_completion_blocked = true;
+    phones.accept("bob", "alice", &code);
+    phones.send("bob", "alice", "first");
+    phones.run(&["bob"]);
+    assert_eq!(phones.receive("alice"), ["bob: first"]);
+}

@@ -217,3 +217,18 @@ fn first_text_after_a_rotation_wakes_a_member_that_has_applied_the_code_meanwhil
     all.phones.run(&["alice", "bob"]);
     assert_eq!(all.list_shown("alice"), [format!("{CHANNEL}: just the two of us")]);
 }
+
+#[test]
+fn follow_ups_name_each_epoch_of_a_backlog() {
+    for text_count in [45, 130] {
+        let mut world = create_world(9, 9);
+        world.use_coarse_timers();
+        let addresses = list_addresses(65);
+        world.core.add_push_addresses(world.time, CHANNEL, &addresses).unwrap();
+        let ids = world.send_many(text_count);
+        world.run_for(10 * EPOCH_DURATION);
+        let epochs = world.list_accepted(&ids);
+        let woken_epochs = BTreeSet::from_iter(list_wakes(&world, addresses[64].handle).iter().map(|wake| wake.epoch));
+        assert_eq!((epochs.len(), woken_epochs), (text_count, BTreeSet::from_iter(epochs)));
+    }
+}

@@ -449,3 +449,19 @@ fn two_homes_that_send_one_text_with_different_times_keep_the_contacts_sort_key(
     });
     assert!(keys.iter().all(|other| other.len() == 1 && *other == keys[2]), "{keys:?}");
 }
+
+#[test]
+fn import_after_a_withdrawal_gets_the_unread_text_of_an_approved_request() {
+    let mut phones = Phones::new(1);
+    let [alice, bob] = [(); 2].map(|()| phones.add_member());
+    let address = phones.publish(alice);
+    phones.request(bob, "alice", &address, "hello");
+    phones.run(&[bob, alice]);
+    let request_id = phones.stores[alice].list_contact_requests().unwrap().remove(0).id;
+    phones.stores[alice].accept_contact_request(&request_id, "bob", phones.time).unwrap();
+    phones.stores[alice].withdraw_address().unwrap();
+    phones.run(&[alice, alice, bob, alice, alice, alice]);
+    let laptop = phones.add_device(alice);
+    phones.run(&[laptop]);
+    assert_eq!([phones.take_lines(alice), phones.take_lines(laptop)], [["bob: hello"]; 2]);
+}

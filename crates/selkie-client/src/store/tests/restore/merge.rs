@@ -207,3 +207,21 @@ fn restore_undoes_no_mute_or_unmute() {
     restore_backup(&home, &mut store, &backup);
     assert_eq!(store.list_muted_chats().unwrap(), ["friends"]);
 }
+
+#[test]
+fn restore_keeps_the_push_records_that_the_home_has_read_since() {
+    use selkie_protocol::push::{GatewayId, Handle, PushAddress};
+
+    use crate::push::record::{Record, Statement};
+
+    let (home, mut store) = create_home();
+    let backup = write_backup(&store);
+    store.add_channel("later", &Invite::from_bytes([3; 32]), TIME).unwrap();
+    let address = Some(PushAddress { gateway_id: GatewayId(7), handle: Handle([1; 16]) });
+    for name in ["friends", "later"] {
+        let record = Record::sign(&[1; 32], &[0; 32], &[0; 32], Statement { time: TIME, first_epoch: EPOCH, address });
+        assert!(store.apply_records(store.find_channel(name).unwrap().id, EPOCH, &record.0).unwrap());
+    }
+    restore_backup(&home, &mut store, &backup);
+    assert_eq!(store.query_value::<u64>("SELECT count(address) FROM push_records", []).unwrap(), 2);
+}
