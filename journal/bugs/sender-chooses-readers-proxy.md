@@ -22,4 +22,4 @@ but sees which stores are asked. If three proxies in a row reach no store, a dow
 **What remains.** No draw is certain, but each can favor one relay up to fourfold, or more if ten relays have over three quarters of the weight. Every epoch with a pending download has a draw, and a file that covers the roster causes several.
 A sender who keeps sending files therefore meets its own relay in the end, as it would without any influence. Only a proxy that never changes prevents that, and the stores could follow such a proxy.
 
-**Tests:** `sender_cannot_choose_the_proxy_of_a_reader`, the same `_in_a_small_roster`, and `attachments/reader_proxies.rs`.
+**Tests:** `sender_cannot_choose_the_proxy_of_a_reader`, the same `_in_a_small_roster`, and `attachments/reader_proxies.rs`, whose `known_issue_` test shows the remaining bias.

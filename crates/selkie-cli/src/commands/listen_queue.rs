@@ -224,11 +224,13 @@ mod tests {
             let attachment = Attachment::from_payload(&forge_descriptor(index)).unwrap();
             client.find_download(&attachment, &home.path().join("files")).unwrap().is_some()
         };
+        let start_time = Instant::now();
         // The replaced files get their next turn, and the oldest keep theirs.
         for expected in [[true, false, true], [true, true, false]] {
             let deadline = queue.stall_check.0 + Duration::from_secs(1);
             assert!(tokio::time::timeout_at(deadline, queue.wait_for_message()).await.is_err());
             assert_eq!(([0, 63, 69].map(is_started), queue.count_downloads()), (expected, 70));
         }
+        assert!(start_time.elapsed() <= Duration::from_secs(120), "{:?}", start_time.elapsed());
     }
 }

@@ -50,3 +50,22 @@ fn proxy_that_is_a_store_is_asked_only_if_too_few_others_have_the_part() {
     fs::remove_file(file.directory.path().join("saved/video.mp4")).unwrap();
     world.expect_download(&file, &attachment, 10);
 }
+
+/// The file names all relays but four, which an unbiased draw would take two times of eight.
+#[test]
+#[should_panic(expected = "known issue: the sender")]
+fn known_issue_sender_makes_its_relay_likelier_as_the_proxy_of_a_reader() {
+    let (mut world, directory) = (World::connect(16, 1), tempfile::tempdir().unwrap());
+    let store_ids = Vec::from_iter(world.relays.test.list_relay_ids().take(12));
+    world.use_coarse_timers();
+    let mut favored_count = 0;
+    for _ in 0..8 {
+        world.run_until(world.time.epoch().end_time());
+        world.relays.shard_reads.clear();
+        let attachment = forge_attachment(world.time.epoch(), &store_ids);
+        let id = world.core.start_download(world.time, &attachment, directory.path()).unwrap();
+        assert_eq!(world.wait_for_download(id, 50), DownloadState::Lost);
+        favored_count += usize::from(!store_ids.contains(&world.relays.shard_reads[0].proxy));
+    }
+    assert!(favored_count <= 5, "known issue: the sender's four relays were {favored_count} of 8 proxies");
+}
