@@ -193,9 +193,7 @@ impl Online {
                 if self.has_open_request && !context.is_catch_up_requested {
                     receive_state.release_holds(context)?;
                 }
-                // An invite goes to its earliest acceptor, who can be in any gap.
-                let is_caught_up = self.has_read_frozen_epochs(context) && !self.catch_up.has_unanswered_gaps;
-                if receive_state.maintain_contacts(context, is_caught_up)? || has_changed {
+                if receive_state.maintain_contacts(context, self.has_read_frozen_epochs(context))? || has_changed {
                     (receive_state.is_stale, self.transfers.is_stale) = (true, true);
                     self.push_sharing.handle_store_change();
                     self.sender.reload_messages(context, &mut self.requests)?;
