@@ -19,10 +19,12 @@ A test in virtual time found a second gap: the wait read only frozen epochs, so 
 
 With an old time, the phone probes the proxies of the ended epochs. That suffices for an idle phone, and runs beside its proof and reservation. Otherwise it reads the stores, and includes the ended epoch that is not frozen if a message waits.
 
+A model-run test of this fix found an older gap: after 12 changes in a burst, the phone loads a new channel up to 5 s later, and a text to it left unchecked. A message whose secret is not loaded now waits for that.
+
 **Cost.** None for an active phone, which probes anyway. An idle phone whose subscription's proxy has failed waits for a read before its first text. So does a phone whose fanouts have all failed for 90 s.
 
 **Wrong guess.** We had assumed that the connections were dead, and that stale subscriptions kept the catch-up from the notice's epoch. The earlier test had only dead connections, and so passed.
 
 **Rejected.** Counting any frame as evidence: after a sleep, the first ones come from a buffer. Cancelling an idle phone's frozen subscriptions: one read would then name several of its epochs.
 
-**Tests.** `process_whose_connections_outlast_its_sleep_reads_its_channel_first`, its two neighbors in `channel_holds`, and `text_of_a_phone_that_has_stayed_online_waits_for_no_read`.
+**Tests.** `process_whose_connections_outlast_its_sleep_reads_its_channel_first`, its two neighbors in `channel_holds`, `outdated_invite_after_many_joins_is_still_read_first`, and `text_of_a_phone_that_has_stayed_online_waits_for_no_read`.

@@ -152,6 +152,9 @@ impl Online {
                 (self.requests.connections.is_admitted(), self.sender.has_channel_message());
             self.channel_wait.start(context, receive_state, &mut self.catch_up, is_admitted, has_message);
             self.sender.awaits_channels = self.channel_wait.is_active(context);
+            self.sender.loaded_secrets = (is_admitted && receive_state.is_stale).then(|| {
+                receive_state.channels.values().map(|channel| *channel.get_latest_invite().expose_secret()).collect()
+            });
             if self.requests.connections.get_view().is_some() {
                 self.sender.is_outbox_changed |=
                     self.channel_wait.update_holds(context, receive_state.verified_time())?;

@@ -477,3 +477,19 @@ fn outdated_code_that_is_older_than_the_retention_releases_no_text() {
         assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
     }
 }
+
+#[test]
+fn outdated_invite_after_many_joins_is_still_read_first() {
+    let (mut phones, invites) = rotate_without_bob();
+    let world = phones.open("carol");
+    // These use up the quota of changes, so the phone loads the last channel seconds later.
+    for index in 0..16 {
+        let invite = Invite::from_bytes([index; 32]).with_start_time(world.time);
+        world.core.join_channel(world.time, &format!("channel-{index}"), &invite).unwrap();
+        world.run_for(Duration::from_millis(10));
+    }
+    world.core.join_channel(world.time, CHANNEL, &invites[0]).unwrap();
+    world.send("confidential");
+    world.run_for(2 * TURN_DURATION);
+    assert_eq!((count_readable(world, &invites), list_held(world)), ([0, 0], vec![CHANNEL.to_owned()]));
+}
